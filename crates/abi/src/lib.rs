@@ -1,0 +1,47 @@
+//! The guest ABI: everything that crosses the boundary between a component and the kernel.
+//!
+//! Envelopes ([`Delivery`], [`Syscall`], [`SyscallResult`], [`Completion`], [`Manifest`]) are
+//! encoded with postcard, so the order of variants and fields is part of the format. Bodies inside
+//! a [`Value`] are CBOR; see [`codec`].
+//!
+//! A module exports:
+//!
+//! | Export | Meaning |
+//! |---|---|
+//! | `memory` | Its only linear memory. |
+//! | `vatwork_describe()` | Passes its [`Manifest`] to `write_output`. |
+//! | `vatwork_deliver(input_length: u32)` | Handles the pending [`Delivery`] and passes a [`Completion`] to `write_output`. |
+//!
+//! It may import, from [`IMPORT_MODULE`]:
+//!
+//! | Import | Meaning |
+//! |---|---|
+//! | `read_input(pointer: u32)` | Copies the pending input (the delivery, or the last syscall's result) to `pointer`. |
+//! | `syscall(pointer: u32, length: u32) -> u32` | Performs a [`Syscall`]. Its [`SyscallResult`] becomes the pending input; returns that length. |
+//! | `write_output(pointer: u32, length: u32)` | Sets the export's output. |
+//! | `panic(pointer: u32, length: u32)` | Traps with a UTF-8 message. |
+
+pub mod codec;
+mod delivery;
+pub mod limits;
+mod manifest;
+mod module_hash;
+mod name;
+mod rejection;
+pub mod services;
+mod syscall;
+mod value;
+
+pub use delivery::*;
+pub use manifest::*;
+pub use module_hash::*;
+pub use name::*;
+pub use rejection::*;
+pub use syscall::*;
+pub use value::*;
+
+/// The Wasm import module. Its suffix is the ABI version.
+pub const IMPORT_MODULE: &str = "vatwork_v1";
+
+/// Number of a component's version: 1 after spawn, plus 1 for each committed upgrade.
+pub type Incarnation = u32;

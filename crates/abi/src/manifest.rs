@@ -1,0 +1,111 @@
+//! A module's description of its interface and stored state.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::Durability;
+
+/// The output of `vatwork_describe`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Manifest {
+    /// The package name and version, for display only.
+    pub name: String,
+    pub version: String,
+    pub root_kind: String,
+    pub on_trap: TrapPolicy,
+    pub kinds: Vec<KindSpec>,
+    /// One element for each handler, describing its context.
+    pub handlers: Vec<Schema>,
+    /// One element for each type that collections store.
+    pub entry_schemas: Vec<Schema>,
+}
+
+/// What the kernel does after rolling back a trapped delivery.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum TrapPolicy {
+    /// Reject the call or record a dead letter, then continue.
+    #[default]
+    Reject,
+    /// Keep the event at the head of the queue until the component is upgraded or resumed.
+    Suspend,
+}
+
+/// A class of objects. `schema.name` is the kind's name.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KindSpec {
+    pub schema: Schema,
+    pub durability: Durability,
+    pub methods: Vec<MethodSpec>,
+}
+
+/// A method. Its arguments are a CBOR map keyed by parameter name.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MethodSpec {
+    pub name: String,
+    pub parameters: Vec<FieldSpec>,
+    pub result_type: String,
+    pub is_idempotent: bool,
+}
+
+/// The layout of stored records.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Schema {
+    pub name: String,
+    /// The version that this module writes.
+    pub version: u32,
+    /// This module reads `oldest_version..=version`.
+    pub oldest_version: u32,
+    pub fields: Vec<FieldSpec>,
+}
+
+/// A record field or a method parameter.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FieldSpec {
+    pub name: String,
+    /// Two types with the same `type_name` have the same encoding.
+    pub type_name: String,
+    /// Whether a body without this field decodes.
+    pub is_optional: bool,
+}
+
+/// Identifies one [`Schema`] of a manifest.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum SchemaOwner {
+    Kind(String),
+    Handler(String),
+    Entry(String),
+}
+
+impl fmt::Display for SchemaOwner {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Kind(name) => write!(formatter, "kind {name:?}"),
+            Self::Handler(name) => write!(formatter, "handler {name:?}"),
+            Self::Entry(name) => write!(formatter, "collection entry {name:?}"),
+        }
+    }
+}
+
+impl Manifest {
+    pub fn find_kind(&self, name: &str) -> Option<&KindSpec> {
+        self.kinds.iter().find(|kind| kind.schema.name == name)
+    }
+
+    pub fn find_schema(&self, owner: &SchemaOwner) -> Option<&Schema> {
+        let (schemas, name) = match owner {
+            SchemaOwner::Kind(name) => return self.find_kind(name).map(|kind| &kind.schema),
+            SchemaOwner::Handler(name) => (&self.handlers, name),
+            SchemaOwner::Entry(name) => (&self.entry_schemas, name),
+        };
+        schemas.iter().find(|schema| schema.name == *name)
+    }
+}
+
+impl KindSpec {
+    pub fn find_method(&self, name: &str) -> Option<&MethodSpec> {
+        self.methods.iter().find(|method| method.name == name)
+    }
+}

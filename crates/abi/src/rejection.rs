@@ -1,0 +1,140 @@
+//! Kernel-typed rejections.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Incarnation, LocalName, Value};
+
+/// How a promise settled.
+pub type Outcome<N = LocalName> = Result<Value<N>, Rejection<N>>;
+
+/// Why a promise was rejected.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rejection<N = LocalName> {
+    /// Set by the kernel. A guest can produce only `Failed` and `InvalidArguments`.
+    pub reason: Reason<N>,
+    /// Wrapped rejections, outermost first. They are diagnostic: a guest can supply them.
+    pub causes: Vec<Reason<N>>,
+}
+
+/// One kind of rejection.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reason<N = LocalName> {
+    /// An application error, or the kernel's wrapper (with a text `error`) around a cause.
+    Failed {
+        error: Value<N>,
+    },
+    /// The delivery trapped and was rolled back.
+    Trapped {
+        message: String,
+    },
+    /// The decider's `incarnation` ended. The outcome of the call is unknown.
+    Upgraded {
+        component: N,
+        incarnation: Incarnation,
+    },
+    /// The target was a transient object of `incarnation`, which has ended.
+    Abandoned {
+        component: N,
+        incarnation: Incarnation,
+    },
+    Revoked,
+    ResolverDropped,
+    NoSuchMethod {
+        kind: String,
+        method: String,
+    },
+    InvalidArguments {
+        message: String,
+    },
+    /// The owner of the called reference terminated.
+    Terminated {
+        proof: N,
+    },
+}
+
+impl<N> Reason<N> {
+    /// The variant's name in reports and in the public APIs.
+    pub fn get_kind_name(&self) -> &'static str {
+        match self {
+            Self::Failed { .. } => "failed",
+            Self::Trapped { .. } => "trapped",
+            Self::Upgraded { .. } => "upgraded",
+            Self::Abandoned { .. } => "abandoned",
+            Self::Revoked => "revoked",
+            Self::ResolverDropped => "resolver_dropped",
+            Self::NoSuchMethod { .. } => "no_such_method",
+            Self::InvalidArguments { .. } => "invalid_arguments",
+            Self::Terminated { .. } => "terminated",
+        }
+    }
+
+    /// Every name in this reason.
+    pub fn get_slots(&self) -> &[N] {
+        match self {
+            Self::Failed { error } => &error.slots,
+            Self::Upgraded { component: name, .. }
+            | Self::Abandoned { component: name, .. }
+            | Self::Terminated { proof: name } => std::slice::from_ref(name),
+            _ => &[],
+        }
+    }
+
+    /// Translates every name, stopping at the first error.
+    pub fn try_map_slots<M, E>(
+        self,
+        mut translate: impl FnMut(N) -> Result<M, E>,
+    ) -> Result<Reason<M>, E> {
+        Ok(match self {
+            Self::Failed { error } => Reason::Failed { error: error.try_map_slots(translate)? },
+            Self::Trapped { message } => Reason::Trapped { message },
+            Self::Upgraded { component, incarnation } => {
+                Reason::Upgraded { component: translate(component)?, incarnation }
+            }
+            Self::Abandoned { component, incarnation } => {
+                Reason::Abandoned { component: translate(component)?, incarnation }
+            }
+            Self::Revoked => Reason::Revoked,
+            Self::ResolverDropped => Reason::ResolverDropped,
+            Self::NoSuchMethod { kind, method } => Reason::NoSuchMethod { kind, method },
+            Self::InvalidArguments { message } => Reason::InvalidArguments { message },
+            Self::Terminated { proof } => Reason::Terminated { proof: translate(proof)? },
+        })
+    }
+}
+
+impl<N> Rejection<N> {
+    /// Every name in the reason and its causes.
+    pub fn iter_slots(&self) -> impl Iterator<Item = &N> {
+        std::iter::once(&self.reason).chain(&self.causes).flat_map(Reason::get_slots)
+    }
+
+    /// Translates every name, stopping at the first error.
+    pub fn try_map_slots<M, E>(
+        self,
+        mut translate: impl FnMut(N) -> Result<M, E>,
+    ) -> Result<Rejection<M>, E> {
+        let reason = self.reason.try_map_slots(&mut translate)?;
+        let causes = self.causes.into_iter().map(|cause| cause.try_map_slots(&mut translate));
+        Ok(Rejection { reason, causes: causes.collect::<Result<_, E>>()? })
+    }
+}
+
+impl<N> From<Reason<N>> for Rejection<N> {
+    fn from(reason: Reason<N>) -> Self {
+        Self { reason, causes: Vec::new() }
+    }
+}
+
+/// An application error raised by a guest. It always becomes [`Reason::Failed`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Failure {
+    pub error: Value,
+    pub causes: Vec<Reason>,
+}
+
+impl From<Failure> for Rejection {
+    fn from(Failure { error, mut causes }: Failure) -> Self {
+        causes.truncate(crate::limits::MAX_CAUSE_COUNT);
+        Self { reason: Reason::Failed { error }, causes }
+    }
+}

@@ -1,0 +1,123 @@
+//! Methods of the objects that the kernel implements. Components and operators call them like any
+//! other object. A refusal is a `Failed` rejection whose error is a [`ServiceError`].
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Incarnation, ModuleHash, Value,
+    codec::{Slot, nested_value},
+};
+
+/// `Spawner.spawn(SpawnArguments) -> Spawned`
+pub const SPAWN: &str = "spawn";
+/// `Admin.upgrade(UpgradeArguments) -> UpgradeReport`
+pub const UPGRADE: &str = "upgrade";
+/// `Admin.terminate(TerminateArguments) -> null`
+pub const TERMINATE: &str = "terminate";
+/// `Admin.suspend({}) -> null`
+pub const SUSPEND: &str = "suspend";
+/// `Admin.resume({}) -> null`
+pub const RESUME: &str = "resume";
+/// `Admin.migrate({}) -> u64`: migrates every old record in the background; returns their count.
+pub const MIGRATE: &str = "migrate";
+/// `Admin.redeliver_dead_letter(DeadLetterArguments) -> null`
+pub const REDELIVER_DEAD_LETTER: &str = "redeliver_dead_letter";
+/// `Admin.discard_dead_letter(DeadLetterArguments) -> null`
+pub const DISCARD_DEAD_LETTER: &str = "discard_dead_letter";
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SpawnArguments {
+    pub module: ModuleHash,
+    /// Passed to `start`.
+    #[serde(with = "nested_value")]
+    pub arguments: Value,
+    pub labels: BTreeMap<String, String>,
+    pub placement: Placement,
+}
+
+/// The shard of a new component.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Placement {
+    /// The kernel spreads components over the shards that are not dedicated.
+    #[default]
+    Any,
+    Shard(u32),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Spawned {
+    pub root: Slot,
+    pub admin: Slot,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UpgradeArguments {
+    /// `None` rolls back to the previous module.
+    pub module: Option<ModuleHash>,
+    /// Passed to `start`.
+    #[serde(with = "nested_value")]
+    pub arguments: Value,
+    pub options: UpgradeOptions,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct UpgradeOptions {
+    /// Run the checks and `start`, report, and discard every effect.
+    pub dry_run: bool,
+    pub allow_removed_methods: bool,
+    /// Refuse unless this is the current incarnation.
+    pub expected_incarnation: Option<Incarnation>,
+}
+
+/// What an upgrade did or, in a dry run, would do.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UpgradeReport {
+    pub previous_module: ModuleHash,
+    pub module: ModuleHash,
+    /// The new incarnation.
+    pub incarnation: Incarnation,
+    /// Interface and schema differences, one sentence each.
+    pub changes: Vec<String>,
+    pub rejected_promise_count: u64,
+    pub abandoned_object_count: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TerminateArguments {
+    pub reason: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DeadLetterArguments {
+    pub sequence: u64,
+}
+
+/// A definite refusal: nothing changed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[serde(rename_all = "snake_case")]
+pub enum ServiceError {
+    #[error("module={module} is not in the module registry")]
+    UnknownModule { module: ModuleHash },
+    #[error("invalid module: {message}")]
+    InvalidModule { message: String },
+    #[error("shard={shard} does not exist")]
+    UnknownShard { shard: u32 },
+    #[error("incompatible module: {}", .problems.join("; "))]
+    Incompatible { problems: Vec<String> },
+    #[error("start failed: {message}")]
+    StartFailed { message: String },
+    #[error("expected incarnation={expected}, but the current incarnation={actual}")]
+    IncarnationMismatch { expected: Incarnation, actual: Incarnation },
+    #[error("the component has no previous module")]
+    NoPreviousModule,
+    #[error("the component has terminated")]
+    AlreadyTerminated,
+    #[error("no dead letter has sequence={sequence}")]
+    UnknownDeadLetter { sequence: u64 },
+    #[error("migration failed: {message}")]
+    MigrationFailed { message: String },
+}

@@ -1,0 +1,122 @@
+//! Read-only questions that operators ask one shard.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use vatwork_abi::{Incarnation, LogLevel, Manifest, ModuleHash};
+
+use crate::{ComponentId, TraceId};
+
+/// Each variant is answered by the [`Report`] variant of the same name. Lists are paged: pass the
+/// last element's identifier as `after`, until a page is empty.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Query {
+    Statistics,
+    Components { after: Option<ComponentId>, limit: u32 },
+    Component { component: ComponentId },
+    Logs { component: ComponentId, after: Option<u64>, limit: u32 },
+    DeadLetters { component: ComponentId, after: Option<u64>, limit: u32 },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Report {
+    Statistics(ShardStatistics),
+    Components(Vec<ComponentSummary>),
+    Component(Box<ComponentDetails>),
+    Logs(Vec<LogRecord>),
+    DeadLetters(Vec<DeadLetter>),
+}
+
+/// Counters since the current leader took over, then current sizes.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardStatistics {
+    /// Changes whenever the counters restart from zero.
+    pub epoch: u64,
+    /// Method deliveries.
+    pub message_count: u64,
+    pub notification_count: u64,
+    pub trap_count: u64,
+    pub upgrade_rejection_count: u64,
+    pub overload_refusal_count: u64,
+
+    pub queued_event_count: u64,
+    pub outbox_row_count: u64,
+    pub pending_sweep_count: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ComponentStatus {
+    Running,
+    Suspended { reason: String },
+    Terminated { reason: String },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ComponentSummary {
+    pub component: ComponentId,
+    pub module: ModuleHash,
+    pub incarnation: Incarnation,
+    pub status: ComponentStatus,
+    pub labels: BTreeMap<String, String>,
+    pub queued_event_count: u64,
+    /// Traps over all incarnations.
+    pub trap_count: u64,
+    pub dead_letter_count: u64,
+    /// Promises of ended incarnations that the sweeper has yet to reject.
+    pub pending_rejection_count: u64,
+    /// Objects and entries of ended incarnations that the sweeper has yet to free.
+    pub pending_cleanup_count: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ComponentDetails {
+    pub summary: ComponentSummary,
+    pub manifest: Manifest,
+    /// Oldest first; the first element is the spawn.
+    pub history: Vec<UpgradeRecord>,
+    pub tables: TableSizes,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TableSizes {
+    pub durable_object_count: u64,
+    pub transient_object_count: u64,
+    pub import_count: u64,
+    pub collection_entry_count: u64,
+    pub decided_promise_count: u64,
+    pub watcher_count: u64,
+    pub timer_count: u64,
+}
+
+/// A spawn or an attempted upgrade.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UpgradeRecord {
+    pub unix_time_us: u64,
+    pub module: ModuleHash,
+    /// The component's incarnation after the attempt.
+    pub incarnation: Incarnation,
+    pub failure: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogRecord {
+    pub sequence: u64,
+    pub unix_time_us: u64,
+    pub incarnation: Incarnation,
+    pub trace: TraceId,
+    pub level: LogLevel,
+    pub message: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DeadLetter {
+    pub sequence: u64,
+    pub unix_time_us: u64,
+    pub trace: TraceId,
+    /// The method or handler.
+    pub entry_point: String,
+    pub cause: String,
+}

@@ -1,0 +1,16 @@
+//! Identifiers, requests and the interfaces between Vatwork's sans-IO cores.
+
+pub mod cluster_map;
+pub mod control;
+pub mod engine;
+mod ids;
+pub mod inspect;
+pub mod request;
+pub mod session;
+pub mod state;
+pub mod state_machine;
+mod time;
+
+pub use ids::*;
+pub use time::*;
+pub use vatwork_abi as abi;

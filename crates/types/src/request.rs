@@ -1,0 +1,111 @@
+//! Requests from clients to a group's leader, and their responses.
+//!
+//! Every request is safe to repeat. Nodes forward requests and responses without storing them,
+//! so the client resends whatever is unanswered when its route to a shard changes.
+
+use serde::{Deserialize, Serialize};
+use vatwork_abi::{LocalName, Outcome};
+
+use crate::{
+    ComponentId, NodeId, SessionId, ShardId, TokenId,
+    control::{ControlRequest, ControlResponse},
+    inspect::{Query, Report},
+    session::SessionOperation,
+};
+
+/// The authenticated caller, set by the node that accepted the connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Principal {
+    pub token: TokenId,
+    pub is_operator: bool,
+}
+
+/// Where the responses to one request go.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ReplyAddress {
+    pub node: NodeId,
+    /// Unique on `node`, across restarts too.
+    pub connection_id: u64,
+    /// Chosen by the client.
+    pub request_id: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Request {
+    pub reply_to: ReplyAddress,
+    pub principal: Principal,
+    pub body: RequestBody,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum RequestBody {
+    Shard(ShardId, ShardRequest),
+    Control(ControlRequest),
+}
+
+impl RequestBody {
+    /// The group whose leader handles this request.
+    pub fn get_shard(&self) -> ShardId {
+        match self {
+            Self::Shard(shard, _) => *shard,
+            Self::Control(_) => ShardId::CONTROL,
+        }
+    }
+}
+
+/// A request to one shard's kernel.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ShardRequest {
+    /// Opens a session, or returns the live one that this token opened with the same `key`.
+    OpenSession { key: String, idle_timeout_s: u32 },
+    /// Only the token that opened `session` can use it.
+    Session { session: SessionId, operation: SessionOperation },
+    /// Operators only.
+    Inspect(Query),
+}
+
+/// `Accepted` may be followed by `Settled`. Every other response is the request's last.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Response {
+    /// The request is committed and has no result.
+    Done,
+    SessionOpened {
+        session: SessionId,
+        next_sequence: u64,
+    },
+    Imported(LocalName),
+    Identified(ComponentId),
+    /// The command is saved and its outcome is pending. Omitted when `Settled` is in the same
+    /// batch, unless the command asked for its `promise`.
+    Accepted {
+        promise: Option<LocalName>,
+    },
+    Settled(Outcome),
+    Report(Box<Report>),
+    Control(Box<ControlResponse>),
+    Refused(RequestError),
+}
+
+/// Why a request was not performed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum RequestError {
+    /// The sequence number is not consumed.
+    #[error("overloaded: retry after retry_after_ms={retry_after_ms}")]
+    Overloaded { retry_after_ms: u32 },
+    /// The sequence number is not consumed.
+    #[error("command is out of sequence: expected sequence={expected}")]
+    OutOfSequence { expected: u64 },
+    #[error("session={session} has expired, is closed or never existed")]
+    UnknownSession { session: SessionId },
+    #[error("no stored result: the command was never admitted, or its result was discarded")]
+    NoStoredResult,
+    /// For a command, the sequence number is consumed and a resend gets the same error.
+    #[error("invalid request: {message}")]
+    Invalid { message: String },
+    #[error("not found: {message}")]
+    NotFound { message: String },
+    #[error("conflict: {message}")]
+    Conflict { message: String },
+    #[error("permission denied: {message}")]
+    PermissionDenied { message: String },
+}

@@ -1,0 +1,69 @@
+//! Operations of a durable client session.
+//!
+//! A session lives in one shard and has its own reference table. A call to a component of that
+//! shard takes one commit; a call to another shard travels over a channel and takes three.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use vatwork_abi::{LocalName, Value};
+
+use crate::{ComponentId, TraceId};
+
+/// Each variant names its `Response`. Every operation restarts the idle timeout.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SessionOperation {
+    /// Adds a reference to the table. The accepting node has checked the token's grants; the
+    /// kernel gives `Admin` and `Spawner` to operators only. Returns `Imported`.
+    Import(Capability),
+    /// Operators only. Returns `Identified`: the component that a component name or proof
+    /// designates, or that owns an object.
+    Identify(LocalName),
+    /// Performs `command` exactly once. A resend gets the stored responses, and redirects a
+    /// pending `Settled` to its own reply address.
+    Submit { id: CommandId, trace: TraceId, command: Command },
+    /// Like a resend of `Submit`, for a client that no longer has the command.
+    Fetch(CommandId),
+    /// Frees the stored results of these sequence numbers. Has no response.
+    DiscardResults(Vec<Range<u64>>),
+    /// Returns `SessionOpened`.
+    KeepAlive,
+    /// Releases everything that the session holds. Saved messages are still delivered. Returns
+    /// `Done`.
+    Close,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Capability {
+    Root(ComponentId),
+    Admin(ComponentId),
+    Spawner,
+}
+
+/// How a command is deduplicated.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum CommandId {
+    /// Starts at 1. Only the next number is admitted.
+    Sequence(u64),
+    /// An idempotency key. Its result is kept for the session's idle timeout after it settles.
+    /// Reusing it for a different command is a `Conflict`.
+    Key(String),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Command {
+    /// Returns `Accepted`, then `Settled`. With `names_promise`, `Accepted` carries the result
+    /// promise, which can be a target or an argument of later commands.
+    Call { target: LocalName, method: String, arguments: Value, names_promise: bool },
+    /// A one-way message. Returns `Done` once it is saved.
+    Send { target: LocalName, method: String, arguments: Value },
+    /// Returns `Accepted`, then `Settled` with the promise's outcome.
+    Watch { promise: LocalName },
+    /// Returns `Accepted`, then `Settled` with a proof when the owner of `object` terminates.
+    Monitor { object: LocalName },
+    /// Returns `Settled` with a boolean: whether `proof` concerns the owner of `object`.
+    CheckProof { proof: LocalName, object: LocalName },
+    /// A session holds each name that it receives until it releases it. A name that also occurs
+    /// in a result not yet discarded stays held. Returns `Done`.
+    Release { names: Vec<LocalName> },
+}

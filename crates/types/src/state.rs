@@ -1,0 +1,97 @@
+//! A shard's replicated key-value state. Keys are relative to the shard.
+
+use std::ops::ControlFlow;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+/// Reads the writes that have been applied to one shard.
+///
+/// Reads cannot fail: an implementation that meets an I/O error or corruption stops the process,
+/// because any value that it returned could become a wrong answer.
+pub trait StateReader {
+    fn get(&self, key: &[u8]) -> Option<Vec<u8>>;
+
+    /// Visits the rows with `start <= key < end` in key order, until `visit` breaks.
+    fn scan(&self, start: &[u8], end: &[u8], visit: &mut RowVisitor<'_>);
+}
+
+/// Receives a key and its value.
+pub type RowVisitor<'a> = dyn FnMut(&[u8], &[u8]) -> ControlFlow<()> + 'a;
+
+/// One operation of a [`WriteSet`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Write<'a> {
+    Put {
+        #[serde(with = "serde_bytes")]
+        key: &'a [u8],
+        #[serde(with = "serde_bytes")]
+        value: &'a [u8],
+    },
+    Delete {
+        #[serde(with = "serde_bytes")]
+        key: &'a [u8],
+    },
+    /// Deletes the rows with `start <= key < end`.
+    DeleteRange {
+        #[serde(with = "serde_bytes")]
+        start: &'a [u8],
+        #[serde(with = "serde_bytes")]
+        end: &'a [u8],
+    },
+}
+
+const WRITE_SET_VERSION: u8 = 1;
+
+/// Writes that apply atomically and in order: the payload of one log entry.
+///
+/// Layout: no bytes if empty, otherwise a version byte and then each [`Write`] in postcard.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct WriteSet(Vec<u8>);
+
+/// Bytes are not an encoded [`WriteSet`].
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum WriteSetError {
+    #[error("write set has version={0}, but this build reads version={WRITE_SET_VERSION}")]
+    UnsupportedVersion(u8),
+    #[error("malformed write set: {0}")]
+    Malformed(#[from] postcard::Error),
+}
+
+impl WriteSet {
+    pub fn push(&mut self, write: Write<'_>) {
+        if self.0.is_empty() {
+            self.0.push(WRITE_SET_VERSION);
+        }
+        postcard::to_io(&write, &mut self.0).expect("writing to a Vec cannot fail");
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn as_bytes(&self) -> &[u8] {
+        &self.0
+    }
+
+    pub fn into_bytes(self) -> Bytes {
+        self.0.into()
+    }
+
+    /// Passes each write of the `encoded` write set to `visit`, without copying.
+    pub fn visit_writes<'a>(
+        encoded: &'a [u8],
+        mut visit: impl FnMut(Write<'a>),
+    ) -> Result<(), WriteSetError> {
+        let Some((&version, mut remainder)) = encoded.split_first() else { return Ok(()) };
+        if version != WRITE_SET_VERSION {
+            return Err(WriteSetError::UnsupportedVersion(version));
+        }
+        while !remainder.is_empty() {
+            let write;
+            (write, remainder) = postcard::take_from_bytes(remainder)?;
+            visit(write);
+        }
+        Ok(())
+    }
+}

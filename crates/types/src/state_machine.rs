@@ -1,0 +1,60 @@
+//! The contract between a group's leader logic (the kernel, or the controller) and its host.
+//!
+//! The host creates the state machine once its replica is leader and has applied every earlier
+//! entry, and drops it on losing leadership. The state machine runs ahead of commit; the host
+//! withholds its outputs. Followers only apply write sets.
+
+use bytes::Bytes;
+use vatwork_abi::ModuleHash;
+
+use crate::{
+    MonotonicTime, Now, ShardId,
+    request::{ReplyAddress, Response},
+    state::WriteSet,
+};
+
+/// The part of the leader logic that is the same for every group. Inputs arrive through each
+/// implementation's own `handle_*` methods.
+pub trait LeaderStateMachine {
+    /// Does a bounded slice of pending work, about a millisecond of CPU time at most.
+    fn run_slice(&mut self, now: Now);
+
+    /// When `run_slice` next has work. A time in the past means at once; `None` means idle.
+    fn get_next_deadline(&self) -> Option<MonotonicTime>;
+
+    /// Seals everything since the previous batch, or returns `None` if there is nothing to commit
+    /// or release. The host may run several slices first, to form a larger log entry.
+    fn take_batch(&mut self, now: Now) -> Option<Batch>;
+
+    /// Every batch up to `batch_number` is committed and visible through the `StateReader`.
+    fn handle_applied(&mut self, now: Now, batch_number: u64);
+}
+
+/// One log entry, and the outputs that depend on it.
+///
+/// The host releases `outputs`, in order, once this batch and all earlier ones are committed. A
+/// batch with an empty write set takes a log entry only if it holds an [`Output::Response`]: that
+/// entry confirms leadership, which makes reads linearizable.
+#[derive(Debug)]
+pub struct Batch {
+    /// 1 for a state machine's first batch, then consecutive.
+    pub number: u64,
+    pub write_set: WriteSet,
+    pub outputs: Vec<Output>,
+}
+
+#[derive(Debug)]
+pub enum Output {
+    Response {
+        reply_to: ReplyAddress,
+        response: Response,
+    },
+    /// Channel data for the leader of `destination`, opaque to the host. It may be lost, repeated
+    /// or reordered.
+    Frame {
+        destination: ShardId,
+        payload: Bytes,
+    },
+    /// Asks the host to fetch a module from the registry. The host retries until it has an answer.
+    FetchModule(ModuleHash),
+}
