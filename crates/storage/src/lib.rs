@@ -1,0 +1,15 @@
+//! A node's two stores, each shared by all of its Raft groups: the log, which is synced before
+//! anything is acknowledged, and the state store, which is flushed lazily and rebuilt from the log.
+//!
+//! No method returns an error. An implementation that meets an I/O error or corruption after it
+//! has opened stops the process, because continuing could acknowledge a write that was lost.
+
+mod log;
+mod memory_log;
+mod memory_state;
+mod state;
+
+pub use log::{EntryKind, LogEntry, LogRecord, LogSequence, LogStore, StoredReplica};
+pub use memory_log::MemoryLog;
+pub use memory_state::MemoryState;
+pub use state::{AppliedState, SnapshotReader, StateStore};
