@@ -106,6 +106,10 @@ pub enum Event {
     /// The final state of one of the two legs of `trade`. A committed leg moved `amount`.
     TradeLeg { trade: u64, payer: Actor, payee: Actor, asset: u32, amount: u64, is_committed: bool },
 
+    /// The `position`th addition to a counter that started at 0 returned `total`. One event each.
+    CounterAdded { counter: Actor, position: u32, amount: u64, total: u64 },
+    /// The final state of a counter, after `count` additions.
+    CounterRead { counter: Actor, count: u32, total: u64 },
     /// `count` replies had the expected content.
     AnswersVerified { count: u64 },
     /// A reply had the wrong content, or the call failed in a way that the workload rules out.

@@ -3,6 +3,7 @@
 //! Time is linear in the number of events. Memory is 16 bytes for each `Delivered` event, plus one
 //! table entry for each stream, name, promise, trade and component.
 
+mod answers;
 mod deliveries;
 mod event;
 mod funds;
@@ -30,6 +31,7 @@ pub struct Checker {
     versions: versions::Versions,
     terminations: terminations::Terminations,
     funds: funds::Funds,
+    answers: answers::Answers,
     findings: Findings,
     event_count: u64,
 }
@@ -44,13 +46,7 @@ impl Checker {
         self.versions.observe(event);
         self.terminations.observe(event);
         self.funds.observe(event);
-        match event {
-            Event::AnswersVerified { count } => findings.add_evidence(Guarantee::Answers, *count),
-            Event::WrongAnswer { description } => {
-                findings.check(Guarantee::Answers, false, || description.clone());
-            }
-            _ => {}
-        }
+        self.answers.observe(event, findings);
     }
 
     pub fn finish(self) -> CheckReport {
@@ -60,6 +56,7 @@ impl Checker {
         terminations.check(&versions, &mut findings);
         versions.check(&mut findings);
         self.funds.check(&mut findings);
+        self.answers.check(&mut findings);
         findings.into_report(self.event_count)
     }
 }

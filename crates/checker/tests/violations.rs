@@ -355,3 +355,17 @@ fn wrong_answer_is_reported_without_terminal_control_characters() {
     assert!(check_events([&event]).to_string().contains("total=3\\u{1b}[2J"));
     assert_violations(&[], &[event], &[Answers]);
 }
+
+#[test]
+fn wrong_intermediate_or_final_total_is_a_wrong_answer() {
+    for (first_total, final_total, expected) in
+        [(5, 12, &[][..]), (6, 12, &[Answers]), (5, 13, &[Answers])]
+    {
+        let added = [
+            CounterAdded { counter: ESCROW, position: 1, amount: 5, total: first_total },
+            CounterAdded { counter: ESCROW, position: 2, amount: 7, total: 12 },
+            CounterRead { counter: ESCROW, count: 2, total: final_total },
+        ];
+        assert_violations(&[], &added, expected);
+    }
+}
