@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{NodeId, ReplicaId, ShardId, TokenId};
+use crate::{NodeId, ShardId, TokenId};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterMap {
@@ -12,10 +12,30 @@ pub struct ClusterMap {
     pub version: u64,
     /// The high half of every new `Epoch`. 0 until the cluster is restored from a backup.
     pub generation: u32,
+    /// Replicas per shard, once the cluster has that many nodes.
+    pub replica_count: u32,
     pub nodes: BTreeMap<NodeId, NodeDescriptor>,
+    /// Nodes that neither a peer nor the control leader can reach.
+    pub down_nodes: BTreeSet<NodeId>,
+    /// Nodes whose replicas are being moved away at an operator's request.
+    pub draining_nodes: BTreeSet<NodeId>,
+    /// Former nodes. Their IDs cannot join again.
+    pub removed_nodes: BTreeSet<NodeId>,
     /// Includes [`ShardId::CONTROL`].
     pub shards: BTreeMap<ShardId, ShardPlacement>,
     pub tokens: BTreeMap<TokenId, TokenRecord>,
+    /// Lets a leader refuse a token that a node with an older map has accepted.
+    pub revoked_tokens: BTreeSet<TokenId>,
+}
+
+impl ClusterMap {
+    /// The shards that have a replica on `node`, including those that are moving to or from it.
+    pub fn iter_node_shards(&self, node: NodeId) -> impl Iterator<Item = ShardId> {
+        self.shards
+            .iter()
+            .filter(move |(_, placement)| placement.iter_nodes().any(|member| member == node))
+            .map(|(&shard, _)| shard)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,10 +49,41 @@ pub struct NodeDescriptor {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ShardPlacement {
-    pub replicas: BTreeMap<NodeId, ReplicaId>,
+    /// The target membership. The group's leader moves the actual membership toward it.
+    pub replicas: BTreeSet<NodeId>,
+    /// The membership before the move in progress. Empty if there is no move.
+    pub previous_replicas: BTreeSet<NodeId>,
+    /// The nodes that create the group. Empty once it has had a leader.
+    pub founders: BTreeSet<NodeId>,
     pub preferred_leader: NodeId,
     /// A dedicated shard receives only components that name it in their placement.
     pub is_dedicated: bool,
+}
+
+impl ShardPlacement {
+    /// The placement of a group that has yet to be created.
+    pub fn new(replicas: BTreeSet<NodeId>, preferred_leader: NodeId) -> Self {
+        Self {
+            founders: replicas.clone(),
+            replicas,
+            previous_replicas: BTreeSet::new(),
+            preferred_leader,
+            is_dedicated: false,
+        }
+    }
+
+    pub fn is_forming(&self) -> bool {
+        !self.founders.is_empty()
+    }
+
+    pub fn is_moving(&self) -> bool {
+        !self.previous_replicas.is_empty()
+    }
+
+    /// Every node that may hold a replica.
+    pub fn iter_nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.replicas.union(&self.previous_replicas).copied()
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

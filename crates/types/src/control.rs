@@ -6,7 +6,10 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use vatwork_abi::ModuleHash;
 
-use crate::{ComponentId, ShardId, TokenId, cluster_map::TokenRecord};
+use crate::{
+    ComponentId, NodeId, ShardId, TokenId,
+    cluster_map::{ClusterMap, TokenRecord},
+};
 
 /// Each variant names its [`ControlResponse`]; the default is `Response::Done`. All but
 /// `ResolveName` require an operator.
@@ -39,7 +42,7 @@ pub enum ControlRequest {
         after: Option<String>,
         limit: u32,
     },
-    /// Creates one shard for each distinct `key`. Returns `Shard`.
+    /// Creates one shard for each distinct `key`. Returns `Shard` once it has a leader.
     AddShard {
         key: String,
         is_dedicated: bool,
@@ -48,8 +51,38 @@ pub enum ControlRequest {
         token: TokenId,
         record: TokenRecord,
     },
+    /// A `Conflict` if `token` is the last operator token.
     RevokeToken {
         token: TokenId,
+    },
+    /// Starts or cancels moving every replica away from `node`.
+    SetDraining {
+        node: NodeId,
+        is_draining: bool,
+    },
+    /// Removes `node` permanently. A `Conflict` while it holds a replica.
+    RemoveNode {
+        node: NodeId,
+    },
+    /// Appends `action` to the audit log, once for each distinct `key` of the calling token.
+    RecordAction {
+        key: String,
+        action: String,
+    },
+    /// Returns `AuditRecords`, oldest first.
+    ListAuditRecords {
+        after: Option<u64>,
+        limit: u32,
+    },
+    /// Returns `ClusterMap`: the copy of the node that accepted the request. Does not involve the
+    /// control group.
+    GetClusterMap,
+    /// Asserts that the process `boot_id` of `node` started from its latest disk, so that its
+    /// replicas stop waiting for recovery answers. A false assertion can lose committed data.
+    /// Performed by `node`, without the control group. Returns `VouchedShards`.
+    VouchForDisk {
+        node: NodeId,
+        boot_id: u64,
     },
 }
 
@@ -60,4 +93,20 @@ pub enum ControlResponse {
     Component(ComponentId),
     Names(BTreeMap<String, ComponentId>),
     Shard(ShardId),
+    AuditRecords(Vec<AuditRecord>),
+    ClusterMap(Box<ClusterMap>),
+    /// The shards whose replicas were waiting.
+    VouchedShards(Vec<ShardId>),
+}
+
+/// One action of an operator.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AuditRecord {
+    /// Consecutive from 1.
+    pub sequence: u64,
+    pub unix_time_us: u64,
+    pub token: TokenId,
+    /// The label of `token` at the time of the action.
+    pub token_label: String,
+    pub action: String,
 }

@@ -9,6 +9,7 @@ pub mod request;
 pub mod session;
 pub mod state;
 pub mod state_machine;
+pub mod status;
 mod time;
 
 pub use ids::*;

@@ -54,6 +54,8 @@ pub enum Output {
     Frame {
         destination: ShardId,
         payload: Bytes,
+        /// Whether `destination` will acknowledge the frame. If so, the host probes a silent peer.
+        expects_reply: bool,
     },
     /// Asks the host to fetch a module from the registry. The host retries until it has an answer.
     FetchModule(ModuleHash),

@@ -1,0 +1,155 @@
+//! What a node reports about itself, and the health of each shard that follows from such reports.
+//! Neither involves the control group.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    NodeId, ShardId,
+    cluster_map::{ClusterMap, ShardPlacement},
+    inspect::ShardStatistics,
+};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeStatus {
+    pub node: NodeId,
+    /// Differs at each process start.
+    pub boot_id: u64,
+    pub uptime_ms: u64,
+    pub is_ready: bool,
+    pub is_shutting_down: bool,
+    pub map_version: u64,
+    pub replicas: Vec<ReplicaSummary>,
+    /// Peers with recent traffic, and whether packets pass in both directions.
+    pub peers: BTreeMap<NodeId, bool>,
+    pub counters: NodeCounters,
+}
+
+/// Totals since the process started.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeCounters {
+    pub turn_count: u64,
+    pub sent_packet_count: u64,
+    /// Sent packets that held no message.
+    pub sent_heartbeat_count: u64,
+    pub sent_bytes: u64,
+    pub received_packet_count: u64,
+    pub received_bytes: u64,
+    /// Requests from this node's client connections.
+    pub request_count: u64,
+    pub forwarded_request_count: u64,
+    pub route_reset_count: u64,
+    pub proposed_entry_count: u64,
+    pub proposed_bytes: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ReplicaRole {
+    Leader,
+    Follower,
+    Candidate,
+    Learner,
+    #[default]
+    Bootstrapping,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplicaSummary {
+    pub shard: ShardId,
+    pub role: ReplicaRole,
+    pub term: u64,
+    pub leader: Option<NodeId>,
+    pub voters: BTreeSet<NodeId>,
+    pub learners: BTreeSet<NodeId>,
+    pub first_index: u64,
+    pub last_index: u64,
+    pub commit_index: u64,
+    pub applied_index: u64,
+    pub log_bytes: u64,
+    /// Why the replica does not take part in its group yet.
+    pub waiting_for: Option<String>,
+    /// Present where a kernel runs.
+    pub statistics: Option<ShardStatistics>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ShardHealth {
+    Healthy,
+    /// The shard serves, but a replica is unreachable, recovering or moving.
+    Degraded,
+    Unavailable,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardSummary {
+    pub shard: ShardId,
+    pub health: ShardHealth,
+    pub leader: Option<NodeId>,
+    pub replicas: BTreeSet<NodeId>,
+    /// For each reachable replica, the committed entries that it has not applied.
+    pub lag_entry_counts: BTreeMap<NodeId, u64>,
+    /// One sentence for each reason why the shard is not healthy.
+    pub waiting_for: Vec<String>,
+}
+
+/// Summarizes every shard of `map`. `statuses` holds the nodes that could be reached.
+pub fn summarize_shards(
+    map: &ClusterMap,
+    statuses: &BTreeMap<NodeId, NodeStatus>,
+) -> Vec<ShardSummary> {
+    map.shards
+        .iter()
+        .map(|(&shard, placement)| summarize_shard(shard, placement, statuses))
+        .collect()
+}
+
+fn summarize_shard(
+    shard: ShardId,
+    placement: &ShardPlacement,
+    statuses: &BTreeMap<NodeId, NodeStatus>,
+) -> ShardSummary {
+    let mut waiting_for = Vec::new();
+    let mut replicas = BTreeMap::new();
+    for node in placement.iter_nodes() {
+        let Some(status) = statuses.get(&node) else {
+            waiting_for.push(format!("node={node} is unreachable"));
+            continue;
+        };
+        let Some(replica) = status.replicas.iter().find(|replica| replica.shard == shard) else {
+            if placement.replicas.contains(&node) {
+                waiting_for.push(format!("node={node} has no replica until a leader adds one"));
+            }
+            continue;
+        };
+        waiting_for
+            .extend(replica.waiting_for.iter().map(|reason| format!("node={node}: {reason}")));
+        replicas.insert(node, replica);
+    }
+    if placement.is_moving() {
+        let new_nodes = placement.replicas.difference(&placement.previous_replicas);
+        waiting_for.extend(new_nodes.map(|node| format!("a replica is moving to node={node}")));
+    }
+    let leader = replicas
+        .iter()
+        .filter(|(_, replica)| replica.role == ReplicaRole::Leader)
+        .max_by_key(|(_, replica)| replica.term)
+        .map(|(&node, _)| node);
+    let health = match leader {
+        Some(_) if waiting_for.is_empty() => ShardHealth::Healthy,
+        Some(_) => ShardHealth::Degraded,
+        None => {
+            waiting_for.push("no reachable replica is the leader".to_owned());
+            ShardHealth::Unavailable
+        }
+    };
+    let commit_index = replicas.values().map(|replica| replica.commit_index).max().unwrap_or(0);
+    let lag_entry_counts = replicas
+        .iter()
+        .map(|(&node, replica)| (node, commit_index.saturating_sub(replica.applied_index)))
+        .collect();
+    let replicas = placement.replicas.clone();
+    ShardSummary { shard, health, leader, replicas, lag_entry_counts, waiting_for }
+}
