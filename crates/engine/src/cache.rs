@@ -1,0 +1,148 @@
+//! The process-wide cache of compiled modules, and the threads that fill it.
+
+use std::{collections::VecDeque, sync::Arc};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use vatwork_abi::ModuleHash;
+
+use crate::compile::{CompiledModule, InvalidModule, compile_module};
+
+/// Above this size the least recently used modules that no kernel holds are evicted.
+const CACHE_CAPACITY_BYTES: usize = 64 << 20;
+/// What a cached refusal counts against the capacity, besides its message.
+const REFUSAL_BYTES: usize = 4 << 10;
+/// More than one, so that a large module does not delay small ones.
+const MAX_COMPILER_THREAD_COUNT: usize = 3;
+
+/// Where `prepare_module` compiles.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CompileMode {
+    /// On low-priority threads that exist only while there is work.
+    Background,
+    /// On the calling thread, which keeps tests and simulations deterministic.
+    Blocking,
+}
+
+/// Compiled modules by hash. Clones share one cache.
+#[derive(Clone)]
+pub struct ModuleCache {
+    mode: CompileMode,
+    state: Arc<Mutex<CacheState>>,
+}
+
+#[derive(Clone)]
+pub(crate) enum CacheEntry {
+    Compiling,
+    Ready(Arc<CompiledModule>),
+    Invalid(InvalidModule),
+}
+
+#[derive(Default)]
+struct CacheState {
+    /// Each entry with the `use_count` of its last use.
+    entries: FxHashMap<ModuleHash, (CacheEntry, u64)>,
+    use_count: u64,
+    queue: VecDeque<(ModuleHash, Bytes)>,
+    compiler_thread_count: usize,
+}
+
+impl ModuleCache {
+    pub fn new(mode: CompileMode) -> Self {
+        Self { mode, state: Arc::default() }
+    }
+
+    pub(crate) fn get_entry(&self, module: ModuleHash) -> Option<CacheEntry> {
+        let state = &mut *self.state.lock();
+        let (entry, last_use) = state.entries.get_mut(&module)?;
+        state.use_count += 1;
+        *last_use = state.use_count;
+        Some(entry.clone())
+    }
+
+    pub(crate) fn prepare_module(&self, module: ModuleHash, wasm: Bytes) {
+        let mut state = self.state.lock();
+        if state.entries.contains_key(&module) {
+            return;
+        }
+        if self.mode == CompileMode::Blocking {
+            // The lock stays held, so that no thread ever observes `Compiling`.
+            return state.insert_entry(module, compile_entry(&wasm));
+        }
+        state.insert_entry(module, CacheEntry::Compiling);
+        state.queue.push_back((module, wasm));
+        if state.compiler_thread_count < MAX_COMPILER_THREAD_COUNT {
+            state.compiler_thread_count += 1;
+            let cache = self.clone();
+            std::thread::Builder::new()
+                .name("compiler".to_owned())
+                .spawn(move || cache.run_compiler())
+                .expect("cannot spawn a compiler thread");
+        }
+    }
+
+    fn run_compiler(&self) {
+        lower_thread_priority();
+        while let Some((module, wasm)) = self.take_job() {
+            let entry = compile_entry(&wasm);
+            self.state.lock().insert_entry(module, entry);
+        }
+    }
+
+    /// `None` retires the calling compiler thread.
+    fn take_job(&self) -> Option<(ModuleHash, Bytes)> {
+        let mut state = self.state.lock();
+        let job = state.queue.pop_front();
+        state.compiler_thread_count -= usize::from(job.is_none());
+        job
+    }
+}
+
+impl CacheState {
+    fn insert_entry(&mut self, module: ModuleHash, entry: CacheEntry) {
+        self.evict_unused_entries();
+        self.use_count += 1;
+        self.entries.insert(module, (entry, self.use_count));
+    }
+
+    fn evict_unused_entries(&mut self) {
+        let mut unused_entries: Vec<_> = (self.entries.iter())
+            .filter_map(|(module, (entry, last_use))| {
+                Some((*last_use, *module, entry.get_evictable_bytes()?))
+            })
+            .collect();
+        unused_entries.sort_unstable();
+        let mut total_bytes = 0;
+        for (_, module, byte_count) in unused_entries.into_iter().rev() {
+            total_bytes += byte_count;
+            if total_bytes > CACHE_CAPACITY_BYTES {
+                self.entries.remove(&module);
+            }
+        }
+    }
+}
+
+impl CacheEntry {
+    fn get_evictable_bytes(&self) -> Option<usize> {
+        match self {
+            Self::Ready(module) if Arc::strong_count(module) == 1 => {
+                Some(module.linked.get_resident_bytes())
+            }
+            Self::Invalid(error) => Some(REFUSAL_BYTES + error.message.len()),
+            Self::Ready(_) | Self::Compiling => None,
+        }
+    }
+}
+
+fn compile_entry(wasm: &[u8]) -> CacheEntry {
+    compile_module(wasm).map_or_else(CacheEntry::Invalid, |module| CacheEntry::Ready(module.into()))
+}
+
+/// Niceness 10 still gets a tenth of a saturated core, so an upgrade under overload finishes. Only
+/// Linux applies niceness to one thread. Failure leaves the priority unchanged, which is harmless.
+fn lower_thread_priority() {
+    if cfg!(target_os = "linux") {
+        let _ = rustix::process::nice(10);
+    }
+}

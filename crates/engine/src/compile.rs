@@ -1,0 +1,132 @@
+//! Turns untrusted bytes into a linked module with a checked manifest.
+
+use std::{
+    pin::pin,
+    rc::Rc,
+    sync::{Arc, LazyLock, OnceLock},
+    task::Poll,
+};
+
+use vatwork_abi::{Manifest, ModuleHash, limits::MAX_MODULE_BYTES};
+use vatwork_types::{
+    engine::{Execution, ExecutionLimits, ExecutionStatus, SyscallFlow, SyscallHandler},
+    hash_module,
+};
+use wasmtime::{Config, InstancePre, Linker, Module, Result, bail};
+
+use crate::{
+    execution::{FiberExecution, poll_once},
+    imports::{GuestContext, create_linker},
+    instance::{EntryPoint, GuestInstance},
+    instrument::instrument_module,
+    manifest::decode_manifest,
+};
+
+const MAX_WASM_STACK_BYTES: usize = 512 << 10;
+
+static LINKER: LazyLock<Linker<GuestContext>> = LazyLock::new(|| {
+    let mut config = Config::new();
+    config
+        .consume_fuel(true)
+        .max_wasm_stack(MAX_WASM_STACK_BYTES)
+        .async_stack_size(2 * MAX_WASM_STACK_BYTES)
+        .wasm_multi_memory(false)
+        .wasm_memory64(false)
+        .wasm_relaxed_simd(false)
+        .wasm_backtrace_max_frames(None)
+        .generate_address_map(false)
+        // Copy-on-write images cost a file descriptor for each module, and instances are reused.
+        .memory_init_cow(false);
+    let engine = wasmtime::Engine::new(&config).expect("the Wasmtime configuration is constant");
+    create_linker(&engine).expect("import names are distinct")
+});
+
+/// Bytes are not a Vatwork component.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("invalid module: {message}")]
+pub struct InvalidModule {
+    pub message: String,
+}
+
+/// Machine code with its imports resolved.
+pub(crate) struct LinkedModule {
+    pub hash: ModuleHash,
+    pub template: InstancePre<GuestContext>,
+    pub global_names: Vec<String>,
+    /// Captured from the first instance.
+    pub initial_memory: OnceLock<Arc<[u8]>>,
+}
+
+impl LinkedModule {
+    pub fn create_instance(&self) -> Result<Box<GuestInstance>> {
+        let mut instantiation = pin!(GuestInstance::new(self));
+        loop {
+            if let Poll::Ready(instance) = poll_once(instantiation.as_mut()) {
+                return instance;
+            }
+        }
+    }
+
+    pub fn get_resident_bytes(&self) -> usize {
+        let code = self.template.module().image_range();
+        code.end.addr() - code.start.addr() + self.initial_memory.get().map_or(0, |data| data.len())
+    }
+}
+
+pub(crate) struct CompiledModule {
+    pub linked: LinkedModule,
+    pub manifest: Arc<Manifest>,
+}
+
+/// Validates and compiles `wasm` on this thread, and returns its manifest.
+pub fn describe_module(wasm: &[u8]) -> Result<Manifest, InvalidModule> {
+    compile_module(wasm).map(|module| Arc::unwrap_or_clone(module.manifest))
+}
+
+pub(crate) fn compile_module(wasm: &[u8]) -> Result<CompiledModule, InvalidModule> {
+    link_module(wasm)
+        .and_then(|linked| Ok(CompiledModule { manifest: read_manifest(&linked)?.into(), linked }))
+        .map_err(|error| InvalidModule { message: format!("{error:#}") })
+}
+
+fn link_module(wasm: &[u8]) -> Result<LinkedModule> {
+    if wasm.len() > MAX_MODULE_BYTES {
+        bail!("module length={} exceeds the limit of {MAX_MODULE_BYTES} bytes", wasm.len());
+    }
+    if !wasmparser::Parser::is_core_wasm(wasm) {
+        bail!("not a WebAssembly module: the header is missing");
+    }
+    Module::validate(LINKER.engine(), wasm)?;
+    let instrumented = instrument_module(wasm)?;
+    Ok(LinkedModule {
+        hash: hash_module(wasm),
+        template: LINKER.instantiate_pre(&Module::new(LINKER.engine(), instrumented.wasm)?)?,
+        global_names: instrumented.global_names,
+        initial_memory: OnceLock::new(),
+    })
+}
+
+fn read_manifest(module: &LinkedModule) -> Result<Manifest> {
+    let mut execution = FiberExecution::new(
+        module.create_instance()?,
+        Rc::default(),
+        EntryPoint::Describe,
+        Vec::new(),
+        ExecutionLimits::default(),
+    );
+    loop {
+        match execution.resume(&mut NoSyscalls) {
+            ExecutionStatus::Yielded => {}
+            ExecutionStatus::Trapped { message } => bail!("vatwork_describe trapped: {message}"),
+            ExecutionStatus::Finished { output, .. } => return decode_manifest(&output),
+        }
+    }
+}
+
+struct NoSyscalls;
+
+impl SyscallHandler for NoSyscalls {
+    fn handle_syscall(&mut self, _: &[u8], _: &mut Vec<u8>) -> SyscallFlow {
+        SyscallFlow::Trap { message: "syscalls are not available outside a delivery".to_owned() }
+    }
+}

@@ -1,0 +1,134 @@
+//! The four functions that a guest can import.
+
+use std::{future::poll_fn, sync::Arc, task::Poll};
+
+use parking_lot::Mutex;
+use vatwork_abi::{
+    IMPORT_MODULE,
+    limits::{MAX_BODY_BYTES, MAX_TEXT_BYTES},
+};
+use wasmtime::{Caller, Linker, Memory, ResourceLimiter, Result, bail, format_err};
+
+/// Leaves room for slots and names around the largest body.
+const MAX_ENVELOPE_BYTES: usize = 2 * MAX_BODY_BYTES;
+const MAX_TABLE_ELEMENTS: usize = 100_000;
+
+/// Buffers shared by a guest's fiber and the code that polls it. Both run on one thread; the lock
+/// exists because Wasmtime requires `Send` store data.
+#[derive(Default)]
+pub(crate) struct SharedBuffers {
+    /// The delivery, or the last syscall's result.
+    pub input: Vec<u8>,
+    pub request: Vec<u8>,
+    /// The fiber is suspended until `request` is answered.
+    pub has_request: bool,
+    pub output: Option<Vec<u8>>,
+}
+
+/// The data of a guest's store.
+#[derive(Default)]
+pub(crate) struct GuestContext {
+    pub buffers: Arc<Mutex<SharedBuffers>>,
+    pub memory: Option<Memory>,
+    pub memory_limit_bytes: usize,
+}
+
+impl ResourceLimiter for GuestContext {
+    fn memory_growing(&mut self, _: usize, desired: usize, _: Option<usize>) -> Result<bool> {
+        if desired > self.memory_limit_bytes {
+            bail!("memory_bytes={desired} exceeds the limit of {}", self.memory_limit_bytes);
+        }
+        Ok(true)
+    }
+
+    fn table_growing(&mut self, _: usize, desired: usize, _: Option<usize>) -> Result<bool> {
+        if desired > MAX_TABLE_ELEMENTS {
+            bail!("table element_count={desired} exceeds the limit of {MAX_TABLE_ELEMENTS}");
+        }
+        Ok(true)
+    }
+
+    fn tables(&self) -> usize {
+        1
+    }
+}
+
+pub(crate) fn create_linker(engine: &wasmtime::Engine) -> Result<Linker<GuestContext>> {
+    let mut linker = Linker::new(engine);
+    linker
+        .func_wrap(IMPORT_MODULE, "read_input", read_input)?
+        .func_wrap(IMPORT_MODULE, "write_output", write_output)?
+        .func_wrap(IMPORT_MODULE, "panic", raise_panic)?
+        .func_wrap_async(IMPORT_MODULE, "syscall", |caller, (pointer, length): (u32, u32)| {
+            Box::new(perform_syscall(caller, pointer, length))
+        })?;
+    Ok(linker)
+}
+
+/// Consumes the input, so that a guest cannot make the host copy it again for no fuel.
+fn read_input(mut caller: Caller<'_, GuestContext>, pointer: u32) -> Result<()> {
+    let length = caller.data().buffers.lock().input.len();
+    let (destination, context) = get_guest_bytes(&mut caller, pointer, length)?;
+    let mut buffers = context.buffers.lock();
+    destination.copy_from_slice(&buffers.input);
+    buffers.input.clear();
+    Ok(())
+}
+
+fn write_output(mut caller: Caller<'_, GuestContext>, pointer: u32, length: u32) -> Result<()> {
+    let (output, context) = get_guest_bytes(&mut caller, pointer, check_envelope_length(length)?)?;
+    if context.buffers.lock().output.replace(output.to_vec()).is_some() {
+        bail!("write_output was called twice");
+    }
+    Ok(())
+}
+
+fn raise_panic(mut caller: Caller<'_, GuestContext>, pointer: u32, length: u32) -> Result<()> {
+    let (message, _) = get_guest_bytes(&mut caller, pointer, MAX_TEXT_BYTES.min(length as usize))?;
+    bail!("{}", String::from_utf8_lossy(message))
+}
+
+/// Suspends the fiber, so that the kernel handles the request on its own stack and needs no
+/// pointer in the store.
+async fn perform_syscall(
+    mut caller: Caller<'_, GuestContext>,
+    pointer: u32,
+    length: u32,
+) -> Result<u32> {
+    let (request, context) = get_guest_bytes(&mut caller, pointer, check_envelope_length(length)?)?;
+    {
+        let mut buffers = context.buffers.lock();
+        buffers.request.clear();
+        buffers.request.extend_from_slice(request);
+        buffers.has_request = true;
+    }
+    poll_fn(|_| {
+        let buffers = context.buffers.lock();
+        if buffers.has_request {
+            return Poll::Pending;
+        }
+        Poll::Ready(Ok(u32::try_from(buffers.input.len())?))
+    })
+    .await
+}
+
+fn check_envelope_length(length: u32) -> Result<usize> {
+    if length as usize > MAX_ENVELOPE_BYTES {
+        bail!("envelope length={length} exceeds the limit of {MAX_ENVELOPE_BYTES} bytes");
+    }
+    Ok(length as usize)
+}
+
+fn get_guest_bytes<'a>(
+    caller: &'a mut Caller<'_, GuestContext>,
+    pointer: u32,
+    length: usize,
+) -> Result<(&'a mut [u8], &'a mut GuestContext)> {
+    let memory = caller.data().memory.expect("no guest code runs during instantiation");
+    let (data, context) = memory.data_and_store_mut(caller);
+    let bytes = data
+        .get_mut(pointer as usize..)
+        .and_then(|tail| tail.get_mut(..length))
+        .ok_or_else(|| format_err!("pointer={pointer} length={length} is outside guest memory"))?;
+    Ok((bytes, context))
+}

@@ -1,0 +1,131 @@
+//! Reusable instances and the pool of idle ones.
+
+use std::{cell::RefCell, collections::VecDeque, sync::Arc};
+
+use parking_lot::Mutex;
+use vatwork_abi::ModuleHash;
+use vatwork_types::engine::ExecutionLimits;
+use wasmtime::{Global, Memory, Result, Store, TypedFunc, Val, error::Context, format_err};
+
+use crate::{
+    compile::LinkedModule,
+    imports::{GuestContext, SharedBuffers},
+};
+
+const MAX_IDLE_INSTANCE_COUNT: usize = 32;
+/// Capacity that an idle instance keeps in each of its buffers.
+const IDLE_BUFFER_BYTES: usize = 16 << 10;
+
+/// An export that the engine calls.
+#[derive(Clone, Copy)]
+pub(crate) enum EntryPoint {
+    Describe,
+    Deliver,
+}
+
+pub(crate) struct GuestInstance {
+    module: ModuleHash,
+    store: Store<GuestContext>,
+    describe: TypedFunc<(), ()>,
+    deliver: TypedFunc<u32, ()>,
+    memory: Memory,
+    initial_memory: Arc<[u8]>,
+    initial_globals: Vec<(Global, Val)>,
+}
+
+impl GuestInstance {
+    pub async fn new(module: &LinkedModule) -> Result<Box<Self>> {
+        let context = GuestContext { memory_limit_bytes: usize::MAX, ..GuestContext::default() };
+        let mut store = Store::new(module.template.module().engine(), context);
+        store.limiter(|context| context);
+        store.set_fuel(u64::MAX)?;
+        let instance = module.template.instantiate_async(&mut store).await?;
+        let memory = instance
+            .get_memory(&mut store, "memory")
+            .ok_or_else(|| format_err!("the module does not export `memory`"))?;
+        store.data_mut().memory = Some(memory);
+        let initial_globals = module.global_names.iter().map(|name| {
+            let global = instance.get_global(&mut store, name).expect("added by instrumentation");
+            (global, global.get(&mut store))
+        });
+        Ok(Box::new(Self {
+            module: module.hash,
+            initial_globals: initial_globals.collect(),
+            initial_memory: module
+                .initial_memory
+                .get_or_init(|| memory.data(&store).into())
+                .clone(),
+            describe: instance
+                .get_typed_func(&mut store, "vatwork_describe")
+                .context("the module must export `vatwork_describe()`")?,
+            deliver: instance
+                .get_typed_func(&mut store, "vatwork_deliver")
+                .context("the module must export `vatwork_deliver(i32)`")?,
+            memory,
+            store,
+        }))
+    }
+
+    pub fn get_buffers(&self) -> Arc<Mutex<SharedBuffers>> {
+        self.store.data().buffers.clone()
+    }
+
+    /// Runs `entry_point` to completion and returns the fuel that its instructions used.
+    pub async fn call_export(
+        &mut self,
+        entry_point: EntryPoint,
+        input: Vec<u8>,
+        limits: ExecutionLimits,
+    ) -> Result<u64> {
+        let input_length = u32::try_from(input.len())?;
+        let context = self.store.data_mut();
+        context.buffers.lock().input = input;
+        context.memory_limit_bytes = limits.memory_bytes;
+        self.store.fuel_async_yield_interval(Some(limits.slice_fuel))?;
+        self.store.set_fuel(limits.total_fuel)?;
+        match entry_point {
+            EntryPoint::Describe => self.describe.call_async(&mut self.store, ()).await?,
+            EntryPoint::Deliver => self.deliver.call_async(&mut self.store, input_length).await?,
+        }
+        Ok(limits.total_fuel - self.store.get_fuel()?)
+    }
+
+    /// Restores the state after instantiation. Returns false if memory grew, which Wasm cannot undo.
+    fn reset_state(&mut self) -> bool {
+        let memory = self.memory.data_mut(&mut self.store);
+        if memory.len() != self.initial_memory.len() {
+            return false;
+        }
+        memory.copy_from_slice(&self.initial_memory);
+        for (global, value) in &self.initial_globals {
+            global.set(&mut self.store, *value).expect("the value came from this mutable global");
+        }
+        let buffers = &mut *self.store.data().buffers.lock();
+        buffers.output = None;
+        for buffer in [&mut buffers.input, &mut buffers.request] {
+            buffer.clear();
+            buffer.shrink_to(IDLE_BUFFER_BYTES);
+        }
+        true
+    }
+}
+
+/// One thread's idle instances, most recently used first. Each is in its initial state.
+#[derive(Default)]
+pub(crate) struct InstancePool(RefCell<VecDeque<Box<GuestInstance>>>);
+
+impl InstancePool {
+    pub fn take_instance(&self, module: ModuleHash) -> Option<Box<GuestInstance>> {
+        let mut instances = self.0.borrow_mut();
+        let index = instances.iter().position(|instance| instance.module == module)?;
+        instances.remove(index)
+    }
+
+    pub fn release_instance(&self, mut instance: Box<GuestInstance>) {
+        if instance.reset_state() {
+            let mut instances = self.0.borrow_mut();
+            instances.push_front(instance);
+            instances.truncate(MAX_IDLE_INSTANCE_COUNT);
+        }
+    }
+}

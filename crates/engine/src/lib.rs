@@ -1,0 +1,18 @@
+//! The Wasmtime sandbox: metering, memory reset and the module cache.
+//!
+//! A process has one [`ModuleCache`] and each kernel thread one [`WasmtimeEngine`]. Instances are
+//! shared by all components of a module: after each delivery the engine restores the initial
+//! memory and globals, and it refuses modules that have any other mutable state.
+
+mod cache;
+mod compile;
+mod engine;
+mod execution;
+mod imports;
+mod instance;
+mod instrument;
+mod manifest;
+
+pub use cache::{CompileMode, ModuleCache};
+pub use compile::{InvalidModule, describe_module};
+pub use engine::WasmtimeEngine;

@@ -1,0 +1,189 @@
+//! The sandbox's limits and isolation, on modules written in the Wasm text format.
+
+use std::rc::Rc;
+
+use vatwork_abi::{Durability, KindSpec, Manifest, Schema, TrapPolicy};
+use vatwork_engine::{CompileMode, ModuleCache, WasmtimeEngine, describe_module};
+use vatwork_types::{engine::*, hash_module};
+
+const LIMITS: ExecutionLimits =
+    ExecutionLimits { total_fuel: 1_000_000, slice_fuel: 10_000, memory_bytes: 4 << 16 };
+
+fn create_manifest() -> Manifest {
+    let schema = Schema { name: "Root".into(), version: 1, oldest_version: 1, fields: vec![] };
+    Manifest {
+        name: "test".into(),
+        version: "1".into(),
+        root_kind: "Root".into(),
+        on_trap: TrapPolicy::Reject,
+        kinds: vec![KindSpec { schema, durability: Durability::Durable, methods: vec![] }],
+        handlers: vec![],
+        entry_schemas: vec![],
+    }
+}
+
+fn assemble_module(manifest: &Manifest, definitions: &str, deliver_body: &str) -> Vec<u8> {
+    let manifest = postcard::to_stdvec(manifest).unwrap();
+    let escaped: String = manifest.iter().map(|byte| format!("\\{byte:02x}")).collect();
+    let text = format!(
+        r#"(module
+            (import "vatwork_v1" "read_input" (func $read_input (param i32)))
+            (import "vatwork_v1" "write_output" (func $write_output (param i32 i32)))
+            (import "vatwork_v1" "syscall" (func $syscall (param i32 i32) (result i32)))
+            (import "vatwork_v1" "panic" (func $panic (param i32 i32)))
+            {definitions}
+            (memory (export "memory") 1)
+            (data (i32.const 1024) "{escaped}")
+            (func (export "vatwork_describe") (call $write_output (i32.const 1024) (i32.const {})))
+            (func $deliver (export "vatwork_deliver") (param $length i32) {deliver_body}))"#,
+        manifest.len()
+    );
+    wat::parse_str(text).unwrap()
+}
+
+fn load_module(definitions: &str, deliver_body: &str) -> Rc<dyn GuestModule> {
+    let wasm = assemble_module(&create_manifest(), definitions, deliver_body);
+    let engine = WasmtimeEngine::new(ModuleCache::new(CompileMode::Background));
+    let hash = hash_module(&wasm);
+    assert!(matches!(engine.get_module_status(hash), ModuleStatus::Unknown));
+    engine.prepare_module(hash, wasm.into());
+    loop {
+        match engine.get_module_status(hash) {
+            ModuleStatus::Ready(module) => return module,
+            ModuleStatus::Compiling => std::thread::sleep(std::time::Duration::from_millis(1)),
+            ModuleStatus::Invalid { message } => panic!("{message}"),
+            ModuleStatus::Unknown => panic!("the prepared module was evicted"),
+        }
+    }
+}
+
+/// Answers each syscall with its request reversed.
+struct ReversingHandler(SyscallFlow);
+
+impl SyscallHandler for ReversingHandler {
+    fn handle_syscall(&mut self, request: &[u8], response: &mut Vec<u8>) -> SyscallFlow {
+        response.extend(request.iter().rev());
+        self.0.clone()
+    }
+}
+
+/// Returns the output or trap message, and the number of yields.
+fn run_with_flow(
+    module: &dyn GuestModule,
+    input: &[u8],
+    flow: SyscallFlow,
+) -> (Result<Vec<u8>, String>, u32) {
+    let mut execution = module.begin_execution(input.to_vec(), LIMITS);
+    let mut yield_count = 0;
+    loop {
+        match execution.resume(&mut ReversingHandler(flow.clone())) {
+            ExecutionStatus::Yielded => yield_count += 1,
+            ExecutionStatus::Finished { output, .. } => return (Ok(output), yield_count),
+            ExecutionStatus::Trapped { message } => return (Err(message), yield_count),
+        }
+    }
+}
+
+fn run_delivery(module: &dyn GuestModule, input: &[u8]) -> Result<Vec<u8>, String> {
+    run_with_flow(module, input, SyscallFlow::Continue).0
+}
+
+#[test]
+fn syscall_handler_can_answer_yield_or_trap() {
+    let module = load_module(
+        "",
+        "(call $read_input (i32.const 0))
+         (local.set $length (call $syscall (i32.const 0) (local.get $length)))
+         (call $read_input (i32.const 0))
+         (call $write_output (i32.const 0) (local.get $length))",
+    );
+    assert_eq!(**module.get_manifest(), create_manifest());
+    assert_eq!(run_with_flow(&*module, b"abc", SyscallFlow::Continue), (Ok(b"cba".into()), 0));
+    let trap = SyscallFlow::Trap { message: "refused".into() };
+    assert_eq!(run_with_flow(&*module, b"abc", trap), (Err("refused".into()), 0));
+    assert_eq!(run_with_flow(&*module, b"xy", SyscallFlow::Yield), (Ok(b"yx".into()), 1));
+}
+
+#[test]
+fn memory_and_globals_carry_nothing_after_a_return_a_trap_or_growth() {
+    let module = load_module(
+        "(global $count (mut i32) (i32.const 5))",
+        "(global.set $count (i32.add (global.get $count) (i32.const 1)))
+         (i32.store8 (i32.const 0) (i32.add (i32.load8_u (i32.const 0)) (i32.const 1)))
+         (i32.store8 (i32.const 1) (global.get $count))
+         (i32.store8 (i32.const 2) (memory.size))
+         (if (i32.eq (local.get $length) (i32.const 1)) (then unreachable))
+         (if (i32.eq (local.get $length) (i32.const 2)) (then (drop (memory.grow (i32.const 1)))))
+         (call $write_output (i32.const 0) (i32.const 3))",
+    );
+    for previous_input in ["", "1", "22"] {
+        let previous_result = run_delivery(&*module, previous_input.as_bytes());
+        assert_eq!(previous_result.is_err(), previous_input == "1");
+        assert_eq!(run_delivery(&*module, b""), Ok(vec![1, 6, 1]));
+    }
+}
+
+#[test]
+fn endless_loops_yield_and_then_run_out_of_fuel() {
+    for iteration in [
+        "",
+        "(drop (call $syscall (i32.const 0) (i32.const 1000)))",
+        "(memory.fill (i32.const 0) (i32.const 1) (i32.const 8000))",
+    ] {
+        let module = load_module("", &format!("(loop $again {iteration} (br $again))"));
+        let (result, yield_count) = run_with_flow(&*module, b"", SyscallFlow::Continue);
+        assert_eq!(result, Err("out of fuel: the limit is total_fuel=1000000".into()));
+        assert!(yield_count >= 50, "iteration={iteration:?} yield_count={yield_count}");
+    }
+}
+
+#[test]
+fn bulk_memory_instructions_cost_fuel_in_proportion_to_their_length() {
+    let fill = "(memory.fill (i32.const 0) (i32.const 1) (i32.const 65536))";
+    let finish = "(loop) (call $write_output (i32.const 0) (i32.const 0))";
+    let module = load_module("", &(fill.repeat(1000) + finish));
+    assert!(run_delivery(&*module, b"").unwrap_err().starts_with("out of fuel"));
+}
+
+#[test]
+fn each_trap_names_its_cause() {
+    let write_output = "(call $write_output (i32.const 0) (i32.const 0))";
+    for (body, expected) in [
+        ("(call $read_input (i32.const 0)) (call $panic (i32.const 0) (i32.const 5))", "input"),
+        ("(drop (memory.grow (i32.const 4)))", "memory_bytes=327680 exceeds the limit of 262144"),
+        ("(call $deliver (i32.const 0))", "call stack exhausted"),
+        ("(call $read_input (i32.const 65535))", "outside guest memory"),
+        ("(drop (call $syscall (i32.const -1) (i32.const 2)))", "outside guest memory"),
+        ("(call $write_output (i32.const 0) (i32.const -1))", "exceeds the limit"),
+        (&write_output.repeat(2), "called twice"),
+        ("", "without calling write_output"),
+    ] {
+        let message = run_delivery(&*load_module("", body), b"input").unwrap_err();
+        assert!(message.contains(expected), "body={body:?} message={message:?}");
+    }
+}
+
+#[test]
+fn each_refused_module_names_its_cause() {
+    let valid = create_manifest();
+    let rootless = Manifest { root_kind: "Missing".into(), ..create_manifest() };
+    let repeated = Manifest { kinds: [&valid.kinds[..]; 2].concat(), ..create_manifest() };
+    let set_table = "(table.set (i32.const 0) (ref.null func))";
+    for (wasm, expected) in [
+        (b"plain text".to_vec(), "not a WebAssembly module"),
+        (assemble_module(&valid, "", "")[..40].to_vec(), "unexpected end"),
+        (vec![0; 9 << 20], "exceeds the limit"),
+        (wat::parse_str("(module)").unwrap(), "does not export `memory`"),
+        (wat::parse_str(r#"(module (memory (export "memory") 1))"#).unwrap(), "vatwork_describe"),
+        (wat::parse_str("(module (memory 65))").unwrap(), "page_count=65"),
+        (assemble_module(&valid, r#"(import "wasi" "exit" (func))"#, ""), "wasi::exit"),
+        (assemble_module(&valid, "(func $init) (start $init)", ""), "start function"),
+        (assemble_module(&valid, "(table 1 funcref)", set_table), "table.set"),
+        (assemble_module(&valid, "", "(data.drop 0)"), "data.drop"),
+        (assemble_module(&rootless, "", ""), "root_kind=\"Missing\""),
+        (assemble_module(&repeated, "", ""), "kind \"Root\" twice"),
+    ] {
+        let message = describe_module(&wasm).unwrap_err().message;
+        assert!(message.contains(expected), "expected={expected:?} message={message:?}");
+    }
+}
