@@ -1,0 +1,95 @@
+//! Frames from a client.
+
+use vatwork_types::{
+    SessionId, ShardId,
+    control::ControlRequest,
+    request::{RequestBody, ShardRequest},
+};
+
+use super::{MalformedMessage, Result, convert_field, decode_json, encode_json};
+use crate::{
+    ClientFrame, ClientRequest, MAX_FRAME_REQUEST_COUNT,
+    proto::{self, request::Body, session_request::Operation},
+};
+
+impl From<ClientFrame> for proto::ClientFrame {
+    fn from(frame: ClientFrame) -> Self {
+        let requests = frame
+            .requests
+            .into_iter()
+            .map(|(request_id, request)| proto::Request { request_id, body: Some(request.into()) });
+        Self { requests: requests.collect() }
+    }
+}
+
+impl TryFrom<proto::ClientFrame> for ClientFrame {
+    type Error = MalformedMessage;
+
+    fn try_from(frame: proto::ClientFrame) -> Result<Self> {
+        if frame.requests.len() > MAX_FRAME_REQUEST_COUNT {
+            let message = format!("a frame has more than {MAX_FRAME_REQUEST_COUNT} requests");
+            return Err(MalformedMessage(message));
+        }
+        let mut requests = Vec::with_capacity(frame.requests.len());
+        for request in frame.requests {
+            requests.push((request.request_id, convert_field(request.body, "Request.body")?));
+        }
+        Ok(Self { requests })
+    }
+}
+
+impl From<ClientRequest> for Body {
+    fn from(request: ClientRequest) -> Self {
+        match request {
+            ClientRequest::ImportName { session, name } => {
+                encode_session_request(session, Operation::ImportName(name))
+            }
+            ClientRequest::Routed(RequestBody::Shard(ShardId(shard), request)) => match request {
+                ShardRequest::OpenSession { key, idle_timeout_s } => {
+                    Self::OpenSession(proto::OpenSession { shard, key, idle_timeout_s })
+                }
+                ShardRequest::Session { session, operation } => {
+                    encode_session_request(session, operation.into())
+                }
+                ShardRequest::Inspect(query) => {
+                    Self::Inspect(proto::Inspect { shard, query_json: encode_json(&query) })
+                }
+            },
+            ClientRequest::Routed(RequestBody::Control(request)) => match request {
+                ControlRequest::PutModule { wasm } => Self::PutModule(wasm),
+                _ => Self::ControlJson(encode_json(&request)),
+            },
+        }
+    }
+}
+
+fn encode_session_request(session: SessionId, operation: Operation) -> Body {
+    Body::Session(proto::SessionRequest {
+        session: Some(session.into()),
+        operation: Some(operation),
+    })
+}
+
+impl TryFrom<Body> for ClientRequest {
+    type Error = MalformedMessage;
+
+    fn try_from(body: Body) -> Result<Self> {
+        Ok(Self::Routed(match body {
+            Body::Session(request) => return request.try_into(),
+            Body::OpenSession(proto::OpenSession { shard, key, idle_timeout_s }) => {
+                RequestBody::Shard(
+                    ShardId(shard),
+                    ShardRequest::OpenSession { key, idle_timeout_s },
+                )
+            }
+            Body::Inspect(proto::Inspect { shard, query_json }) => {
+                let query = decode_json(&query_json, "Inspect.query_json")?;
+                RequestBody::Shard(ShardId(shard), ShardRequest::Inspect(query))
+            }
+            Body::PutModule(wasm) => RequestBody::Control(ControlRequest::PutModule { wasm }),
+            Body::ControlJson(text) => {
+                RequestBody::Control(decode_json(&text, "Request.control_json")?)
+            }
+        }))
+    }
+}

@@ -1,0 +1,134 @@
+//! Frames from a node.
+
+use vatwork_types::{
+    NodeId, ShardId,
+    control::ControlResponse,
+    request::{RequestError, Response},
+};
+
+use super::{MalformedMessage, Result, convert_field, decode_json, encode_json, require_field};
+use crate::{
+    RouteUpdate, ServerFrame,
+    proto::{self, Empty, refusal::Kind, response::Body},
+};
+
+impl From<ServerFrame> for proto::ServerFrame {
+    fn from(frame: ServerFrame) -> Self {
+        let responses = frame.responses.into_iter().map(|(request_id, response)| proto::Response {
+            request_id,
+            body: Some(response.into()),
+        });
+        let route_updates = frame.route_updates.into_iter().map(|update| proto::RouteUpdate {
+            shard: update.shard.0,
+            leader: update.leader.map(|node| node.0),
+            is_reset: update.is_reset,
+        });
+        Self {
+            responses: responses.collect(),
+            route_updates: route_updates.collect(),
+            topology_version: frame.topology_version,
+        }
+    }
+}
+
+impl TryFrom<proto::ServerFrame> for ServerFrame {
+    type Error = MalformedMessage;
+
+    fn try_from(frame: proto::ServerFrame) -> Result<Self> {
+        let mut responses = Vec::with_capacity(frame.responses.len());
+        for response in frame.responses {
+            responses.push((response.request_id, convert_field(response.body, "Response.body")?));
+        }
+        let route_updates = frame.route_updates.into_iter().map(|update| RouteUpdate {
+            shard: ShardId(update.shard),
+            leader: update.leader.map(NodeId),
+            is_reset: update.is_reset,
+        });
+        let topology_version = frame.topology_version;
+        Ok(Self { responses, route_updates: route_updates.collect(), topology_version })
+    }
+}
+
+impl From<Response> for Body {
+    fn from(response: Response) -> Self {
+        match response {
+            Response::Done => Self::Done(Empty {}),
+            Response::SessionOpened { session, next_sequence } => {
+                let session = Some(session.into());
+                Self::SessionOpened(proto::SessionOpened { session, next_sequence })
+            }
+            Response::Imported(name) => Self::Imported(name.into()),
+            Response::Identified(component) => Self::Identified(component.into()),
+            Response::Accepted { promise } => {
+                Self::Accepted(proto::Accepted { promise: promise.map(Into::into) })
+            }
+            Response::Settled(Ok(value)) => Self::Fulfilled(value.into()),
+            Response::Settled(Err(rejection)) => Self::Rejected(rejection.into()),
+            Response::Report(report) => Self::ReportJson(encode_json(&report)),
+            Response::Control(response) => match *response {
+                ControlResponse::Module(wasm) => Self::Module(wasm),
+                response => Self::ControlJson(encode_json(&response)),
+            },
+            Response::Refused(error) => Self::Refused(proto::Refusal { kind: Some(error.into()) }),
+        }
+    }
+}
+
+impl TryFrom<Body> for Response {
+    type Error = MalformedMessage;
+
+    fn try_from(body: Body) -> Result<Self> {
+        Ok(match body {
+            Body::Done(_) => Self::Done,
+            Body::SessionOpened(opened) => Self::SessionOpened {
+                session: require_field(opened.session, "SessionOpened.session")?.into(),
+                next_sequence: opened.next_sequence,
+            },
+            Body::Imported(name) => Self::Imported(name.try_into()?),
+            Body::Identified(component) => Self::Identified(component.into()),
+            Body::Accepted(accepted) => {
+                Self::Accepted { promise: accepted.promise.map(TryInto::try_into).transpose()? }
+            }
+            Body::Fulfilled(value) => Self::Settled(Ok(value.try_into()?)),
+            Body::Rejected(rejection) => Self::Settled(Err(rejection.try_into()?)),
+            Body::ReportJson(text) => Self::Report(decode_json(&text, "Response.report_json")?),
+            Body::Module(wasm) => Self::Control(Box::new(ControlResponse::Module(wasm))),
+            Body::ControlJson(text) => Self::Control(decode_json(&text, "Response.control_json")?),
+            Body::Refused(refusal) => {
+                Self::Refused(require_field(refusal.kind, "Refusal.kind")?.into())
+            }
+        })
+    }
+}
+
+impl From<RequestError> for Kind {
+    fn from(error: RequestError) -> Self {
+        match error {
+            RequestError::Overloaded { retry_after_ms } => {
+                Self::OverloadedRetryAfterMs(retry_after_ms)
+            }
+            RequestError::OutOfSequence { expected } => Self::OutOfSequenceExpected(expected),
+            RequestError::UnknownSession { session } => Self::UnknownSession(session.into()),
+            RequestError::NoStoredResult => Self::NoStoredResult(Empty {}),
+            RequestError::Invalid { message } => Self::Invalid(message),
+            RequestError::NotFound { message } => Self::NotFound(message),
+            RequestError::Conflict { message } => Self::Conflict(message),
+            RequestError::PermissionDenied { message } => Self::PermissionDenied(message),
+        }
+    }
+}
+
+impl From<Kind> for RequestError {
+    fn from(kind: Kind) -> Self {
+        match kind {
+            Kind::OverloadedRetryAfterMs(retry_after_ms) => Self::Overloaded { retry_after_ms },
+            Kind::OutOfSequenceExpected(expected) => Self::OutOfSequence { expected },
+            Kind::UnknownSession(session) => Self::UnknownSession { session: session.into() },
+            Kind::NoStoredResult(_) => Self::NoStoredResult,
+            Kind::Invalid(message) => Self::Invalid { message },
+            Kind::NotFound(message) => Self::NotFound { message },
+            Kind::Conflict(message) => Self::Conflict { message },
+            Kind::PermissionDenied(message) => Self::PermissionDenied { message },
+        }
+    }
+}

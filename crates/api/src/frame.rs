@@ -1,0 +1,121 @@
+//! The frames of a client's stream, in the types of the cores.
+
+use vatwork_abi::{Value, limits::MAX_MODULE_BYTES};
+use vatwork_types::{
+    NodeId, SessionId, ShardId,
+    control::{ControlRequest, ControlResponse},
+    request::{RequestBody, Response, ShardRequest},
+    session::{Command, SessionOperation},
+};
+
+/// Most requests in one [`ClientFrame`].
+pub const MAX_FRAME_REQUEST_COUNT: usize = 4096;
+/// A sender adds nothing to a frame whose estimated size has reached this.
+pub const TARGET_FRAME_BYTES: usize = 256 << 10;
+/// Largest encoded [`ClientFrame`].
+pub const MAX_FRAME_BYTES: usize = MAX_MODULE_BYTES + (1 << 20);
+
+/// Estimated size of a request or response apart from its values.
+const ENVELOPE_BYTES: usize = 128;
+/// Estimated size of a report or of a page from the control group.
+const REPORT_BYTES: usize = 64 << 10;
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum ClientRequest {
+    /// Passed to the group's leader.
+    Routed(RequestBody),
+    /// The gateway checks the token's grant, resolves `name` and imports that component's root.
+    ImportName { session: SessionId, name: String },
+}
+
+/// Requests with their request IDs. An empty frame is a ping.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct ClientFrame {
+    pub requests: Vec<(u64, ClientRequest)>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct ServerFrame {
+    /// Responses with the IDs of their requests.
+    pub responses: Vec<(u64, Response)>,
+    pub route_updates: Vec<RouteUpdate>,
+    pub topology_version: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RouteUpdate {
+    pub shard: ShardId,
+    pub leader: Option<NodeId>,
+    /// Requests or responses may have been lost, so the client must resend what is unanswered.
+    pub is_reset: bool,
+}
+
+impl ClientRequest {
+    pub fn from_operation(session: SessionId, operation: SessionOperation) -> Self {
+        Self::Routed(RequestBody::Shard(
+            session.shard,
+            ShardRequest::Session { session, operation },
+        ))
+    }
+
+    /// The group whose leader answers this request.
+    pub fn get_shard(&self) -> ShardId {
+        match self {
+            Self::Routed(body) => body.get_shard(),
+            Self::ImportName { session, .. } => session.shard,
+        }
+    }
+
+    /// An approximate size in bytes, for bounding frames and queues.
+    pub fn estimate_size(&self) -> usize {
+        let payload_bytes = match self {
+            Self::Routed(RequestBody::Shard(_, ShardRequest::Session { operation, .. })) => {
+                estimate_operation_size(operation)
+            }
+            Self::Routed(RequestBody::Control(ControlRequest::PutModule { wasm })) => wasm.len(),
+            Self::ImportName { name, .. } => name.len(),
+            Self::Routed(_) => 0,
+        };
+        ENVELOPE_BYTES + payload_bytes
+    }
+}
+
+fn estimate_operation_size(operation: &SessionOperation) -> usize {
+    match operation {
+        SessionOperation::Submit { command, .. } => match command {
+            Command::Call { method, arguments, .. } | Command::Send { method, arguments, .. } => {
+                method.len() + estimate_value_size(arguments)
+            }
+            Command::Release { names } => size_of_val(names.as_slice()),
+            _ => 0,
+        },
+        SessionOperation::DiscardResults(ranges) => size_of_val(ranges.as_slice()),
+        _ => 0,
+    }
+}
+
+/// An approximate size in bytes, for bounding frames and queues.
+pub fn estimate_response_size(response: &Response) -> usize {
+    let payload_bytes = match response {
+        Response::Settled(Ok(value)) => estimate_value_size(value),
+        Response::Settled(Err(rejection)) => std::iter::once(&rejection.reason)
+            .chain(&rejection.causes)
+            .map(|reason| match reason {
+                vatwork_abi::Reason::Failed { error } => estimate_value_size(error),
+                _ => ENVELOPE_BYTES,
+            })
+            .sum(),
+        Response::Control(response) => match &**response {
+            ControlResponse::Module(wasm) => wasm.len(),
+            ControlResponse::Component(_) => 0,
+            _ => REPORT_BYTES,
+        },
+        Response::Report(_) => REPORT_BYTES,
+        _ => 0,
+    };
+    ENVELOPE_BYTES + payload_bytes
+}
+
+fn estimate_value_size(value: &Value) -> usize {
+    value.body.len() + size_of_val(value.slots.as_slice())
+}

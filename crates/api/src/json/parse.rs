@@ -1,0 +1,150 @@
+//! JSON to CBOR.
+
+use base64::Engine;
+use cbor4ii::core::{
+    enc::Encode,
+    types::{Array, Bytes, Map, Null},
+    utils::BufWriter,
+};
+use jiter::JsonValue;
+use vatwork_abi::{
+    Value,
+    limits::{MAX_BODY_BYTES, MAX_NESTING_DEPTH, MAX_SLOT_COUNT},
+};
+
+use super::{
+    BASE64, BYTES_MARKER, FLOAT_MARKER, MAP_MARKER, MAX_JSON_BYTES, REFERENCE_MARKER,
+    TranscodeError::{self, InvalidJson},
+};
+
+type Result<T = ()> = std::result::Result<T, TranscodeError>;
+
+/// Converts `json` to a value whose slots are the texts of its `$ref` markers.
+pub fn parse_json(json: &[u8]) -> Result<Value<String>> {
+    check_limit("json_bytes", json.len(), MAX_JSON_BYTES)?;
+    let document =
+        JsonValue::parse(json, false).map_err(|error| InvalidJson(error.description(json)))?;
+    let body = BufWriter::new(Vec::with_capacity(json.len()));
+    let mut encoder = Encoder { body, slots: Vec::new() };
+    encoder.write_value(&document, 0)?;
+    let value = Value { body: encoder.body.into_inner(), slots: encoder.slots };
+    check_limit("body_bytes", value.body.len(), MAX_BODY_BYTES)?;
+    check_limit("slot_count", value.slots.len(), MAX_SLOT_COUNT)?;
+    Ok(value)
+}
+
+fn check_limit(parameter: &'static str, value: usize, limit: usize) -> Result {
+    if value > limit {
+        return Err(TranscodeError::TooLarge { parameter, value, limit });
+    }
+    Ok(())
+}
+
+const INFALLIBLE_WRITE: &str = "writing to memory does not fail";
+
+/// `depth` is the number of arrays and maps around the item being written.
+struct Encoder {
+    body: BufWriter,
+    slots: Vec<String>,
+}
+
+impl Encoder {
+    fn write_scalar(&mut self, scalar: impl Encode) {
+        scalar.encode(&mut self.body).expect(INFALLIBLE_WRITE);
+    }
+
+    fn begin_map(&mut self, entry_count: usize, depth: usize) -> Result {
+        Map::bounded(entry_count, &mut self.body).expect(INFALLIBLE_WRITE);
+        check_limit("nesting_depth", depth + 1, MAX_NESTING_DEPTH)
+    }
+
+    fn write_value(&mut self, value: &JsonValue, depth: usize) -> Result {
+        match value {
+            JsonValue::Null => self.write_scalar(Null),
+            JsonValue::Bool(flag) => self.write_scalar(flag),
+            JsonValue::Int(integer) => self.write_scalar(integer),
+            JsonValue::BigInt(integer) => {
+                match (u128::try_from(integer), i128::try_from(integer)) {
+                    (Ok(unsigned), _) => self.write_scalar(unsigned),
+                    (_, Ok(signed)) => self.write_scalar(signed),
+                    _ => return Err(InvalidJson(format!("integer {integer} exceeds 128 bits"))),
+                }
+            }
+            JsonValue::Float(float) if float.is_finite() => self.write_scalar(float),
+            JsonValue::Float(_) => {
+                return Err(InvalidJson("a number exceeds the range of a 64-bit float".into()));
+            }
+            JsonValue::Str(text) => self.write_scalar(&**text),
+            JsonValue::Array(elements) => {
+                check_limit("nesting_depth", depth + 1, MAX_NESTING_DEPTH)?;
+                Array::bounded(elements.len(), &mut self.body).expect(INFALLIBLE_WRITE);
+                elements.iter().try_for_each(|element| self.write_value(element, depth + 1))?;
+            }
+            JsonValue::Object(entries) => match entries.as_slice() {
+                [(key, content)] if is_marker(key) => self.write_marker(key, content, depth)?,
+                entries => {
+                    self.begin_map(entries.len(), depth)?;
+                    for (key, value) in entries {
+                        self.write_scalar(unescape_key(key)?);
+                        self.write_value(value, depth + 1)?;
+                    }
+                }
+            },
+        }
+        Ok(())
+    }
+
+    fn write_marker(&mut self, marker: &str, content: &JsonValue, depth: usize) -> Result {
+        let describe_error =
+            |error: &dyn std::fmt::Display| InvalidJson(format!("{marker}: {error}"));
+        match (marker, content) {
+            (REFERENCE_MARKER, JsonValue::Str(text)) => {
+                self.begin_map(1, depth)?;
+                self.write_scalar(Null);
+                self.write_scalar(self.slots.len() as u64);
+                self.slots.push(text.to_string());
+            }
+            (BYTES_MARKER, JsonValue::Str(text)) => {
+                let bytes = BASE64.decode(&**text).map_err(|error| describe_error(&error))?;
+                self.write_scalar(Bytes(bytes.as_slice()));
+            }
+            (FLOAT_MARKER, JsonValue::Str(text)) => {
+                self.write_scalar(text.parse::<f64>().map_err(|error| describe_error(&error))?);
+            }
+            (MAP_MARKER, JsonValue::Array(pairs)) => self.write_pairs(pairs, depth)?,
+            (REFERENCE_MARKER | BYTES_MARKER | FLOAT_MARKER, _) => {
+                return Err(describe_error(&"expected a string"));
+            }
+            (MAP_MARKER, _) => return Err(describe_error(&"expected an array")),
+            _ => return Err(describe_reserved_key(marker)),
+        }
+        Ok(())
+    }
+
+    fn write_pairs(&mut self, pairs: &[JsonValue], depth: usize) -> Result {
+        self.begin_map(pairs.len(), depth)?;
+        pairs.iter().try_for_each(|pair| match pair {
+            JsonValue::Array(pair) if pair.len() == 2 => {
+                pair.iter().try_for_each(|element| self.write_value(element, depth + 1))
+            }
+            _ => Err(InvalidJson(format!("{MAP_MARKER}: expected [key, value] pairs"))),
+        })
+    }
+}
+
+fn is_marker(key: &str) -> bool {
+    key.starts_with('$') && !key.starts_with("$$")
+}
+
+fn unescape_key(key: &str) -> Result<&str> {
+    if is_marker(key) {
+        return Err(describe_reserved_key(key));
+    }
+    Ok(key.strip_prefix('$').unwrap_or(key))
+}
+
+fn describe_reserved_key(key: &str) -> TranscodeError {
+    InvalidJson(format!(
+        "key {key:?} is not a marker that is its object's only key; write $$ for a leading $"
+    ))
+}

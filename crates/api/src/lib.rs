@@ -1,0 +1,18 @@
+//! What clients and the gateway share: frames and their gRPC form, JSON transcoding of values,
+//! tokens and the client's configuration file.
+
+mod config;
+mod convert;
+mod frame;
+pub mod json;
+pub mod proto;
+pub mod token;
+mod topology;
+
+pub use config::*;
+pub use convert::MalformedMessage;
+pub use frame::*;
+pub use topology::*;
+
+/// The DNS name in every node's certificate, which clients verify whatever address they dial.
+pub const TLS_SERVER_NAME: &str = "vatwork";
