@@ -1,0 +1,91 @@
+//! The codec's error, which locates the offending field.
+
+use std::fmt;
+
+use crate::limits::MAX_NESTING_DEPTH;
+
+/// A body does not match the Rust type, or the type cannot be encoded. The text starts with the
+/// field's path, as in `legs[1].amount: invalid type: string, expected u64`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct CodecError(Box<Details>);
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+struct Details {
+    path: String,
+    message: String,
+}
+
+impl CodecError {
+    #[cold]
+    pub(super) fn new(message: &dyn fmt::Display) -> Self {
+        Self(Box::new(Details { path: String::new(), message: message.to_string() }))
+    }
+
+    #[cold]
+    pub(super) fn from_excess_nesting() -> Self {
+        Self::new(&format_args!("nesting exceeds max_depth={MAX_NESTING_DEPTH}"))
+    }
+
+    #[cold]
+    pub(super) fn prepend_path(mut self, segment: fmt::Arguments<'_>) -> Self {
+        self.0.path = format!("{segment}{}", self.0.path);
+        self
+    }
+}
+
+impl fmt::Display for CodecError {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Details { path, message } = &*self.0;
+        match path.strip_prefix('.').unwrap_or(path) {
+            "" => formatter.write_str(message),
+            path => write!(formatter, "{path}: {message}"),
+        }
+    }
+}
+
+impl std::error::Error for CodecError {}
+
+impl serde::ser::Error for CodecError {
+    fn custom<T: fmt::Display>(message: T) -> Self {
+        Self::new(&message)
+    }
+}
+
+impl serde::de::Error for CodecError {
+    fn custom<T: fmt::Display>(message: T) -> Self {
+        Self::new(&message)
+    }
+
+    #[cold]
+    fn invalid_type(actual: serde::de::Unexpected<'_>, expected: &dyn serde::de::Expected) -> Self {
+        Self::new(&format_args!("invalid type: {}, expected {expected}", describe_item(actual)))
+    }
+
+    #[cold]
+    fn invalid_value(
+        actual: serde::de::Unexpected<'_>,
+        expected: &dyn serde::de::Expected,
+    ) -> Self {
+        Self::new(&format_args!("invalid value: {}, expected {expected}", describe_item(actual)))
+    }
+}
+
+/// Replaces `Unexpected`'s `Display`, which would link float formatting into every guest and copy
+/// strings of any length into the message.
+fn describe_item(item: serde::de::Unexpected<'_>) -> String {
+    use serde::de::Unexpected;
+    let description = match item {
+        Unexpected::Unsigned(integer) => return format!("integer {integer}"),
+        Unexpected::Signed(integer) => return format!("integer {integer}"),
+        Unexpected::Bool(_) => "boolean",
+        Unexpected::Float(_) => "floating-point number",
+        Unexpected::Char(_) | Unexpected::Str(_) => "string",
+        Unexpected::Bytes(_) => "byte string",
+        Unexpected::Unit | Unexpected::Option => "null",
+        Unexpected::Seq => "array",
+        Unexpected::Map => "map",
+        Unexpected::Other(description) => description,
+        _ => "enum variant",
+    };
+    description.to_owned()
+}
