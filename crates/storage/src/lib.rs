@@ -7,6 +7,8 @@
 mod log;
 mod memory_log;
 mod memory_state;
+#[cfg(feature = "rocksdb")]
+pub mod rocks;
 mod state;
 
 pub use log::{EntryKind, LogEntry, LogRecord, LogSequence, LogStore, StoredReplica};

@@ -1,0 +1,247 @@
+//! A [`StateStore`] on one RocksDB column family with the write-ahead log disabled. Memtables are
+//! flushed in order, so a crash keeps a prefix of the writes.
+//!
+//! | Key | Value |
+//! |---|---|
+//! | shard (4 bytes, big-endian), 0 | `AppliedState` in postcard |
+//! | shard, 1, row key | row value |
+
+use std::{
+    ops::ControlFlow,
+    path::Path,
+    sync::{
+        Arc,
+        mpsc::{self, SyncSender},
+    },
+    thread::{self, JoinHandle},
+};
+
+use bytes::Bytes;
+use rocksdb::{
+    BlockBasedOptions, Cache, DB, DBCompressionType, DataBlockIndexType, Options, ReadOptions,
+    ReadTier, Snapshot, WriteBatch, WriteOptions,
+};
+use vatwork_types::{
+    ShardId,
+    state::{RowVisitor, StateReader, Write, WriteSet},
+};
+
+use super::{
+    database::{OpenError, OpenMode, build_common_options, open_database, scan_rows},
+    failure::{exit_on_corruption, unwrap_or_exit},
+};
+use crate::{AppliedState, SnapshotReader, StateStore};
+
+const APPLIED_TAG: u8 = 0;
+const ROW_TAG: u8 = 1;
+/// Above every key of a shard.
+const END_TAG: u8 = 2;
+const PREFIX_BYTES: usize = 5;
+
+#[derive(Clone, Copy, Debug)]
+pub struct StateOptions {
+    pub cache_bytes: usize,
+    pub memtable_bytes: usize,
+}
+
+/// Dropping the store and all of its readers flushes it.
+pub struct RocksState {
+    database: Arc<DB>,
+    write_options: WriteOptions,
+    /// Even starting a flush can wait for earlier ones, so a separate thread does it.
+    flusher: Option<(SyncSender<()>, JoinHandle<()>)>,
+}
+
+impl RocksState {
+    pub fn open(
+        directory: &Path,
+        mode: OpenMode,
+        options: StateOptions,
+    ) -> Result<Self, OpenError> {
+        let database = Arc::new(open_database(directory, build_options(options), mode)?);
+        let mut write_options = WriteOptions::default();
+        write_options.disable_wal(true);
+        Ok(Self { flusher: Some(start_flusher(database.clone())), database, write_options })
+    }
+
+    fn encode_write_sets(&self, shard: ShardId, write_sets: &[impl AsRef<[u8]>]) -> WriteBatch {
+        let byte_count: usize = write_sets.iter().map(|write_set| write_set.as_ref().len()).sum();
+        let mut batch = WriteBatch::with_capacity_bytes(byte_count + byte_count / 4 + 128);
+        let mut key_buffer = encode_key(shard, ROW_TAG, &[]);
+        let mut add_write = |write: Write<'_>| {
+            let (Write::Put { key, .. }
+            | Write::Delete { key }
+            | Write::DeleteRange { start: key, .. }) = write;
+            key_buffer.truncate(PREFIX_BYTES);
+            key_buffer.extend_from_slice(key);
+            match write {
+                Write::Put { value, .. } => batch.put(&key_buffer, value),
+                Write::Delete { .. } => batch.delete(&key_buffer),
+                Write::DeleteRange { start, end } if start < end => {
+                    batch.delete_range(&key_buffer, &encode_key(shard, ROW_TAG, end));
+                }
+                Write::DeleteRange { .. } => {}
+            }
+        };
+        for write_set in write_sets {
+            if let Err(error) = WriteSet::visit_writes(write_set.as_ref(), &mut add_write) {
+                exit_on_corruption(&self.database, error);
+            }
+        }
+        batch
+    }
+
+    fn write_batch(&self, batch: WriteBatch) {
+        unwrap_or_exit(&self.database, self.database.write_opt(batch, &self.write_options));
+    }
+
+    fn read_applied_state(&self, shard: ShardId, tier: ReadTier) -> Option<AppliedState> {
+        let mut options = ReadOptions::default();
+        options.set_read_tier(tier);
+        let result = self.database.get_pinned_opt(encode_key(shard, APPLIED_TAG, &[]), &options);
+        let applied = postcard::from_bytes(&unwrap_or_exit(&self.database, result)?);
+        Some(applied.unwrap_or_else(|error| exit_on_corruption(&self.database, error)))
+    }
+}
+
+impl Drop for RocksState {
+    fn drop(&mut self) {
+        if let Some((requests, flush_thread)) = self.flusher.take() {
+            drop(requests);
+            flush_thread.join().expect("the flush thread must not panic");
+        }
+    }
+}
+
+fn build_options(sizes: StateOptions) -> Options {
+    let mut options = build_common_options();
+    options.set_write_buffer_size(sizes.memtable_bytes);
+    options.set_target_file_size_base(32 << 20);
+    options.set_max_bytes_for_level_base(4 * sizes.memtable_bytes as u64);
+    options.set_memtable_prefix_bloom_ratio(0.02);
+    options.set_memtable_whole_key_filtering(true);
+    // Level 0 is short-lived; the last element applies to every deeper level.
+    options.set_compression_per_level(&[DBCompressionType::None, DBCompressionType::Lz4]);
+    let mut table_options = BlockBasedOptions::default();
+    // Indexes and filters stay outside the cache, so a read of a missing key needs no block.
+    table_options.set_block_cache(&Cache::new_lru_cache(sizes.cache_bytes));
+    table_options.set_bloom_filter(10.0, false);
+    table_options.set_data_block_index_type(DataBlockIndexType::BinaryAndHash);
+    options.set_block_based_table_factory(&table_options);
+    options
+}
+
+fn start_flusher(database: Arc<DB>) -> (SyncSender<()>, JoinHandle<()>) {
+    let (sender, requests) = mpsc::sync_channel(1);
+    let flush_thread = thread::Builder::new()
+        .name("state-flusher".to_owned())
+        .spawn(move || requests.iter().for_each(|()| unwrap_or_exit(&database, database.flush())))
+        .expect("the flush thread must start");
+    (sender, flush_thread)
+}
+
+fn encode_key(shard: ShardId, tag: u8, suffix: &[u8]) -> Vec<u8> {
+    [&shard.0.to_be_bytes()[..], &[tag], suffix].concat()
+}
+
+impl StateStore for RocksState {
+    fn apply_write_sets(&self, shard: ShardId, write_sets: &[Bytes], applied: &AppliedState) {
+        let mut batch = self.encode_write_sets(shard, write_sets);
+        let value = postcard::to_stdvec(applied).expect("writing to a Vec cannot fail");
+        batch.put(encode_key(shard, APPLIED_TAG, &[]), value);
+        self.write_batch(batch);
+    }
+
+    fn get_applied_state(&self, shard: ShardId) -> Option<AppliedState> {
+        self.read_applied_state(shard, ReadTier::All)
+    }
+
+    fn create_reader(&self, shard: ShardId) -> Box<dyn StateReader + Send> {
+        Box::new(RocksReader {
+            database: self.database.clone(),
+            shard,
+            options: ReadOptions::default(),
+        })
+    }
+
+    fn get_flushed_index(&self, shard: ShardId) -> u64 {
+        self.read_applied_state(shard, ReadTier::Persisted).map_or(0, |applied| applied.index)
+    }
+
+    fn request_flush(&self) {
+        if let Some((requests, _)) = &self.flusher {
+            // A full channel holds a request that has not started, which covers this one.
+            let _ = requests.try_send(());
+        }
+    }
+
+    fn open_snapshot(&self, shard: ShardId) -> Box<dyn SnapshotReader> {
+        let snapshot = OwnedSnapshot::new(self.database.clone(), |database| database.snapshot());
+        Box::new(RocksSnapshot { snapshot, shard, next_key: encode_key(shard, ROW_TAG, &[]) })
+    }
+
+    fn write_snapshot_chunk(&self, shard: ShardId, chunk: &[u8]) {
+        self.write_batch(self.encode_write_sets(shard, &[chunk]));
+    }
+
+    fn clear_shard(&self, shard: ShardId) {
+        let mut batch = WriteBatch::default();
+        batch.delete_range(encode_key(shard, APPLIED_TAG, &[]), encode_key(shard, END_TAG, &[]));
+        self.write_batch(batch);
+    }
+}
+
+struct RocksReader {
+    database: Arc<DB>,
+    shard: ShardId,
+    options: ReadOptions,
+}
+
+impl StateReader for RocksReader {
+    fn get(&self, key: &[u8]) -> Option<Vec<u8>> {
+        let result = self.database.get_opt(encode_key(self.shard, ROW_TAG, key), &self.options);
+        unwrap_or_exit(&self.database, result)
+    }
+
+    fn scan(&self, start: &[u8], end: &[u8], visit: &mut RowVisitor<'_>) {
+        let keys = encode_key(self.shard, ROW_TAG, start)..encode_key(self.shard, ROW_TAG, end);
+        scan_rows(&self.database, ReadOptions::default(), keys, |key, value| {
+            visit(&key[PREFIX_BYTES..], value)
+        });
+    }
+}
+
+self_cell::self_cell! {
+    struct OwnedSnapshot {
+        owner: Arc<DB>,
+        #[covariant]
+        dependent: Snapshot,
+    }
+}
+
+/// Uses a new iterator for each chunk, because an open iterator keeps flushed memtables in memory.
+struct RocksSnapshot {
+    snapshot: OwnedSnapshot,
+    shard: ShardId,
+    next_key: Vec<u8>,
+}
+
+impl SnapshotReader for RocksSnapshot {
+    fn read_chunk(&mut self, max_bytes: usize) -> Option<Bytes> {
+        let mut options = ReadOptions::default();
+        options.set_snapshot(self.snapshot.borrow_dependent());
+        options.fill_cache(false);
+        let end_key = encode_key(self.shard, END_TAG, &[]);
+        let keys = std::mem::replace(&mut self.next_key, end_key.clone())..end_key;
+        let mut chunk = WriteSet::default();
+        scan_rows(self.snapshot.borrow_owner(), options, keys, |key, value| {
+            chunk.push(Write::Put { key: &key[PREFIX_BYTES..], value });
+            if chunk.as_bytes().len() < max_bytes {
+                return ControlFlow::Continue(());
+            }
+            self.next_key = [key, &[0]].concat();
+            ControlFlow::Break(())
+        });
+        (!chunk.is_empty()).then(|| chunk.into_bytes())
+    }
+}
