@@ -1,0 +1,77 @@
+//! Network addresses in configuration files.
+
+use std::{fmt, num::NonZeroU16, str::FromStr};
+
+use rustls::pki_types::ServerName;
+use serde::{Deserialize, Serialize};
+
+/// `HOST:PORT`, where `HOST` is a DNS name, an IPv4 address or a bracketed IPv6 address. A name is
+/// resolved at each use.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(try_from = "String")]
+pub struct Address(String);
+
+#[derive(Debug, thiserror::Error)]
+#[error("address={0:?} is not HOST:PORT with a port from 1 to 65535")]
+pub struct InvalidAddress(String);
+
+impl Address {
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
+
+    /// The host, without the brackets of an IPv6 address.
+    pub fn get_host(&self) -> &str {
+        parse_host(&self.0).expect("the address was validated at construction")
+    }
+}
+
+fn parse_host(address: &str) -> Option<&str> {
+    let (host, port) = address.rsplit_once(':')?;
+    port.parse::<NonZeroU16>().ok()?;
+    let host = if host.contains(':') { host.strip_prefix('[')?.strip_suffix(']')? } else { host };
+    ServerName::try_from(host).is_ok().then_some(host)
+}
+
+impl TryFrom<String> for Address {
+    type Error = InvalidAddress;
+
+    fn try_from(text: String) -> Result<Self, InvalidAddress> {
+        if parse_host(&text).is_some() { Ok(Self(text)) } else { Err(InvalidAddress(text)) }
+    }
+}
+
+impl FromStr for Address {
+    type Err = InvalidAddress;
+
+    fn from_str(text: &str) -> Result<Self, InvalidAddress> {
+        text.to_owned().try_into()
+    }
+}
+
+impl fmt::Display for Address {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(formatter)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn host_is_a_name_or_an_ip_address() {
+        for (text, expected) in
+            [("db-1.example:7", "db-1.example"), ("127.0.0.1:7", "127.0.0.1"), ("[::1]:7", "::1")]
+        {
+            assert_eq!(text.parse::<Address>().unwrap().get_host(), expected);
+        }
+    }
+
+    #[test]
+    fn malformed_address_is_refused() {
+        for text in ["", "host", ":7", "host:0", "host:65536", "::1:7", "a b:7", "http://host:7"] {
+            assert!(text.parse::<Address>().is_err(), "{text}");
+        }
+    }
+}

@@ -1,0 +1,3 @@
+//! Connections between nodes.
+
+pub(crate) mod handshake;

@@ -1,0 +1,3 @@
+//! The store in a data directory.
+
+pub const STORE_DIRECTORY_NAME: &str = "store";
