@@ -31,6 +31,13 @@ const KIND_PREFIXES: [(NameKind, &str); 7] = [
     (NameKind::Timer, "timer"),
 ];
 
+impl NameKind {
+    /// The inverse of `kind as u8`. Panics if no kind has that index.
+    pub const fn from_index(index: u8) -> Self {
+        KIND_PREFIXES[index as usize].0
+    }
+}
+
 impl fmt::Display for NameKind {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str(KIND_PREFIXES[*self as usize].1)

@@ -1,0 +1,166 @@
+//! Durable continuations: watchers, joins and timers.
+
+use std::{marker::PhantomData, time::Duration};
+
+use serde::{Deserialize, Serialize};
+use vatwork_abi::{
+    self as abi, LocalName, NameKind, Record, Syscall,
+    codec::{Slot, decode_value},
+};
+
+use crate::{
+    AnyRef, Data, Outcome, Promise, Reason, Reference, Rejection,
+    data::implement_named_data,
+    environment::get_environment,
+    name::Name,
+    record::encode_record,
+    runtime::host::{invoke_syscall, request_flag, request_name},
+};
+
+/// A handler's name and context, ready to be attached to a source of `Input`.
+#[must_use = "pass the handler to watch() or set_timer()"]
+pub struct Handler<Input> {
+    name: &'static str,
+    context: Record,
+    input_type: PhantomData<fn(Input)>,
+}
+
+impl<Input> Handler<Input> {
+    #[doc(hidden)]
+    pub fn new(name: &'static str, object: Option<AnyRef>, context: &impl Data) -> Self {
+        // The root is implicit, which saves a reference count update for each watcher.
+        let object = object.map(AnyRef::get_local_name);
+        let retained = object.filter(|&object| object != get_environment().root).map(Slot);
+        Self { name, context: encode_record(retained.as_slice(), context), input_type: PhantomData }
+    }
+
+    pub(crate) fn watch_promises(self, promises: Vec<LocalName>) {
+        if promises.is_empty() {
+            self.start_timer(0);
+        } else {
+            let Self { name, context, .. } = self;
+            invoke_syscall(Syscall::Watch { promises, handler: name.into(), context });
+        }
+    }
+
+    fn start_timer(self, delay_us: u64) -> Timer {
+        let Self { name, context, .. } = self;
+        Timer(Name(request_name(Syscall::SetTimer { delay_us, handler: name.into(), context })))
+    }
+}
+
+/// A durable timer. It can be stored but not sent, and dropping it does not cancel it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Timer(Name<{ NameKind::Timer as u8 }>);
+
+implement_named_data!(Timer);
+
+impl Timer {
+    /// Returns whether the timer was still pending.
+    pub fn cancel(self) -> bool {
+        request_flag(Syscall::CancelTimer { timer: self.0.0 })
+    }
+}
+
+/// Runs a `#[timer]` handler once, after `delay`, despite crashes and upgrades.
+pub fn set_timer(delay: Duration, handler: Handler<()>) -> Timer {
+    handler.start_timer(delay.as_micros().try_into().unwrap_or(u64::MAX))
+}
+
+/// The last parameter of a `#[handler]`.
+#[diagnostic::on_unimplemented(
+    message = "a handler's last parameter cannot be `{Self}`",
+    note = "use Outcome<T>, a tuple of outcomes or Vec<Outcome<T>>; a #[timer] takes no outcome"
+)]
+pub trait HandlerInput: Sized {
+    #[doc(hidden)]
+    fn from_outcomes(outcomes: Vec<abi::Outcome>) -> Self;
+}
+
+/// A value of the wrong type is another component's fault, so it must not trap this one.
+fn decode_outcome<T: Data>(outcome: abi::Outcome) -> Outcome<T> {
+    decode_value(&outcome?).map_err(|error| {
+        Rejection::new(Reason::InvalidResult { message: error.to_string() }, Vec::new())
+    })
+}
+
+fn convert_to_array<const COUNT: usize>(outcomes: Vec<abi::Outcome>) -> [abi::Outcome; COUNT] {
+    outcomes.try_into().unwrap_or_else(|outcomes: Vec<_>| {
+        panic!("the handler expects outcome_count={COUNT}, but received {}", outcomes.len())
+    })
+}
+
+impl HandlerInput for () {
+    fn from_outcomes(outcomes: Vec<abi::Outcome>) {
+        let [] = convert_to_array(outcomes);
+    }
+}
+
+impl<T: Data> HandlerInput for Outcome<T> {
+    fn from_outcomes(outcomes: Vec<abi::Outcome>) -> Self {
+        let [outcome] = convert_to_array(outcomes);
+        decode_outcome(outcome)
+    }
+}
+
+impl<T: Data> HandlerInput for Vec<Outcome<T>> {
+    fn from_outcomes(outcomes: Vec<abi::Outcome>) -> Self {
+        outcomes.into_iter().map(decode_outcome).collect()
+    }
+}
+
+/// A tuple or a `Vec` of promises.
+pub trait Joinable {
+    type Outcomes: HandlerInput;
+
+    #[doc(hidden)]
+    fn into_names(self) -> Vec<LocalName>;
+}
+
+impl<T: Data> Joinable for Vec<Promise<T>> {
+    type Outcomes = Vec<Outcome<T>>;
+
+    fn into_names(self) -> Vec<LocalName> {
+        self.into_iter().map(Promise::get_local_name).collect()
+    }
+}
+
+macro_rules! implement_tuple_join {
+    ($($element:ident: $value_type:ident),+) => {
+        impl<$($value_type: Data),+> HandlerInput for ($(Outcome<$value_type>),+) {
+            fn from_outcomes(outcomes: Vec<abi::Outcome>) -> Self {
+                let [$($element),+] = convert_to_array(outcomes);
+                ($(decode_outcome($element)),+)
+            }
+        }
+
+        impl<$($value_type: Data),+> Joinable for ($(Promise<$value_type>),+) {
+            type Outcomes = ($(Outcome<$value_type>),+);
+
+            fn into_names(self) -> Vec<LocalName> {
+                let ($($element),+) = self;
+                vec![$($element.get_local_name()),+]
+            }
+        }
+    };
+}
+
+implement_tuple_join!(first: A, second: B);
+implement_tuple_join!(first: A, second: B, third: C);
+implement_tuple_join!(first: A, second: B, third: C, fourth: D);
+
+/// Promises that are watched together.
+#[must_use = "call watch() on the join"]
+pub struct Join<Promises>(Promises);
+
+/// Groups a tuple or a `Vec` of promises, so that one handler receives all their outcomes.
+pub fn join<Promises: Joinable>(promises: Promises) -> Join<Promises> {
+    Join(promises)
+}
+
+impl<Promises: Joinable> Join<Promises> {
+    /// Runs `handler` once, when every promise has settled.
+    pub fn watch(self, handler: Handler<Promises::Outcomes>) {
+        handler.watch_promises(self.0.into_names());
+    }
+}

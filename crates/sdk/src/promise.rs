@@ -1,0 +1,171 @@
+//! Promises and the right to settle them.
+
+use std::{fmt, marker::PhantomData};
+
+use serde::{Deserialize, Serialize};
+use vatwork_abi::{LocalName, NameKind, Resolution, Syscall, SyscallResult};
+
+use crate::{
+    AnyRef, Data, Error, Handler, Outcome, PlainData, Reference, SchemaCollector,
+    name::Name,
+    record::encode,
+    runtime::host::{invoke_syscall, report_abi_mismatch},
+};
+
+/// An eventual `T`. It can be stored, sent and watched any number of times.
+#[derive(Serialize, Deserialize)]
+#[serde(transparent, bound = "")]
+#[must_use = "a rejection of an unwatched promise is lost; use send() for a one-way message"]
+pub struct Promise<T> {
+    name: Name<{ NameKind::Promise as u8 }>,
+    value_type: PhantomData<fn() -> T>,
+}
+
+impl<T: Data> Promise<T> {
+    pub(crate) fn from_name(name: LocalName) -> Self {
+        Self { name: Name(name), value_type: PhantomData }
+    }
+
+    /// This component's name for the promise.
+    pub fn get_local_name(self) -> LocalName {
+        self.name.0
+    }
+
+    /// Runs `handler` once, in whichever version of this component is current when the promise
+    /// settles.
+    pub fn watch(self, handler: Handler<Outcome<T>>) {
+        handler.watch_promises(vec![self.name.0]);
+    }
+
+    /// Changes the static type. A value that does not decode is reported as `InvalidResult`.
+    pub fn cast<U: Data>(self) -> Promise<U> {
+        Promise::from_name(self.name.0)
+    }
+}
+
+impl<T: Reference> Promise<T> {
+    /// A client whose messages wait for this promise and then go to the object that it yields. It
+    /// can only be a target: store or send the promise itself.
+    pub fn pipeline(self) -> T {
+        AnyRef::from_name(self.name.0).into()
+    }
+}
+
+impl<T> Clone for Promise<T> {
+    fn clone(&self) -> Self {
+        *self
+    }
+}
+
+impl<T> Copy for Promise<T> {}
+
+impl<T> PartialEq for Promise<T> {
+    fn eq(&self, other: &Self) -> bool {
+        self.name == other.name
+    }
+}
+
+impl<T> Eq for Promise<T> {}
+
+impl<T> fmt::Debug for Promise<T> {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(&self.name.0, formatter)
+    }
+}
+
+impl<T> Data for Promise<T> {
+    fn describe_type(_: &mut SchemaCollector) -> String {
+        "Promise".into()
+    }
+}
+
+/// The move-only right to settle one promise. If it is neither used, stored nor sent, the promise
+/// is rejected with `ResolverDropped`; if its holder is upgraded, with `Upgraded`.
+#[derive(Serialize, Deserialize)]
+#[serde(transparent, bound = "")]
+#[must_use = "dropping a resolver rejects its promise"]
+pub struct Resolver<T> {
+    name: Name<{ NameKind::Resolver as u8 }>,
+    value_type: PhantomData<fn(T)>,
+}
+
+/// Whether a resolver still decided its promise when it was used.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ResolverStatus {
+    Applied,
+    /// Its incarnation had ended, or it had been used or sent. The promise is unaffected.
+    Stale,
+}
+
+impl ResolverStatus {
+    pub(crate) fn from_syscall(syscall: Syscall) -> Self {
+        match invoke_syscall(syscall) {
+            SyscallResult::Stale => Self::Stale,
+            _ => Self::Applied,
+        }
+    }
+}
+
+impl<T: Data> Resolver<T> {
+    pub(crate) fn from_name(name: LocalName) -> Self {
+        Self { name: Name(name), value_type: PhantomData }
+    }
+
+    pub(crate) fn get_name(&self) -> LocalName {
+        self.name.0
+    }
+
+    pub fn resolve(self, value: T) -> ResolverStatus {
+        self.apply_resolution(Resolution::Fulfill(encode(&value)))
+    }
+
+    /// Rejects the promise with `Failed`. Unlike returning `Err`, this rolls nothing back.
+    pub fn reject(self, error: impl Into<Error>) -> ResolverStatus {
+        self.apply_resolution(Resolution::Reject(*error.into().0))
+    }
+
+    pub fn settle(self, result: Result<T, impl Into<Error>>) -> ResolverStatus {
+        match result {
+            Ok(value) => self.resolve(value),
+            Err(error) => self.reject(error),
+        }
+    }
+
+    /// Makes the promise settle as `promise` does. This component stops being its decider.
+    pub fn follow(self, promise: Promise<T>) -> ResolverStatus {
+        self.apply_resolution(Resolution::Follow { promise: promise.name.0 })
+    }
+
+    /// Lets later versions of this component settle the promise, so an upgrade does not reject it.
+    pub fn into_durable(self) -> Self {
+        invoke_syscall(Syscall::MakeResolverDurable { resolver: self.name.0 });
+        self
+    }
+
+    fn apply_resolution(self, resolution: Resolution) -> ResolverStatus {
+        ResolverStatus::from_syscall(Syscall::Resolve { resolver: self.name.0, resolution })
+    }
+}
+
+impl<T> fmt::Debug for Resolver<T> {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(&self.name.0, formatter)
+    }
+}
+
+impl<T> Data for Resolver<T> {
+    fn describe_type(_: &mut SchemaCollector) -> String {
+        "Resolver".into()
+    }
+}
+
+impl<T> PlainData for Resolver<T> {}
+
+/// Creates an unresolved promise that this component decides.
+pub fn create_promise<T: Data>() -> (Promise<T>, Resolver<T>) {
+    let SyscallResult::Promise { promise, resolver } = invoke_syscall(Syscall::CreatePromise)
+    else {
+        report_abi_mismatch()
+    };
+    (Promise::from_name(promise), Resolver::from_name(resolver))
+}

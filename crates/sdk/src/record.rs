@@ -1,0 +1,58 @@
+//! The layout and versioning of everything that the SDK stores.
+
+use serde::Serialize;
+use vatwork_abi::{
+    LocalName, Record, Value,
+    codec::{CodecError, Slot, decode_value, encode_value},
+};
+
+use crate::Data;
+
+/// A decoded record. Its body is the CBOR array `[retained, value]`.
+pub struct Stored<T> {
+    /// Names that the record holds outside `value`: a handler's object, or the references in an
+    /// entry's key.
+    pub(crate) retained: Vec<Slot>,
+    pub value: T,
+}
+
+impl<T: Data> Stored<T> {
+    /// Decodes `record`, running each migration step from its version to the current one.
+    pub fn from_record(record: &Record) -> Self {
+        if !(T::COMPATIBLE_SINCE..=T::VERSION).contains(&record.schema_version) {
+            return T::migrate_record(record);
+        }
+        match decode_value(&record.value) {
+            Ok((retained, value)) => Self { retained, value },
+            Err(error) => report_codec_error("decode a stored", std::any::type_name::<T>(), error),
+        }
+    }
+
+    /// One migration step.
+    pub fn convert_value<U: From<T>>(self) -> Stored<U> {
+        Stored { retained: self.retained, value: self.value.into() }
+    }
+
+    /// The object that a handler's context is bound to, unless it is the root.
+    pub fn get_bound_object(&self) -> Option<LocalName> {
+        self.retained.first().map(|slot| slot.0)
+    }
+
+    pub(crate) fn to_record(&self) -> Record {
+        encode_record(&self.retained, &self.value)
+    }
+}
+
+pub(crate) fn encode_record<T: Data>(retained: &[Slot], value: &T) -> Record {
+    Record { schema_version: T::VERSION, value: encode(&(retained, value)) }
+}
+
+/// Encodes `source`, or traps.
+pub(crate) fn encode<T: Serialize>(source: &T) -> Value {
+    encode_value(source).unwrap_or_else(|error| report_codec_error("encode a", "value", error))
+}
+
+#[cold]
+fn report_codec_error(operation: &str, subject: &str, error: CodecError) -> ! {
+    panic!("cannot {operation} {subject}: {error}")
+}

@@ -1,0 +1,240 @@
+//! Rejections, split by whether the call may have taken effect.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+use vatwork_abi::{self as abi, Incarnation, NameKind, codec::decode_value};
+
+use crate::{
+    AnyValue, Data, Error, PlainData, Reference, SchemaCollector, Termination,
+    data::implement_named_data, name::Name, record::encode,
+};
+
+/// How a promise settled.
+pub type Outcome<T> = Result<T, Rejection>;
+
+/// Why a promise has no value.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Rejection {
+    /// The call was not delivered, was rolled back, or its decider reported failure.
+    Failed(ReasonChain),
+    /// The call may have taken effect, or may still do so. Do not compensate for it: ask again.
+    OutcomeUnknown(ReasonChain),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReasonChain {
+    /// Set by the kernel.
+    pub reason: Reason,
+    /// Wrapped rejections, outermost first. Other components can supply them.
+    pub causes: Vec<Reason>,
+}
+
+/// One kind of rejection.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Reason {
+    /// An application error.
+    Failed(#[serde(with = "crate::any_value::unparsed")] AnyValue),
+    /// The delivery trapped and was rolled back.
+    Trapped { message: String },
+    /// The decider was upgraded before it settled the promise.
+    Upgraded(UpgradeMarker),
+    /// The target was a transient object of an incarnation that has ended.
+    Abandoned(UpgradeMarker),
+    /// The target's owner revoked it.
+    Revoked,
+    /// The resolver was dropped unused.
+    ResolverDropped,
+    /// The target's kind does not have the method.
+    NoSuchMethod { kind: String, method: String },
+    /// The arguments do not match the method's parameters.
+    InvalidArguments { message: String },
+    /// Some component terminated. [`Rejection::get_proof_for`] checks which one.
+    Terminated(Termination),
+    /// The promise was fulfilled with a value of another type.
+    InvalidResult { message: String },
+}
+
+/// An incarnation that has ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UpgradeMarker {
+    pub component: ComponentName,
+    pub incarnation: Incarnation,
+}
+
+/// A component's identity. It can be compared and carries no authority.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ComponentName(Name<{ NameKind::Component as u8 }>);
+
+implement_named_data!(Reason, UpgradeMarker, ComponentName);
+
+impl Rejection {
+    pub(crate) fn new(reason: Reason, causes: Vec<Reason>) -> Self {
+        let chain = ReasonChain { reason, causes };
+        if chain.iter().any(Reason::is_outcome_unknown) {
+            Self::OutcomeUnknown(chain)
+        } else {
+            Self::Failed(chain)
+        }
+    }
+
+    pub fn get_chain(&self) -> &ReasonChain {
+        let (Self::Failed(chain) | Self::OutcomeUnknown(chain)) = self;
+        chain
+    }
+
+    pub fn get_reason(&self) -> &Reason {
+        &self.get_chain().reason
+    }
+
+    /// The incarnation that ended, if the reason is `Upgraded`.
+    pub fn get_upgrade(&self) -> Option<UpgradeMarker> {
+        let Reason::Upgraded(marker) = self.get_reason() else { return None };
+        Some(*marker)
+    }
+
+    /// The application error, if the reason is `Failed` and it is an `E`.
+    pub fn get_error<E: Data>(&self) -> Option<E> {
+        let Reason::Failed(error) = self.get_reason() else { return None };
+        error.decode().ok()
+    }
+
+    /// A proof, in the reason or a cause, that the owner of `reference` terminated.
+    pub fn get_proof_for(&self, reference: impl Reference) -> Option<Termination> {
+        self.get_chain().iter().find_map(|reason| match reason {
+            Reason::Terminated(proof) if proof.applies_to(reference) => Some(*proof),
+            _ => None,
+        })
+    }
+}
+
+impl ReasonChain {
+    /// The reason, then its causes.
+    pub fn iter(&self) -> impl Iterator<Item = &Reason> {
+        std::iter::once(&self.reason).chain(&self.causes)
+    }
+}
+
+impl Reason {
+    fn is_outcome_unknown(&self) -> bool {
+        matches!(
+            self,
+            Self::Upgraded(_)
+                | Self::ResolverDropped
+                | Self::Terminated(_)
+                | Self::InvalidResult { .. }
+        )
+    }
+}
+
+impl Data for Rejection {
+    fn describe_type(_: &mut SchemaCollector) -> String {
+        "Rejection".into()
+    }
+
+    fn into_error(self) -> Error {
+        let causes = self.get_chain().iter().cloned().map(abi::Reason::from);
+        Error::new(&"a dependency was rejected", causes.collect())
+    }
+}
+
+impl PlainData for Rejection {}
+
+impl From<abi::Rejection> for Rejection {
+    fn from(abi::Rejection { reason, causes }: abi::Rejection) -> Self {
+        Self::new(reason.into(), causes.into_iter().map(Reason::from).collect())
+    }
+}
+
+/// The ABI has no `InvalidResult`. As a cause, it is a `Failed` whose text has this prefix.
+const INVALID_RESULT_PREFIX: &str = "vatwork.invalid_result: ";
+
+impl From<abi::Reason> for Reason {
+    fn from(reason: abi::Reason) -> Self {
+        let create_marker = |component, incarnation| UpgradeMarker {
+            component: ComponentName(Name(component)),
+            incarnation,
+        };
+        match reason {
+            abi::Reason::Failed { error } => {
+                let text = decode_value::<&str>(&error).unwrap_or_default();
+                match text.strip_prefix(INVALID_RESULT_PREFIX) {
+                    Some(message) => Self::InvalidResult { message: message.into() },
+                    None => Self::Failed(AnyValue(error)),
+                }
+            }
+            abi::Reason::Trapped { message } => Self::Trapped { message },
+            abi::Reason::Upgraded { component, incarnation } => {
+                Self::Upgraded(create_marker(component, incarnation))
+            }
+            abi::Reason::Abandoned { component, incarnation } => {
+                Self::Abandoned(create_marker(component, incarnation))
+            }
+            abi::Reason::Revoked => Self::Revoked,
+            abi::Reason::ResolverDropped => Self::ResolverDropped,
+            abi::Reason::NoSuchMethod { kind, method } => Self::NoSuchMethod { kind, method },
+            abi::Reason::InvalidArguments { message } => Self::InvalidArguments { message },
+            abi::Reason::Terminated { proof } => Self::Terminated(Termination(Name(proof))),
+        }
+    }
+}
+
+impl From<Reason> for abi::Reason {
+    fn from(reason: Reason) -> Self {
+        match reason {
+            Reason::Failed(AnyValue(error)) => Self::Failed { error },
+            Reason::Trapped { message } => Self::Trapped { message },
+            Reason::Upgraded(UpgradeMarker { component, incarnation }) => {
+                Self::Upgraded { component: component.0.0, incarnation }
+            }
+            Reason::Abandoned(UpgradeMarker { component, incarnation }) => {
+                Self::Abandoned { component: component.0.0, incarnation }
+            }
+            Reason::Revoked => Self::Revoked,
+            Reason::ResolverDropped => Self::ResolverDropped,
+            Reason::NoSuchMethod { kind, method } => Self::NoSuchMethod { kind, method },
+            Reason::InvalidArguments { message } => Self::InvalidArguments { message },
+            Reason::Terminated(Termination(Name(proof))) => Self::Terminated { proof },
+            Reason::InvalidResult { message } => {
+                Self::Failed { error: encode(&format!("{INVALID_RESULT_PREFIX}{message}")) }
+            }
+        }
+    }
+}
+
+impl fmt::Display for Reason {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Failed(AnyValue(error)) => {
+                formatter.write_str(decode_value(error).unwrap_or("application error"))
+            }
+            Self::Trapped { message } => write!(formatter, "trapped: {message}"),
+            Self::Upgraded(UpgradeMarker { incarnation, .. }) => {
+                write!(formatter, "the decider was upgraded from incarnation={incarnation}")
+            }
+            Self::Abandoned(UpgradeMarker { incarnation, .. }) => {
+                write!(formatter, "the transient object ended with incarnation={incarnation}")
+            }
+            Self::Revoked => formatter.write_str("the object is revoked"),
+            Self::ResolverDropped => formatter.write_str("the resolver was dropped"),
+            Self::NoSuchMethod { kind, method } => {
+                write!(formatter, "kind {kind} has no method {method}")
+            }
+            Self::InvalidArguments { message } => write!(formatter, "invalid arguments: {message}"),
+            Self::Terminated(_) => formatter.write_str("a component terminated"),
+            Self::InvalidResult { message } => write!(formatter, "invalid result: {message}"),
+        }
+    }
+}
+
+impl fmt::Display for Rejection {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let ReasonChain { reason, causes } = self.get_chain();
+        reason.fmt(formatter)?;
+        causes.iter().try_for_each(|cause| write!(formatter, ": {cause}"))
+    }
+}
+
+impl std::error::Error for Rejection {}

@@ -1,0 +1,81 @@
+//! What a method can return.
+
+use std::marker::PhantomData;
+
+use vatwork_abi::{Syscall, Value};
+
+use crate::{
+    Data, Error, PlainData, Promise, Resolver, Result, record::encode, runtime::host::request_name,
+};
+
+/// A method's result of type `T`, which may be decided later or by another component.
+#[must_use = "return the reply from the method"]
+pub struct Reply<T> {
+    /// `None` once the call's resolver has been taken.
+    value: Option<Value>,
+    value_type: PhantomData<fn() -> T>,
+}
+
+impl<T: Data> Reply<T> {
+    pub fn from_value(value: T) -> Self {
+        Self { value: Some(encode(&value)), value_type: PhantomData }
+    }
+
+    /// Makes the running method's result settle as `promise` does.
+    pub fn from_promise(promise: Promise<T>) -> Self {
+        let (reply, resolver) = defer_result();
+        resolver.follow(promise);
+        reply
+    }
+}
+
+/// Takes the right to settle the running method's result, which can be done once in a delivery.
+pub fn defer_result<T: Data>() -> (Reply<T>, Resolver<T>) {
+    let resolver = Resolver::from_name(request_name(Syscall::TakeResolver));
+    (Reply { value: None, value_type: PhantomData }, resolver)
+}
+
+/// A method's return type. Callers receive `Output`.
+#[diagnostic::on_unimplemented(
+    message = "a method cannot return `{Self}`",
+    note = "return a #[data] type, a Promise, a Reply, or a Result of one of them"
+)]
+pub trait MethodResult {
+    type Output: Data;
+
+    #[doc(hidden)]
+    fn into_value(self) -> Result<Value>;
+}
+
+#[diagnostic::do_not_recommend]
+impl<T: PlainData> MethodResult for T {
+    type Output = T;
+
+    fn into_value(self) -> Result<Value> {
+        Ok(encode(&self))
+    }
+}
+
+impl<T: Data> MethodResult for Reply<T> {
+    type Output = T;
+
+    fn into_value(self) -> Result<Value> {
+        Ok(self.value.unwrap_or_else(Value::null))
+    }
+}
+
+impl<T: Data> MethodResult for Promise<T> {
+    type Output = T;
+
+    fn into_value(self) -> Result<Value> {
+        Reply::from_promise(self).into_value()
+    }
+}
+
+impl<R: MethodResult, E: Into<Error>> MethodResult for Result<R, E> {
+    type Output = R::Output;
+
+    fn into_value(self) -> Result<Value> {
+        self.map_err(Into::into)?.into_value()
+    }
+}

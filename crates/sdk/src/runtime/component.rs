@@ -1,0 +1,144 @@
+//! The constant tables that the macros build, and the manifest derived from them.
+
+use vatwork_abi::{
+    Completion, KindSpec, LocalName, Manifest, MethodSpec, Outcome, Record, SchemaOwner, Value,
+};
+pub use vatwork_abi::{Durability, TrapPolicy};
+
+use super::host;
+pub use crate::schema::RecordType;
+use crate::{Result, SchemaCollector, retry::RETRY_HANDLER, schema::DescribeFields};
+
+/// Defines the module's exports. The first type is the root object; list every other kind that the
+/// component creates after it. End with `; on_trap = suspend` to hold the queue after a trap.
+#[macro_export]
+macro_rules! component {
+    (@policy $(reject)?) => { $crate::private::TrapPolicy::Reject };
+    (@policy suspend) => { $crate::private::TrapPolicy::Suspend };
+    (@policy $other:ident) => { compile_error!("on_trap must be `reject` or `suspend`") };
+    ($root:ty $(, $(#[$condition:meta])* $kind:ty)* $(,)? $(; on_trap = $policy:ident)?) => {
+        #[allow(unsafe_code)]
+        const _: () = {
+            static COMPONENT: $crate::private::Component = $crate::private::Component {
+                name: env!("CARGO_PKG_NAME"),
+                version: env!("CARGO_PKG_VERSION"),
+                on_trap: $crate::component!(@policy $($policy)?),
+                start: $crate::private::start_root::<$root>,
+                kinds: &[
+                    <$root as $crate::Object>::KIND,
+                    $($(#[$condition])* <$kind as $crate::Object>::KIND,)*
+                ],
+            };
+
+            #[cfg_attr(target_arch = "wasm32", unsafe(no_mangle))]
+            extern "C" fn vatwork_describe() {
+                COMPONENT.write_manifest()
+            }
+
+            #[cfg_attr(target_arch = "wasm32", unsafe(no_mangle))]
+            extern "C" fn vatwork_deliver(input_length: usize) {
+                COMPONENT.run_delivery(input_length)
+            }
+
+            // Marks the component as used on the host, where nothing is exported.
+            let _ = (vatwork_describe, vatwork_deliver);
+        };
+    };
+}
+
+/// `Err` holds a completion that rolls back.
+pub type DeliveryResult<T> = std::result::Result<T, Completion>;
+
+pub struct Component {
+    pub name: &'static str,
+    pub version: &'static str,
+    pub on_trap: TrapPolicy,
+    pub start: fn(&Value) -> DeliveryResult<()>,
+    /// The root kind is first.
+    pub kinds: &'static [Kind],
+}
+
+pub struct Kind {
+    pub name: &'static str,
+    pub durability: Durability,
+    pub state: RecordType,
+    pub methods: &'static [MethodEntry],
+    pub handlers: &'static [HandlerEntry],
+}
+
+pub struct MethodEntry {
+    pub name: &'static str,
+    pub is_idempotent: bool,
+    pub describe_parameters: DescribeFields,
+    pub describe_result: fn(&mut SchemaCollector) -> String,
+    pub invoke: fn(LocalName, Record, &Value) -> DeliveryResult<Value>,
+}
+
+pub struct HandlerEntry {
+    pub name: &'static str,
+    pub context: RecordType,
+    pub invoke: fn(&Record, Vec<Outcome>) -> Result<()>,
+}
+
+impl Component {
+    pub fn write_manifest(&self) {
+        host::install_panic_hook();
+        host::write_output(&self.build_manifest(&mut SchemaCollector::default()));
+    }
+
+    fn build_manifest(&self, collector: &mut SchemaCollector) -> Manifest {
+        Manifest {
+            name: self.name.into(),
+            version: self.version.into(),
+            root_kind: self.kinds[0].name.into(),
+            on_trap: self.on_trap,
+            kinds: self.kinds.iter().map(|kind| kind.describe(collector)).collect(),
+            handlers: self
+                .iter_handlers()
+                .map(|handler| handler.context.describe(handler.name, collector))
+                .collect(),
+            entry_schemas: collector.get_entry_schemas(),
+        }
+    }
+
+    fn iter_handlers(&self) -> impl Iterator<Item = &HandlerEntry> {
+        self.kinds.iter().flat_map(|kind| kind.handlers).chain([&RETRY_HANDLER])
+    }
+
+    pub(super) fn find_kind(&self, name: &str) -> Option<&Kind> {
+        self.kinds.iter().find(|kind| kind.name == name)
+    }
+
+    pub(super) fn find_handler(&self, name: &str) -> Option<&HandlerEntry> {
+        self.iter_handlers().find(|handler| handler.name == name)
+    }
+
+    pub(super) fn find_record_type(&self, owner: &SchemaOwner) -> Option<RecordType> {
+        match owner {
+            SchemaOwner::Kind(name) => self.find_kind(name).map(|kind| kind.state),
+            SchemaOwner::Handler(name) => self.find_handler(name).map(|handler| handler.context),
+            SchemaOwner::Entry(name) => {
+                let mut collector = SchemaCollector::default();
+                self.build_manifest(&mut collector);
+                collector.find_entry_type(name)
+            }
+        }
+    }
+}
+
+impl Kind {
+    fn describe(&self, collector: &mut SchemaCollector) -> KindSpec {
+        let schema = self.state.describe(self.name, collector);
+        let methods = self.methods.iter().map(|method| MethodSpec {
+            name: method.name.into(),
+            parameters: (method.describe_parameters)(collector),
+            result_type: (method.describe_result)(collector),
+            is_idempotent: method.is_idempotent,
+        });
+        KindSpec { schema, durability: self.durability, methods: methods.collect() }
+    }
+
+    pub(super) fn find_method(&self, name: &str) -> Option<&MethodEntry> {
+        self.methods.iter().find(|method| method.name == name)
+    }
+}

@@ -1,0 +1,97 @@
+//! Routes a delivery to the author's code.
+
+use serde::de::DeserializeOwned;
+use vatwork_abi::{Completion, Delivery, Event, LocalName, Record, Value, codec::decode_value};
+
+use super::{
+    component::{Component, DeliveryResult},
+    host,
+};
+pub use crate::object::Access;
+use crate::{
+    Error, MethodResult, Object, Result,
+    environment::{Environment, get_environment},
+    object::{access_object, access_record},
+};
+
+impl Component {
+    pub fn run_delivery(&self, input_length: usize) {
+        host::install_panic_hook();
+        let Delivery { incarnation, unix_time_us, root, event } = host::read_input(input_length);
+        Environment { incarnation, unix_time_us, root, root_kind: self.kinds[0].name }.install();
+        let result = self.dispatch_event(event).expect("the event's target is not in the manifest");
+        host::write_output(&result.map_or_else(|rollback| rollback, Completion::Return));
+    }
+
+    fn dispatch_event(&self, event: Event) -> Option<DeliveryResult<Value>> {
+        Some(match event {
+            Event::Start { arguments } => (self.start)(&arguments).map(|()| Value::null()),
+            Event::Message { object, kind, record, method, arguments } => {
+                (self.find_kind(&kind)?.find_method(&method)?.invoke)(object, record, &arguments)
+            }
+            Event::Notification { handler, context, outcomes } => {
+                let result = (self.find_handler(&handler)?.invoke)(&context, outcomes);
+                result.map(|()| Value::null()).map_err(Completion::from)
+            }
+            Event::Migration { owner, record } => {
+                Ok((self.find_record_type(&owner)?.migrate)(&record))
+            }
+        })
+    }
+}
+
+/// Decodes a map of named arguments. `null` stands for the empty map.
+pub fn decode_arguments<T: DeserializeOwned>(arguments: &Value) -> DeliveryResult<T> {
+    const NULL_BODY: [u8; 1] = [0xf6];
+    const EMPTY_MAP_BODY: [u8; 1] = [0xa0];
+    let empty_map = (arguments.body == NULL_BODY)
+        .then(|| Value { body: EMPTY_MAP_BODY.to_vec(), slots: Vec::new() });
+    decode_value(empty_map.as_ref().unwrap_or(arguments))
+        .map_err(|error| Completion::InvalidArguments { message: error.to_string() })
+}
+
+pub fn check_no_arguments(arguments: &Value) -> DeliveryResult<()> {
+    #[derive(serde::Deserialize)]
+    #[serde(deny_unknown_fields, expecting = "no arguments")]
+    struct NoArguments {}
+    decode_arguments(arguments).map(|NoArguments {}| ())
+}
+
+pub fn run_method<T: Object, R: MethodResult>(
+    object: LocalName,
+    record: Record,
+    access: Access,
+    method: impl FnOnce(&mut T) -> R,
+) -> DeliveryResult<Value> {
+    Ok(access_record(object, record, access, method).into_value()?)
+}
+
+/// Runs a handler that has a receiver. `object` is `None` for the root.
+pub fn run_handler<T: Object>(
+    object: Option<LocalName>,
+    access: Access,
+    handler: impl FnOnce(&mut T) -> Result<()>,
+) -> Result<()> {
+    let object = object.unwrap_or(get_environment().root);
+    access_object(object, access, handler)
+        .unwrap_or_else(|| Err("the handler's object is revoked or abandoned".into()))
+}
+
+/// `T` or `Result<T, E>`: the return types of `#[init]`, `#[on_upgrade]` and handlers.
+#[diagnostic::on_unimplemented(message = "expected the return type `{T}` or `Result<{T}>`")]
+pub trait IntoResult<T> {
+    fn into_result(self) -> Result<T>;
+}
+
+impl<T> IntoResult<T> for T {
+    fn into_result(self) -> Result<T> {
+        Ok(self)
+    }
+}
+
+#[diagnostic::do_not_recommend]
+impl<T, E: Into<Error>> IntoResult<T> for Result<T, E> {
+    fn into_result(self) -> Result<T> {
+        self.map_err(Into::into)
+    }
+}

@@ -1,0 +1,103 @@
+//! Safe wrappers of the module's imports.
+
+use serde::{Serialize, de::DeserializeOwned};
+use vatwork_abi::{LocalName, Record, Syscall, SyscallResult};
+
+#[cfg(target_arch = "wasm32")]
+#[allow(unsafe_code)]
+mod imports {
+    #[link(wasm_import_module = "vatwork_v1")]
+    unsafe extern "C" {
+        fn read_input(pointer: *mut u8);
+        pub safe fn syscall(pointer: *const u8, length: usize) -> usize;
+        pub safe fn write_output(pointer: *const u8, length: usize);
+        pub safe fn panic(pointer: *const u8, length: usize) -> !;
+    }
+
+    /// `length` must be the length that the host gave for the pending input.
+    pub fn copy_input(length: usize) -> Vec<u8> {
+        let mut input = Vec::with_capacity(length);
+        // SAFETY: the host writes exactly `length` bytes.
+        unsafe {
+            read_input(input.as_mut_ptr());
+            input.set_len(length);
+        }
+        input
+    }
+}
+
+#[cfg(not(target_arch = "wasm32"))]
+mod imports {
+    const MESSAGE: &str = "this operation needs the kernel: run the component with vatwork-testkit";
+
+    pub fn syscall(_: *const u8, _: usize) -> usize {
+        panic!("{MESSAGE}")
+    }
+
+    pub fn write_output(_: *const u8, _: usize) {
+        panic!("{MESSAGE}")
+    }
+
+    pub fn panic(_: *const u8, _: usize) -> ! {
+        panic!("{MESSAGE}")
+    }
+
+    pub fn copy_input(_: usize) -> Vec<u8> {
+        panic!("{MESSAGE}")
+    }
+}
+
+/// Makes a panic trap with its message and source location.
+pub(super) fn install_panic_hook() {
+    std::panic::set_hook(Box::new(|information| {
+        let message = information.payload_as_str().unwrap_or_default();
+        let text = match information.location() {
+            Some(location) => format!("panicked at {location}: {message}"),
+            None => format!("panicked: {message}"),
+        };
+        imports::panic(text.as_ptr(), text.len())
+    }));
+}
+
+pub(super) fn read_input<T: DeserializeOwned>(length: usize) -> T {
+    postcard::from_bytes(&imports::copy_input(length)).unwrap_or_else(|_| report_abi_mismatch())
+}
+
+pub(super) fn write_output(output: &impl Serialize) {
+    let bytes = encode_envelope(output);
+    imports::write_output(bytes.as_ptr(), bytes.len());
+}
+
+fn encode_envelope(envelope: &impl Serialize) -> Vec<u8> {
+    postcard::to_io(envelope, Vec::with_capacity(256)).unwrap_or_else(|_| report_abi_mismatch())
+}
+
+#[inline(never)]
+pub fn invoke_syscall(syscall: Syscall) -> SyscallResult {
+    let request = encode_envelope(&syscall);
+    read_input(imports::syscall(request.as_ptr(), request.len()))
+}
+
+pub fn request_name(syscall: Syscall) -> LocalName {
+    let SyscallResult::Name(name) = invoke_syscall(syscall) else { report_abi_mismatch() };
+    name
+}
+
+pub fn request_flag(syscall: Syscall) -> bool {
+    let SyscallResult::Flag(flag) = invoke_syscall(syscall) else { report_abi_mismatch() };
+    flag
+}
+
+pub fn request_record(syscall: Syscall) -> Option<Record> {
+    match invoke_syscall(syscall) {
+        SyscallResult::Record(record) => Some(record),
+        SyscallResult::Absent => None,
+        _ => report_abi_mismatch(),
+    }
+}
+
+#[cold]
+#[track_caller]
+pub fn report_abi_mismatch() -> ! {
+    panic!("the kernel's input does not match this SDK's version of the guest ABI")
+}

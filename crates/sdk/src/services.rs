@@ -1,0 +1,103 @@
+//! Typed clients of the kernel's `Spawner` and `Admin` objects.
+
+use std::collections::BTreeMap;
+
+use serde::Serialize;
+use vatwork_abi::{
+    ModuleHash,
+    services::{
+        self, DeadLetterArguments, Placement, ServiceError, SpawnArguments, TerminateArguments,
+        UpgradeArguments, UpgradeOptions, UpgradeReport,
+    },
+};
+
+use crate::{
+    Call, Reference,
+    data::implement_named_data,
+    prelude::{data, interface},
+    record::encode,
+};
+
+implement_named_data!(ModuleHash, Placement, ServiceError, UpgradeOptions, UpgradeReport);
+
+/// The authority to create components. A refusal is a `Failed` holding a [`ServiceError`].
+#[interface]
+pub trait Spawner {}
+
+#[data]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[serde(default)]
+pub struct SpawnOptions {
+    /// Operators select components by label.
+    pub labels: BTreeMap<String, String>,
+    pub placement: Placement,
+}
+
+/// A new component.
+#[data]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Spawned<Root> {
+    pub root: Root,
+    pub admin: AdminRef,
+}
+
+impl SpawnerRef {
+    /// `arguments` is a struct of the `#[init]` parameters, or `&()` if there are none.
+    pub fn spawn<Root: Reference>(
+        self,
+        module: ModuleHash,
+        arguments: &impl Serialize,
+        SpawnOptions { labels, placement }: SpawnOptions,
+    ) -> Call<Spawned<Root>> {
+        let arguments = SpawnArguments { module, arguments: encode(arguments), labels, placement };
+        self.0.invoke(services::SPAWN, &arguments)
+    }
+}
+
+/// The authority to manage one component. A refusal is a `Failed` holding a [`ServiceError`].
+#[interface]
+pub trait Admin {
+    /// Holds the component's queue.
+    fn suspend(&self);
+    fn resume(&self);
+    /// Migrates every record of an old schema version, and returns their count.
+    fn migrate(&self) -> u64;
+}
+
+impl AdminRef {
+    /// `arguments` is a struct of the `#[on_upgrade]` parameters, or `&()` if there are none.
+    pub fn upgrade(
+        self,
+        module: ModuleHash,
+        arguments: &impl Serialize,
+        options: UpgradeOptions,
+    ) -> Call<UpgradeReport> {
+        let arguments = encode(arguments);
+        self.0.invoke(
+            services::UPGRADE,
+            &UpgradeArguments { module: Some(module), arguments, options },
+        )
+    }
+
+    /// Upgrades to the previous module.
+    pub fn rollback(
+        self,
+        arguments: &impl Serialize,
+        options: UpgradeOptions,
+    ) -> Call<UpgradeReport> {
+        let arguments = encode(arguments);
+        self.0.invoke(services::UPGRADE, &UpgradeArguments { module: None, arguments, options })
+    }
+
+    pub fn terminate(self, reason: impl Into<String>) -> Call<()> {
+        self.0.invoke(services::TERMINATE, &TerminateArguments { reason: reason.into() })
+    }
+
+    pub fn redeliver_dead_letter(self, sequence: u64) -> Call<()> {
+        self.0.invoke(services::REDELIVER_DEAD_LETTER, &DeadLetterArguments { sequence })
+    }
+
+    pub fn discard_dead_letter(self, sequence: u64) -> Call<()> {
+        self.0.invoke(services::DISCARD_DEAD_LETTER, &DeadLetterArguments { sequence })
+    }
+}
