@@ -1,0 +1,206 @@
+//! The coordinator of delivery-versus-payment trades. Its closing price is the last trade's price
+//! in version 1, and the volume-weighted average price in version 2.
+//!
+//! A trade in progress is only the stored context of its next handler, so whichever version is
+//! current continues it.
+
+use vatwork_sdk::prelude::*;
+
+use crate::{
+    MemberId,
+    audit::{AuditLog, AuditLogRef},
+    escrow::{EscrowRef, Leg, LegId},
+    funds::Asset,
+    registry::RegistryRef,
+    subscription::Subscribers,
+};
+
+/// Cash for one share.
+pub type Price = u64;
+
+#[data]
+pub struct Contract {
+    id: MemberId,
+    registry: RegistryRef,
+    leg_count: u64,
+    last_price: Option<Price>,
+    #[cfg(feature = "v2")]
+    #[serde(default)]
+    traded_cash: u128,
+    #[cfg(feature = "v2")]
+    #[serde(default)]
+    traded_shares: u128,
+    subscribers: Subscribers<Option<Price>>,
+    audit_log: AuditLogRef,
+}
+
+/// The arguments of [`Contract`]'s first `start`.
+#[data]
+pub struct ContractArguments {
+    pub id: MemberId,
+    pub registry: RegistryRef,
+}
+
+/// `seller` delivers `quantity` shares if and only if `buyer` pays `quantity * price`.
+#[data]
+#[derive(Clone, Debug)]
+pub struct Trade {
+    pub buyer: MemberId,
+    pub seller: MemberId,
+    pub quantity: u64,
+    pub price: Price,
+    /// The trader's own text, which settlement ignores.
+    pub memo: Option<String>,
+    /// If present, both escrows record their committed leg in their audit logs under this number.
+    pub audit_id: Option<u64>,
+}
+
+impl Trade {
+    /// The buyer's payment and the seller's delivery, or `None` if the payment overflows.
+    pub fn to_legs(&self) -> Option<(Leg, Leg)> {
+        let Self { buyer, seller, quantity, price, audit_id, .. } = *self;
+        let amount = quantity.checked_mul(price)?;
+        Some((
+            Leg { asset: Asset::Cash, amount, payee: seller, audit_id },
+            Leg { asset: Asset::Shares, amount: quantity, payee: buyer, audit_id },
+        ))
+    }
+}
+
+/// The outcome of looking up an account, then the outcome of locking its leg: first for the buyer,
+/// then for the seller.
+type LockOutcomes = (Outcome<EscrowRef>, Outcome<()>, Outcome<EscrowRef>, Outcome<()>);
+
+#[object]
+impl Contract {
+    #[init]
+    fn new(id: MemberId, registry: RegistryRef) -> Self {
+        Self {
+            id,
+            registry,
+            leg_count: 0,
+            last_price: None,
+            #[cfg(feature = "v2")]
+            traded_cash: 0,
+            #[cfg(feature = "v2")]
+            traded_shares: 0,
+            subscribers: Subscribers::default(),
+            audit_log: AuditLog::default().export(),
+        }
+    }
+
+    /// Returns once both parties have their funds. If either leg cannot be locked, the other is
+    /// refunded and the call fails with that refusal as its cause.
+    pub fn settle_trade(&mut self, trade: Trade) -> Result<Reply<()>> {
+        let (payment, delivery) = trade.to_legs().ok_or("quantity * price overflows u64")?;
+        let Trade { buyer, seller, quantity, price, .. } = trade;
+        let (payment_id, buyer, payment_lock) = self.lock_leg(buyer, payment);
+        let (delivery_id, seller, delivery_lock) = self.lock_leg(seller, delivery);
+
+        // The resolver is durable, so an upgrade of this contract does not reject the call.
+        let (reply, resolver) = defer_result();
+        let pending = PendingTrade { payment_id, delivery_id, quantity, price };
+        join((buyer, payment_lock, seller, delivery_lock))
+            .watch(Self::handlers().decide_trade(pending, resolver.into_durable()));
+        Ok(reply)
+    }
+
+    /// Sends the lock to the promise of the account's escrow, without waiting for the registry.
+    fn lock_leg(&mut self, payer: MemberId, leg: Leg) -> (LegId, Promise<EscrowRef>, Promise<()>) {
+        let leg_id = (self.id, self.leg_count);
+        self.leg_count += 1;
+        let escrow = self.registry.look_up_account(payer).call();
+        (leg_id, escrow, escrow.pipeline().lock_leg(leg_id, leg).call())
+    }
+
+    /// The commit point. One delivery is one transaction, so both commits are sent or neither is.
+    #[handler]
+    fn decide_trade(&mut self, trade: PendingTrade, resolver: Resolver<()>, locks: LockOutcomes) {
+        let (buyer, payment_lock, seller, delivery_lock) = locks;
+        let buyer = buyer.and_then(|escrow| payment_lock.map(|()| escrow));
+        let seller = seller.and_then(|escrow| delivery_lock.map(|()| escrow));
+        let (transfers, refusal) = match (buyer, seller) {
+            (Ok(buyer), Ok(seller)) => {
+                self.record_price(&trade);
+                let payment = buyer.commit_leg(trade.payment_id, seller).call();
+                let delivery = seller.commit_leg(trade.delivery_id, buyer).call();
+                (vec![payment, delivery], None)
+            }
+            (Ok(buyer), Err(refusal)) => {
+                (vec![buyer.refund_leg(trade.payment_id).call()], Some(refusal))
+            }
+            (Err(refusal), Ok(seller)) => {
+                (vec![seller.refund_leg(trade.delivery_id).call()], Some(refusal))
+            }
+            (Err(refusal), Err(_)) => {
+                resolver.reject(refusal);
+                return;
+            }
+        };
+        join(transfers).watch(Self::handlers().finish_trade(resolver, refusal));
+    }
+
+    #[handler]
+    fn finish_trade(
+        resolver: Resolver<()>,
+        refusal: Option<Rejection>,
+        transfers: Vec<Outcome<()>>,
+    ) {
+        match refusal.or_else(|| transfers.into_iter().find_map(Outcome::err)) {
+            None => resolver.resolve(()),
+            Some(rejection) => resolver.reject(rejection),
+        };
+    }
+
+    fn record_price(&mut self, trade: &PendingTrade) {
+        self.last_price = Some(trade.price);
+        #[cfg(feature = "v2")]
+        {
+            self.traded_cash += u128::from(trade.quantity * trade.price);
+            self.traded_shares += u128::from(trade.quantity);
+        }
+    }
+
+    /// The price at which the contract would close now, or `None` before the first trade.
+    #[idempotent]
+    pub fn get_price(&self) -> Option<Price> {
+        #[cfg(feature = "v2")]
+        if let Some(average_price) = self.traded_cash.checked_div(self.traded_shares) {
+            return Some(average_price as Price);
+        }
+        self.last_price
+    }
+
+    /// Returns the closing price, when the contract closes.
+    #[idempotent]
+    pub fn await_closing_price(&mut self, is_durable: bool) -> Reply<Option<Price>> {
+        self.subscribers.add_caller(self.id, is_durable)
+    }
+
+    /// Publishes the closing price and exits. The escrows then refund every undecided trade.
+    pub fn close_contract(&mut self) {
+        self.publish_closing_price(self.get_price());
+    }
+
+    #[timer]
+    fn publish_closing_price(&mut self, price: Option<Price>) {
+        if self.subscribers.notify_batch(self.id, &price) {
+            exit("the contract closed");
+        } else {
+            set_timer(Duration::ZERO, Self::handlers().publish_closing_price(price));
+        }
+    }
+
+    pub fn get_audit_log(&self) -> AuditLogRef {
+        self.audit_log
+    }
+}
+
+/// A trade whose legs are being locked.
+#[data]
+struct PendingTrade {
+    payment_id: LegId,
+    delivery_id: LegId,
+    quantity: u64,
+    price: Price,
+}

@@ -1,0 +1,254 @@
+//! One account's funds. Version 2 can limit the amount of one leg.
+//!
+//! Locked funds are released in three ways only: the contract commits the leg, the contract refunds
+//! it, or the escrow checks a proof that the contract has terminated. No timeout and no rejection
+//! releases them, because the contract may already have committed the trade's other leg.
+
+use vatwork_sdk::prelude::*;
+
+use crate::{
+    MemberId,
+    audit::{AuditLog, AuditLogRef, Receipt, Topic},
+    contract::{ContractRef, Price},
+    exit_notifier::ExitNotifierRef,
+    funds::{Asset, Funds},
+    permit::{PermitStore, PermitStoreRef},
+    subscription::{RetryPolicy, Subscription},
+};
+
+#[data]
+pub struct Escrow {
+    available: Funds,
+    locked: Funds,
+    #[cfg(feature = "v2")]
+    max_leg_amount: Option<u64>,
+    share_price: Option<Price>,
+    legs: Map<LegId, Leg>,
+    /// The contracts that may lock funds. The escrow awaits the exit of each.
+    approved_contracts: Set<MemberId>,
+    approval_count: u32,
+    exit_notifier: ExitNotifierRef,
+    retry_policy: RetryPolicy,
+    permit_store: PermitStoreRef,
+    audit_log: AuditLogRef,
+}
+
+/// The arguments of [`Escrow`]'s first `start`.
+#[data]
+pub struct EscrowArguments {
+    pub deposit: Funds,
+    pub exit_notifier: ExitNotifierRef,
+    pub retry_policy: RetryPolicy,
+}
+
+/// The contract that locked a leg, and a number that it uses once.
+pub type LegId = (MemberId, u64);
+
+/// What one party of a trade gives to the other.
+#[data]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Leg {
+    pub asset: Asset,
+    pub amount: u64,
+    pub payee: MemberId,
+    /// Copied from [`Trade::audit_id`](crate::contract::Trade::audit_id).
+    pub audit_id: Option<u64>,
+}
+
+#[data]
+#[derive(Debug)]
+pub struct Statement {
+    pub available: Funds,
+    pub locked: Funds,
+    /// The most recent closing price of an approved contract.
+    pub share_price: Option<Price>,
+    pub receipt: Receipt,
+}
+
+#[data]
+#[derive(Debug, PartialEq, Eq)]
+#[serde(rename_all = "snake_case")]
+pub enum EscrowError {
+    InsufficientFunds { asset: Asset, amount: u64, available: u64 },
+    LegTooLarge { amount: u64, max_leg_amount: u64 },
+    ContractNotApproved { contract_id: MemberId },
+    DuplicateLeg { leg_id: LegId },
+    UnknownLeg { leg_id: LegId },
+}
+
+#[object]
+impl Escrow {
+    #[init]
+    fn new(deposit: Funds, exit_notifier: ExitNotifierRef, retry_policy: RetryPolicy) -> Self {
+        Self {
+            available: deposit,
+            locked: Funds::default(),
+            #[cfg(feature = "v2")]
+            max_leg_amount: None,
+            share_price: None,
+            legs: Map::new(),
+            approved_contracts: Set::new(),
+            approval_count: 0,
+            exit_notifier,
+            retry_policy,
+            permit_store: PermitStore::default().export(),
+            audit_log: AuditLog::default().export(),
+        }
+    }
+
+    /// An error fails the upgrade, and the previous version continues.
+    #[cfg(feature = "v2")]
+    #[on_upgrade]
+    fn finish_upgrade(&mut self, max_leg_amount: Option<u64>) -> Result<()> {
+        if max_leg_amount == Some(0) {
+            return Err("max_leg_amount=0 would refuse every trade".into());
+        }
+        self.max_leg_amount = max_leg_amount.or(self.max_leg_amount);
+        Ok(())
+    }
+
+    /// Lets `contracts` lock this account's funds, and subscribes to their exit and closing price.
+    pub fn approve_contracts(&mut self, contracts: Vec<(MemberId, ContractRef)>) {
+        for (contract_id, contract) in contracts {
+            let subscription = Subscription { index: self.approval_count, contract_id, contract };
+            self.approval_count += 1;
+            self.approved_contracts.insert(&contract_id);
+            self.subscribe_to_exit(subscription);
+            self.subscribe_to_closing_price(subscription);
+        }
+    }
+
+    pub fn lock_leg(&mut self, leg_id: LegId, leg: Leg) -> Result<(), EscrowError> {
+        let (contract_id, _) = leg_id;
+        if !self.approved_contracts.contains(&contract_id) {
+            return Err(EscrowError::ContractNotApproved { contract_id });
+        }
+        let (asset, amount, available) = (leg.asset, leg.amount, self.available[leg.asset]);
+        if amount > available {
+            return Err(EscrowError::InsufficientFunds { asset, amount, available });
+        }
+        #[cfg(feature = "v2")]
+        if let Some(max_leg_amount) = self.max_leg_amount.filter(|limit| amount > *limit) {
+            return Err(EscrowError::LegTooLarge { amount, max_leg_amount });
+        }
+        if !self.legs.insert(&leg_id, leg) {
+            return Err(EscrowError::DuplicateLeg { leg_id });
+        }
+        self.available[asset] -= amount;
+        self.locked[asset] += amount;
+        Ok(())
+    }
+
+    /// Moves a locked leg to `payee`. The call returns once `payee` has the funds.
+    pub fn commit_leg(
+        &mut self,
+        leg_id: LegId,
+        payee: EscrowRef,
+    ) -> Result<Reply<()>, EscrowError> {
+        let leg = self.remove_leg(leg_id)?;
+        self.audit_log.record_commit(leg);
+        Ok(payee.credit_funds(leg.asset, leg.amount).tail_call())
+    }
+
+    pub fn refund_leg(&mut self, leg_id: LegId) -> Result<(), EscrowError> {
+        let leg = self.remove_leg(leg_id)?;
+        self.available[leg.asset] += leg.amount;
+        Ok(())
+    }
+
+    /// Receives a leg from another escrow. The hub keeps the sum of all accounts within `u64`.
+    pub fn credit_funds(&mut self, asset: Asset, amount: u64) {
+        self.available[asset] += amount;
+    }
+
+    pub fn get_statement(&self, memo: Option<String>) -> Statement {
+        Statement {
+            available: self.available,
+            locked: self.locked,
+            share_price: self.share_price,
+            receipt: self.audit_log.issue_receipt(memo),
+        }
+    }
+
+    pub fn get_permit_store(&self) -> PermitStoreRef {
+        self.permit_store
+    }
+
+    pub fn get_audit_log(&self) -> AuditLogRef {
+        self.audit_log
+    }
+
+    fn remove_leg(&mut self, leg_id: LegId) -> Result<Leg, EscrowError> {
+        let leg = self.legs.remove(&leg_id).ok_or(EscrowError::UnknownLeg { leg_id })?;
+        self.locked[leg.asset] -= leg.amount;
+        Ok(leg)
+    }
+
+    fn subscribe_to_exit(&self, subscription: Subscription) {
+        let policy = self.retry_policy;
+        let call = self.exit_notifier.await_exit(subscription.contract_id, policy.is_durable());
+        policy.start_call(call).watch(Self::handlers().handle_exit(subscription));
+    }
+
+    #[handler]
+    fn handle_exit(
+        &mut self,
+        subscription: Subscription,
+        outcome: Outcome<Termination>,
+    ) -> Result<()> {
+        self.audit_log.record_outcome(Topic::Exit, subscription, &outcome);
+        match outcome {
+            Ok(proof) if proof.applies_to(subscription.contract) => {
+                self.release_legs(subscription.contract_id)?;
+            }
+            // The hub was upgraded, which says nothing about the contract.
+            Err(rejection) if rejection.get_upgrade().is_some() => {
+                self.subscribe_to_exit(subscription);
+            }
+            // The hub has terminated or is faulty, so ask the kernel instead.
+            _ => subscription.contract.monitor().watch(Self::handlers().handle_exit(subscription)),
+        }
+        Ok(())
+    }
+
+    /// Refunds the legs of a terminated contract. A proof never overtakes the contract's final
+    /// messages, so no leg that is still locked here belongs to a committed trade.
+    fn release_legs(&mut self, contract_id: MemberId) -> Result<(), EscrowError> {
+        self.approved_contracts.remove(&contract_id);
+        // One leg for each delivery keeps any number of legs within the fuel limit.
+        let next_leg = self.legs.range((contract_id, 0)..(contract_id, u64::MAX)).next();
+        if let Some((leg_id, leg)) = next_leg {
+            self.refund_leg(leg_id)?;
+            self.audit_log.record_release(contract_id, leg);
+            set_timer(Duration::ZERO, Self::handlers().continue_release(contract_id));
+        }
+        Ok(())
+    }
+
+    #[timer]
+    fn continue_release(&mut self, contract_id: MemberId) -> Result<()> {
+        Ok(self.release_legs(contract_id)?)
+    }
+
+    fn subscribe_to_closing_price(&self, subscription: Subscription) {
+        let promise = subscription.await_closing_price(self.retry_policy);
+        promise.watch(Self::handlers().handle_closing_price(subscription));
+    }
+
+    #[handler]
+    fn handle_closing_price(
+        &mut self,
+        subscription: Subscription,
+        outcome: Outcome<Option<Price>>,
+    ) {
+        self.audit_log.record_outcome(Topic::ClosingPrice, subscription, &outcome);
+        match outcome {
+            Ok(price) => self.share_price = price.or(self.share_price),
+            Err(rejection) if rejection.get_upgrade().is_some() => {
+                self.subscribe_to_closing_price(subscription);
+            }
+            // The contract ended without closing. `handle_exit` releases its legs.
+            Err(_) => {}
+        }
+    }
+}
