@@ -1,0 +1,159 @@
+//! The handle to one cluster.
+
+use std::{future::poll_fn, sync::Arc, time::Duration};
+
+use rand::seq::IteratorRandom;
+use tokio::sync::mpsc;
+use vatwork_abi::limits::MAX_IDENTIFIER_BYTES;
+use vatwork_api::{ClientConfig, ClientRequest, Topology};
+use vatwork_types::{
+    ComponentId, NodeId, SessionId, ShardId,
+    control::{ControlRequest, ControlResponse},
+    request::{RequestBody, RequestError, Response, ShardRequest},
+    session::SessionOperation,
+};
+
+use crate::{
+    Cleanup, ClientStatistics, Error, Result, Session, SessionOptions,
+    discovery::Discovery,
+    dispatch::{Submission, Timing},
+    driver::{Driver, SharedState},
+    error::check_limit,
+    grpc::GrpcTransport,
+    reply::{Reply, ReplySender},
+    transport::Transport,
+};
+
+const FIRST_KERNEL_SHARD: ShardId = ShardId(1);
+/// A resumed session's idle timeout is unknown.
+const RESUMED_KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(2);
+
+/// One driver task and at most one connection per node, shared by all clones and sessions.
+#[derive(Clone)]
+pub struct Client {
+    submissions: mpsc::UnboundedSender<Submission>,
+    shared: Arc<SharedState>,
+}
+
+impl Client {
+    /// Fails unless one of the configured endpoints accepts the token.
+    pub async fn connect(config: &ClientConfig) -> Result<Self> {
+        Self::from_transport(GrpcTransport::new(config)?, config.endpoints.clone()).await
+    }
+
+    pub async fn from_transport(transport: impl Transport, endpoints: Vec<String>) -> Result<Self> {
+        let discovery = Discovery::new(Box::new(transport), endpoints).await?;
+        let shared = Arc::new(SharedState { discovery, statistics: Default::default() });
+        let (submissions, receiver) = mpsc::unbounded_channel();
+        tokio::spawn(Driver::run(shared.clone(), receiver));
+        Ok(Self { submissions, shared })
+    }
+
+    pub fn get_topology(&self) -> Arc<Topology> {
+        self.shared.discovery.get_topology()
+    }
+
+    pub async fn refresh_topology(&self) -> Result<Arc<Topology>> {
+        self.shared.discovery.refresh_topology().await?;
+        Ok(self.get_topology())
+    }
+
+    pub fn get_statistics(&self) -> ClientStatistics {
+        *self.shared.statistics.lock()
+    }
+
+    pub async fn resolve_name(&self, name: &str) -> Result<ComponentId> {
+        check_limit("name_bytes", name.len(), MAX_IDENTIFIER_BYTES)?;
+        match self.send_control(ControlRequest::ResolveName { name: name.to_owned() }).await? {
+            Some(ControlResponse::Component(component)) => Ok(component),
+            response => Err(Error::from_unexpected_response(response)),
+        }
+    }
+
+    /// Returns a random kernel shard that is not dedicated.
+    pub fn choose_shard(&self) -> Result<ShardId> {
+        let topology = self.get_topology();
+        let shards =
+            topology.iter_kernel_shards().filter(|shard| !topology.shards[shard].is_dedicated);
+        shards.choose(&mut rand::rng()).ok_or_else(|| {
+            RequestError::NotFound { message: "every shard is dedicated".into() }.into()
+        })
+    }
+
+    pub async fn open_session(&self, options: SessionOptions) -> Result<Session> {
+        let shard = match (options.shard, &options.key) {
+            (Some(shard), _) => shard,
+            (None, Some(_)) => FIRST_KERNEL_SHARD,
+            (None, None) => self.choose_shard()?,
+        };
+        let key = options.key.unwrap_or_else(generate_key);
+        check_limit("key_bytes", key.len(), MAX_IDENTIFIER_BYTES)?;
+        let idle_timeout_s = options.idle_timeout.as_secs().clamp(1, u32::MAX.into()) as u32;
+        let body = RequestBody::Shard(shard, ShardRequest::OpenSession { key, idle_timeout_s });
+        let response = self.send_request(ClientRequest::Routed(body)).await?;
+        let keep_alive_interval = Duration::from_secs(idle_timeout_s.into()) / 5;
+        Session::from_response(self, response, options.cleanup, keep_alive_interval)
+    }
+
+    /// Continues a session that another process opened, under [`Cleanup::Manual`].
+    pub async fn resume_session(&self, id: SessionId) -> Result<Session> {
+        let response =
+            self.perform_operation(id, SessionOperation::KeepAlive, Timing::Immediate).await?;
+        Session::from_response(self, response, Cleanup::Manual, RESUMED_KEEP_ALIVE_INTERVAL)
+    }
+
+    /// Sends a raw request until it is answered, and returns its last response.
+    pub async fn send_request(&self, request: ClientRequest) -> Result<Response> {
+        self.perform_request(request, Timing::Immediate).await
+    }
+
+    pub(crate) async fn send_control(
+        &self,
+        request: ControlRequest,
+    ) -> Result<Option<ControlResponse>> {
+        match self.send_request(ClientRequest::Routed(RequestBody::Control(request))).await? {
+            Response::Done => Ok(None),
+            Response::Control(response) => Ok(Some(*response)),
+            response => Err(Error::from_unexpected_response(response)),
+        }
+    }
+
+    pub(crate) async fn get_node_status(&self, node: NodeId) -> Result<serde_json::Value> {
+        self.shared.discovery.get_node_status(node).await
+    }
+
+    pub(crate) async fn perform_operation(
+        &self,
+        session: SessionId,
+        operation: SessionOperation,
+        timing: Timing,
+    ) -> Result<Response> {
+        self.perform_request(ClientRequest::from_operation(session, operation), timing).await
+    }
+
+    pub(crate) async fn perform_request(
+        &self,
+        request: ClientRequest,
+        timing: Timing,
+    ) -> Result<Response> {
+        let reply = Reply::new(None);
+        self.enqueue_request(request, timing, &reply);
+        poll_fn(|context| reply.poll_result(context)).await
+    }
+
+    pub(crate) fn enqueue_request(
+        &self,
+        request: ClientRequest,
+        timing: Timing,
+        reply: &Arc<Reply>,
+    ) {
+        // If the driver has stopped, dropping the submission fails `reply`.
+        let _ =
+            self.submissions.send(Submission { request, timing, reply: ReplySender::new(reply) });
+    }
+}
+
+/// Returns a random key for a session or an idempotent command.
+pub fn generate_key() -> String {
+    format!("{:032x}", rand::random::<u128>())
+}

@@ -1,0 +1,61 @@
+//! Why a request has no result.
+
+use vatwork_abi::{Reason, Rejection, codec::CodecError, services::ServiceError};
+use vatwork_api::json::JsonRejection;
+use vatwork_types::request::RequestError;
+
+use crate::Reference;
+
+pub type Result<T> = std::result::Result<T, Error>;
+
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum Error {
+    /// The command was saved, and its promise was rejected.
+    #[error("{}", JsonRejection::new(.0))]
+    Rejected(Box<Rejection<Reference>>),
+    /// The request was not performed. After `UnknownSession`, the outcome of a command that was in
+    /// flight is unknown.
+    #[error(transparent)]
+    Refused(#[from] RequestError),
+    /// The kernel refused an [`Operator`](crate::Operator) request. Nothing changed.
+    #[error(transparent)]
+    Service(#[from] ServiceError),
+    /// The arguments cannot be encoded and nothing was sent, or the call succeeded and its result
+    /// does not match the requested type.
+    #[error(transparent)]
+    Codec(#[from] CodecError),
+    /// The token is unknown or revoked. The outcome of a command that was in flight is unknown.
+    #[error("authentication failed: {0}")]
+    Unauthenticated(String),
+    /// Only connecting, and requests to one particular node, fail this way.
+    #[error("cannot connect: {0}")]
+    Unreachable(String),
+    #[error("protocol violation: {0}")]
+    Protocol(String),
+    /// The runtime that the client was created on has shut down.
+    #[error("the client is closed")]
+    Closed,
+}
+
+impl Error {
+    /// The kernel's reason, if this is a rejection.
+    pub fn get_reason(&self) -> Option<&Reason<Reference>> {
+        match self {
+            Self::Rejected(rejection) => Some(&rejection.reason),
+            _ => None,
+        }
+    }
+
+    pub(crate) fn from_unexpected_response(response: impl std::fmt::Debug) -> Self {
+        Self::Protocol(format!("unexpected response {:.200}", format!("{response:?}")))
+    }
+}
+
+/// Refuses, before anything is sent, what the cluster would refuse.
+pub(crate) fn check_limit(parameter: &str, value: usize, limit: usize) -> Result<()> {
+    if value > limit {
+        let message = format!("{parameter}={value} exceeds limit={limit}");
+        return Err(RequestError::Invalid { message }.into());
+    }
+    Ok(())
+}

@@ -1,0 +1,120 @@
+//! The gRPC transport.
+
+use std::error::Error as _;
+
+use futures::{StreamExt, future::BoxFuture, stream::BoxStream};
+use tonic::{
+    Code, Status,
+    metadata::AsciiMetadataValue,
+    transport::{Certificate, Channel, ClientTlsConfig, Endpoint},
+};
+use vatwork_api::{
+    ClientConfig, ClientFrame, ServerFrame, TLS_SERVER_NAME, Topology,
+    proto::{self, gateway_client::GatewayClient},
+};
+use vatwork_types::request::RequestError;
+
+use crate::{
+    Error, Result,
+    transport::{ServerFrames, Transport},
+};
+
+/// Holds a module, or a rejection whose causes all have the largest body.
+const MAX_SERVER_FRAME_BYTES: usize = 64 << 20;
+
+pub(crate) struct GrpcTransport {
+    tls: ClientTlsConfig,
+    authorization: AsciiMetadataValue,
+}
+
+impl GrpcTransport {
+    pub fn new(config: &ClientConfig) -> Result<Self> {
+        let mut authorization = AsciiMetadataValue::try_from(format!("Bearer {}", config.token))
+            .map_err(|_| Error::Unauthenticated("the token contains a control character".into()))?;
+        authorization.set_sensitive(true);
+        let tls = ClientTlsConfig::new()
+            .ca_certificate(Certificate::from_pem(&config.ca_certificate))
+            .domain_name(TLS_SERVER_NAME);
+        Ok(Self { tls, authorization })
+    }
+
+    async fn open_channel(&self, address: &str) -> Result<GatewayClient<Channel>> {
+        let connect = async {
+            let endpoint = Endpoint::from_shared(format!("https://{address}"))?;
+            endpoint.tls_config(self.tls.clone())?.connect().await
+        };
+        let channel = connect.await.map_err(|error| {
+            let root_cause = std::iter::successors(error.source(), |&cause| cause.source()).last();
+            Error::Unreachable(format!("{address}: {}", root_cause.unwrap_or(&error)))
+        })?;
+        Ok(GatewayClient::new(channel).max_decoding_message_size(MAX_SERVER_FRAME_BYTES))
+    }
+
+    fn authorize_request<T>(&self, message: T) -> tonic::Request<T> {
+        let mut request = tonic::Request::new(message);
+        request.metadata_mut().insert("authorization", self.authorization.clone());
+        request
+    }
+}
+
+impl Transport for GrpcTransport {
+    fn exchange_frames<'a>(
+        &'a self,
+        address: &'a str,
+        frames: BoxStream<'static, ClientFrame>,
+    ) -> BoxFuture<'a, Result<ServerFrames>> {
+        let request = self.authorize_request(EncodedFrames(frames));
+        Box::pin(async move {
+            let response = self.open_channel(address).await?.exchange(request).await?;
+            let frames = response.into_inner().map(|frame| {
+                ServerFrame::try_from(frame?).map_err(|error| Error::Protocol(error.to_string()))
+            });
+            Ok(frames.boxed())
+        })
+    }
+
+    fn get_topology<'a>(&'a self, address: &'a str) -> BoxFuture<'a, Result<Topology>> {
+        Box::pin(async move {
+            let request = self.authorize_request(proto::Empty {});
+            Ok(self.open_channel(address).await?.get_topology(request).await?.into_inner().into())
+        })
+    }
+
+    fn get_node_status<'a>(&'a self, address: &'a str) -> BoxFuture<'a, Result<serde_json::Value>> {
+        Box::pin(async move {
+            let request = self.authorize_request(proto::Empty {});
+            let status = self.open_channel(address).await?.get_node_status(request).await?;
+            serde_json::from_str(&status.get_ref().json)
+                .map_err(|error| Error::Protocol(error.to_string()))
+        })
+    }
+}
+
+/// A named type, because the compiler cannot prove that a future holding `Map<BoxStream, _>` is
+/// `Send`.
+struct EncodedFrames(BoxStream<'static, ClientFrame>);
+
+impl futures::Stream for EncodedFrames {
+    type Item = proto::ClientFrame;
+
+    fn poll_next(
+        mut self: std::pin::Pin<&mut Self>,
+        context: &mut std::task::Context<'_>,
+    ) -> std::task::Poll<Option<Self::Item>> {
+        self.0.poll_next_unpin(context).map(|frame| frame.map(Into::into))
+    }
+}
+
+impl From<Status> for Error {
+    fn from(status: Status) -> Self {
+        let message = status.message().to_owned();
+        match status.code() {
+            Code::Unauthenticated => Self::Unauthenticated(message),
+            Code::PermissionDenied => RequestError::PermissionDenied { message }.into(),
+            Code::InvalidArgument | Code::OutOfRange | Code::Unimplemented => {
+                Self::Protocol(message)
+            }
+            _ => Self::Unreachable(message),
+        }
+    }
+}

@@ -1,0 +1,42 @@
+//! A client for a Vatwork cluster.
+//!
+//! ```no_run
+//! use serde_json::json;
+//! use vatwork_client::{Client, ClientConfig, SessionPool};
+//!
+//! # async fn run_example() -> Result<(), Box<dyn std::error::Error>> {
+//! let client = Client::connect(&ClientConfig::load("client.toml".as_ref())?).await?;
+//! let counter = SessionPool::new(&client).get_named_root("counter").await?;
+//! let total: u64 = counter.call("increment", &json!({"amount": 2})).await?;
+//! # Ok(())
+//! # }
+//! ```
+//!
+//! A call is submitted when it is made, not when its result is awaited. It is resent, in order and
+//! through any reachable node, until the cluster answers, and takes effect exactly once.
+
+mod client;
+mod discovery;
+mod dispatch;
+mod driver;
+mod error;
+mod grpc;
+mod maintenance;
+mod name_table;
+mod operator;
+mod pending;
+mod pool;
+mod reference;
+mod reply;
+mod session;
+pub mod transport;
+
+pub use client::{Client, generate_key};
+pub use dispatch::ClientStatistics;
+pub use error::{Error, Result};
+pub use operator::{Deployment, Operator, SpawnOptions};
+pub use pending::Pending;
+pub use pool::SessionPool;
+pub use reference::{NoArguments, Reference};
+pub use session::{Cleanup, Session, SessionOptions};
+pub use vatwork_api::{ClientConfig, ConfigError, ShardRoute, Topology};

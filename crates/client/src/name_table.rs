@@ -1,0 +1,91 @@
+//! Tracks which of a session's names and stored results the application can still use.
+
+use std::{mem, ops::Range};
+
+use parking_lot::Mutex;
+use rustc_hash::{FxHashMap, FxHashSet};
+use tokio::sync::Notify;
+use vatwork_abi::LocalName;
+
+#[derive(Default)]
+pub(crate) struct NameTable {
+    state: Mutex<TableState>,
+    /// Signalled when there is something to discard or release.
+    pub garbage_signal: Notify,
+}
+
+#[derive(Default)]
+struct TableState {
+    reference_counts: FxHashMap<LocalName, usize>,
+    /// Names that the application holds in raw form, so that their use cannot be counted.
+    pinned_names: FxHashSet<LocalName>,
+    /// Candidates for release.
+    dropped_names: FxHashSet<LocalName>,
+    finished_sequences: Vec<u64>,
+}
+
+/// What one round of cleanup frees.
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) struct Garbage {
+    pub result_ranges: Vec<Range<u64>>,
+    pub names: Vec<LocalName>,
+}
+
+impl NameTable {
+    pub fn add_reference(&self, name: LocalName) {
+        *self.state.lock().reference_counts.entry(name).or_default() += 1;
+    }
+
+    pub fn remove_reference(&self, name: LocalName) {
+        let mut state = self.state.lock();
+        let count = state.reference_counts.get_mut(&name).expect("each reference is counted");
+        *count -= 1;
+        if *count == 0 {
+            state.reference_counts.remove(&name);
+            state.dropped_names.insert(name);
+            self.garbage_signal.notify_one();
+        }
+    }
+
+    pub fn pin_names(&self, names: impl IntoIterator<Item = LocalName>) {
+        self.state.lock().pinned_names.extend(names);
+    }
+
+    pub fn unpin_names(&self, names: &[LocalName]) {
+        let mut state = self.state.lock();
+        for name in names {
+            state.pinned_names.remove(name);
+        }
+    }
+
+    /// Records that the result of `sequence`, which mentions `names`, will not be read again.
+    pub fn finish_command(&self, sequence: u64, names: impl Iterator<Item = LocalName>) {
+        let mut state = self.state.lock();
+        state.dropped_names.extend(names);
+        state.finished_sequences.push(sequence);
+        if state.finished_sequences.len() == 1 {
+            self.garbage_signal.notify_one();
+        }
+    }
+
+    pub fn take_garbage(&self) -> Garbage {
+        let mut state = self.state.lock();
+        let names = mem::take(&mut state.dropped_names);
+        let mut sequences = mem::take(&mut state.finished_sequences);
+        drop(state);
+        sequences.sort_unstable();
+        let runs = sequences.chunk_by(|previous, next| previous + 1 == *next);
+        let result_ranges = runs.map(|run| run[0]..run[0] + run.len() as u64).collect();
+        Garbage { result_ranges, names: names.into_iter().collect() }
+    }
+
+    /// Removes from `names` those that are in use, and those that the next round will consider.
+    pub fn retain_unused_names(&self, names: &mut Vec<LocalName>) {
+        let state = self.state.lock();
+        names.retain(|name| {
+            !state.reference_counts.contains_key(name)
+                && !state.pinned_names.contains(name)
+                && !state.dropped_names.contains(name)
+        });
+    }
+}

@@ -1,0 +1,103 @@
+//! Requests to the control group and to single nodes.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use vatwork_abi::{ModuleHash, limits::MAX_MODULE_BYTES};
+use vatwork_api::token::{NewToken, generate_token};
+use vatwork_types::{
+    ComponentId, NodeId, ShardId, TokenId,
+    cluster_map::{ClusterMap, Grant},
+    control::{AuditRecord, ControlRequest, ControlResponse},
+    hash_module,
+};
+
+use super::{Operator, PAGE_LIMIT};
+use crate::{Error, Result, error::check_limit};
+
+impl Operator {
+    /// Returns `None` for a request that has no result.
+    pub async fn send_control(&self, request: ControlRequest) -> Result<Option<ControlResponse>> {
+        self.client.send_control(request).await
+    }
+
+    pub async fn upload_module(&self, wasm: impl Into<Bytes>) -> Result<ModuleHash> {
+        let wasm = wasm.into();
+        check_limit("module_bytes", wasm.len(), MAX_MODULE_BYTES)?;
+        let module = hash_module(&wasm);
+        self.send_control(ControlRequest::PutModule { wasm }).await?;
+        Ok(module)
+    }
+
+    pub async fn bind_name(&self, name: &str, component: ComponentId) -> Result<()> {
+        let request = ControlRequest::BindName { name: name.to_owned(), component };
+        self.send_control(request).await.map(drop)
+    }
+
+    pub async fn list_names(&self) -> Result<BTreeMap<String, ComponentId>> {
+        let mut names = BTreeMap::new();
+        loop {
+            let after = names.keys().next_back().cloned();
+            match self.send_control(ControlRequest::ListNames { after, limit: PAGE_LIMIT }).await? {
+                Some(ControlResponse::Names(page)) if page.is_empty() => return Ok(names),
+                Some(ControlResponse::Names(page)) => names.extend(page),
+                response => return Err(Error::from_unexpected_response(response)),
+            }
+        }
+    }
+
+    /// Creates one shard for each distinct `key`.
+    pub async fn add_shard(&self, key: &str, is_dedicated: bool) -> Result<ShardId> {
+        let request = ControlRequest::AddShard { key: key.to_owned(), is_dedicated };
+        let shard = match self.send_control(request).await? {
+            Some(ControlResponse::Shard(shard)) => shard,
+            response => return Err(Error::from_unexpected_response(response)),
+        };
+        // Requests go to the shard's replicas only once the topology lists them. Any other node
+        // might not know the shard yet.
+        let mut poll_interval = tokio::time::interval(std::time::Duration::from_millis(50));
+        while !self.client.get_topology().shards.contains_key(&shard) {
+            poll_interval.tick().await;
+            self.client.refresh_topology().await?;
+        }
+        Ok(shard)
+    }
+
+    pub async fn create_token(&self, label: &str, grant: Grant) -> Result<NewToken> {
+        let token = generate_token(label, grant);
+        self.send_control(ControlRequest::PutToken {
+            token: token.id,
+            record: token.record.clone(),
+        })
+        .await?;
+        Ok(token)
+    }
+
+    pub async fn revoke_token(&self, token: TokenId) -> Result<()> {
+        self.send_control(ControlRequest::RevokeToken { token }).await.map(drop)
+    }
+
+    /// Returns one page of the audit log, oldest first.
+    pub async fn list_audit_records(&self, after: Option<u64>) -> Result<Vec<AuditRecord>> {
+        match self
+            .send_control(ControlRequest::ListAuditRecords { after, limit: PAGE_LIMIT })
+            .await?
+        {
+            Some(ControlResponse::AuditRecords(records)) => Ok(records),
+            response => Err(Error::from_unexpected_response(response)),
+        }
+    }
+
+    /// Returns one node's copy of the map. Works while the control group is down.
+    pub async fn get_cluster_map(&self) -> Result<ClusterMap> {
+        match self.send_control(ControlRequest::GetClusterMap).await? {
+            Some(ControlResponse::ClusterMap(map)) => Ok(*map),
+            response => Err(Error::from_unexpected_response(response)),
+        }
+    }
+
+    /// Returns the JSON form of the node's `NodeStatus`, or [`Error::Unreachable`].
+    pub async fn get_node_status(&self, node: NodeId) -> Result<serde_json::Value> {
+        self.client.get_node_status(node).await
+    }
+}

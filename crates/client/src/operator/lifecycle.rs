@@ -1,0 +1,179 @@
+//! Calls to the `Spawner` and to `Admin` objects.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use vatwork_abi::{
+    ModuleHash, Reason,
+    services::{
+        self, DeadLetterArguments, Placement, SpawnArguments, TerminateArguments, UpgradeArguments,
+        UpgradeOptions, UpgradeReport,
+    },
+};
+use vatwork_types::{
+    ComponentId, control::ControlRequest, inspect::ComponentStatus, request::RequestError,
+    session::Capability,
+};
+
+use super::Operator;
+use crate::{Error, NoArguments, Reference, Result, Session, generate_key};
+
+#[derive(Clone, Debug, Default)]
+pub struct SpawnOptions {
+    pub labels: BTreeMap<String, String>,
+    pub placement: Placement,
+    /// The session that holds the references among the start arguments, and receives the new
+    /// component's root and `Admin`. The default is one from the operator's pool.
+    pub session: Option<Session>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Deployment {
+    pub component: ComponentId,
+    pub root: Reference,
+    pub admin: Reference,
+}
+
+impl Operator {
+    /// Creates a component without a name. `arguments` are passed to its `start`.
+    pub async fn spawn(
+        &self,
+        module: ModuleHash,
+        arguments: &impl Serialize,
+        SpawnOptions { labels, placement, session }: SpawnOptions,
+    ) -> Result<Deployment> {
+        #[derive(Deserialize)]
+        struct Spawned {
+            root: Reference,
+            admin: Reference,
+        }
+        let spawner = self.get_spawner(session).await?;
+        let arguments = spawner.get_session().encode_value(arguments)?;
+        let arguments = SpawnArguments { module, arguments, labels, placement };
+        let Spawned { root, admin } = call_service(&spawner, services::SPAWN, &arguments).await?;
+        Ok(Deployment { component: root.identify().await?, root, admin })
+    }
+
+    async fn get_spawner(&self, session: Option<Session>) -> Result<Reference> {
+        let key = session.as_ref().map(Session::get_id);
+        let import_spawner = async {
+            let session = match session {
+                Some(session) => session,
+                None => self.pool.get_session(self.client.choose_shard()?).await?,
+            };
+            session.import(Capability::Spawner).await
+        };
+        self.spawners.get_or_create(key, import_spawner).await
+    }
+
+    /// Spawns a component and binds `name` to it. `name` must be free or name a terminated
+    /// component.
+    pub async fn deploy(
+        &self,
+        name: &str,
+        module: ModuleHash,
+        arguments: &impl Serialize,
+        options: SpawnOptions,
+    ) -> Result<Deployment> {
+        let predecessor = self.check_name_is_available(name).await?;
+        let deployment = self.spawn(module, arguments, options).await?;
+        if let Some(component) = predecessor {
+            self.send_control(ControlRequest::UnbindName { name: name.to_owned(), component })
+                .await?;
+        }
+        if let Err(error) = self.bind_name(name, deployment.component).await {
+            self.terminate(deployment.component, "its name could not be bound").await?;
+            return Err(error);
+        }
+        Ok(deployment)
+    }
+
+    /// Fails if a live component has `name`. Returns the terminated component that has it, if any.
+    pub async fn check_name_is_available(&self, name: &str) -> Result<Option<ComponentId>> {
+        let component = match self.client.resolve_name(name).await {
+            Err(Error::Refused(RequestError::NotFound { .. })) => return Ok(None),
+            result => result?,
+        };
+        if let ComponentStatus::Terminated { .. } =
+            self.get_component(component).await?.summary.status
+        {
+            return Ok(Some(component));
+        }
+        let message = format!("name={name:?} is already bound to component={component}");
+        Err(RequestError::Conflict { message }.into())
+    }
+
+    /// Upgrades `component` to `module`, or with `None` to its previous module. References among
+    /// `arguments` must belong to the pool's session in the component's shard.
+    pub async fn upgrade(
+        &self,
+        component: ComponentId,
+        module: Option<ModuleHash>,
+        arguments: &impl Serialize,
+        options: UpgradeOptions,
+    ) -> Result<UpgradeReport> {
+        let arguments = self.pool.get_session(component.shard).await?.encode_value(arguments)?;
+        let target = module.map_or("previous".to_owned(), |module| module.to_string());
+        let details = format!("module={target} dry_run={}", options.dry_run);
+        let arguments = UpgradeArguments { module, arguments, options };
+        self.call_admin(component, services::UPGRADE, &arguments, &details).await
+    }
+
+    pub async fn terminate(&self, component: ComponentId, reason: &str) -> Result<()> {
+        let details = format!("reason={:?}", format!("{reason:.64}"));
+        let arguments = TerminateArguments { reason: reason.to_owned() };
+        self.call_admin(component, services::TERMINATE, &arguments, &details).await
+    }
+
+    pub async fn suspend(&self, component: ComponentId) -> Result<()> {
+        self.call_admin(component, services::SUSPEND, &NoArguments {}, "").await
+    }
+
+    pub async fn resume(&self, component: ComponentId) -> Result<()> {
+        self.call_admin(component, services::RESUME, &NoArguments {}, "").await
+    }
+
+    /// Migrates every record of an older schema version, and returns their count.
+    pub async fn migrate(&self, component: ComponentId) -> Result<u64> {
+        self.call_admin(component, services::MIGRATE, &NoArguments {}, "").await
+    }
+
+    pub async fn redeliver_dead_letter(&self, component: ComponentId, sequence: u64) -> Result<()> {
+        let (arguments, details) =
+            (DeadLetterArguments { sequence }, format!("sequence={sequence}"));
+        self.call_admin(component, services::REDELIVER_DEAD_LETTER, &arguments, &details).await
+    }
+
+    pub async fn discard_dead_letter(&self, component: ComponentId, sequence: u64) -> Result<()> {
+        let (arguments, details) =
+            (DeadLetterArguments { sequence }, format!("sequence={sequence}"));
+        self.call_admin(component, services::DISCARD_DEAD_LETTER, &arguments, &details).await
+    }
+
+    /// The audit record comes first, so that a crash cannot leave an action unrecorded.
+    async fn call_admin<R: DeserializeOwned>(
+        &self,
+        component: ComponentId,
+        method: &str,
+        arguments: &impl Serialize,
+        details: &str,
+    ) -> Result<R> {
+        let admin = self.pool.get_admin(component).await?;
+        let action = format!("{method} component={component} {details}").trim_end().to_owned();
+        self.send_control(ControlRequest::RecordAction { key: generate_key(), action }).await?;
+        call_service(&admin, method, arguments).await
+    }
+}
+
+async fn call_service<R: DeserializeOwned>(
+    service: &Reference,
+    method: &str,
+    arguments: &impl Serialize,
+) -> Result<R> {
+    service.call(method, arguments).await.map_err(|error| match error.get_reason() {
+        Some(Reason::Failed { error: value }) => {
+            service.get_session().decode_failure(value).map_or(error, Error::Service)
+        }
+        _ => error,
+    })
+}

@@ -1,0 +1,39 @@
+//! Administration. Everything here requires an operator token.
+
+mod cluster;
+mod inspection;
+mod lifecycle;
+
+use std::sync::Arc;
+
+pub use lifecycle::{Deployment, SpawnOptions};
+use vatwork_types::SessionId;
+
+use crate::{Client, Reference, SessionPool, pool::Cache};
+
+/// Elements requested per page of a list.
+const PAGE_LIMIT: u32 = 256;
+
+#[derive(Clone)]
+pub struct Operator {
+    client: Client,
+    pool: SessionPool,
+    /// The key `None` stands for a session of this operator's own.
+    spawners: Arc<Cache<Option<SessionId>, Reference>>,
+}
+
+impl Operator {
+    pub fn new(client: &Client) -> Self {
+        let pool = SessionPool::new(client);
+        Self { client: client.clone(), pool, spawners: Arc::new(Cache::new()) }
+    }
+
+    pub fn get_client(&self) -> &Client {
+        &self.client
+    }
+
+    /// The sessions in which this operator calls `Admin` objects.
+    pub fn get_pool(&self) -> &SessionPool {
+        &self.pool
+    }
+}

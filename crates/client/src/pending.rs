@@ -1,0 +1,122 @@
+//! The result of a submitted command.
+
+use std::{
+    pin::Pin,
+    sync::Arc,
+    task::{Context, Poll},
+};
+
+use serde::de::DeserializeOwned;
+use vatwork_abi::{Outcome, Value};
+use vatwork_types::{
+    TraceId,
+    request::{RequestError, Response},
+};
+
+use crate::{
+    Error, Reference, Result, Session,
+    reply::{Reply, ReplySender},
+};
+
+pub(crate) type Decoder<R> = fn(&Session, Response) -> Result<R>;
+
+/// A command that is already submitted. Await it for the result. Dropping it cancels nothing.
+#[must_use = "the command is submitted, but only its result reports a failure"]
+pub struct Pending<R> {
+    session: Session,
+    reply: Arc<Reply>,
+    decoder: Decoder<R>,
+    sequence: Option<u64>,
+    trace: TraceId,
+}
+
+impl<R> Pending<R> {
+    pub(crate) fn new(session: &Session, reply: Arc<Reply>, decoder: Decoder<R>) -> Self {
+        Self { session: session.clone(), reply, decoder, sequence: None, trace: TraceId(0) }
+    }
+
+    pub(crate) fn from_error(session: &Session, error: Error, decoder: Decoder<R>) -> Self {
+        let reply = Reply::new(None);
+        ReplySender::new(&reply).send_result(Err(error));
+        Self::new(session, reply, decoder)
+    }
+
+    pub(crate) fn with_identity(self, sequence: Option<u64>, trace: TraceId) -> Self {
+        Self { sequence, trace, ..self }
+    }
+
+    /// Identifies the command for [`Session::fetch_result`]. `None` if it has a key or was invalid.
+    pub fn get_sequence(&self) -> Option<u64> {
+        self.sequence
+    }
+
+    /// Appears in every log record and dead letter that the command causes.
+    pub fn get_trace(&self) -> TraceId {
+        self.trace
+    }
+
+    /// Whether the command is known to be saved.
+    pub fn is_acknowledged(&self) -> bool {
+        self.reply.is_acknowledged()
+    }
+
+    /// Waits until the command is saved, after which it is delivered even if this process exits.
+    pub async fn wait_for_ack(&mut self) -> Result<()> {
+        self.reply.wait_for_ack().await.map(drop)
+    }
+
+    /// Waits for the ack of [`Reference::call_pipelined`] and returns the result promise, which can
+    /// be called or passed before it settles.
+    pub async fn get_promise(&mut self) -> Result<Reference> {
+        let promise = self.reply.wait_for_ack().await?.ok_or_else(|| RequestError::Invalid {
+            message: "only call_pipelined names its result promise".into(),
+        })?;
+        Ok(Reference::new(&self.session, promise))
+    }
+}
+
+impl<R> Future for Pending<R> {
+    type Output = Result<R>;
+
+    fn poll(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Result<R>> {
+        self.reply.poll_result(context).map(|response| (self.decoder)(&self.session, response?))
+    }
+}
+
+pub(crate) fn decode_result<R: DeserializeOwned>(
+    session: &Session,
+    response: Response,
+) -> Result<R> {
+    match extract_outcome(response)? {
+        Ok(value) => session.decode_value(&value),
+        Err(rejection) => {
+            let rejection =
+                rejection.try_map_slots(|name| Result::Ok(Reference::new(session, name)));
+            Err(Error::Rejected(Box::new(rejection?)))
+        }
+    }
+}
+
+pub(crate) fn decode_done(_: &Session, response: Response) -> Result<()> {
+    match response {
+        Response::Done => Ok(()),
+        response => Err(Error::from_unexpected_response(response)),
+    }
+}
+
+pub(crate) fn decode_raw_outcome(session: &Session, response: Response) -> Result<Outcome> {
+    let outcome = extract_outcome(response)?;
+    match &outcome {
+        Ok(value) => session.0.names.pin_names(value.slots.iter().copied()),
+        Err(rejection) => session.0.names.pin_names(rejection.iter_slots().copied()),
+    }
+    Ok(outcome)
+}
+
+fn extract_outcome(response: Response) -> Result<Outcome> {
+    match response {
+        Response::Settled(outcome) => Ok(outcome),
+        Response::Done => Ok(Ok(Value::null())),
+        response => Err(Error::from_unexpected_response(response)),
+    }
+}

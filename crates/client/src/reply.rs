@@ -1,0 +1,131 @@
+//! The cell through which the driver task hands one request's responses to its caller.
+
+use std::{
+    future::poll_fn,
+    sync::Arc,
+    task::{Context, Poll, Waker},
+};
+
+use parking_lot::Mutex;
+use vatwork_abi::LocalName;
+use vatwork_types::request::Response;
+
+use crate::{Error, Result, name_table::NameTable};
+
+#[derive(Default)]
+pub(crate) struct Reply {
+    state: Mutex<ReplyState>,
+    /// The table and sequence number of a command whose stored result is discarded once neither
+    /// the driver nor the caller holds this cell.
+    cleanup: Option<(Arc<NameTable>, u64)>,
+}
+
+#[derive(Default)]
+struct ReplyState {
+    is_acknowledged: bool,
+    promise: Option<LocalName>,
+    /// The last response, until the caller takes it.
+    result: Option<Result<Response>>,
+    /// The names in the last response.
+    result_names: Vec<LocalName>,
+    waker: Option<Waker>,
+}
+
+impl Reply {
+    pub fn new(cleanup: Option<(Arc<NameTable>, u64)>) -> Arc<Self> {
+        Arc::new(Self { state: Mutex::default(), cleanup })
+    }
+
+    pub fn is_acknowledged(&self) -> bool {
+        self.state.lock().is_acknowledged
+    }
+
+    /// Waits until the command is saved, and returns its promise's name if it asked for one.
+    pub async fn wait_for_ack(&self) -> Result<Option<LocalName>> {
+        poll_fn(|context| {
+            self.poll_state(context, |state| match &state.result {
+                _ if state.is_acknowledged => Some(Ok(state.promise)),
+                Some(Err(error)) => Some(Err(error.clone())),
+                _ => None,
+            })
+        })
+        .await
+    }
+
+    /// A response is returned once; an error is returned every time.
+    pub fn poll_result(&self, context: &Context<'_>) -> Poll<Result<Response>> {
+        self.poll_state(context, |state| match &state.result {
+            Some(Err(error)) => Some(Err(error.clone())),
+            _ => state.result.take(),
+        })
+    }
+
+    fn poll_state<T>(
+        &self,
+        context: &Context<'_>,
+        read: impl FnOnce(&mut ReplyState) -> Option<T>,
+    ) -> Poll<T> {
+        let mut state = self.state.lock();
+        if let Some(value) = read(&mut state) {
+            return Poll::Ready(value);
+        }
+        state.waker = Some(context.waker().clone());
+        Poll::Pending
+    }
+
+    fn update_state(&self, update: impl FnOnce(&mut ReplyState)) {
+        let mut state = self.state.lock();
+        update(&mut state);
+        if let Some(waker) = state.waker.take() {
+            drop(state);
+            waker.wake();
+        }
+    }
+}
+
+impl Drop for Reply {
+    fn drop(&mut self) {
+        if let Some((names, sequence)) = &self.cleanup {
+            let state = self.state.get_mut();
+            names.finish_command(*sequence, state.result_names.drain(..).chain(state.promise));
+        }
+    }
+}
+
+/// The driver's end of a [`Reply`]. Dropping it fails the request with [`Error::Closed`].
+pub(crate) struct ReplySender(Option<Arc<Reply>>);
+
+impl ReplySender {
+    pub fn new(reply: &Arc<Reply>) -> Self {
+        Self(Some(reply.clone()))
+    }
+
+    pub fn send_ack(&self, promise: Option<LocalName>) {
+        let Some(reply) = &self.0 else { return };
+        reply.update_state(|state| {
+            state.is_acknowledged = true;
+            state.promise = state.promise.or(promise);
+        });
+    }
+
+    pub fn send_result(mut self, result: Result<Response>) {
+        let Some(reply) = self.0.take() else { return };
+        reply.update_state(|state| {
+            state.is_acknowledged |= result.is_ok();
+            match &result {
+                Ok(Response::Settled(Ok(value))) => state.result_names.extend(&value.slots),
+                Ok(Response::Settled(Err(error))) => state.result_names.extend(error.iter_slots()),
+                _ => {}
+            }
+            state.result = Some(result);
+        });
+    }
+}
+
+impl Drop for ReplySender {
+    fn drop(&mut self) {
+        if let Some(reply) = self.0.take() {
+            reply.update_state(|state| state.result = Some(Err(Error::Closed)));
+        }
+    }
+}

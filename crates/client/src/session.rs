@@ -1,0 +1,237 @@
+//! Durable sessions.
+
+use std::{fmt, ops::Range, sync::Arc, time::Duration};
+
+use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
+use tokio::sync::{RwLock, oneshot};
+use vatwork_abi::{
+    LocalName, Outcome,
+    limits::{MAX_BODY_BYTES, MAX_IDENTIFIER_BYTES, MAX_SLOT_COUNT},
+};
+use vatwork_api::ClientRequest;
+use vatwork_types::{
+    SessionId, ShardId, TraceId,
+    request::Response,
+    session::{Capability, Command, CommandId, SessionOperation},
+};
+
+use crate::{
+    Client, Error, Pending, Reference, Result,
+    dispatch::Timing,
+    error::check_limit,
+    maintenance::Maintenance,
+    name_table::NameTable,
+    pending::{self, Decoder},
+    reply::Reply,
+};
+
+#[derive(Clone, Debug)]
+pub struct SessionOptions {
+    /// A call to a component of this shard takes one commit, and any other call three. The default
+    /// is a random shard that is not dedicated.
+    pub shard: Option<ShardId>,
+    /// Opens the live session that this token opened with the same key in `shard`, if there is
+    /// one. The default `shard` is then the first.
+    pub key: Option<String>,
+    /// The session expires this long after the client stops keeping it alive.
+    pub idle_timeout: Duration,
+    pub cleanup: Cleanup,
+}
+
+impl Default for SessionOptions {
+    fn default() -> Self {
+        let idle_timeout = Duration::from_secs(600);
+        Self { shard: None, key: None, idle_timeout, cleanup: Cleanup::Automatic }
+    }
+}
+
+/// Who frees what a session holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Cleanup {
+    /// Dropping a [`Pending`] discards its result, dropping a [`Reference`] releases it, and
+    /// dropping everything closes the session.
+    Automatic,
+    /// Nothing is freed until the application says so, so that another process can resume the
+    /// session with [`Client::resume_session`].
+    Manual,
+}
+
+/// A reference table and an ordered stream of commands, stored in one shard. Only one process at a
+/// time may submit commands without a key.
+#[derive(Clone)]
+pub struct Session(pub(crate) Arc<SessionState>);
+
+pub(crate) struct SessionState {
+    client: Client,
+    id: SessionId,
+    cleanup: Cleanup,
+    /// Locked while a command is queued, so that the queue is in sequence order.
+    next_sequence: Mutex<u64>,
+    pub names: Arc<NameTable>,
+    /// Shared by imports and exclusive for an automatic release.
+    pub release_lock: RwLock<()>,
+    _drop_signal: oneshot::Sender<()>,
+}
+
+impl Session {
+    pub(crate) fn from_response(
+        client: &Client,
+        response: Response,
+        cleanup: Cleanup,
+        keep_alive_interval: Duration,
+    ) -> Result<Self> {
+        let Response::SessionOpened { session: id, next_sequence } = response else {
+            return Err(Error::from_unexpected_response(response));
+        };
+        let (drop_sender, drop_receiver) = oneshot::channel();
+        let state = Arc::new(SessionState {
+            client: client.clone(),
+            id,
+            cleanup,
+            next_sequence: Mutex::new(next_sequence),
+            names: Arc::default(),
+            release_lock: RwLock::default(),
+            _drop_signal: drop_sender,
+        });
+        let (client, names, session) =
+            (client.clone(), state.names.clone(), Arc::downgrade(&state));
+        let maintenance = Maintenance { client, id, session, names, cleanup, keep_alive_interval };
+        tokio::spawn(maintenance.run(drop_receiver));
+        Ok(Self(state))
+    }
+
+    pub fn get_id(&self) -> SessionId {
+        self.0.id
+    }
+
+    /// The sequence number of the next command. Right after resuming, exactly the commands with
+    /// lower numbers have been admitted.
+    pub fn get_next_sequence(&self) -> u64 {
+        *self.0.next_sequence.lock()
+    }
+
+    /// Requires an operator token.
+    pub async fn import(&self, capability: Capability) -> Result<Reference> {
+        let operation = SessionOperation::Import(capability);
+        self.perform_import(ClientRequest::from_operation(self.0.id, operation)).await
+    }
+
+    /// Imports the root object of the component called `name`, which the token must grant.
+    pub async fn import_name(&self, name: &str) -> Result<Reference> {
+        check_limit("name_bytes", name.len(), MAX_IDENTIFIER_BYTES)?;
+        self.perform_import(ClientRequest::ImportName { session: self.0.id, name: name.to_owned() })
+            .await
+    }
+
+    async fn perform_import(&self, request: ClientRequest) -> Result<Reference> {
+        let _release_exclusion = self.0.release_lock.read().await;
+        match self.0.client.perform_request(request, Timing::Immediate).await? {
+            Response::Imported(name) => Ok(Reference::new(self, name)),
+            response => Err(Error::from_unexpected_response(response)),
+        }
+    }
+
+    /// Wraps a name that this session holds. It stays held until [`Self::release`].
+    pub fn restore_reference(&self, name: LocalName) -> Reference {
+        self.0.names.pin_names([name]);
+        Reference::new(self, name)
+    }
+
+    /// Returns the result of an earlier command, waiting for it if it is pending.
+    pub fn fetch_result<R: DeserializeOwned>(&self, id: CommandId) -> Pending<R> {
+        let reply = Reply::new(None);
+        self.enqueue_operation(SessionOperation::Fetch(id), &reply);
+        Pending::new(self, reply, pending::decode_result)
+    }
+
+    /// Frees stored results. Only [`Cleanup::Manual`] needs it.
+    pub async fn discard_results(&self, sequences: Range<u64>) -> Result<()> {
+        self.perform_operation(SessionOperation::DiscardResults(vec![sequences])).await.map(drop)
+    }
+
+    /// Releases names that are held in raw form or under [`Cleanup::Manual`].
+    pub async fn release(&self, names: Vec<LocalName>) -> Result<()> {
+        self.0.names.unpin_names(&names);
+        match self.0.cleanup {
+            // The next round of cleanup releases them, after discarding the results that hold them.
+            Cleanup::Automatic => {
+                names.into_iter().for_each(|name| drop(Reference::new(self, name)))
+            }
+            Cleanup::Manual => self.submit_release(names).await?,
+        }
+        Ok(())
+    }
+
+    pub(crate) fn submit_release(&self, names: Vec<LocalName>) -> Pending<()> {
+        self.submit_command(None, Ok(Command::Release { names }), pending::decode_done)
+    }
+
+    /// Waits until every earlier command is saved, then frees everything that the session holds.
+    pub async fn close(&self) -> Result<()> {
+        let SessionState { client, id, .. } = &*self.0;
+        client.perform_operation(*id, SessionOperation::Close, Timing::AfterAcks).await.map(drop)
+    }
+
+    /// Submits a command made of raw names. With an idempotency `key`, it has no sequence number
+    /// and no order. The names in the outcome stay held until [`Self::release`]. A command without
+    /// an outcome yields `null`.
+    pub fn submit_raw_command(&self, key: Option<String>, command: Command) -> Pending<Outcome> {
+        self.submit_command(key, Ok(command), pending::decode_raw_outcome)
+    }
+
+    pub(crate) fn submit_command<R>(
+        &self,
+        key: Option<String>,
+        command: Result<Command>,
+        decoder: Decoder<R>,
+    ) -> Pending<R> {
+        let command = match command.and_then(|command| check_command(key.as_deref(), command)) {
+            Ok(command) => command,
+            Err(error) => return Pending::from_error(self, error, decoder),
+        };
+        let trace = TraceId(rand::random_range(1..1 << 53));
+        if let Some(key) = key {
+            let (id, reply) = (CommandId::Key(key), Reply::new(None));
+            self.enqueue_operation(SessionOperation::Submit { id, trace, command }, &reply);
+            return Pending::new(self, reply, decoder).with_identity(None, trace);
+        }
+        let mut next_sequence = self.0.next_sequence.lock();
+        let sequence = *next_sequence;
+        *next_sequence += 1;
+        let is_automatic = self.0.cleanup == Cleanup::Automatic;
+        let reply = Reply::new(is_automatic.then(|| (self.0.names.clone(), sequence)));
+        let id = CommandId::Sequence(sequence);
+        self.enqueue_operation(SessionOperation::Submit { id, trace, command }, &reply);
+        Pending::new(self, reply, decoder).with_identity(Some(sequence), trace)
+    }
+
+    fn enqueue_operation(&self, operation: SessionOperation, reply: &Arc<Reply>) {
+        let request = ClientRequest::from_operation(self.0.id, operation);
+        self.0.client.enqueue_request(request, Timing::Immediate, reply);
+    }
+
+    pub(crate) async fn perform_operation(&self, operation: SessionOperation) -> Result<Response> {
+        self.0.client.perform_operation(self.0.id, operation, Timing::Immediate).await
+    }
+}
+
+fn check_command(key: Option<&str>, command: Command) -> Result<Command> {
+    check_limit("key_bytes", key.map_or(0, str::len), MAX_IDENTIFIER_BYTES)?;
+    match &command {
+        Command::Call { method, arguments, .. } | Command::Send { method, arguments, .. } => {
+            check_limit("method_bytes", method.len(), MAX_IDENTIFIER_BYTES)?;
+            check_limit("body_bytes", arguments.body.len(), MAX_BODY_BYTES)?;
+            check_limit("slot_count", arguments.slots.len(), MAX_SLOT_COUNT)?;
+        }
+        Command::Release { names } => check_limit("name_count", names.len(), MAX_SLOT_COUNT)?,
+        _ => {}
+    }
+    Ok(command)
+}
+
+impl fmt::Debug for Session {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "Session({})", self.0.id)
+    }
+}

@@ -1,0 +1,22 @@
+//! How a client reaches nodes: over gRPC, or within a node's process.
+
+use futures::{future::BoxFuture, stream::BoxStream};
+use vatwork_api::{ClientFrame, ServerFrame, Topology};
+
+use crate::Result;
+
+/// The frames that one node sends. Dropping the stream closes the connection.
+pub type ServerFrames = BoxStream<'static, Result<ServerFrame>>;
+
+/// The calls of the `Gateway` service. `address` is a node's client address.
+pub trait Transport: Send + Sync + 'static {
+    fn exchange_frames<'a>(
+        &'a self,
+        address: &'a str,
+        frames: BoxStream<'static, ClientFrame>,
+    ) -> BoxFuture<'a, Result<ServerFrames>>;
+
+    fn get_topology<'a>(&'a self, address: &'a str) -> BoxFuture<'a, Result<Topology>>;
+
+    fn get_node_status<'a>(&'a self, address: &'a str) -> BoxFuture<'a, Result<serde_json::Value>>;
+}
