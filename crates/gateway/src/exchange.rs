@@ -1,0 +1,203 @@
+//! One client's bidirectional stream of frames, whatever its transport.
+
+use std::{
+    pin::{Pin, pin},
+    sync::Arc,
+    task::{Context, Poll},
+    time::Duration,
+};
+
+use futures::{Stream, StreamExt};
+use tokio::{
+    sync::Semaphore,
+    task::{AbortHandle, JoinSet},
+    time::{Instant, timeout},
+};
+use tonic::Status;
+use vatwork_api::{ClientFrame, MAX_FRAME_REQUEST_COUNT, ServerFrame};
+use vatwork_client::Error;
+use vatwork_types::{
+    SessionId,
+    request::{ReplyAddress, Request, RequestBody, RequestError, Response},
+};
+
+use crate::{
+    Gateway, IngressPermit, RequestBatch,
+    admission::{Admission, Import, admit_request, prepare_import},
+    authentication::Caller,
+    gateway::Tables,
+    outbox::Outbox,
+};
+
+/// Estimated size of one stream's requests that the backend has not consumed.
+const MAX_INGRESS_BYTES: usize = 4 << 20;
+const MAX_PENDING_IMPORT_COUNT: usize = MAX_FRAME_REQUEST_COUNT;
+/// A stream that is not being read cannot answer pings, so it sends frames at this interval.
+const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
+pub(crate) const OVERLOADED: RequestError = RequestError::Overloaded { retry_after_ms: 100 };
+
+/// The frames for one client. Dropping it closes the stream.
+pub(crate) struct ServerFrames {
+    gateway: Gateway,
+    connection_id: u64,
+    reader: AbortHandle,
+}
+
+impl Gateway {
+    pub(crate) fn exchange_frames(
+        &self,
+        caller: Arc<Caller>,
+        frames: impl Stream<Item = Result<ClientFrame, Status>> + Send + 'static,
+    ) -> ServerFrames {
+        let connection_id = self.open_outbox(caller.principal.token);
+        let ingress_bytes = Arc::new(Semaphore::new(MAX_INGRESS_BYTES));
+        let reader = FrameReader { gateway: self.clone(), caller, connection_id, ingress_bytes };
+        let reader = tokio::spawn(reader.read_frames(frames)).abort_handle();
+        ServerFrames { gateway: self.clone(), connection_id, reader }
+    }
+}
+
+impl Stream for ServerFrames {
+    type Item = Result<ServerFrame, Status>;
+
+    fn poll_next(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<Self::Item>> {
+        let Tables { outboxes, map, .. } = &mut *self.gateway.0.tables.lock();
+        let Some(outbox) = outboxes.get_mut(&self.connection_id) else { return Poll::Ready(None) };
+        let frame = outbox.poll_frame(context, map.as_ref().map_or(0, |map| map.version));
+        if outbox.is_closed() {
+            outboxes.remove(&self.connection_id);
+        }
+        frame.map(Some)
+    }
+}
+
+impl Drop for ServerFrames {
+    fn drop(&mut self) {
+        self.reader.abort();
+        self.gateway.0.tables.lock().outboxes.remove(&self.connection_id);
+    }
+}
+
+#[derive(Clone)]
+struct FrameReader {
+    gateway: Gateway,
+    caller: Arc<Caller>,
+    connection_id: u64,
+    ingress_bytes: Arc<Semaphore>,
+}
+
+impl FrameReader {
+    async fn read_frames(self, frames: impl Stream<Item = Result<ClientFrame, Status>>) {
+        let mut frames = pin!(frames);
+        let mut imports = JoinSet::new();
+        while let Some(frame) = frames.next().await {
+            while imports.try_join_next().is_some() {}
+            match frame {
+                Ok(frame) if frame.requests.is_empty() => self.update_outbox(Outbox::request_frame),
+                Ok(frame) => self.handle_frame(frame, &mut imports).await,
+                Err(status) => return self.update_outbox(|outbox| outbox.close(status)),
+            }
+        }
+        imports.join_all().await;
+    }
+
+    async fn handle_frame(&self, frame: ClientFrame, imports: &mut JoinSet<()>) {
+        let mut requests = Vec::with_capacity(frame.requests.len());
+        let mut byte_count = 0;
+        for (request_id, request) in frame.requests {
+            byte_count += request.estimate_size();
+            match admit_request(&self.caller, request) {
+                Ok(Admission::Forward(body)) => requests.push(self.build_request(request_id, body)),
+                Ok(Admission::Prepare(..)) if imports.len() >= MAX_PENDING_IMPORT_COUNT => {
+                    self.refuse_request(request_id, OVERLOADED);
+                }
+                Ok(Admission::Prepare(session, import)) => {
+                    imports.spawn(self.clone().perform_import(request_id, session, import));
+                }
+                Err(error) => self.refuse_request(request_id, error),
+            }
+        }
+        if !requests.is_empty() {
+            self.forward_requests(requests, byte_count).await;
+        }
+    }
+
+    async fn perform_import(self, request_id: u64, session: SessionId, import: Import) {
+        let prepare = async {
+            let local_client = self.gateway.get_local_client(&self.caller).await?;
+            prepare_import(&local_client.client, session, import).await
+        };
+        match prepare.await {
+            Ok(body) => {
+                let request = self.build_request(request_id, body);
+                self.forward_requests(vec![request], size_of::<Request>()).await;
+            }
+            Err(Error::Refused(error)) => self.refuse_request(request_id, error),
+            Err(error) => {
+                self.update_outbox(|outbox| outbox.close(Status::unavailable(error.to_string())))
+            }
+        }
+    }
+
+    async fn forward_requests(&self, requests: Vec<Request>, byte_count: usize) {
+        let permit = self.acquire_permit(byte_count).await;
+        if self.subscribe_to_routes(&requests) {
+            self.gateway.0.backend.submit_requests(RequestBatch { requests, permit });
+        }
+    }
+
+    async fn acquire_permit(&self, byte_count: usize) -> IngressPermit {
+        let permit_count = byte_count.min(MAX_INGRESS_BYTES) as u32;
+        let mut acquire = pin!(self.ingress_bytes.clone().acquire_many_owned(permit_count));
+        loop {
+            match timeout(HEARTBEAT_INTERVAL, &mut acquire).await {
+                Ok(permit) => {
+                    return IngressPermit { _permit: permit.expect("it is never closed") };
+                }
+                Err(_) => self.update_outbox(Outbox::request_frame),
+            }
+        }
+    }
+
+    /// Returns `false` if the stream is closed, as it is from the moment its token is revoked.
+    fn subscribe_to_routes(&self, requests: &[Request]) -> bool {
+        let now = Instant::now();
+        let Tables { outboxes, leaders, map, .. } = &mut *self.gateway.0.tables.lock();
+        let Some(outbox) = outboxes.get_mut(&self.connection_id) else { return false };
+        for run in
+            requests.chunk_by(|first, second| first.body.get_shard() == second.body.get_shard())
+        {
+            let shard = run[0].body.get_shard();
+            if map.as_ref().is_some_and(|map| map.shards.contains_key(&shard)) {
+                let leader = leaders.get(&shard).copied();
+                outbox.record_shard_use(
+                    now,
+                    shard,
+                    leader.filter(|node| *node != self.gateway.0.node),
+                );
+            }
+        }
+        !outbox.is_closed()
+    }
+
+    fn get_reply_address(&self, request_id: u64) -> ReplyAddress {
+        ReplyAddress { node: self.gateway.0.node, connection_id: self.connection_id, request_id }
+    }
+
+    fn build_request(&self, request_id: u64, body: RequestBody) -> Request {
+        Request {
+            reply_to: self.get_reply_address(request_id),
+            principal: self.caller.principal,
+            body,
+        }
+    }
+
+    fn refuse_request(&self, request_id: u64, error: RequestError) {
+        self.gateway
+            .deliver_responses([(self.get_reply_address(request_id), Response::Refused(error))]);
+    }
+
+    fn update_outbox(&self, update: impl FnOnce(&mut Outbox)) {
+        self.gateway.0.tables.lock().outboxes.get_mut(&self.connection_id).map(update);
+    }
+}

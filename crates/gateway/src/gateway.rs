@@ -1,0 +1,117 @@
+//! The state that a node's connections share, and the node's handle to it.
+
+use std::sync::Arc;
+
+use axum::http::HeaderMap;
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use tonic::Status;
+use vatwork_api::{ShardRoute, Topology};
+use vatwork_types::{
+    NodeId, ShardId, TokenId,
+    cluster_map::ClusterMap,
+    request::{ReplyAddress, Response},
+};
+
+use crate::{
+    Backend,
+    authentication::{Caller, CallerTable, describe_invalid_token},
+    outbox::Outbox,
+};
+
+/// No method but [`Gateway::serve`] waits or needs a runtime.
+#[derive(Clone)]
+pub struct Gateway(pub(crate) Arc<GatewayState>);
+
+pub(crate) struct GatewayState {
+    pub node: NodeId,
+    pub backend: Arc<dyn Backend>,
+    pub tables: Mutex<Tables>,
+}
+
+#[derive(Default)]
+pub(crate) struct Tables {
+    pub map: Option<Arc<ClusterMap>>,
+    callers: CallerTable,
+    /// By connection ID.
+    pub outboxes: FxHashMap<u64, Outbox>,
+    pub leaders: FxHashMap<ShardId, NodeId>,
+    last_connection_id: u64,
+}
+
+impl Gateway {
+    pub fn new(node: NodeId, backend: Arc<dyn Backend>) -> Self {
+        // A response addressed to this node's previous process must match no connection.
+        let tables =
+            Tables { last_connection_id: rand::random_range(0..1 << 62), ..Tables::default() };
+        Self(Arc::new(GatewayState { node, backend, tables: Mutex::new(tables) }))
+    }
+
+    /// Queues each response on its connection, if that is still open.
+    pub fn deliver_responses(&self, responses: impl IntoIterator<Item = (ReplyAddress, Response)>) {
+        let Tables { outboxes, leaders, .. } = &mut *self.0.tables.lock();
+        for (address, response) in responses {
+            if let Some(outbox) = outboxes.get_mut(&address.connection_id) {
+                outbox.push_response(address.request_id, response, leaders);
+            }
+        }
+    }
+
+    /// Tells the connections that have used `shard` to resend their unanswered requests.
+    pub fn reset_route(&self, shard: ShardId, leader: Option<NodeId>) {
+        let mut tables = self.0.tables.lock();
+        match leader {
+            Some(leader) => tables.leaders.insert(shard, leader),
+            None => tables.leaders.remove(&shard),
+        };
+        tables.outboxes.values_mut().for_each(|outbox| outbox.reset_route(shard, leader));
+    }
+
+    /// Replaces the valid tokens and the topology, and ends the streams of revoked tokens.
+    pub fn set_cluster_map(&self, map: Arc<ClusterMap>) {
+        let mut tables = self.0.tables.lock();
+        tables.callers.update_tokens(&map);
+        for outbox in tables.outboxes.values_mut() {
+            if !map.tokens.contains_key(&outbox.token) {
+                outbox.close(describe_invalid_token());
+            }
+        }
+        tables.map = Some(map);
+    }
+
+    pub(crate) fn authenticate(&self, headers: &HeaderMap) -> Result<Arc<Caller>, Status> {
+        let tables = self.0.tables.lock();
+        if tables.map.is_none() {
+            return Err(Status::unavailable(format!("node={} is starting", self.0.node)));
+        }
+        tables.callers.authenticate(headers)
+    }
+
+    /// Returns the new connection's ID.
+    pub(crate) fn open_outbox(&self, token: TokenId) -> u64 {
+        let mut tables = self.0.tables.lock();
+        let mut outbox = Outbox::new(token);
+        if !tables.map.as_ref().is_some_and(|map| map.tokens.contains_key(&token)) {
+            outbox.close(describe_invalid_token());
+        }
+        tables.last_connection_id += 1;
+        let connection_id = tables.last_connection_id;
+        tables.outboxes.insert(connection_id, outbox);
+        connection_id
+    }
+
+    pub(crate) fn get_topology(&self) -> Topology {
+        let tables = self.0.tables.lock();
+        let (map, leaders) = (tables.map.clone().unwrap_or_default(), tables.leaders.clone());
+        drop(tables);
+        let nodes =
+            map.nodes.iter().map(|(&node, descriptor)| (node, descriptor.client_address.clone()));
+        let shards = map.shards.iter().map(|(&shard, placement)| {
+            let replicas = placement.iter_nodes().collect();
+            let leader = Some(*leaders.get(&shard).unwrap_or(&placement.preferred_leader));
+            (shard, ShardRoute { replicas, leader, is_dedicated: placement.is_dedicated })
+        });
+        let (version, source_node) = (map.version, self.0.node);
+        Topology { version, source_node, nodes: nodes.collect(), shards: shards.collect() }
+    }
+}

@@ -1,0 +1,80 @@
+//! Error responses: `{"error": {"kind": ..., "message": ...}}`.
+
+use axum::{
+    Json,
+    http::{
+        HeaderValue, StatusCode,
+        header::{RETRY_AFTER, WWW_AUTHENTICATE},
+    },
+    response::{IntoResponse, Response},
+};
+use serde::Serialize;
+use vatwork_client::Error;
+use vatwork_types::request::RequestError;
+
+/// Any failure other than the rejection of a saved command.
+#[derive(Debug, Serialize)]
+pub(crate) struct ApiError {
+    #[serde(skip)]
+    status: StatusCode,
+    kind: &'static str,
+    message: String,
+}
+
+impl ApiError {
+    pub fn new(status: StatusCode, kind: &'static str, message: impl ToString) -> Self {
+        Self { status, kind, message: message.to_string() }
+    }
+}
+
+impl From<RequestError> for ApiError {
+    fn from(error: RequestError) -> Self {
+        let (status, kind) = match error {
+            RequestError::Overloaded { .. } => (StatusCode::TOO_MANY_REQUESTS, "overloaded"),
+            RequestError::UnknownSession { .. } => (StatusCode::NOT_FOUND, "unknown_session"),
+            RequestError::NoStoredResult => (StatusCode::NOT_FOUND, "no_stored_result"),
+            RequestError::Invalid { .. } => (StatusCode::BAD_REQUEST, "invalid_request"),
+            RequestError::NotFound { .. } => (StatusCode::NOT_FOUND, "not_found"),
+            RequestError::PermissionDenied { .. } => (StatusCode::FORBIDDEN, "permission_denied"),
+            RequestError::Conflict { .. } | RequestError::OutOfSequence { .. } => {
+                (StatusCode::CONFLICT, "conflict")
+            }
+        };
+        Self::new(status, kind, error)
+    }
+}
+
+impl From<Error> for ApiError {
+    fn from(error: Error) -> Self {
+        match error {
+            Error::Refused(error) => error.into(),
+            Error::Unauthenticated(message) => {
+                Self::new(StatusCode::UNAUTHORIZED, "unauthenticated", message)
+            }
+            error => Self::new(StatusCode::SERVICE_UNAVAILABLE, "unavailable", error),
+        }
+    }
+}
+
+impl IntoResponse for ApiError {
+    fn into_response(self) -> Response {
+        let header = match self.status {
+            StatusCode::UNAUTHORIZED => {
+                Some((WWW_AUTHENTICATE, HeaderValue::from_static("Bearer")))
+            }
+            StatusCode::TOO_MANY_REQUESTS => Some((RETRY_AFTER, HeaderValue::from_static("1"))),
+            _ => None,
+        };
+        let mut response = render_error(self.status, &self);
+        response.headers_mut().extend(header);
+        response
+    }
+}
+
+pub(super) fn render_error(status: StatusCode, error: impl Serialize) -> Response {
+    #[derive(Serialize)]
+    struct ErrorBody<E> {
+        error: E,
+    }
+    (status, Json(ErrorBody { error })).into_response()
+}

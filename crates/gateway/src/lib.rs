@@ -1,0 +1,19 @@
+//! The servers on a node's client address: gRPC and HTTP/JSON on one TLS port.
+//!
+//! The gateway authenticates each caller against the cached cluster map, hands its requests to a
+//! [`Backend`] in batches, and returns the responses. It keeps no state per request: when something
+//! may have been lost, it tells the client to resend.
+
+mod admission;
+mod authentication;
+mod backend;
+mod exchange;
+mod gateway;
+mod grpc;
+mod http;
+mod local_client;
+mod outbox;
+mod server;
+
+pub use backend::{Backend, IngressPermit, RequestBatch};
+pub use gateway::Gateway;

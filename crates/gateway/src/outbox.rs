@@ -1,0 +1,144 @@
+//! What is waiting to be written to one stream.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    mem,
+    task::{Context, Poll, Waker},
+    time::Duration,
+};
+
+use rustc_hash::FxHashMap;
+use tokio::time::Instant;
+use tonic::Status;
+use vatwork_api::{RouteUpdate, ServerFrame, TARGET_FRAME_BYTES, estimate_response_size};
+use vatwork_types::{NodeId, ShardId, TokenId, request::Response};
+
+/// Responses beyond this are dropped, and the client is told to resend.
+const MAX_QUEUED_BYTES: usize = 16 << 20;
+/// How often a client is told that this node forwards its requests to another.
+const LEADER_HINT_INTERVAL: Duration = Duration::from_secs(1);
+
+pub(crate) struct Outbox {
+    pub token: TokenId,
+    responses: VecDeque<(u64, Response)>,
+    queued_bytes: usize,
+    /// Whether responses were dropped since `route_updates` was last sent.
+    has_overflowed: bool,
+    route_updates: BTreeMap<ShardId, RouteUpdate>,
+    /// The shards that this stream has used, and when the next leader hint for each is due.
+    used_shards: FxHashMap<ShardId, Instant>,
+    is_frame_due: bool,
+    close_status: Option<Status>,
+    waker: Option<Waker>,
+}
+
+impl Outbox {
+    pub fn new(token: TokenId) -> Self {
+        Self {
+            token,
+            responses: VecDeque::new(),
+            queued_bytes: 0,
+            has_overflowed: false,
+            route_updates: BTreeMap::new(),
+            used_shards: FxHashMap::default(),
+            is_frame_due: false,
+            close_status: None,
+            waker: None,
+        }
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.close_status.is_some()
+    }
+
+    pub fn close(&mut self, status: Status) {
+        self.close_status.get_or_insert(status);
+        self.request_frame();
+    }
+
+    /// Causes a frame, even an empty one.
+    pub fn request_frame(&mut self) {
+        self.is_frame_due = true;
+        if let Some(waker) = self.waker.take() {
+            waker.wake();
+        }
+    }
+
+    pub fn push_response(
+        &mut self,
+        request_id: u64,
+        response: Response,
+        leaders: &FxHashMap<ShardId, NodeId>,
+    ) {
+        if self.queued_bytes < MAX_QUEUED_BYTES && !self.has_overflowed {
+            self.queued_bytes += estimate_response_size(&response);
+            self.responses.push_back((request_id, response));
+        } else if !mem::replace(&mut self.has_overflowed, true) {
+            for shard in self.used_shards.keys().copied().collect::<Vec<_>>() {
+                self.reset_route(shard, leaders.get(&shard).copied());
+            }
+        }
+        self.request_frame();
+    }
+
+    /// Subscribes to the route resets of `shard`. `remote_leader` is its leader, if that is
+    /// another node.
+    pub fn record_shard_use(
+        &mut self,
+        now: Instant,
+        shard: ShardId,
+        remote_leader: Option<NodeId>,
+    ) {
+        let next_hint_at = self.used_shards.entry(shard).or_insert(now);
+        if self.has_overflowed && !self.route_updates.contains_key(&shard) {
+            self.reset_route(shard, remote_leader);
+        } else if remote_leader.is_some() && now >= *next_hint_at {
+            *next_hint_at = now + LEADER_HINT_INTERVAL;
+            let hint = RouteUpdate { shard, leader: remote_leader, is_reset: false };
+            self.route_updates.entry(shard).or_insert(hint);
+            self.request_frame();
+        }
+    }
+
+    pub fn reset_route(&mut self, shard: ShardId, leader: Option<NodeId>) {
+        if self.used_shards.contains_key(&shard) {
+            self.route_updates.insert(shard, RouteUpdate { shard, leader, is_reset: true });
+            self.request_frame();
+        }
+    }
+
+    pub fn poll_frame(
+        &mut self,
+        context: &Context<'_>,
+        topology_version: u64,
+    ) -> Poll<Result<ServerFrame, Status>> {
+        if let Some(status) = &self.close_status {
+            return Poll::Ready(Err(status.clone()));
+        }
+        if !self.is_frame_due {
+            self.waker = Some(context.waker().clone());
+            return Poll::Pending;
+        }
+        let responses = self.pop_responses();
+        self.is_frame_due = !self.responses.is_empty();
+        // After an overflow, resent requests would only overflow again until the queue is empty.
+        self.has_overflowed &= self.is_frame_due;
+        let mut route_updates = Vec::new();
+        if !self.has_overflowed {
+            route_updates.extend(mem::take(&mut self.route_updates).into_values());
+        }
+        Poll::Ready(Ok(ServerFrame { responses, route_updates, topology_version }))
+    }
+
+    fn pop_responses(&mut self) -> Vec<(u64, Response)> {
+        let mut frame_bytes = 0;
+        let responses = self.responses.iter().take_while(|(_, response)| {
+            let has_room = frame_bytes < TARGET_FRAME_BYTES;
+            frame_bytes += if has_room { estimate_response_size(response) } else { 0 };
+            has_room
+        });
+        let response_count = responses.count();
+        self.queued_bytes -= frame_bytes;
+        self.responses.drain(..response_count).collect()
+    }
+}

@@ -1,0 +1,128 @@
+//! Accepts TLS connections and authenticates every request before routing it.
+
+use std::{convert::Infallible, io, sync::Arc, time::Duration};
+
+use axum::{
+    Router,
+    http::Request,
+    response::{IntoResponse, Response},
+};
+use hyper::{body::Incoming, service::service_fn};
+use hyper_util::{
+    rt::{TokioExecutor, TokioIo, TokioTimer},
+    server::conn::auto,
+};
+use tokio::{
+    net::{TcpListener, TcpStream},
+    sync::Notify,
+    task::JoinSet,
+    time::{sleep, timeout},
+};
+use tokio_rustls::TlsAcceptor;
+use tower_service::Service;
+
+use crate::{Gateway, grpc, http};
+
+const MAX_CONNECTION_COUNT: usize = 16_384;
+/// A connection that presents no valid token within this time is closed.
+const AUTHENTICATION_TIMEOUT: Duration = Duration::from_secs(30);
+/// Detects clients that vanished without closing their connections.
+const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(60);
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+const MAX_STREAM_COUNT: u32 = 1024;
+
+impl Gateway {
+    /// Serves gRPC, the HTTP API and `extra_routes`, each to holders of a valid token only.
+    /// A handler finds its caller in the request extension `Principal`. Dropping the future closes
+    /// every connection.
+    pub async fn serve(
+        &self,
+        listener: TcpListener,
+        mut tls: rustls::ServerConfig,
+        extra_routes: Router,
+    ) -> io::Result<()> {
+        tracing::info!(address = %listener.local_addr()?, "serving clients");
+        tls.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
+        let router = http::build_router(self.clone()).merge(grpc::build_router(self.clone()));
+        let server = Arc::new(Server {
+            gateway: self.clone(),
+            acceptor: TlsAcceptor::from(Arc::new(tls)),
+            router: router.merge(extra_routes),
+        });
+        let mut connections = JoinSet::new();
+        loop {
+            tokio::select! {
+                Some(_) = connections.join_next() => {}
+                result = listener.accept(), if connections.len() < MAX_CONNECTION_COUNT => match result {
+                    Ok((stream, _)) => drop(connections.spawn(server.clone().run_connection(stream))),
+                    Err(error) => {
+                        tracing::warn!(%error, "cannot accept a client connection");
+                        sleep(ACCEPT_RETRY_DELAY).await;
+                    }
+                }
+            }
+        }
+    }
+}
+
+struct Server {
+    gateway: Gateway,
+    acceptor: TlsAcceptor,
+    router: Router,
+}
+
+impl Server {
+    async fn run_connection(self: Arc<Self>, stream: TcpStream) {
+        let authentication_signal = Notify::new();
+        tokio::select! {
+            result = self.serve_requests(stream, &authentication_signal) => {
+                if let Err(error) = result {
+                    tracing::debug!(%error, "client connection failed");
+                }
+            }
+            Err(_) = timeout(AUTHENTICATION_TIMEOUT, authentication_signal.notified()) => {}
+        }
+    }
+
+    async fn serve_requests(
+        &self,
+        stream: TcpStream,
+        authentication_signal: &Notify,
+    ) -> Result<(), axum::BoxError> {
+        stream.set_nodelay(true)?;
+        let stream = TokioIo::new(self.acceptor.accept(stream).await?);
+        let mut builder = auto::Builder::new(TokioExecutor::new());
+        builder
+            .http2()
+            .timer(TokioTimer::new())
+            .keep_alive_interval(KEEP_ALIVE_INTERVAL)
+            .max_concurrent_streams(MAX_STREAM_COUNT);
+        let service = service_fn(|request| self.handle_request(request, authentication_signal));
+        builder.serve_connection(stream, service).await
+    }
+
+    fn handle_request(
+        &self,
+        mut request: Request<Incoming>,
+        authentication_signal: &Notify,
+    ) -> impl Future<Output = Result<Response, Infallible>> + use<> {
+        let caller = self.gateway.authenticate(request.headers());
+        let caller = caller.inspect(|_| authentication_signal.notify_one());
+        let mut router = self.router.clone();
+        async move {
+            match caller {
+                Ok(caller) => {
+                    request.extensions_mut().insert(caller.principal);
+                    request.extensions_mut().insert(caller);
+                    router.call(request).await
+                }
+                Err(status) if request.uri().path().starts_with(grpc::PATH_PREFIX) => {
+                    Ok(status.into_http())
+                }
+                Err(status) => {
+                    Ok(http::ApiError::from(vatwork_client::Error::from(status)).into_response())
+                }
+            }
+        }
+    }
+}
