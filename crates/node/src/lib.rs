@@ -16,4 +16,4 @@ pub use config::{
 pub use peer::handshake::{Handshake, HandshakeError};
 pub use process::{DirectoryLock, find_directory_owner, raise_file_limit};
 pub use store::STORE_DIRECTORY_NAME;
-pub use tls::format_node_tls_name;
+pub use tls::{create_crypto_provider, format_node_tls_name};

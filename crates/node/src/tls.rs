@@ -6,3 +6,10 @@ use vatwork_types::NodeId;
 pub fn format_node_tls_name(node: NodeId) -> String {
     format!("node-{node}.vatwork")
 }
+
+/// Uses *ring*, which builds in seconds. rustls deprecates it only for lacking post-quantum
+/// key exchange.
+#[allow(deprecated)]
+pub fn create_crypto_provider() -> std::sync::Arc<rustls::crypto::CryptoProvider> {
+    rustls::crypto::ring::default_provider().into()
+}

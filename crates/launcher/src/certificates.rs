@@ -1,0 +1,58 @@
+//! A cluster's certificate authority.
+
+use anyhow::Result;
+use rcgen::{
+    BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
+    KeyUsagePurpose,
+};
+use vatwork_node::{ClusterId, Member, format_node_tls_name};
+
+pub(crate) struct CertificateAuthority {
+    parameters: CertificateParams,
+    key: KeyPair,
+}
+
+/// PEM text.
+pub(crate) struct Identity {
+    pub certificate: String,
+    pub private_key: String,
+}
+
+impl CertificateAuthority {
+    /// Generates the key and self-signed certificate of a new authority.
+    pub(crate) fn generate_identity(cluster_id: ClusterId) -> Result<Identity> {
+        let key = KeyPair::generate()?;
+        let certificate = build_authority_parameters(cluster_id).self_signed(&key)?.pem();
+        Ok(Identity { certificate, private_key: key.serialize_pem() })
+    }
+
+    pub(crate) fn from_private_key(cluster_id: ClusterId, private_key: &str) -> Result<Self> {
+        let key = KeyPair::from_pem(private_key)?;
+        Ok(Self { parameters: build_authority_parameters(cluster_id), key })
+    }
+
+    /// The certificate names the node ID, which peers verify; the common server name, which client
+    /// libraries verify; and the client host, which `curl` and browsers verify.
+    pub(crate) fn issue_node_identity(&self, member: &Member) -> Result<Identity> {
+        let node_name = format_node_tls_name(member.id);
+        let names = [&node_name, vatwork_api::TLS_SERVER_NAME, member.client_address.get_host()];
+        let mut parameters = CertificateParams::new(names.map(str::to_owned))?;
+        parameters.distinguished_name.push(DnType::CommonName, node_name);
+        parameters.use_authority_key_identifier_extension = true;
+        parameters.key_usages = vec![KeyUsagePurpose::DigitalSignature];
+        parameters.extended_key_usages =
+            vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
+        let key = KeyPair::generate()?;
+        let issuer = Issuer::from_params(&self.parameters, &self.key);
+        let certificate = parameters.signed_by(&key, &issuer)?.pem();
+        Ok(Identity { certificate, private_key: key.serialize_pem() })
+    }
+}
+
+fn build_authority_parameters(cluster_id: ClusterId) -> CertificateParams {
+    let mut parameters = CertificateParams::default();
+    parameters.distinguished_name.push(DnType::CommonName, format!("Vatwork cluster {cluster_id}"));
+    parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+    parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
+    parameters
+}

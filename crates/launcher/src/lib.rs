@@ -1,0 +1,16 @@
+//! Provisions clusters, and runs them as processes on this machine with optional fault injection.
+//!
+//! The API blocks and needs no async runtime.
+
+mod certificates;
+mod cluster;
+mod disk;
+mod local_addresses;
+mod node_process;
+mod provisioning;
+mod proxy;
+mod readiness;
+
+pub use cluster::{ClusterOptions, LocalCluster};
+pub use disk::SavedDisk;
+pub use provisioning::{ClusterDirectory, ClusterShape, NodeSpecification};

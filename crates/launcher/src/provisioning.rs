@@ -1,0 +1,308 @@
+//! Writes a cluster's credentials and configuration files.
+//!
+//! ```text
+//! cluster.toml   identity and initial membership; written last, so it marks a complete directory
+//! ca.pem         certificate of the authority
+//! ca-key.pem     its private key, needed only to add nodes
+//! client.toml    endpoints and the first operator token
+//! node-N/        all that node N needs: node.toml, cluster.toml, ca.pem, node.pem, node-key.pem
+//! ```
+//!
+//! Directories have mode 0700 and files mode 0600. No file is ever overwritten.
+
+use std::{
+    fs::{self, File},
+    io::{self, Write},
+    num::NonZeroU32,
+    os::unix::fs::{DirBuilderExt, OpenOptionsExt},
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Error, Result, ensure};
+use vatwork_api::{ClientConfig, token::generate_token};
+use vatwork_node::{
+    Address, ClusterFile, ClusterId, InitialToken, Member, NodeConfig, NodeSettings,
+    check_distinct_members,
+};
+use vatwork_types::{NodeId, cluster_map::Grant};
+
+use crate::certificates::CertificateAuthority;
+
+const CLUSTER_FILE: &str = "cluster.toml";
+const CLIENT_FILE: &str = "client.toml";
+const CA_CERTIFICATE_FILE: &str = "ca.pem";
+const CA_KEY_FILE: &str = "ca-key.pem";
+const NODE_CONFIG_FILE: &str = "node.toml";
+const NODE_CERTIFICATE_FILE: &str = "node.pem";
+const NODE_KEY_FILE: &str = "node-key.pem";
+const NODE_DIRECTORY_PREFIX: &str = "node-";
+
+const DEFAULT_REPLICA_COUNT: u32 = 3;
+/// A client learns the other nodes from any one of its endpoints.
+const MAX_CLIENT_ENDPOINT_COUNT: usize = 16;
+
+/// `None` selects the default for the number of nodes.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ClusterShape {
+    pub shard_count: Option<u32>,
+    pub replica_count: Option<u32>,
+}
+
+#[derive(Clone, Debug)]
+pub struct NodeSpecification {
+    pub member: Member,
+    /// `None` binds the advertised address.
+    pub peer_listen_address: Option<Address>,
+    pub client_listen_address: Option<Address>,
+}
+
+/// The directory that holds one cluster's files.
+#[derive(Clone, Debug)]
+pub struct ClusterDirectory(PathBuf);
+
+/// What is the same in every node's directory.
+struct NodeTemplate {
+    authority: CertificateAuthority,
+    ca_certificate: String,
+    cluster_file_text: String,
+}
+
+impl ClusterDirectory {
+    pub fn new(path: impl Into<PathBuf>) -> Self {
+        Self(path.into())
+    }
+
+    pub fn get_path(&self) -> &Path {
+        &self.0
+    }
+
+    pub fn is_initialized(&self) -> bool {
+        self.0.join(CLUSTER_FILE).exists()
+    }
+
+    pub fn get_client_config_path(&self) -> PathBuf {
+        self.0.join(CLIENT_FILE)
+    }
+
+    pub fn get_node_directory(&self, node: NodeId) -> PathBuf {
+        self.0.join(format!("{NODE_DIRECTORY_PREFIX}{node}"))
+    }
+
+    pub fn get_node_config_path(&self, node: NodeId) -> PathBuf {
+        self.get_node_directory(node).join(NODE_CONFIG_FILE)
+    }
+
+    pub fn load_cluster_file(&self) -> Result<ClusterFile> {
+        Ok(ClusterFile::load(&self.0.join(CLUSTER_FILE))?)
+    }
+
+    pub fn load_node_config(&self, node: NodeId) -> Result<NodeConfig> {
+        Ok(NodeConfig::load(Some(&self.get_node_config_path(node)), NodeSettings::default())?)
+    }
+
+    /// The nodes that have a directory, in ascending order.
+    pub fn list_nodes(&self) -> Vec<NodeId> {
+        let parse_node = |entry: fs::DirEntry| {
+            entry.file_name().to_str()?.strip_prefix(NODE_DIRECTORY_PREFIX)?.parse().ok()
+        };
+        let entries = fs::read_dir(&self.0).into_iter().flatten().flatten();
+        let mut nodes: Vec<NodeId> = entries.filter_map(parse_node).map(NodeId).collect();
+        nodes.sort();
+        nodes
+    }
+
+    /// An ID above that of every initial member and every node directory.
+    pub fn get_next_node_id(&self) -> Result<NodeId> {
+        let mut nodes = self.list_nodes();
+        if self.is_initialized() {
+            nodes.extend(self.load_cluster_file()?.nodes.iter().map(|member| member.id));
+        }
+        Ok(NodeId(nodes.iter().max().map_or(1, |node| node.0 + 1)))
+    }
+
+    /// Creates a new cluster whose initial members are `nodes`.
+    pub fn initialize_cluster(
+        &self,
+        shape: ClusterShape,
+        nodes: &[NodeSpecification],
+    ) -> Result<()> {
+        ensure!(!self.is_initialized(), "directory={:?} already holds a cluster", self.0);
+        let token = generate_token("operator", Grant::Operator);
+        let operator_token =
+            InitialToken { id: token.id.0.to_be_bytes(), secret_hash: token.record.secret_hash };
+        let cluster = build_cluster_file(shape, nodes, operator_token)?;
+        let authority = CertificateAuthority::generate_identity(cluster.cluster_id)?;
+        let members = cluster.nodes.iter().take(MAX_CLIENT_ENDPOINT_COUNT);
+        let client_config = ClientConfig {
+            endpoints: members.map(|member| member.client_address.to_string()).collect(),
+            token: token.text,
+            ca_certificate: authority.certificate.clone(),
+        };
+        let files = [
+            (CLIENT_FILE, &toml::to_string(&client_config)?),
+            (CA_KEY_FILE, &authority.private_key),
+            (CA_CERTIFICATE_FILE, &authority.certificate),
+        ];
+        write_private_files(&self.0, &files)?;
+        let template = self.load_node_template(&cluster)?;
+        nodes.iter().try_for_each(|node| self.write_node_directory(&template, node))?;
+        write_private_files(&self.0, &[(CLUSTER_FILE, &template.cluster_file_text)])
+    }
+
+    /// Creates directories for `nodes`, which join the existing cluster when they start.
+    pub fn add_nodes(&self, nodes: &[NodeSpecification]) -> Result<()> {
+        let mut members = Vec::new();
+        for node in self.list_nodes() {
+            members.push(self.load_node_config(node)?.to_member());
+        }
+        members.extend(nodes.iter().map(|node| node.member.clone()));
+        check_distinct_members(&members).map_err(Error::msg)?;
+        let template = self.load_node_template(&self.load_cluster_file()?)?;
+        nodes.iter().try_for_each(|node| self.write_node_directory(&template, node))
+    }
+
+    fn load_node_template(&self, cluster: &ClusterFile) -> Result<NodeTemplate> {
+        let read_file = |name| {
+            let path = self.0.join(name);
+            fs::read_to_string(&path).with_context(|| format!("cannot read file={path:?}"))
+        };
+        let private_key = read_file(CA_KEY_FILE)?;
+        Ok(NodeTemplate {
+            authority: CertificateAuthority::from_private_key(cluster.cluster_id, &private_key)?,
+            ca_certificate: read_file(CA_CERTIFICATE_FILE)?,
+            cluster_file_text: toml::to_string(cluster)?,
+        })
+    }
+
+    fn write_node_directory(
+        &self,
+        template: &NodeTemplate,
+        node: &NodeSpecification,
+    ) -> Result<()> {
+        let member = &node.member;
+        let identity = template.authority.issue_node_identity(member)?;
+        let settings = NodeSettings {
+            node_id: NonZeroU32::new(member.id.0),
+            data_dir: Some(".".into()),
+            cluster_file: Some(CLUSTER_FILE.into()),
+            ca_certificate_file: Some(CA_CERTIFICATE_FILE.into()),
+            certificate_file: Some(NODE_CERTIFICATE_FILE.into()),
+            private_key_file: Some(NODE_KEY_FILE.into()),
+            peer_address: Some(member.peer_address.clone()),
+            client_address: Some(member.client_address.clone()),
+            peer_listen_address: node.peer_listen_address.clone(),
+            client_listen_address: node.client_listen_address.clone(),
+            failure_domain: Some(member.failure_domain.clone()),
+            ..NodeSettings::default()
+        };
+        let files = [
+            (CLUSTER_FILE, &template.cluster_file_text),
+            (CA_CERTIFICATE_FILE, &template.ca_certificate),
+            (NODE_CERTIFICATE_FILE, &identity.certificate),
+            (NODE_KEY_FILE, &identity.private_key),
+            (NODE_CONFIG_FILE, &toml::to_string(&settings)?),
+        ];
+        write_private_files(&self.get_node_directory(member.id), &files)
+    }
+}
+
+fn build_cluster_file(
+    shape: ClusterShape,
+    nodes: &[NodeSpecification],
+    operator_token: InitialToken,
+) -> Result<ClusterFile> {
+    let node_count = u32::try_from(nodes.len())?;
+    let cluster = ClusterFile {
+        cluster_id: ClusterId(rand::random()),
+        shard_count: shape.shard_count.unwrap_or(2 * node_count).try_into()?,
+        replica_count: shape
+            .replica_count
+            .unwrap_or(DEFAULT_REPLICA_COUNT.min(node_count))
+            .try_into()?,
+        operator_token,
+        nodes: nodes.iter().map(|node| node.member.clone()).collect(),
+    };
+    cluster.check_consistency().map_err(Error::msg)?;
+    Ok(cluster)
+}
+
+/// Durably creates each `(name, contents)` in `directory`, readable by the owner only.
+fn write_private_files(directory: &Path, files: &[(&str, &String)]) -> Result<()> {
+    let describe_failure = || format!("cannot create directory={directory:?}");
+    fs::DirBuilder::new()
+        .recursive(true)
+        .mode(0o700)
+        .create(directory)
+        .with_context(describe_failure)?;
+    for (name, contents) in files {
+        let path = directory.join(name);
+        write_private_file(&path, contents)
+            .with_context(|| format!("cannot create file={path:?}"))?;
+    }
+    File::open(directory).and_then(|file| file.sync_all()).with_context(describe_failure)
+}
+
+fn write_private_file(path: &Path, contents: &str) -> io::Result<()> {
+    let mut file = File::options().write(true).create_new(true).mode(0o600).open(path)?;
+    file.write_all(contents.as_bytes())?;
+    file.sync_all()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::PermissionsExt;
+
+    use super::*;
+
+    fn specify_node(id: u32, host: &str) -> NodeSpecification {
+        let member = Member {
+            id: NodeId(id),
+            peer_address: format!("{host}:7401").parse().unwrap(),
+            client_address: format!("{host}:7400").parse().unwrap(),
+            failure_domain: host.to_owned(),
+        };
+        NodeSpecification { member, peer_listen_address: None, client_listen_address: None }
+    }
+
+    fn create_cluster(parent: &Path) -> ClusterDirectory {
+        let directory = ClusterDirectory::new(parent.join("cluster"));
+        let nodes = [specify_node(1, "alpha"), specify_node(2, "[::1]")];
+        directory.initialize_cluster(ClusterShape::default(), &nodes).unwrap();
+        directory
+    }
+
+    #[test]
+    fn generated_files_are_private_and_loadable() {
+        let parent = tempfile::tempdir().unwrap();
+        let directory = create_cluster(parent.path());
+        for path in [directory.0.clone(), directory.get_node_directory(NodeId(2))] {
+            for entry in fs::read_dir(path).unwrap().map(Result::unwrap) {
+                assert_eq!(entry.metadata().unwrap().permissions().mode() & 0o077, 0, "{entry:?}");
+            }
+        }
+        let config = directory.load_node_config(NodeId(2)).unwrap();
+        assert_eq!(ClusterFile::load(&config.cluster_file).unwrap().nodes[1], config.to_member());
+        let client_config = ClientConfig::load(&directory.get_client_config_path()).unwrap();
+        assert_eq!(client_config.endpoints, ["alpha:7400", "[::1]:7400"]);
+    }
+
+    #[test]
+    fn existing_cluster_is_never_overwritten() {
+        let parent = tempfile::tempdir().unwrap();
+        let directory = create_cluster(parent.path());
+        let expected = directory.load_cluster_file().unwrap();
+        let nodes = [specify_node(1, "beta")];
+        assert!(directory.initialize_cluster(ClusterShape::default(), &nodes).is_err());
+        assert_eq!(directory.load_cluster_file().unwrap(), expected);
+    }
+
+    #[test]
+    fn added_node_needs_an_unused_id_and_address() {
+        let parent = tempfile::tempdir().unwrap();
+        let directory = create_cluster(parent.path());
+        assert!(directory.add_nodes(&[specify_node(2, "beta")]).is_err());
+        assert!(directory.add_nodes(&[specify_node(3, "alpha")]).is_err());
+        directory.add_nodes(&[specify_node(3, "beta")]).unwrap();
+        assert_eq!(directory.get_next_node_id().unwrap(), NodeId(4));
+    }
+}

@@ -1,0 +1,54 @@
+//! Queries a node's readiness endpoint.
+
+use std::{
+    io::{Read, Write},
+    net::TcpStream,
+    sync::Arc,
+    time::Duration,
+};
+
+use anyhow::{Result, ensure};
+use rustls::{
+    ClientConnection, RootCertStore, StreamOwned,
+    pki_types::{CertificateDer, pem::PemObject},
+};
+use vatwork_api::{ClientConfig, TLS_SERVER_NAME};
+use vatwork_node::create_crypto_provider;
+
+const RESPONSE_TIMEOUT: Duration = Duration::from_secs(5);
+
+pub(crate) struct ReadinessProbe {
+    tls_config: Arc<rustls::ClientConfig>,
+    request: String,
+}
+
+impl ReadinessProbe {
+    pub(crate) fn new(config: &ClientConfig) -> Result<Self> {
+        let mut roots = RootCertStore::empty();
+        roots.add(CertificateDer::from_pem_slice(config.ca_certificate.as_bytes())?)?;
+        let tls_config = rustls::ClientConfig::builder_with_provider(create_crypto_provider())
+            .with_safe_default_protocol_versions()?
+            .with_root_certificates(roots)
+            .with_no_client_auth();
+        let request = format!(
+            "GET /readyz HTTP/1.1\r\nHost: {TLS_SERVER_NAME}\r\nAuthorization: Bearer {}\r\n\r\n",
+            config.token
+        );
+        Ok(Self { tls_config: Arc::new(tls_config), request })
+    }
+
+    /// An error says why the node at `client_address` is not ready.
+    pub(crate) fn check_node(&self, client_address: &str) -> Result<()> {
+        let socket = TcpStream::connect(client_address)?;
+        socket.set_nodelay(true)?;
+        socket.set_read_timeout(Some(RESPONSE_TIMEOUT))?;
+        let connection =
+            ClientConnection::new(self.tls_config.clone(), TLS_SERVER_NAME.try_into()?)?;
+        let mut stream = StreamOwned::new(connection, socket);
+        stream.write_all(self.request.as_bytes())?;
+        let mut status_line = [0; "HTTP/1.1 200".len()];
+        stream.read_exact(&mut status_line)?;
+        ensure!(status_line.ends_with(b"200"), "/readyz returned {}", status_line.escape_ascii());
+        Ok(())
+    }
+}
