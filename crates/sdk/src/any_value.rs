@@ -28,6 +28,16 @@ impl AnyValue {
     }
 }
 
+/// Builds named arguments for `spawn`, `upgrade` or `invoke`: `arguments! { amount: 5, note: "a" }`.
+#[macro_export]
+macro_rules! arguments {
+    ($($name:ident: $value:expr),* $(,)?) => {
+        ::std::collections::BTreeMap::<&str, $crate::AnyValue>::from([
+            $((stringify!($name), $crate::AnyValue::new(&$value))),*
+        ])
+    };
+}
+
 impl Serialize for AnyValue {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         decode_value::<Item>(&self.0).map_err(ser::Error::custom)?.serialize(serializer)

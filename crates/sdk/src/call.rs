@@ -4,7 +4,7 @@ use std::marker::PhantomData;
 
 use serde::{Deserialize, Serialize};
 use vatwork_abi::{
-    ReplyMode, Syscall, Value,
+    LocalName, ReplyMode, Syscall, Value,
     codec::{Slot, nested_value},
 };
 
@@ -52,6 +52,12 @@ impl<T: Data, const IS_IDEMPOTENT: bool> Call<T, IS_IDEMPOTENT> {
         let target = Slot(target.get_local_name());
         let message = Message { target, method: method.into(), arguments: encode(arguments) };
         Self { message, result_type: PhantomData }
+    }
+
+    /// The target, method and arguments, for host code that sends the message through a session.
+    pub fn into_parts(self) -> (LocalName, String, Value) {
+        let Message { target: Slot(target), method, arguments } = self.message;
+        (target, method, arguments)
     }
 
     /// Sends a one-way message. If it fails, it becomes a dead letter.

@@ -66,6 +66,7 @@ pub mod prelude {
 
     pub use crate::{
         any_value::AnyValue,
+        arguments,
         call::{Call, IdempotentCall},
         collections::{Key, Map, Queue, Set, TransientMap, TransientQueue, TransientSet},
         component,

@@ -35,7 +35,8 @@ pub trait Reference: Copy + Key + From<AnyRef> + Into<AnyRef> {
 }
 
 impl AnyRef {
-    pub(crate) fn from_name(name: LocalName) -> Self {
+    /// For host code that holds a session's name. The kernel refuses a name that it did not issue.
+    pub fn from_name(name: LocalName) -> Self {
         Self(Name(name))
     }
 
