@@ -1,0 +1,59 @@
+//! Timeouts and limits. Safety depends on none of them.
+
+use std::time::Duration;
+
+const MIB: u64 = 1 << 20;
+
+#[derive(Clone, Debug)]
+pub struct ReplicationConfig {
+    /// A replica campaigns after a random delay of up to this once it has lost its leader.
+    pub election_jitter: Duration,
+    /// How long a message from a leader counts as proof of life while its node is reported down.
+    pub leader_contact_timeout: Duration,
+    /// A leader steps down after this long without a healthy majority.
+    pub quorum_timeout: Duration,
+    /// The interval between probes of a follower that makes no progress, and between queries.
+    pub retransmit_interval: Duration,
+    /// A leadership transfer is abandoned after this long.
+    pub transfer_timeout: Duration,
+    /// A leader hands over once one of its log writes has been unsynced for this long.
+    pub disk_stall_timeout: Duration,
+    /// A leader replaces a replica that has been recovering for this long.
+    pub recovery_timeout: Duration,
+    /// The size after which an append or a snapshot chunk takes no further entry or row.
+    pub max_message_bytes: usize,
+    /// Per group: the size of the uncommitted entries above which the group is congested.
+    pub max_uncommitted_bytes: u64,
+    /// Per group: the size of the unsynced entries above which a replica accepts no more.
+    pub max_unsynced_bytes: u64,
+    /// Per group: the size of the cached log tail above which synced entries are evicted.
+    pub max_cache_bytes: u64,
+    /// Per replicator: the size of the applied entries above which their older half is truncated.
+    pub max_log_bytes: u64,
+    /// Per group: the size of the entries kept for a lagging follower, to spare it a snapshot. A
+    /// follower whose node is down gets a quarter of it.
+    pub max_retained_bytes: u64,
+    /// Per replicator, over all outgoing snapshots.
+    pub snapshot_bytes_per_second: u64,
+}
+
+impl Default for ReplicationConfig {
+    fn default() -> Self {
+        Self {
+            election_jitter: Duration::from_millis(150),
+            leader_contact_timeout: Duration::from_millis(500),
+            quorum_timeout: Duration::from_millis(500),
+            retransmit_interval: Duration::from_millis(100),
+            transfer_timeout: Duration::from_millis(500),
+            disk_stall_timeout: Duration::from_secs(2),
+            recovery_timeout: Duration::from_secs(10),
+            max_message_bytes: 256 << 10,
+            max_uncommitted_bytes: 8 * MIB,
+            max_unsynced_bytes: 64 * MIB,
+            max_cache_bytes: 4 * MIB,
+            max_log_bytes: 64 * MIB,
+            max_retained_bytes: 1024 * MIB,
+            snapshot_bytes_per_second: 32 * MIB,
+        }
+    }
+}

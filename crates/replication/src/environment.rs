@@ -1,0 +1,85 @@
+//! What the groups of one replicator share: stores, time, liveness and output queues.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use vatwork_storage::{LogStore, StateStore};
+use vatwork_types::{MonotonicTime, NodeId, ShardId};
+
+use crate::{
+    Event, Message, ReplicationConfig,
+    log_writer::LogWriter,
+    membership::{Address, Serial},
+    message::Body,
+};
+
+pub(crate) struct Environment {
+    pub config: ReplicationConfig,
+    pub node: NodeId,
+    pub boot_id: u64,
+    pub now: MonotonicTime,
+    pub log: LogWriter,
+    pub state: Arc<dyn StateStore>,
+    /// The boot ID of each peer that is up.
+    pub live_peers: BTreeMap<NodeId, u64>,
+    pub messages: VecDeque<(NodeId, Message)>,
+    pub events: VecDeque<Event>,
+    /// Each outgoing snapshot holds a clone, so the reference count tracks their number.
+    pub snapshot_permit: Arc<()>,
+    /// When the rate limit next allows a snapshot chunk.
+    pub next_chunk_time: MonotonicTime,
+    random: ChaCha8Rng,
+}
+
+impl Environment {
+    pub fn new(
+        config: ReplicationConfig,
+        node: NodeId,
+        boot_id: u64,
+        log: Arc<dyn LogStore>,
+        state: Arc<dyn StateStore>,
+    ) -> Self {
+        let mut random = ChaCha8Rng::seed_from_u64(boot_id);
+        random.set_stream(node.0.into());
+        Self {
+            config,
+            node,
+            boot_id,
+            now: MonotonicTime::default(),
+            log: LogWriter::new(log),
+            state,
+            live_peers: BTreeMap::new(),
+            messages: VecDeque::new(),
+            events: VecDeque::new(),
+            snapshot_permit: Arc::default(),
+            next_chunk_time: MonotonicTime::default(),
+            random,
+        }
+    }
+
+    pub fn send_message(&mut self, shard: ShardId, sender: Serial, receiver: Address, body: Body) {
+        let message = Message { shard, sender, receiver: receiver.serial, body };
+        self.messages.push_back((receiver.node, message));
+    }
+
+    pub fn is_live(&self, peer: NodeId) -> bool {
+        self.live_peers.contains_key(&peer)
+    }
+
+    pub fn generate_nonce(&mut self) -> u64 {
+        self.random.random()
+    }
+
+    pub fn generate_delay(&mut self, max_delay: Duration) -> Duration {
+        self.random.random_range(Duration::ZERO..=max_delay)
+    }
+
+    pub fn get_retransmit_deadline(&self) -> MonotonicTime {
+        self.now + self.config.retransmit_interval
+    }
+}

@@ -1,0 +1,28 @@
+//! Sans-IO replication of write sets in many Raft groups, over raft-rs.
+//!
+//! A [`Replicator`] holds the replicas of one worker thread. It adds to Raft: recovery from
+//! rolled-back disks, replacement of lost replicas, streamed snapshots, log truncation, and
+//! elections driven by node liveness instead of ticks. `docs/replication.md` has the protocols.
+
+mod bootstrap;
+mod config;
+mod entry_log;
+mod environment;
+mod event;
+mod log_writer;
+mod membership;
+mod message;
+mod planner;
+mod raft_message;
+mod record;
+mod replica;
+mod replicator;
+mod slot;
+mod status;
+
+pub use config::ReplicationConfig;
+pub use event::Event;
+pub use message::{Message, PROTOCOL_VERSION};
+pub use record::OpenError;
+pub use replicator::{NotLeader, Replicator};
+pub use status::{ReplicaStatus, Role, WaitReason};

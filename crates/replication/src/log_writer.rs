@@ -1,0 +1,59 @@
+//! Collects the log records of all groups into one batch per step.
+
+use std::{collections::VecDeque, sync::Arc};
+
+use vatwork_storage::{LogRecord, LogSequence, LogStore};
+
+/// Numbers one writer's batches from 1. Unlike a [`LogSequence`], it is known before submission.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct BatchNumber(u64);
+
+pub(crate) struct LogWriter {
+    store: Arc<dyn LogStore>,
+    open_batch: Vec<LogRecord>,
+    unsynced_sequences: VecDeque<LogSequence>,
+    durable_batch: BatchNumber,
+}
+
+impl LogWriter {
+    pub fn new(store: Arc<dyn LogStore>) -> Self {
+        Self {
+            store,
+            open_batch: Vec::new(),
+            unsynced_sequences: VecDeque::new(),
+            durable_batch: BatchNumber::default(),
+        }
+    }
+
+    pub fn get_store(&self) -> &Arc<dyn LogStore> {
+        &self.store
+    }
+
+    /// Returns the batch that will hold `record`.
+    pub fn push_record(&mut self, record: LogRecord) -> BatchNumber {
+        self.open_batch.push(record);
+        BatchNumber(self.durable_batch.0 + self.unsynced_sequences.len() as u64 + 1)
+    }
+
+    pub fn has_unsubmitted_records(&self) -> bool {
+        !self.open_batch.is_empty()
+    }
+
+    pub fn submit_batch(&mut self) {
+        if self.has_unsubmitted_records() {
+            let sequence = self.store.submit_batch(std::mem::take(&mut self.open_batch));
+            self.unsynced_sequences.push_back(sequence);
+        }
+    }
+
+    pub fn poll_completions(&mut self) {
+        let durable_sequence = self.store.get_durable_sequence();
+        while self.unsynced_sequences.pop_front_if(|next| *next <= durable_sequence).is_some() {
+            self.durable_batch.0 += 1;
+        }
+    }
+
+    pub fn is_durable(&self, batch: BatchNumber) -> bool {
+        batch <= self.durable_batch
+    }
+}

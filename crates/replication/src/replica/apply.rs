@@ -1,0 +1,86 @@
+//! Applies committed entries to the state store, whether or not they are durable locally.
+
+use vatwork_storage::EntryKind;
+
+use super::Replica;
+use crate::{
+    Event,
+    environment::Environment,
+    membership::{Membership, Position},
+    message::Body,
+    record::{decode_value, encode_applied_state},
+};
+
+const MAX_APPLIED_BYTES_PER_STEP: u64 = 256 << 10;
+
+impl Replica {
+    pub(super) fn apply_committed_entries(&mut self, environment: &mut Environment) {
+        let log = &self.raft.raft_log;
+        if log.applied == log.committed {
+            return;
+        }
+        let entries =
+            log.store.read_entries(log.applied + 1..log.committed + 1, MAX_APPLIED_BYTES_PER_STEP);
+        let mut position = Position { term: 0, index: log.applied };
+        let mut write_sets = Vec::with_capacity(entries.len());
+        for entry in entries {
+            position = Position { term: entry.term, index: position.index + 1 };
+            if entry.kind == EntryKind::WriteSet {
+                write_sets.push(entry.payload);
+                continue;
+            }
+            let membership = decode_value(self.shard, &entry.payload);
+            self.apply_membership(environment, membership.expect("it was decoded when appended"));
+            if self.is_removed() {
+                return;
+            }
+        }
+        self.raft.raft_log.applied = position.index;
+        if self.has_state {
+            let applied = encode_applied_state(position, &self.membership);
+            environment.state.apply_write_sets(self.shard, &write_sets, &applied);
+            self.report_applied_entries(environment, position);
+        }
+        if position.index < self.raft.raft_log.committed {
+            self.schedule_immediate_step();
+        }
+    }
+
+    fn apply_membership(&mut self, environment: &mut Environment, membership: Membership) {
+        // An invited or restarted replica knows a membership before it applies the entry.
+        if membership.position <= self.membership.position {
+            return;
+        }
+        let previous = std::mem::replace(&mut self.membership, membership);
+        // A candidate must not count the votes that it has collected against another membership.
+        let can_keep_role = match self.raft.state {
+            raft::StateRole::Follower => true,
+            raft::StateRole::Leader => self.membership.is_voter(self.address),
+            raft::StateRole::Candidate | raft::StateRole::PreCandidate => false,
+        };
+        if !can_keep_role {
+            self.step_down(environment);
+        }
+        for change in previous.iter_conf_changes(&self.membership) {
+            self.raft.apply_conf_change(&change).expect("a membership has at least one voter");
+        }
+        self.write_replica_record(environment);
+        self.report_membership(environment);
+        if self.is_leader() {
+            self.update_followers();
+            for (address, _) in previous.iter_members() {
+                if self.membership.has_removed(address) {
+                    self.send_message(environment, address, Body::Removal(self.membership.clone()));
+                }
+            }
+        }
+    }
+
+    pub(super) fn report_membership(&self, environment: &mut Environment) {
+        let shard = self.shard;
+        let voters = self.membership.get_voter_nodes();
+        let learners = self.membership.get_non_voter_nodes();
+        tracing::info!(%shard, ?voters, ?learners, "applied a membership");
+        environment.events.push_back(Event::MembershipChanged { shard, voters, learners });
+    }
+}

@@ -1,0 +1,228 @@
+//! Elections without ticks or heartbeats.
+//!
+//! A follower keeps its leader while the leader's process is reported alive. A replica without a
+//! leader keeps telling its peers so, by a pre-vote or a `FindLeader`; that is also how followers
+//! learn that their leader has stepped down.
+
+use std::collections::BTreeSet;
+
+use raft::eraftpb::MessageType;
+use vatwork_types::{MonotonicTime, NodeId};
+
+use super::Replica;
+use crate::{
+    Event, environment::Environment, membership::Address, message::Body, raft_message::VoteKind,
+};
+
+/// The election timeout doubles with each term that elects no leader, up to this many times, so
+/// that an election can complete on slow disks.
+const MAX_BACKOFF_EXPONENT: u64 = 5;
+/// The lead of a new group's preferred leader, in multiples of `election_jitter`.
+const FIRST_ELECTION_DELAY_FACTOR: u32 = 6;
+/// Shortens the timeout in term 0, where a pre-vote fails only because a voter does not exist yet.
+const FIRST_ELECTION_RETRY_DIVISOR: u32 = 4;
+/// The interval of a surplus follower's `FindLeader`, in multiples of `retransmit_interval`.
+const REMOVAL_CHECK_INTERVAL_FACTOR: u32 = 10;
+
+#[derive(Default)]
+pub(super) struct Election {
+    leader_boot_id: u64,
+    leader_contact_time: MonotonicTime,
+    /// When to campaign or look for the leader. `None` while a leader is known.
+    deadline: Option<MonotonicTime>,
+    removal_check_deadline: MonotonicTime,
+    observed_term: u64,
+    /// The leader and term in the latest `LeaderChanged`.
+    reported_leader: Option<(Address, u64)>,
+    leaderless_term_count: u64,
+    /// The other initial voters that are known to be durable. Used in term 0 only.
+    created_voters: BTreeSet<Address>,
+}
+
+impl Election {
+    fn restart_timeout(&mut self, environment: &mut Environment) {
+        let factor = 1 << self.leaderless_term_count.saturating_sub(1).min(MAX_BACKOFF_EXPONENT);
+        let jitter = environment.config.election_jitter;
+        let timeout = if self.observed_term == 0 {
+            jitter / FIRST_ELECTION_RETRY_DIVISOR
+        } else {
+            jitter * factor
+        };
+        self.deadline = Some(environment.now + timeout + environment.generate_delay(timeout));
+    }
+}
+
+impl Replica {
+    pub fn schedule_first_election(
+        &mut self,
+        environment: &mut Environment,
+        preferred_leader: NodeId,
+    ) {
+        let jitter = environment.config.election_jitter;
+        self.election.deadline = Some(if preferred_leader == environment.node {
+            environment.now
+        } else {
+            environment.now
+                + jitter * FIRST_ELECTION_DELAY_FACTOR
+                + environment.generate_delay(jitter)
+        });
+    }
+
+    /// Records a message from the leader of `term`, which is not below the current term.
+    pub(super) fn follow_leader(
+        &mut self,
+        environment: &mut Environment,
+        leader: Address,
+        term: u64,
+        boot_id: u64,
+    ) {
+        if term > self.raft.term || self.get_leader() != Some(leader) {
+            self.raft.become_follower(term, leader.to_raft_id());
+            self.observe_role(environment);
+        }
+        self.election.leader_boot_id = boot_id;
+        self.election.leader_contact_time = environment.now;
+    }
+
+    /// Becomes a follower with no leader, in the same term.
+    pub fn step_down(&mut self, environment: &mut Environment) {
+        self.raft.become_follower(self.get_term(), raft::INVALID_ID);
+        self.observe_role(environment);
+    }
+
+    /// Reacts to a change of role, leader or term. It follows every call that can cause one.
+    pub(super) fn observe_role(&mut self, environment: &mut Environment) {
+        let (shard, term) = (self.shard, self.raft.term);
+        let current_leader = self.get_leader().map(|leader| (leader, term));
+        if std::mem::replace(&mut self.election.observed_term, term) != term
+            && current_leader.is_none()
+        {
+            self.election.leaderless_term_count += 1;
+            self.election.restart_timeout(environment);
+        }
+        if std::mem::replace(&mut self.election.reported_leader, current_leader) == current_leader {
+            return;
+        }
+        self.reset_leadership(environment);
+        let leader = current_leader.map(|(leader, _)| leader.node);
+        if leader.is_some() {
+            (self.election.deadline, self.election.leaderless_term_count) = (None, 0);
+        }
+        tracing::info!(%shard, ?leader, term, "leader changed");
+        environment.events.push_back(Event::LeaderChanged { shard, leader, term });
+    }
+
+    /// Handles evidence that `peer` neither leads nor knows the leader.
+    pub(super) fn handle_leaderless_peer(&mut self, environment: &mut Environment, peer: Address) {
+        if self.get_leader() == Some(peer) {
+            self.step_down(environment);
+        }
+        self.wake_follower(environment, peer);
+    }
+
+    /// Ignores a candidate while the leader is alive, so that one replica cannot unseat it.
+    pub(super) fn admit_vote_request(
+        &mut self,
+        environment: &mut Environment,
+        candidate: Address,
+        term: u64,
+        kind: VoteKind,
+    ) -> bool {
+        if kind == VoteKind::Transfer || term <= self.raft.term {
+            return true;
+        }
+        self.handle_leaderless_peer(environment, candidate);
+        self.expire_leader(environment);
+        self.get_leader().is_none()
+    }
+
+    /// The first election waits until every initial voter has answered a pre-vote, which it does
+    /// once its record is durable. One that crashed before that can then still bootstrap again.
+    pub(super) fn admit_vote_response(&mut self, voter: Address) -> bool {
+        if self.raft.term == 0 {
+            self.election.created_voters.insert(voter);
+            return self.election.created_voters.len() + 1 >= self.membership.members.len();
+        }
+        // raft-rs requires a new leader's log to be durable.
+        self.is_log_durable()
+    }
+
+    pub(super) fn can_campaign(&self) -> bool {
+        self.is_log_durable()
+            && self.membership.is_voter(self.address)
+            && self.recovery.permits_vote(self.get_last_position())
+    }
+
+    /// Forgets a leader whose process is not reported alive and has sent nothing recently.
+    fn expire_leader(&mut self, environment: &mut Environment) {
+        let Some(leader) = self.get_leader().filter(|_| !self.is_leader()) else { return };
+        if environment.live_peers.get(&leader.node) == Some(&self.election.leader_boot_id) {
+            return;
+        }
+        let expiry = self.election.leader_contact_time + environment.config.leader_contact_timeout;
+        if expiry <= environment.now {
+            self.step_down(environment);
+        } else {
+            self.schedule_step(expiry);
+        }
+    }
+
+    pub(super) fn advance_election(&mut self, environment: &mut Environment) {
+        if self.is_leader() || self.recovery.is_recovering() {
+            return;
+        }
+        self.expire_leader(environment);
+        if self.get_leader().is_some() {
+            self.check_for_removal(environment);
+            return;
+        }
+        let deadline = *self.election.deadline.get_or_insert_with(|| {
+            environment.now + environment.generate_delay(environment.config.election_jitter)
+        });
+        if deadline <= environment.now {
+            self.election.restart_timeout(environment);
+            self.seek_leader(environment);
+        }
+        if let Some(deadline) = self.election.deadline {
+            self.schedule_step(deadline);
+        }
+    }
+
+    fn seek_leader(&mut self, environment: &mut Environment) {
+        if self.can_campaign() && self.raft.raft_log.applied == self.raft.raft_log.committed {
+            self.step_raft(raft::eraftpb::Message {
+                msg_type: MessageType::MsgHup,
+                ..Default::default()
+            });
+            self.observe_role(environment);
+        }
+        // A stalled disk withholds the pre-votes, but the peers must still hear of this replica.
+        if self.raft.state == raft::StateRole::Follower
+            || !self.persistence.is_durable(&environment.log)
+        {
+            self.broadcast_find_leader(environment);
+        }
+    }
+
+    /// A replica that the target excludes keeps contacting its peers, which answer with a `Removal`
+    /// once it is removed. Otherwise it would stay for ever if the leader's `Removal` were lost.
+    fn check_for_removal(&mut self, environment: &mut Environment) {
+        if self.target_nodes.as_ref().is_none_or(|nodes| nodes.contains(&self.address.node)) {
+            return;
+        }
+        if self.election.removal_check_deadline <= environment.now {
+            let interval = environment.config.retransmit_interval * REMOVAL_CHECK_INTERVAL_FACTOR;
+            self.election.removal_check_deadline = environment.now + interval;
+            self.broadcast_find_leader(environment);
+        }
+        self.schedule_step(self.election.removal_check_deadline);
+    }
+
+    pub(super) fn broadcast_find_leader(&self, environment: &mut Environment) {
+        for (member, _) in self.membership.iter_members() {
+            if member != self.address {
+                self.send_message(environment, member, Body::FindLeader);
+            }
+        }
+    }
+}

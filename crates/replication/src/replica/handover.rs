@@ -1,0 +1,97 @@
+//! Leadership transfer: on request, before the leader's own removal, and when its disk stalls.
+
+use bytes::Bytes;
+use vatwork_storage::EntryKind;
+use vatwork_types::{MonotonicTime, NodeId};
+
+use super::Replica;
+use crate::{environment::Environment, membership::Address, planner::Health};
+
+/// The pause after a failed handover, in multiples of `transfer_timeout`.
+const RETRY_INTERVAL_FACTOR: u32 = 10;
+
+pub(super) struct Handover {
+    successor: Address,
+    deadline: MonotonicTime,
+    /// When to send the next `TimeoutNow`, provided that the successor has the whole log.
+    request_time: MonotonicTime,
+    /// Proposals since the handover began. They are appended if it fails.
+    pub deferred_write_sets: Vec<Bytes>,
+}
+
+impl Replica {
+    /// The current voter with the longest log, on `node` if given, preferring the target nodes.
+    fn choose_successor(&self, environment: &Environment, node: Option<NodeId>) -> Option<Address> {
+        let voters = self.membership.iter_voters();
+        voters
+            .filter(|&voter| voter != self.address && node.is_none_or(|node| node == voter.node))
+            .filter(|&voter| self.get_health(environment, voter) == Health::Current)
+            .max_by_key(|&voter| {
+                let is_target = self.target_nodes.as_ref().map(|nodes| nodes.contains(&voter.node));
+                (is_target, self.get_progress(voter).matched)
+            })
+    }
+
+    /// Returns whether a handover to `node`, or to any node if it is `None`, is now in progress.
+    pub fn start_handover(&mut self, environment: &Environment, node: Option<NodeId>) -> bool {
+        if let Some(handover) = &self.leadership.handover {
+            return node.is_none_or(|node| node == handover.successor.node);
+        }
+        let Some(successor) = self.choose_successor(environment, node) else { return false };
+        tracing::info!(shard = %self.shard, successor = %successor.node, "transferring leadership");
+        self.leadership.handover = Some(Handover {
+            successor,
+            deadline: environment.now + environment.config.transfer_timeout,
+            request_time: environment.now,
+            deferred_write_sets: Vec::new(),
+        });
+        self.schedule_immediate_step();
+        true
+    }
+
+    /// Starts a handover, unless one has failed recently: each failure delays proposals.
+    pub(super) fn start_automatic_handover(&mut self, environment: &Environment) {
+        if environment.now < self.leadership.next_handover_time {
+            self.schedule_step(self.leadership.next_handover_time);
+        } else {
+            self.start_handover(environment, None);
+        }
+    }
+
+    /// Whether the followers commit without this leader's disk, and have done so for too long.
+    fn is_disk_stalled(&self, environment: &Environment) -> bool {
+        let config = &environment.config;
+        self.raft.raft_log.committed > self.raft.raft_log.persisted
+            && (self.persistence.get_sync_delay(environment.now) > config.disk_stall_timeout
+                || self.get_unsynced_bytes() > config.max_unsynced_bytes)
+    }
+
+    pub(super) fn advance_handover(&mut self, environment: &Environment) {
+        let now = environment.now;
+        if let Some(handover) =
+            self.leadership.handover.take_if(|handover| handover.deadline <= now)
+        {
+            tracing::warn!(shard = %self.shard, "leadership transfer timed out");
+            self.leadership.next_handover_time =
+                now + environment.config.transfer_timeout * RETRY_INTERVAL_FACTOR;
+            for write_set in handover.deferred_write_sets {
+                self.append_entry(EntryKind::WriteSet, write_set);
+            }
+        }
+        if !self.has_state || self.is_disk_stalled(environment) {
+            self.start_automatic_handover(environment);
+        }
+        let Some(mut handover) = self.leadership.handover.take() else { return };
+        // Waiting for the last entry to be applied lets the host answer every request that it took.
+        let log = &self.raft.raft_log;
+        if self.get_progress(handover.successor).matched.min(log.applied) == log.last_index() {
+            if handover.request_time <= now {
+                handover.request_time = environment.get_retransmit_deadline();
+                self.raft.send_timeout_now(handover.successor.to_raft_id());
+            }
+            self.schedule_step(handover.request_time);
+        }
+        self.schedule_step(handover.deadline);
+        self.leadership.handover = Some(handover);
+    }
+}

@@ -1,0 +1,215 @@
+//! One replica: a raft-rs state machine and the protocols around it, one per submodule.
+//!
+//! It drives `Raft` directly, because `RawNode` applies only entries that are durable locally,
+//! which would let a leader's stalled disk stall the group.
+
+mod apply;
+mod election;
+mod handover;
+mod leadership;
+mod open;
+mod persistence;
+mod reconfiguration;
+mod recovery;
+mod snapshot_receiver;
+mod snapshot_sender;
+
+use std::collections::BTreeSet;
+
+use raft::{Raft, StateRole};
+use vatwork_types::{MonotonicTime, NodeId, ReplicaId, ShardId};
+
+use self::{
+    election::Election, leadership::Leadership, persistence::Persistence, recovery::Recovery,
+    snapshot_receiver::IncomingSnapshot,
+};
+use crate::{
+    ReplicaStatus, Role, WaitReason,
+    entry_log::EntryLog,
+    environment::Environment,
+    membership::{Address, Membership, Position},
+    message::Body,
+    raft_message::{RaftBody, RaftMessage},
+};
+
+pub(crate) struct Replica {
+    shard: ShardId,
+    pub address: Address,
+    raft: Raft<EntryLog>,
+    /// The committed membership that `raft` uses.
+    pub membership: Membership,
+    /// `None` means the nodes of the current members.
+    target_nodes: Option<BTreeSet<NodeId>>,
+    /// False if the state store lacks the entries before the log's base. Until it has installed a
+    /// snapshot, such a replica accepts no entries and applies only memberships. Its log may be the
+    /// only electable one, so it can lead, but only to replicate that log and hand over.
+    has_state: bool,
+    incoming_snapshot: Option<IncomingSnapshot>,
+    persistence: Persistence,
+    recovery: Recovery,
+    election: Election,
+    /// The default unless this replica leads.
+    leadership: Leadership,
+    /// The earliest time requested through `schedule_step` since the latest step began.
+    deadline: Option<MonotonicTime>,
+}
+
+impl Replica {
+    pub fn get_term(&self) -> u64 {
+        self.raft.term
+    }
+
+    pub fn get_leader(&self) -> Option<Address> {
+        (self.raft.leader_id != raft::INVALID_ID)
+            .then(|| Address::from_raft_id(self.raft.leader_id))
+    }
+
+    pub fn is_removed(&self) -> bool {
+        self.membership.has_removed(self.address)
+    }
+
+    fn is_leader(&self) -> bool {
+        self.raft.state == StateRole::Leader
+    }
+
+    fn get_last_position(&self) -> Position {
+        Position { term: self.raft.raft_log.last_term(), index: self.raft.raft_log.last_index() }
+    }
+
+    pub fn get_next_deadline(&self) -> Option<MonotonicTime> {
+        self.deadline
+    }
+
+    fn schedule_step(&mut self, time: MonotonicTime) {
+        self.deadline = Some(self.deadline.map_or(time, |deadline| deadline.min(time)));
+    }
+
+    fn schedule_immediate_step(&mut self) {
+        self.schedule_step(MonotonicTime::default());
+    }
+
+    pub fn has_work(&self, environment: &Environment) -> bool {
+        self.deadline.is_some_and(|deadline| deadline <= environment.now)
+            || self.persistence.has_completions(&environment.log)
+    }
+
+    pub fn run_step(&mut self, environment: &mut Environment) {
+        self.deadline = None;
+        self.handle_log_completions(environment);
+        self.persist_changes(environment);
+        self.advance_incoming_snapshot(environment);
+        self.apply_committed_entries(environment);
+        if self.is_removed() {
+            return;
+        }
+        self.advance_recovery(environment);
+        self.advance_election(environment);
+        self.advance_leadership(environment);
+        self.persist_changes(environment);
+        self.send_raft_messages(environment);
+        self.release_entries(environment);
+    }
+
+    fn send_message(&self, environment: &mut Environment, receiver: Address, body: Body) {
+        environment.send_message(self.shard, self.address.serial, receiver, body);
+    }
+
+    pub fn handle_message(&mut self, environment: &mut Environment, sender: Address, body: Body) {
+        self.schedule_immediate_step();
+        if self.recovery.is_recovering() {
+            self.handle_message_while_recovering(environment, sender, &body);
+            return;
+        }
+        match body {
+            Body::Raft(message) => self.handle_raft_message(environment, sender, message),
+            Body::FindLeader => self.handle_leaderless_peer(environment, sender),
+            Body::Recovering { boot_id } => {
+                self.handle_recovering_follower(environment, sender, boot_id)
+            }
+            Body::Absent { boot_id } => self.handle_absent_replica(environment, sender, boot_id),
+            Body::SnapshotRequest { min_index } => self.handle_snapshot_request(sender, min_index),
+            Body::SnapshotChunk(chunk) => self.handle_snapshot_chunk(environment, sender, chunk),
+            Body::SnapshotAck { transfer, next_number } => {
+                self.handle_snapshot_ack(environment, sender, transfer, next_number);
+            }
+            // The remaining messages are addressed to the node, and the slot handles them.
+            _ => {}
+        }
+        self.observe_role(environment);
+    }
+
+    fn handle_raft_message(
+        &mut self,
+        environment: &mut Environment,
+        sender: Address,
+        message: RaftMessage,
+    ) {
+        let is_admitted = match message.body {
+            // raft-rs tells an outdated leader the current term.
+            RaftBody::Append { .. } if message.term < self.raft.term => true,
+            RaftBody::Append { boot_id, .. } => {
+                self.follow_leader(environment, sender, message.term, boot_id);
+                self.admit_append(environment, sender)
+            }
+            RaftBody::AppendAck { .. } | RaftBody::AppendRejection { .. } => {
+                self.observe_append_response(&environment.config, sender, &message);
+                true
+            }
+            RaftBody::VoteRequest { kind, last_position, .. } => {
+                self.admit_vote_request(environment, sender, message.term, kind)
+                    && self.recovery.permits_vote(last_position)
+            }
+            RaftBody::VoteResponse { .. } => self.admit_vote_response(sender),
+            RaftBody::TimeoutNow => self.can_campaign(),
+        };
+        if is_admitted {
+            self.step_raft(message.into_raft(sender, self.address));
+        }
+    }
+
+    fn admit_append(&mut self, environment: &mut Environment, leader: Address) -> bool {
+        if !self.has_state {
+            let min_index = self.raft.store().get_base().index;
+            self.send_message(environment, leader, Body::SnapshotRequest { min_index });
+        }
+        self.has_state && self.get_unsynced_bytes() <= environment.config.max_unsynced_bytes
+    }
+
+    fn step_raft(&mut self, message: raft::eraftpb::Message) {
+        self.raft.step(message).expect("raft-rs refuses only proposals, which bypass step");
+    }
+
+    pub fn get_status(&self) -> ReplicaStatus {
+        let log = &self.raft.raft_log;
+        ReplicaStatus {
+            shard: self.shard,
+            replica: Some(ReplicaId(self.raft.id)),
+            role: match self.raft.state {
+                StateRole::Leader => Role::Leader,
+                StateRole::Candidate | StateRole::PreCandidate => Role::Candidate,
+                StateRole::Follower if self.membership.is_voter(self.address) => Role::Follower,
+                StateRole::Follower => Role::Learner,
+            },
+            term: self.raft.term,
+            leader: self.get_leader().map(|leader| leader.node),
+            voters: self.membership.get_voter_nodes(),
+            learners: self.membership.get_non_voter_nodes(),
+            first_index: log.first_index(),
+            last_index: log.last_index(),
+            commit_index: log.committed,
+            applied_index: if self.has_state { log.applied } else { 0 },
+            log_bytes: log.store.get_bytes_after(0),
+            waiting_for: self.get_wait_reason(),
+        }
+    }
+
+    fn get_wait_reason(&self) -> Option<WaitReason> {
+        if !self.has_state && !self.recovery.is_recovering() {
+            let snapshot = self.incoming_snapshot.as_ref();
+            let received_bytes = snapshot.map_or(0, |snapshot| snapshot.received_bytes);
+            return Some(WaitReason::Snapshot { received_bytes });
+        }
+        let is_leaderless = self.get_leader().is_none();
+        self.recovery.get_wait_reason().or(is_leaderless.then_some(WaitReason::Leader))
+    }
+}

@@ -1,0 +1,167 @@
+//! Builds a replica from its log and its state, which are written independently.
+
+use std::ops::Range;
+
+use raft::{Raft, RaftState, eraftpb::HardState};
+use vatwork_storage::LogRecord;
+use vatwork_types::ShardId;
+
+use super::{Replica, leadership::MAX_INFLIGHT_APPENDS, persistence::Persistence};
+use crate::{
+    Event, OpenError,
+    entry_log::EntryLog,
+    environment::Environment,
+    membership::{Address, Membership, Position, Serial},
+    message::StateDescriptor,
+    record::{ReplicaRecord, decode_applied_state},
+};
+
+/// Far more terms than a group goes through while one of its members is out of contact.
+const MAX_UNKNOWN_TERM_COUNT: u64 = 1 << 20;
+
+/// A lower bound of the commit index, which is not stored.
+///
+/// A leader appends a membership only after the previous one is committed. Counting that one as
+/// committed keeps a restarted replica within one change of the newest membership in its log,
+/// which single-step changes need for their quorums to overlap.
+fn infer_commit_index(log: &EntryLog, membership: &Membership, applied_index: u64) -> u64 {
+    let previous_membership = log.get_memberships().iter().nth_back(1);
+    let positions = previous_membership.into_iter().chain([membership]).map(|next| next.position);
+    positions
+        .filter(|&position| log.contains(position))
+        .fold(applied_index, |commit_index, position| commit_index.max(position.index))
+}
+
+fn create_raft(
+    environment: &Environment,
+    record: &ReplicaRecord,
+    mut log: EntryLog,
+    applied_index: u64,
+) -> Raft<EntryLog> {
+    let commit = infer_commit_index(&log, &record.membership, applied_index);
+    let hard_state =
+        HardState { term: record.term, vote: record.vote, commit, ..HardState::default() };
+    log.initial_state = RaftState::new(hard_state, record.membership.to_conf_state());
+    let config = raft::Config {
+        id: Address { node: environment.node, serial: record.serial }.to_raft_id(),
+        applied: applied_index,
+        max_size_per_msg: environment.config.max_message_bytes as u64,
+        max_inflight_msgs: MAX_INFLIGHT_APPENDS,
+        pre_vote: true,
+        skip_bcast_commit: true,
+        ..raft::Config::default()
+    };
+    let logger = slog::Logger::root(slog::Discard, slog::o!());
+    Raft::new(&config, log, &logger).expect("the Raft configuration and membership are valid")
+}
+
+impl Replica {
+    fn new(
+        environment: &mut Environment,
+        shard: ShardId,
+        record: ReplicaRecord,
+        log: EntryLog,
+    ) -> Self {
+        environment.events.push_back(Event::ReplicaCreated { shard });
+        Self {
+            shard,
+            address: Address { node: environment.node, serial: record.serial },
+            raft: create_raft(environment, &record, log, record.base.index),
+            persistence: Persistence::new(&record),
+            membership: record.membership,
+            target_nodes: None,
+            has_state: record.base.index == 0,
+            incoming_snapshot: None,
+            recovery: Default::default(),
+            election: Default::default(),
+            leadership: Default::default(),
+            deadline: Some(environment.now),
+        }
+    }
+
+    /// Creates an empty replica. The caller guarantees that it has never voted or acknowledged.
+    pub fn create(
+        environment: &mut Environment,
+        shard: ShardId,
+        serial: Serial,
+        membership: Membership,
+    ) -> Self {
+        environment.state.clear_shard(shard);
+        let record = ReplicaRecord { serial, membership, ..ReplicaRecord::default() };
+        let log = EntryLog::new(environment, shard, record.base);
+        let mut replica = Self::new(environment, shard, record, log);
+        replica.write_replica_record(environment);
+        replica
+    }
+
+    /// Loads a replica, which starts recovering.
+    pub fn open(
+        environment: &mut Environment,
+        shard: ShardId,
+        record: ReplicaRecord,
+        entry_indexes: Range<u64>,
+    ) -> Result<Self, OpenError> {
+        let mut log = EntryLog::new(environment, shard, record.base);
+        log.load_entries(entry_indexes)?;
+        let applied = environment.state.get_applied_state(shard);
+        let state = applied.map(|applied| decode_applied_state(shard, &applied)).transpose()?;
+        let usable_state = state.filter(|state| state.position.index >= record.base.index);
+
+        let mut replica = Self::new(environment, shard, record, log);
+        match usable_state {
+            Some(state) => replica.adopt_state(environment, &state),
+            None => environment.state.clear_shard(shard),
+        }
+        replica.start_recovery(environment);
+        Ok(replica)
+    }
+
+    /// Replaces the membership without consensus. Returns false if this replica could not lead.
+    pub fn force_sole_voter(&mut self, environment: &mut Environment) -> bool {
+        if self.get_leader().is_some() || !self.has_state || !self.is_log_durable() {
+            return false;
+        }
+        tracing::warn!(shard = %self.shard, "forcing this replica to be the only voter");
+        let mut record = self.create_replica_record();
+        record.term += MAX_UNKNOWN_TERM_COUNT;
+        // No entry has this position, and it supersedes every membership in any log.
+        record.membership.position = Position { term: record.term, ..self.get_last_position() };
+        record.membership.reduce_to_sole_voter(self.address);
+        self.raft = create_raft(
+            environment,
+            &record,
+            self.raft.store().clone(),
+            self.raft.raft_log.applied,
+        );
+        self.membership = record.membership;
+        (self.recovery, self.election) = Default::default();
+        self.write_replica_record(environment);
+        self.report_membership(environment);
+        self.schedule_immediate_step();
+        true
+    }
+
+    /// Restarts Raft as a follower on the flushed `state`, which is not older than the log's base.
+    /// The log must be durable. It is discarded unless it contains the state's last entry.
+    pub(super) fn adopt_state(&mut self, environment: &mut Environment, state: &StateDescriptor) {
+        let previous_record = self.create_replica_record();
+        let mut record = previous_record.clone();
+        record.membership.replace_if_newer(&state.membership);
+        if state.position.term > record.term {
+            (record.term, record.vote) = (state.position.term, raft::INVALID_ID);
+        }
+        let log = if self.raft.store().contains(state.position) {
+            self.raft.store().clone()
+        } else {
+            record.base = state.position;
+            environment.log.push_record(LogRecord::ClearEntries { shard: self.shard });
+            EntryLog::new(environment, self.shard, state.position)
+        };
+        self.raft = create_raft(environment, &record, log, state.position.index);
+        self.membership.clone_from(&record.membership);
+        self.has_state = true;
+        if record != previous_record {
+            self.write_replica_record(environment);
+        }
+    }
+}

@@ -1,0 +1,120 @@
+//! A leader's tracking of failed members, and its execution of the planner's steps.
+
+use std::collections::BTreeSet;
+
+use vatwork_storage::EntryKind;
+use vatwork_types::{MonotonicTime, NodeId};
+
+use super::Replica;
+use crate::{
+    environment::Environment,
+    membership::{Address, Position},
+    message::Body,
+    planner::{Health, Planner, Step},
+    record::encode_value,
+};
+
+/// What a follower's node has answered in place of an acknowledgement.
+#[derive(Clone, Copy)]
+pub(super) enum Fault {
+    Recovering { start_time: MonotonicTime },
+    Lost { boot_id: u64 },
+}
+
+impl Replica {
+    pub fn set_target_nodes(&mut self, nodes: &BTreeSet<NodeId>) {
+        if self.target_nodes.as_ref() != Some(nodes) {
+            self.target_nodes = Some(nodes.clone());
+            self.schedule_immediate_step();
+        }
+    }
+
+    /// Every other member is unavailable unless this replica leads.
+    pub(super) fn get_health(&self, environment: &Environment, member: Address) -> Health {
+        if member == self.address {
+            return Health::Current;
+        }
+        let min_match_index = self.leadership.recent_commit_index.max(1);
+        match self.leadership.followers.get(&member).map(|follower| follower.fault) {
+            Some(Some(Fault::Lost { boot_id })) => Health::Lost { boot_id },
+            Some(None) if environment.is_live(member.node) => {
+                let is_current = self.get_progress(member).matched >= min_match_index;
+                if is_current { Health::Current } else { Health::Lagging }
+            }
+            _ => Health::Unavailable,
+        }
+    }
+
+    pub(super) fn handle_recovering_follower(
+        &mut self,
+        environment: &Environment,
+        sender: Address,
+        boot_id: u64,
+    ) {
+        let Some(follower) = self.leadership.followers.get_mut(&sender) else { return };
+        let fault = follower.fault.get_or_insert(Fault::Recovering { start_time: environment.now });
+        if let Fault::Recovering { start_time } = *fault
+            && start_time + environment.config.recovery_timeout <= environment.now
+        {
+            *fault = Fault::Lost { boot_id };
+        }
+        self.pause_follower(sender);
+    }
+
+    pub(super) fn handle_absent_replica(
+        &mut self,
+        environment: &mut Environment,
+        address: Address,
+        boot_id: u64,
+    ) {
+        if self.get_leader() == Some(address) {
+            self.step_down(environment);
+        }
+        let Some(follower) = self.leadership.followers.get_mut(&address) else { return };
+        if self.membership.get_member(address).is_some_and(|member| member.boot_id == Some(boot_id))
+        {
+            self.send_message(environment, address, Body::Invitation(self.membership.clone()));
+        } else {
+            follower.fault = Some(Fault::Lost { boot_id });
+            self.pause_follower(address);
+        }
+    }
+
+    /// Whether the members are exactly the target voters, and none is faulty. This check spares
+    /// the steady state the planner's allocations.
+    fn is_membership_settled(&self) -> bool {
+        let member_nodes = self.membership.members.keys();
+        self.target_nodes.as_ref().is_none_or(|nodes| nodes.iter().eq(member_nodes))
+            && self.membership.iter_non_voters().next().is_none()
+            && self.leadership.followers.values().all(|follower| follower.fault.is_none())
+    }
+
+    /// Takes one step at a time, and only after an entry of the current term is applied.
+    pub(super) fn advance_membership(&mut self, environment: &Environment) {
+        if !self.leadership.is_ready
+            || self.leadership.handover.is_some()
+            || self.raft.has_pending_conf()
+            || self.is_membership_settled()
+        {
+            return;
+        }
+        let member_nodes = self.membership.members.keys().copied().collect();
+        let planner = Planner {
+            membership: &self.membership,
+            target_nodes: self.target_nodes.as_ref().unwrap_or(&member_nodes),
+            leader: self.address,
+            get_health: &|member| self.get_health(environment, member),
+            get_boot_id: &|node| environment.live_peers.get(&node).copied(),
+        };
+        match planner.plan_step() {
+            Some(Step::Propose(mut membership)) => {
+                let index = self.raft.raft_log.last_index() + 1;
+                membership.position = Position { term: self.raft.term, index };
+                self.append_entry(EntryKind::Membership, encode_value(&membership));
+                self.raft.pending_conf_index = index;
+            }
+            Some(Step::TransferLeadership) => self.start_automatic_handover(environment),
+            None => {}
+        }
+    }
+}

@@ -1,0 +1,252 @@
+//! The rule that makes a restart safe although the disk may have been rolled back.
+//!
+//! A restarted replica may have forgotten votes and acknowledgements. Each went to a peer that
+//! remembers it, so the replica neither votes nor acknowledges until every member that could have
+//! led has reported its term and last log position. It then treats the highest term as voted in,
+//! and votes only for a log at least as recent as the best reported. `tests/recovery_model` checks
+//! this rule, and has a counterexample for the omission of each part of it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use vatwork_types::{MonotonicTime, NodeId};
+
+use super::Replica;
+use crate::{
+    WaitReason,
+    environment::Environment,
+    membership::{Address, MemberRole, Membership, Position, Serial},
+    message::{Body, LogReport},
+    raft_message::{RaftBody, RaftMessage},
+};
+
+/// The pause before a query is repeated, in multiples of `retransmit_interval`.
+const REPEAT_INTERVAL_FACTOR: u32 = 10;
+
+#[derive(Default)]
+pub(super) struct Recovery {
+    /// True from the restart until the first query has finished.
+    is_recovering: bool,
+    query: Option<Query>,
+    /// The best position reported. `None` once the local log is as recent.
+    required_position: Option<Position>,
+    /// When to retransmit the query, or to start another.
+    deadline: MonotonicTime,
+}
+
+/// One round of questions.
+struct Query {
+    nonce: u64,
+    /// The serial and last position of each responder, including the local replica.
+    answers: BTreeMap<NodeId, (Serial, Position)>,
+    highest_term: u64,
+    committed_membership: Membership,
+    newest_membership: Membership,
+    /// The latest boot ID of each responder, from this round or an earlier one.
+    boot_ids: BTreeMap<NodeId, u64>,
+    /// Whether a responder may have restarted during this round. If its disk was rolled back too,
+    /// what it forgot may have reached the others after they answered, so another round follows.
+    has_new_boot_id: bool,
+}
+
+impl Query {
+    /// The voters and demoted voters of both memberships.
+    fn iter_required_members(&self) -> impl Iterator<Item = Address> {
+        let members =
+            self.committed_membership.iter_members().chain(self.newest_membership.iter_members());
+        let required_members = members.filter(|&(_, role)| role != MemberRole::Learner);
+        required_members.map(|(address, _)| address).collect::<BTreeSet<_>>().into_iter()
+    }
+
+    fn has_replica_answered(&self, member: Address) -> bool {
+        self.answers.get(&member.node).is_some_and(|&(serial, _)| serial == member.serial)
+    }
+
+    /// A node that has lost its replica answers as an empty log would. That counts only while a
+    /// majority of the voters exists, since otherwise a newer membership could go unreported.
+    fn get_missing_nodes(&self) -> BTreeSet<NodeId> {
+        let has_majority = [&self.committed_membership, &self.newest_membership]
+            .iter()
+            .any(|membership| membership.has_majority(|voter| self.has_replica_answered(voter)));
+        let has_answered = |member: Address| {
+            self.has_replica_answered(member)
+                || (has_majority && self.answers.contains_key(&member.node))
+        };
+        let missing_members = self.iter_required_members().filter(|&member| !has_answered(member));
+        missing_members.map(|member| member.node).collect()
+    }
+
+    fn get_best_position(&self) -> Option<Position> {
+        let answers =
+            self.iter_required_members().filter_map(|member| self.answers.get(&member.node));
+        answers.map(|&(_, last_position)| last_position).max()
+    }
+}
+
+impl Recovery {
+    pub fn is_recovering(&self) -> bool {
+        self.is_recovering
+    }
+
+    /// Whether the replica may vote for a log that ends at `last_position`, its own included.
+    pub fn permits_vote(&self, last_position: Position) -> bool {
+        !self.is_recovering && Some(last_position) >= self.required_position
+    }
+
+    pub fn get_wait_reason(&self) -> Option<WaitReason> {
+        if let Some(query) = &self.query {
+            return Some(WaitReason::RecoveryAnswers { nodes: query.get_missing_nodes() });
+        }
+        self.required_position.map(|Position { term, index }| WaitReason::CatchUp { term, index })
+    }
+}
+
+impl Replica {
+    pub(super) fn start_recovery(&mut self, environment: &mut Environment) {
+        self.recovery.is_recovering = true;
+        self.start_recovery_query(environment);
+    }
+
+    fn start_recovery_query(&mut self, environment: &mut Environment) {
+        let report = self.create_log_report();
+        let boot_ids = self.recovery.query.take().map(|query| query.boot_ids).unwrap_or_default();
+        self.recovery.query = Some(Query {
+            nonce: environment.generate_nonce(),
+            answers: [(self.address.node, (self.address.serial, report.last_position))].into(),
+            highest_term: report.term,
+            committed_membership: report.committed_membership,
+            newest_membership: report.newest_membership,
+            boot_ids,
+            has_new_boot_id: false,
+        });
+    }
+
+    fn create_log_report(&self) -> LogReport {
+        let mut report = LogReport {
+            term: self.raft.term,
+            last_position: self.get_last_position(),
+            committed_membership: self.membership.clone(),
+            newest_membership: self.membership.clone(),
+        };
+        for membership in self.raft.store().get_memberships() {
+            report.newest_membership.replace_if_newer(membership);
+            if membership.position.index <= self.raft.raft_log.committed {
+                report.committed_membership.replace_if_newer(membership);
+            }
+        }
+        report
+    }
+
+    /// Reports unsynced entries too, since a leader may have counted acknowledgements of them.
+    pub fn answer_recovery_query(
+        &mut self,
+        environment: &mut Environment,
+        sender: Address,
+    ) -> LogReport {
+        self.schedule_immediate_step();
+        if self.get_leader() == Some(sender) {
+            self.step_down(environment);
+        }
+        self.persist_changes(environment);
+        self.create_log_report()
+    }
+
+    pub fn handle_recovery_answer(
+        &mut self,
+        sender: Address,
+        nonce: u64,
+        boot_id: u64,
+        report: LogReport,
+    ) {
+        let Some(query) = self.recovery.query.as_mut().filter(|query| query.nonce == nonce) else {
+            return;
+        };
+        let answer = query.answers.entry(sender.node).or_default();
+        *answer = (sender.serial, report.last_position).max(*answer);
+        query.highest_term = query.highest_term.max(report.term);
+        query.committed_membership.replace_if_newer(&report.committed_membership);
+        query.newest_membership.replace_if_newer(&report.newest_membership);
+        query.has_new_boot_id |= query.boot_ids.insert(sender.node, boot_id) != Some(boot_id);
+        self.schedule_immediate_step();
+    }
+
+    /// Also queries a leader that makes contact, as every member that the disk lists may be gone.
+    pub(super) fn handle_message_while_recovering(
+        &mut self,
+        environment: &mut Environment,
+        sender: Address,
+        body: &Body,
+    ) {
+        if let Body::Raft(RaftMessage { body: RaftBody::Append { .. }, .. })
+        | Body::SnapshotChunk(_) = body
+        {
+            self.send_message(
+                environment,
+                sender,
+                Body::Recovering { boot_id: environment.boot_id },
+            );
+        }
+        if let Some(query) = &self.recovery.query
+            && !query.answers.contains_key(&sender.node)
+        {
+            self.send_message(environment, sender, Body::RecoveryQuery { nonce: query.nonce });
+        }
+    }
+
+    pub(super) fn advance_recovery(&mut self, environment: &mut Environment) {
+        if let Some(query) = &self.recovery.query
+            && query.get_missing_nodes().is_empty()
+        {
+            if query.has_new_boot_id {
+                self.start_recovery_query(environment);
+                self.recovery.deadline = environment.now;
+            } else {
+                self.finish_recovery_query(environment);
+            }
+        }
+        if self.recovery.permits_vote(self.get_last_position()) {
+            self.recovery = Recovery::default();
+            return;
+        }
+        if self.get_leader().is_some() {
+            self.recovery.query = None;
+            return;
+        }
+        if self.recovery.deadline <= environment.now {
+            self.recovery.deadline = environment.get_retransmit_deadline();
+            // The best position may have been an unsynced tail that no longer exists. Asking again
+            // is as safe as restarting, and yields a position that some log has.
+            if self.recovery.query.is_none() {
+                self.start_recovery_query(environment);
+            }
+            self.send_recovery_queries(environment);
+        }
+        self.schedule_step(self.recovery.deadline);
+    }
+
+    fn send_recovery_queries(&self, environment: &mut Environment) {
+        let Some(query) = &self.recovery.query else { return };
+        // Members that have answered are asked again: they may have replaced the missing ones.
+        for member in
+            query.iter_required_members().filter(|member| member.node != self.address.node)
+        {
+            self.send_message(environment, member, Body::RecoveryQuery { nonce: query.nonce });
+        }
+    }
+
+    /// Acts on the answers received so far. Returns false if no query is in progress.
+    pub fn finish_recovery_query(&mut self, environment: &mut Environment) -> bool {
+        let Some(query) = self.recovery.query.take() else { return false };
+        self.recovery.required_position = query.get_best_position();
+        self.recovery.deadline =
+            environment.now + environment.config.retransmit_interval * REPEAT_INTERVAL_FACTOR;
+        if std::mem::take(&mut self.recovery.is_recovering) {
+            tracing::debug!(shard = %self.shard, term = query.highest_term, "recovery finished");
+            self.raft.become_follower(query.highest_term, raft::INVALID_ID);
+            self.raft.vote = self.address.to_raft_id();
+            self.observe_role(environment);
+            self.broadcast_find_leader(environment);
+        }
+        self.schedule_immediate_step();
+        true
+    }
+}

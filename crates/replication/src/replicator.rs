@@ -1,0 +1,274 @@
+//! The public interface: all groups of one worker thread.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use bytes::Bytes;
+use vatwork_storage::{LogStore, StateStore};
+use vatwork_types::{MonotonicTime, NodeId, ShardId};
+
+use crate::{
+    Event, Message, OpenError, ReplicaStatus, ReplicationConfig,
+    bootstrap::Bootstrap,
+    environment::Environment,
+    replica::Replica,
+    slot::{Slot, SlotState},
+};
+
+/// How long truncation waits for the flush that it has requested before it tries again.
+const FLUSH_RETRY_INTERVAL: Duration = Duration::from_millis(500);
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[error("this node is not the ready leader of shard={shard}")]
+pub struct NotLeader {
+    pub shard: ShardId,
+}
+
+/// The replicas of a set of shards. Several replicators with disjoint shards may share one log and
+/// one state store.
+///
+/// Call [`run_step`](Self::run_step) after any input, when the log's durable sequence advances and
+/// at the [deadline](Self::get_next_deadline); then drain the messages and events.
+pub struct Replicator {
+    environment: Environment,
+    slots: BTreeMap<ShardId, Slot>,
+    /// Set while truncation waits for a flush.
+    truncation_deadline: Option<MonotonicTime>,
+}
+
+impl Replicator {
+    /// `boot_id` must differ at each start of the process, even if its disk is rolled back. It
+    /// also seeds the nonces and election delays.
+    ///
+    /// The caller first clears every shard of `state` that `log` does not list. Such rows are never
+    /// read, but nothing else would free them.
+    pub fn new(
+        config: ReplicationConfig,
+        node: NodeId,
+        boot_id: u64,
+        log: Arc<dyn LogStore>,
+        state: Arc<dyn StateStore>,
+    ) -> Self {
+        let environment = Environment::new(config, node, boot_id, log, state);
+        Self { environment, slots: BTreeMap::new(), truncation_deadline: None }
+    }
+
+    /// Loads a shard that the log lists. It must precede every other input for that shard.
+    pub fn open_replica(&mut self, now: MonotonicTime, shard: ShardId) -> Result<(), OpenError> {
+        self.environment.now = now;
+        let previous = self.slots.insert(shard, Slot::open(&mut self.environment, shard)?);
+        assert!(previous.is_none(), "shard={shard} was opened after it had been used");
+        Ok(())
+    }
+
+    /// Creates the local initial voter of a new group, once all of `initial_nodes` confirm that the
+    /// group has no history. It is safe to repeat, after a restart or the loss of the disk too.
+    ///
+    /// `initial_nodes` must be the same in every call for `shard`, on every node.
+    pub fn bootstrap_group(
+        &mut self,
+        now: MonotonicTime,
+        shard: ShardId,
+        initial_nodes: &BTreeSet<NodeId>,
+        preferred_leader: NodeId,
+    ) {
+        let environment = &mut self.environment;
+        environment.now = now;
+        if !initial_nodes.contains(&environment.node) {
+            return;
+        }
+        let slot = self.slots.entry(shard).or_insert_with(|| Slot::new(shard));
+        if slot.is_empty() {
+            let bootstrap = Bootstrap::new(environment, shard, initial_nodes, preferred_leader);
+            slot.state = SlotState::Bootstrapping(bootstrap);
+        }
+    }
+
+    /// Sets the nodes toward which the local replica moves the membership whenever it leads.
+    /// Ignored if `nodes` is empty or there is no local replica.
+    pub fn set_target_nodes(
+        &mut self,
+        now: MonotonicTime,
+        shard: ShardId,
+        nodes: &BTreeSet<NodeId>,
+    ) {
+        if let Some((replica, _)) = self.get_replica_mut(now, shard)
+            && !nodes.is_empty()
+        {
+            replica.set_target_nodes(nodes);
+        }
+    }
+
+    /// Starts handing leadership to `target`, or to the most current follower. Returns false if
+    /// this node does not lead `shard`, or no such live and current voter exists.
+    pub fn transfer_leadership(
+        &mut self,
+        now: MonotonicTime,
+        shard: ShardId,
+        target: Option<NodeId>,
+    ) -> bool {
+        self.get_replica_mut(now, shard)
+            .is_some_and(|(replica, environment)| replica.start_handover(environment, target))
+    }
+
+    /// Ends the wait for recovery answers, on the operator's word that the disk was not rolled
+    /// back. If it was, committed entries can be lost. Returns false if there was no such wait.
+    pub fn vouch_for_disk(&mut self, now: MonotonicTime, shard: ShardId) -> bool {
+        self.get_replica_mut(now, shard)
+            .is_some_and(|(replica, environment)| replica.finish_recovery_query(environment))
+    }
+
+    /// Makes the local replica the only member of a group that has lost its majority for good. It
+    /// then grows back to its target nodes, and any other replica that returns deletes its data.
+    ///
+    /// Committed entries that the local replica lacks are lost. Returns false if it knows a leader,
+    /// has no state, or has unsynced entries.
+    pub fn force_sole_voter(&mut self, now: MonotonicTime, shard: ShardId) -> bool {
+        self.get_replica_mut(now, shard)
+            .is_some_and(|(replica, environment)| replica.force_sole_voter(environment))
+    }
+
+    /// Reports that `peer` is up with `boot_id`, or down. Every peer starts as down.
+    pub fn set_peer_liveness(&mut self, now: MonotonicTime, peer: NodeId, boot_id: Option<u64>) {
+        self.environment.now = now;
+        let previous_boot_id = match boot_id {
+            Some(boot_id) => self.environment.live_peers.insert(peer, boot_id),
+            None => self.environment.live_peers.remove(&peer),
+        };
+        if previous_boot_id != boot_id {
+            for replica in self.slots.values_mut().filter_map(Slot::get_replica_mut) {
+                replica.handle_liveness_change(&self.environment, peer);
+            }
+        }
+    }
+
+    /// The nodes whose liveness the local replicas depend on.
+    pub fn get_peer_nodes(&self) -> BTreeSet<NodeId> {
+        let mut nodes = BTreeSet::new();
+        for slot in self.slots.values() {
+            match &slot.state {
+                SlotState::Bootstrapping(bootstrap) => nodes.extend(&bootstrap.initial_nodes),
+                SlotState::Active(replica) => {
+                    nodes.extend(replica.membership.members.keys());
+                    nodes.extend(replica.get_leader().map(|leader| leader.node));
+                }
+                _ => {}
+            }
+        }
+        nodes.remove(&self.environment.node);
+        nodes
+    }
+
+    /// Handles a message for any shard of this replicator, with or without a local replica.
+    pub fn handle_message(&mut self, now: MonotonicTime, from: NodeId, message: Message) {
+        self.environment.now = now;
+        let shard = message.shard;
+        let slot = self.slots.entry(shard).or_insert_with(|| Slot::new(shard));
+        slot.handle_message(&mut self.environment, from, message);
+        if slot.is_empty() {
+            self.slots.remove(&shard);
+        }
+    }
+
+    /// Appends the encoded `write_set`, which may be empty, and returns its log index.
+    pub fn propose(&mut self, shard: ShardId, write_set: Bytes) -> Result<u64, NotLeader> {
+        let replica = self.slots.get_mut(&shard).and_then(Slot::get_replica_mut);
+        replica.and_then(|replica| replica.propose_write_set(write_set)).ok_or(NotLeader { shard })
+    }
+
+    /// Whether the host should stop proposing for now, to keep memory bounded.
+    pub fn is_congested(&self, shard: ShardId) -> bool {
+        self.get_replica(shard)
+            .is_some_and(|replica| replica.is_congested(&self.environment.config))
+    }
+
+    /// Does a bounded amount of work for each group that has any, and submits one log batch.
+    pub fn run_step(&mut self, now: MonotonicTime) {
+        self.environment.now = now;
+        self.environment.log.poll_completions();
+        for slot in self.slots.values_mut() {
+            slot.run_step(&mut self.environment);
+        }
+        self.truncate_logs();
+        self.environment.log.submit_batch();
+    }
+
+    /// When `run_step` next has work, apart from log completions. `None` means idle.
+    pub fn get_next_deadline(&self) -> Option<MonotonicTime> {
+        if self.environment.log.has_unsubmitted_records() {
+            return Some(self.environment.now);
+        }
+        self.slots
+            .values()
+            .filter_map(Slot::get_next_deadline)
+            .chain(self.truncation_deadline)
+            .min()
+    }
+
+    pub fn poll_message(&mut self) -> Option<(NodeId, Message)> {
+        self.environment.messages.pop_front()
+    }
+
+    pub fn poll_event(&mut self) -> Option<Event> {
+        self.environment.events.pop_front()
+    }
+
+    pub fn get_leader(&self, shard: ShardId) -> Option<NodeId> {
+        Some(self.get_replica(shard)?.get_leader()?.node)
+    }
+
+    /// The shards for which [`get_status`](Self::get_status) has a result.
+    pub fn list_shards(&self) -> Vec<ShardId> {
+        let slots = self.slots.iter().filter(|(_, slot)| {
+            matches!(slot.state, SlotState::Active(_) | SlotState::Bootstrapping(_))
+        });
+        slots.map(|(&shard, _)| shard).collect()
+    }
+
+    /// `None` unless `shard` has a local replica or is being bootstrapped.
+    pub fn get_status(&self, shard: ShardId) -> Option<ReplicaStatus> {
+        match &self.slots.get(&shard)?.state {
+            SlotState::Active(replica) => Some(replica.get_status()),
+            SlotState::Bootstrapping(bootstrap) => Some(bootstrap.get_status()),
+            _ => None,
+        }
+    }
+
+    fn get_replica(&self, shard: ShardId) -> Option<&Replica> {
+        self.slots.get(&shard)?.get_replica()
+    }
+
+    fn get_replica_mut(
+        &mut self,
+        now: MonotonicTime,
+        shard: ShardId,
+    ) -> Option<(&mut Replica, &mut Environment)> {
+        self.environment.now = now;
+        Some((self.slots.get_mut(&shard)?.get_replica_mut()?, &mut self.environment))
+    }
+
+    fn is_log_too_large(&self) -> bool {
+        let replicas = self.slots.values().filter_map(Slot::get_replica);
+        let reclaimable_bytes: u64 = replicas.map(Replica::get_reclaimable_bytes).sum();
+        reclaimable_bytes > self.environment.config.max_log_bytes
+    }
+
+    /// Requests a flush only if the flushes that the state store does by itself are not enough.
+    fn truncate_logs(&mut self) {
+        let now = self.environment.now;
+        self.truncation_deadline.take_if(|deadline| *deadline <= now);
+        if self.truncation_deadline.is_some() || !self.is_log_too_large() {
+            return;
+        }
+        for replica in self.slots.values_mut().filter_map(Slot::get_replica_mut) {
+            replica.truncate_log(&mut self.environment);
+        }
+        if self.is_log_too_large() {
+            self.environment.state.request_flush();
+            self.truncation_deadline = Some(now + FLUSH_RETRY_INTERVAL);
+        }
+    }
+}

@@ -1,0 +1,73 @@
+//! A replica's state, for operators.
+
+use std::{collections::BTreeSet, fmt};
+
+use serde::{Deserialize, Serialize};
+use vatwork_types::{NodeId, ReplicaId, ShardId};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplicaStatus {
+    pub shard: ShardId,
+    /// `None` while bootstrapping.
+    pub replica: Option<ReplicaId>,
+    pub role: Role,
+    pub term: u64,
+    pub leader: Option<NodeId>,
+    pub voters: BTreeSet<NodeId>,
+    pub learners: BTreeSet<NodeId>,
+    pub first_index: u64,
+    pub last_index: u64,
+    pub commit_index: u64,
+    pub applied_index: u64,
+    pub log_bytes: u64,
+    pub waiting_for: Option<WaitReason>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    Leader,
+    Follower,
+    Candidate,
+    Learner,
+    #[default]
+    Bootstrapping,
+}
+
+/// Why a replica is not fully serving.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum WaitReason {
+    BootstrapAnswers { nodes: BTreeSet<NodeId> },
+    RecoveryAnswers { nodes: BTreeSet<NodeId> },
+    CatchUp { term: u64, index: u64 },
+    Snapshot { received_bytes: u64 },
+    Leader,
+}
+
+fn format_nodes(nodes: &BTreeSet<NodeId>) -> String {
+    nodes.iter().map(|node| format!("node {node}")).collect::<Vec<_>>().join(", ")
+}
+
+impl fmt::Display for WaitReason {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("waiting for ")?;
+        match self {
+            Self::BootstrapAnswers { nodes } => {
+                write!(formatter, "{} to confirm that the shard is new", format_nodes(nodes))
+            }
+            Self::RecoveryAnswers { nodes } => write!(
+                formatter,
+                "the log position of {}, to rule out a rolled-back disk",
+                format_nodes(nodes)
+            ),
+            Self::CatchUp { term, index } => {
+                write!(formatter, "the log to reach term={term}, index={index}")
+            }
+            Self::Snapshot { received_bytes } => {
+                write!(formatter, "a snapshot (received_bytes={received_bytes})")
+            }
+            Self::Leader => formatter.write_str("a leader"),
+        }
+    }
+}

@@ -1,0 +1,9 @@
+//! Runs replicators on in-memory disks, joined by a simulated network.
+
+mod elections;
+mod harness;
+mod membership;
+mod randomized;
+mod recovery;
+mod replication;
+mod snapshots;

@@ -1,0 +1,106 @@
+//! The cost of replication in the steady state, and its independence of any one disk.
+
+use bytes::Bytes;
+use vatwork_replication::NotLeader;
+
+use crate::harness::*;
+
+#[test]
+fn groups_of_any_size_commit_and_survive_a_restart() {
+    for replica_count in 1..=5 {
+        let mut cluster = Cluster::start(replica_count, replica_count);
+        cluster.commit_writes(300);
+        create_node_set(1..=replica_count).into_iter().for_each(|node| cluster.crash_node(node));
+        cluster.start_all_nodes();
+        cluster.commit_writes(10);
+        cluster.wait_until_converged();
+    }
+}
+
+#[test]
+fn follower_refuses_proposals() {
+    let mut cluster = Cluster::start(3, 3);
+    let result = cluster.get_replicator(NODE_2).propose(SHARD, Bytes::new());
+    assert_eq!(result, Err(NotLeader { shard: SHARD }));
+}
+
+#[test]
+fn idle_group_has_no_messages_or_timers_even_with_a_node_down() {
+    let mut cluster = Cluster::start(3, 3);
+    cluster.crash_node(NODE_3);
+    cluster.commit_writes(10);
+    cluster.run_for_ms(2000);
+    let message_count = cluster.network.message_count;
+    cluster.run_for_ms(30_000);
+    assert_eq!(cluster.network.message_count, message_count);
+    assert_eq!(cluster.get_replicator(NODE_1).get_next_deadline(), None);
+    assert_eq!(cluster.get_replicator(NODE_2).get_next_deadline(), None);
+}
+
+#[test]
+fn batch_of_proposals_costs_one_append_ack_and_sync_per_replica() {
+    let mut cluster = Cluster::start(3, 3);
+    cluster.network.message_count = 0;
+    cluster.nodes.values_mut().for_each(|node| node.sync_count = 0);
+    let mut last_index = 0;
+    for _ in 0..50 {
+        for _ in 0..3 {
+            last_index = cluster.get_replicator(NODE_1).propose(SHARD, Bytes::new()).unwrap();
+        }
+        cluster.run_for_ms(20);
+    }
+    assert_eq!(cluster.get_status(NODE_1).applied_index, last_index);
+    assert_eq!(cluster.network.message_count, 50 * 4);
+    assert!(cluster.nodes.values().all(|node| node.sync_count == 50));
+}
+
+#[test]
+fn lost_appends_are_retransmitted_without_new_proposals() {
+    let mut cluster = Cluster::start(3, 3);
+    cluster.network.loss_probability = 1.0;
+    let index = cluster.get_replicator(NODE_1).propose(SHARD, Bytes::new()).unwrap();
+    cluster.run_for_ms(3000);
+    cluster.network.loss_probability = 0.0;
+    cluster.wait_until(|cluster| cluster.get_status(NODE_3).applied_index == index);
+    assert_eq!(cluster.get_leadership_count(), 1);
+}
+
+#[test]
+fn entry_commits_only_once_a_majority_has_synced_it() {
+    let mut cluster = Cluster::start(3, 3);
+    cluster.get_node(NODE_1).is_disk_stalled = true;
+    cluster.get_node(NODE_2).is_disk_stalled = true;
+    cluster.write_probability = 1.0;
+    cluster.run_for_ms(5000);
+    assert_eq!(cluster.get_committed_count(), 0);
+    assert!(cluster.get_replicator(NODE_1).is_congested(SHARD));
+    cluster.get_node(NODE_2).is_disk_stalled = false;
+    cluster.commit_writes(1);
+}
+
+#[test]
+fn leader_with_a_stalled_disk_keeps_committing_and_hands_over() {
+    let mut cluster = Cluster::start(3, 3);
+    cluster.get_node(NODE_1).is_disk_stalled = true;
+    cluster.write_probability = 0.1;
+    for _ in 0..20 {
+        let committed_count = cluster.get_committed_count();
+        cluster.run_for_ms(200);
+        assert!(cluster.get_committed_count() > committed_count);
+    }
+    assert_ne!(cluster.find_leader(), Some(NODE_1));
+}
+
+#[test]
+fn replica_restarts_from_state_that_is_ahead_of_its_log() {
+    let mut cluster = Cluster::start(3, 3);
+    cluster.get_node(NODE_1).is_disk_stalled = true;
+    cluster.commit_writes(20);
+    let applied_index = cluster.get_status(NODE_1).applied_index;
+    cluster.get_node(NODE_1).disk.state.flush_all();
+    cluster.crash_node(NODE_1);
+    cluster.start_node(NODE_1);
+    assert_eq!(cluster.get_status(NODE_1).last_index, applied_index);
+    cluster.commit_writes(20);
+    cluster.wait_until_converged();
+}

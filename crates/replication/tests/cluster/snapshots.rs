@@ -1,0 +1,105 @@
+//! Log truncation and snapshot transfer.
+
+use vatwork_replication::WaitReason;
+
+use crate::harness::*;
+
+fn get_received_bytes(cluster: &Cluster) -> Option<u64> {
+    match cluster.get_status(NODE_3).waiting_for {
+        Some(WaitReason::Snapshot { received_bytes }) => Some(received_bytes),
+        _ => None,
+    }
+}
+
+/// Returns a cluster in which node 3 has just accepted the header of a snapshot.
+fn start_snapshot() -> Cluster {
+    let mut cluster = Cluster::start(3, 3);
+    cluster.commit_writes(300);
+    cluster.crash_node(NODE_3);
+    cluster.commit_writes(3000);
+    cluster.start_node(NODE_3);
+    cluster.wait_until(|cluster| get_received_bytes(cluster).is_some());
+    cluster
+}
+
+#[test]
+fn log_is_truncated_to_its_limit() {
+    let mut cluster = Cluster::start(3, 3);
+    cluster.commit_writes(3000);
+    cluster.wait_until_converged();
+    for node in create_node_set(1..=3) {
+        assert!(cluster.get_status(node).log_bytes <= create_small_config().max_log_bytes);
+    }
+}
+
+#[test]
+fn log_is_never_truncated_beyond_the_flushed_state() {
+    let mut cluster = Cluster::start(1, 1);
+    for _ in 0..20 {
+        cluster.commit_writes(170);
+        cluster.crash_node(NODE_1);
+        cluster.start_node(NODE_1);
+    }
+    cluster.wait_until_converged();
+    assert!(cluster.get_status(NODE_1).first_index > 1);
+}
+
+#[test]
+fn briefly_absent_follower_catches_up_from_the_retained_log() {
+    let mut cluster = Cluster::start(3, 3);
+    cluster.crash_node(NODE_3);
+    cluster.commit_writes(120);
+    cluster.run_for_ms(3000);
+    assert!(cluster.get_status(NODE_2).first_index > 2);
+    cluster.start_node(NODE_3);
+    cluster.wait_until(|cluster| {
+        assert_eq!(get_received_bytes(cluster), None);
+        cluster.is_converged()
+    });
+}
+
+#[test]
+fn snapshot_streams_in_small_chunks_at_the_configured_rate_while_writes_continue() {
+    let config = create_small_config();
+    let mut cluster = start_snapshot();
+    cluster.write_probability = 1.0;
+    let committed_count = cluster.get_committed_count();
+    let transfer_ms = cluster.wait_until(|cluster| get_received_bytes(cluster).is_none());
+    assert!(
+        transfer_ms >= MAX_ROW_COUNT * VALUE_SIZE as u64 * 1000 / config.snapshot_bytes_per_second
+    );
+    assert!(cluster.get_committed_count() + 10 >= committed_count + transfer_ms);
+    cluster.wait_until_converged();
+    assert!(cluster.network.largest_message_size < 2 * config.max_message_bytes);
+}
+
+#[test]
+fn partly_installed_snapshot_is_discarded_after_a_crash() {
+    let mut cluster = start_snapshot();
+    cluster.wait_until(|cluster| get_received_bytes(cluster) > Some(3000));
+    cluster.get_node(NODE_3).disk.state.flush_all();
+    cluster.crash_node(NODE_3);
+    cluster.commit_writes(300);
+    cluster.start_node(NODE_3);
+    assert_eq!(cluster.get_status(NODE_3).applied_index, 0);
+    cluster.wait_until_converged();
+}
+
+#[test]
+fn receiver_of_a_snapshot_votes_for_the_successor_of_its_sender() {
+    let mut cluster = start_snapshot();
+    cluster.crash_node(NODE_1);
+    cluster.commit_writes(10);
+    assert_eq!(cluster.find_leader(), Some(NODE_2));
+    cluster.start_node(NODE_1);
+    cluster.wait_until_converged();
+}
+
+#[test]
+fn snapshot_survives_loss_duplication_and_reordering() {
+    let mut cluster = start_snapshot();
+    cluster.network.loss_probability = 0.2;
+    cluster.network.duplication_probability = 0.2;
+    cluster.network.max_extra_delay_ms = 30;
+    cluster.wait_until_converged();
+}
