@@ -1,8 +1,12 @@
 //! The `vatwork` command.
 
 mod commands;
+mod connection;
+mod input;
+mod output;
+mod runtime;
 
-use std::process::ExitCode;
+use std::{io, process::ExitCode};
 
 use clap::Parser;
 
@@ -20,9 +24,18 @@ struct CommandLine {
 fn main() -> ExitCode {
     match commands::run(CommandLine::parse().command) {
         Ok(()) => ExitCode::SUCCESS,
+        // Exit as SIGPIPE would: the reader, such as `head`, has closed standard output.
+        Err(error) if is_broken_pipe(&error) => ExitCode::from(141),
         Err(error) => {
-            eprintln!("error: {error:#}");
+            let message = format!("error: {error:#}");
+            message.lines().for_each(|line| eprintln!("{}", output::escape_controls(line)));
             ExitCode::FAILURE
         }
     }
+}
+
+/// Every other I/O error has context, so a bare one comes from standard output.
+fn is_broken_pipe(error: &anyhow::Error) -> bool {
+    let bare_error = error.chain().next().and_then(|error| error.downcast_ref::<io::Error>());
+    bare_error.is_some_and(|error| error.kind() == io::ErrorKind::BrokenPipe)
 }

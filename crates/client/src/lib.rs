@@ -34,7 +34,7 @@ pub mod transport;
 pub use client::{Client, generate_key};
 pub use dispatch::ClientStatistics;
 pub use error::{Error, Result};
-pub use operator::{Deployment, Operator, SpawnOptions};
+pub use operator::{Deployment, EncodedArguments, Operator, SpawnOptions, StartArguments};
 pub use pending::Pending;
 pub use pool::SessionPool;
 pub use reference::{NoArguments, Reference};

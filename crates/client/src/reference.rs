@@ -11,7 +11,7 @@ use rustc_hash::FxHashSet;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de, de::DeserializeOwned, ser};
 use vatwork_abi::{
     LocalName, Value,
-    codec::{self, CodecError, Slot},
+    codec::{self, Slot},
 };
 use vatwork_types::{
     ComponentId,
@@ -139,7 +139,7 @@ impl Reference {
         if owner != user {
             let message =
                 format!("reference {self} belongs to session={owner}, not session={user}");
-            return Err(CodecError(message).into());
+            return Err(build_codec_error(message));
         }
         Ok(())
     }
@@ -160,15 +160,15 @@ impl Session {
     /// Encodes `source`, whose references must belong to this session.
     pub fn encode_value(&self, source: &impl Serialize) -> Result<Value> {
         let (value, _) = self.run_codec(|| codec::encode_value(source));
-        Ok(value.map_err(|error| CodecError(format!("cannot encode the arguments: {error}")))?)
+        value.map_err(|error| build_codec_error(format!("cannot encode the arguments: {error}")))
     }
 
     /// Decodes a value whose names this session holds. A name that `R` does not read as a
     /// [`Reference`] stays held until [`Session::release`].
     pub fn decode_value<R: DeserializeOwned>(&self, value: &Value) -> Result<R> {
         let (decoded, counted_names) = self.run_codec(|| codec::decode_value(value));
-        let decoded =
-            decoded.map_err(|error| CodecError(format!("cannot decode the result: {error}")))?;
+        let decoded = decoded
+            .map_err(|error| build_codec_error(format!("cannot decode the result: {error}")))?;
         if counted_names.len() < value.slots.len() {
             let raw_names = value.slots.iter().filter(|name| !counted_names.contains(name));
             self.0.names.pin_names(raw_names.copied());
@@ -178,8 +178,12 @@ impl Session {
 
     /// Decodes the application error of a `Failed` rejection.
     pub fn decode_failure<E: DeserializeOwned>(&self, error: &Value<Reference>) -> Result<E> {
-        let extract_name = |slot: Reference| slot.check_session(self).map(|()| slot.0.name);
-        self.decode_value(&error.clone().try_map_slots(extract_name)?)
+        self.decode_value(&self.extract_names(error)?)
+    }
+
+    /// Replaces each reference, which must belong to this session, with its raw name.
+    pub fn extract_names(&self, value: &Value<Reference>) -> Result<Value> {
+        value.clone().try_map_slots(|slot| slot.check_session(self).map(|()| slot.0.name))
     }
 
     fn run_codec<T>(&self, run: impl FnOnce() -> T) -> (T, FxHashSet<LocalName>) {
@@ -189,6 +193,10 @@ impl Session {
         let context = CODEC_CONTEXT.replace(outer_context).expect("the context was just set");
         (output, context.counted_names)
     }
+}
+
+fn build_codec_error(message: String) -> Error {
+    Error::Codec(ser::Error::custom(message))
 }
 
 const MISSING_CONTEXT: &str = "a reference can occur only in a session's arguments and results";

@@ -1,10 +1,51 @@
 //! The subcommands, one module each.
 
+mod audit;
+mod call;
 mod cluster;
 mod completions;
+mod dead_letters;
+mod deploy;
+mod inspect;
+mod lifecycle;
+mod list;
+mod logs;
+mod token;
+mod upgrade;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
+    /// Create a named component from a module
+    Deploy(deploy::Arguments),
+    /// Call a method and print its result as JSON
+    Call(call::Arguments),
+    /// Replace a component's module, keeping its durable state and references
+    Upgrade(upgrade::Arguments),
+    /// Upgrade a component to its previous module
+    Rollback(upgrade::RollbackArguments),
+    /// Rewrite a component's records in their current schema versions
+    Migrate(crate::connection::ComponentOptions),
+    /// Hold a component's queue; no message is lost
+    Suspend(crate::connection::ComponentOptions),
+    /// Continue deliveries to a suspended component
+    Resume(crate::connection::ComponentOptions),
+    /// End a component permanently and delete its state
+    Terminate(lifecycle::TerminateArguments),
+    /// Store a module for components to spawn, and print its hash
+    Upload(deploy::UploadArguments),
+    /// List components
+    List(list::Arguments),
+    /// Show a component's version, tables, interface and history
+    Inspect(crate::connection::ComponentOptions),
+    /// Print a component's log
+    Logs(logs::Arguments),
+    /// List, redeliver or discard a component's failed one-way messages
+    DeadLetters(dead_letters::Arguments),
+    /// Create, list and revoke access tokens
+    #[command(subcommand)]
+    Token(token::Command),
+    /// Print the log of operators' actions
+    Audit(audit::Arguments),
     /// Start, stop, inspect and change a cluster
     #[command(subcommand)]
     Cluster(cluster::Command),
@@ -14,6 +55,21 @@ pub enum Command {
 
 pub fn run(command: Command) -> anyhow::Result<()> {
     match command {
+        Command::Deploy(arguments) => deploy::run(arguments),
+        Command::Call(arguments) => call::run(arguments),
+        Command::Upgrade(arguments) => upgrade::run(arguments),
+        Command::Rollback(arguments) => upgrade::run_rollback(arguments),
+        Command::Migrate(arguments) => lifecycle::run_migrate(arguments),
+        Command::Suspend(arguments) => lifecycle::run_suspend(arguments),
+        Command::Resume(arguments) => lifecycle::run_resume(arguments),
+        Command::Terminate(arguments) => lifecycle::run_terminate(arguments),
+        Command::Upload(arguments) => deploy::run_upload(arguments),
+        Command::List(arguments) => list::run(arguments),
+        Command::Inspect(arguments) => inspect::run(arguments),
+        Command::Logs(arguments) => logs::run(arguments),
+        Command::DeadLetters(arguments) => dead_letters::run(arguments),
+        Command::Token(arguments) => token::run(arguments),
+        Command::Audit(arguments) => audit::run(arguments),
         Command::Cluster(command) => cluster::run(command),
         Command::Completions(arguments) => completions::run(arguments),
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use vatwork_abi::{
-    ModuleHash, Reason,
+    ModuleHash, Reason, Value,
     services::{
         self, DeadLetterArguments, Placement, SpawnArguments, TerminateArguments, UpgradeArguments,
         UpgradeOptions, UpgradeReport,
@@ -34,12 +34,33 @@ pub struct Deployment {
     pub admin: Reference,
 }
 
+/// What is passed to a module's `start`: a serializable type, or [`EncodedArguments`].
+pub trait StartArguments {
+    fn encode_arguments(&self, session: &Session) -> Result<Value>;
+}
+
+impl<T: Serialize> StartArguments for T {
+    fn encode_arguments(&self, session: &Session) -> Result<Value> {
+        session.encode_value(self)
+    }
+}
+
+/// Arguments that have no Rust type, such as those transcoded from JSON.
+#[derive(Clone, Debug)]
+pub struct EncodedArguments(pub Value<Reference>);
+
+impl StartArguments for EncodedArguments {
+    fn encode_arguments(&self, session: &Session) -> Result<Value> {
+        session.extract_names(&self.0)
+    }
+}
+
 impl Operator {
     /// Creates a component without a name. `arguments` are passed to its `start`.
     pub async fn spawn(
         &self,
         module: ModuleHash,
-        arguments: &impl Serialize,
+        arguments: &impl StartArguments,
         SpawnOptions { labels, placement, session }: SpawnOptions,
     ) -> Result<Deployment> {
         #[derive(Deserialize)]
@@ -48,7 +69,7 @@ impl Operator {
             admin: Reference,
         }
         let spawner = self.get_spawner(session).await?;
-        let arguments = spawner.get_session().encode_value(arguments)?;
+        let arguments = arguments.encode_arguments(spawner.get_session())?;
         let arguments = SpawnArguments { module, arguments, labels, placement };
         let Spawned { root, admin } = call_service(&spawner, services::SPAWN, &arguments).await?;
         Ok(Deployment { component: root.identify().await?, root, admin })
@@ -72,7 +93,7 @@ impl Operator {
         &self,
         name: &str,
         module: ModuleHash,
-        arguments: &impl Serialize,
+        arguments: &impl StartArguments,
         options: SpawnOptions,
     ) -> Result<Deployment> {
         let predecessor = self.check_name_is_available(name).await?;
@@ -109,10 +130,11 @@ impl Operator {
         &self,
         component: ComponentId,
         module: Option<ModuleHash>,
-        arguments: &impl Serialize,
+        arguments: &impl StartArguments,
         options: UpgradeOptions,
     ) -> Result<UpgradeReport> {
-        let arguments = self.pool.get_session(component.shard).await?.encode_value(arguments)?;
+        let arguments =
+            arguments.encode_arguments(&self.pool.get_session(component.shard).await?)?;
         let target = module.map_or("previous".to_owned(), |module| module.to_string());
         let details = format!("module={target} dry_run={}", options.dry_run);
         let arguments = UpgradeArguments { module, arguments, options };

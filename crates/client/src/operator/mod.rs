@@ -6,7 +6,7 @@ mod lifecycle;
 
 use std::sync::Arc;
 
-pub use lifecycle::{Deployment, SpawnOptions};
+pub use lifecycle::{Deployment, EncodedArguments, SpawnOptions, StartArguments};
 use vatwork_types::SessionId;
 
 use crate::{Client, Reference, SessionPool, pool::Cache};

@@ -1,0 +1,132 @@
+//! `vatwork cluster drain`, `undrain`, `remove`, `add-shard` and `vouch`
+
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use serde_json::json;
+use vatwork_client::{Operator, generate_key};
+use vatwork_types::{
+    NodeId,
+    control::{ControlRequest, ControlResponse},
+};
+
+use super::status::fetch_node_status;
+use crate::{
+    connection::ConnectionOptions,
+    output::{OutputOptions, format_list},
+};
+
+const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(200);
+
+#[derive(clap::Args)]
+pub struct NodeArguments {
+    /// The node's ID
+    node: u32,
+    #[command(flatten)]
+    output: OutputOptions,
+    #[command(flatten)]
+    connection: ConnectionOptions,
+}
+
+#[derive(clap::Args)]
+pub struct DrainArguments {
+    #[command(flatten)]
+    target: NodeArguments,
+    /// Return without waiting for the replicas to move
+    #[arg(long)]
+    no_wait: bool,
+}
+
+#[derive(clap::Args)]
+pub struct AddShardArguments {
+    /// How many shards to add
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..=1024))]
+    count: u32,
+    /// Reserve the shards for components deployed with --shard
+    #[arg(long)]
+    dedicated: bool,
+    #[command(flatten)]
+    output: OutputOptions,
+    #[command(flatten)]
+    connection: ConnectionOptions,
+}
+
+impl NodeArguments {
+    fn print_state(&self, state: &str) -> Result<()> {
+        let report = json!({"node": self.node, "state": state});
+        self.output.print_summary(&report, format_args!("Node {} is {state}", self.node))
+    }
+
+    fn run_request(&self, request: ControlRequest, new_state: &str) -> Result<()> {
+        self.connection.run_command(async |operator| {
+            operator.send_control(request).await?;
+            self.print_state(new_state)
+        })
+    }
+}
+
+pub fn run_drain(DrainArguments { target, no_wait }: DrainArguments) -> Result<()> {
+    let (node, connection) = (NodeId(target.node), &target.connection);
+    let request = ControlRequest::SetDraining { node, is_draining: true };
+    if no_wait {
+        return target.run_request(request, "draining");
+    }
+    connection.run_without_timeout(async |operator| {
+        connection.apply_timeout(operator.send_control(request)).await?;
+        let mut replica_count = usize::MAX;
+        while replica_count > 0 {
+            let progress = wait_for_fewer_replicas(operator, node, replica_count);
+            replica_count = connection.apply_timeout(progress).await?;
+            eprintln!("Replicas on node {node}: {replica_count}");
+        }
+        target.print_state("drained")
+    })
+}
+
+/// Returns the number of replicas on `node` once it is below `limit`.
+async fn wait_for_fewer_replicas(operator: &Operator, node: NodeId, limit: usize) -> Result<usize> {
+    loop {
+        let replica_count = operator.get_cluster_map().await?.iter_node_shards(node).count();
+        if replica_count < limit {
+            return Ok(replica_count);
+        }
+        tokio::time::sleep(DRAIN_POLL_INTERVAL).await;
+    }
+}
+
+pub fn run_undrain(target: NodeArguments) -> Result<()> {
+    let request = ControlRequest::SetDraining { node: NodeId(target.node), is_draining: false };
+    target.run_request(request, "active")
+}
+
+pub fn run_remove(target: NodeArguments) -> Result<()> {
+    target.run_request(ControlRequest::RemoveNode { node: NodeId(target.node) }, "removed")
+}
+
+pub fn run_vouch(NodeArguments { node, output, connection }: NodeArguments) -> Result<()> {
+    let node = NodeId(node);
+    connection.run_command(async |operator| {
+        let boot_id = fetch_node_status(operator, node).await?.boot_id;
+        let shards =
+            match operator.send_control(ControlRequest::VouchForDisk { node, boot_id }).await? {
+                Some(ControlResponse::VouchedShards(shards)) => shards,
+                response => bail!("unexpected response {response:?}"),
+            };
+        let summary = match shards.is_empty() {
+            true => format!("No replica on node {node} was waiting"),
+            false => format!("Node {node} resumed its replicas of shards {}", format_list(&shards)),
+        };
+        output.print_summary(&json!({"node": node, "shards": shards}), summary)
+    })
+}
+
+pub fn run_add_shard(arguments: AddShardArguments) -> Result<()> {
+    arguments.connection.run_command(async |operator| {
+        let mut shards = Vec::new();
+        for _ in 0..arguments.count {
+            shards.push(operator.add_shard(&generate_key(), arguments.dedicated).await?);
+        }
+        let summary = format!("Added shards: {}", format_list(&shards));
+        arguments.output.print_summary(&json!({"shards": shards}), summary)
+    })
+}

@@ -1,0 +1,146 @@
+//! `vatwork cluster status`. It asks each node directly, so it works without any quorum.
+
+use std::{collections::BTreeMap, path::PathBuf, time::Duration};
+
+use anyhow::{Context, Result, ensure};
+use futures::{StreamExt, stream};
+use serde::Serialize;
+use vatwork_client::Operator;
+use vatwork_types::{
+    NodeId, ShardId,
+    cluster_map::ClusterMap,
+    status::{NodeStatus, ShardHealth, ShardSummary, summarize_shards},
+};
+
+use crate::{
+    connection::ConnectionOptions,
+    output::{OutputOptions, Text, format_list},
+};
+
+const NODE_STATUS_TIMEOUT: Duration = Duration::from_secs(5);
+const MAX_CONCURRENT_REQUEST_COUNT: usize = 128;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The directory of a local cluster, instead of --config
+    #[arg(long = "data-dir", value_name = "DIRECTORY")]
+    data_directory: Option<PathBuf>,
+    #[command(flatten)]
+    output: OutputOptions,
+    #[command(flatten)]
+    connection: ConnectionOptions,
+}
+
+#[derive(Serialize)]
+struct ClusterReport {
+    /// The health of the least healthy shard.
+    health: ShardHealth,
+    map_version: u64,
+    nodes: Vec<NodeReport>,
+    shards: Vec<ShardSummary>,
+}
+
+#[derive(Serialize)]
+struct NodeReport {
+    node: NodeId,
+    state: &'static str,
+    is_draining: bool,
+    client_address: String,
+    failure_domain: String,
+    /// Absent if the node is unreachable.
+    status: Option<NodeStatus>,
+}
+
+pub fn run(Arguments { data_directory, output, mut connection }: Arguments) -> Result<()> {
+    if let Some(directory) = data_directory {
+        connection.config = Some(directory.join("client.toml"));
+    }
+    connection.run_command(async |operator| {
+        let map = operator.get_cluster_map().await?;
+        let statuses = stream::iter(map.nodes.keys().copied())
+            .map(async |node| Some((node, fetch_node_status(operator, node).await.ok()?)))
+            .buffer_unordered(MAX_CONCURRENT_REQUEST_COUNT)
+            .filter_map(std::future::ready);
+        let report = build_report(&map, statuses.collect().await);
+        output.print_report(&report, |text| describe_cluster(text, &report))?;
+        let shards = report.shards.iter().filter(|shard| shard.health == ShardHealth::Unavailable);
+        let unavailable_shards = format_list(shards.map(|shard| shard.shard));
+        ensure!(unavailable_shards.is_empty(), "unavailable shards: {unavailable_shards}");
+        Ok(())
+    })
+}
+
+pub async fn fetch_node_status(operator: &Operator, node: NodeId) -> Result<NodeStatus> {
+    let status = tokio::time::timeout(NODE_STATUS_TIMEOUT, operator.get_node_status(node))
+        .await
+        .with_context(|| format!("node={node} does not respond"))??;
+    Ok(serde_json::from_value(status)?)
+}
+
+fn build_report(map: &ClusterMap, mut statuses: BTreeMap<NodeId, NodeStatus>) -> ClusterReport {
+    let shards = summarize_shards(map, &statuses);
+    let health = [ShardHealth::Unavailable, ShardHealth::Degraded]
+        .into_iter()
+        .find(|health| shards.iter().any(|shard| shard.health == *health))
+        .unwrap_or(ShardHealth::Healthy);
+    let nodes = map.nodes.iter().map(|(&node, descriptor)| NodeReport {
+        node,
+        state: match statuses.get(&node) {
+            None => "unreachable",
+            Some(status) if status.is_shutting_down => "stopping",
+            Some(status) if status.is_ready => "ready",
+            Some(_) => "waiting",
+        },
+        is_draining: map.draining_nodes.contains(&node),
+        client_address: descriptor.client_address.clone(),
+        failure_domain: descriptor.failure_domain.clone(),
+        status: statuses.remove(&node),
+    });
+    ClusterReport { health, map_version: map.version, nodes: nodes.collect(), shards }
+}
+
+fn describe_cluster(text: &mut Text, report: &ClusterReport) {
+    let ClusterReport { health, nodes, shards, .. } = report;
+    text.add_line(format_args!(
+        "The cluster is {}: {} of {} nodes are reachable, {} of {} shards are healthy",
+        format_health(*health),
+        nodes.iter().filter(|node| node.status.is_some()).count(),
+        nodes.len(),
+        shards.iter().filter(|shard| shard.health == ShardHealth::Healthy).count(),
+        shards.len(),
+    ));
+    text.add_header(&["NODE", "STATE", "ADDRESS", "DOMAIN", "REPLICAS", "LEADERS", "UPTIME"]);
+    nodes.iter().for_each(|node| describe_node(text, node, shards));
+    text.add_header(&["SHARD", "HEALTH", "LEADER", "REPLICAS", "WAITING FOR"]);
+    shards.iter().for_each(|shard| describe_shard(text, shard));
+}
+
+fn describe_node(text: &mut Text, report: &NodeReport, shards: &[ShardSummary]) {
+    let uptime = report.status.as_ref().map_or("-".to_owned(), |status| {
+        humantime::format_duration(Duration::from_secs(status.uptime_ms / 1000)).to_string()
+    });
+    text.add_row(&[
+        &report.node,
+        &format_args!("{}{}", report.state, if report.is_draining { ", draining" } else { "" }),
+        &report.client_address,
+        &report.failure_domain,
+        &shards.iter().filter(|shard| shard.replicas.contains(&report.node)).count(),
+        &shards.iter().filter(|shard| shard.leader == Some(report.node)).count(),
+        &uptime,
+    ]);
+}
+
+fn describe_shard(text: &mut Text, summary: &ShardSummary) {
+    let suffix = if summary.shard == ShardId::CONTROL { " (control)" } else { "" };
+    text.add_row(&[
+        &format_args!("{}{suffix}", summary.shard),
+        &format_health(summary.health),
+        &summary.leader.map_or("-".to_owned(), |leader| leader.to_string()),
+        &format_list(&summary.replicas),
+        &summary.waiting_for.join("; "),
+    ]);
+}
+
+fn format_health(health: ShardHealth) -> String {
+    format!("{health:?}").to_lowercase()
+}

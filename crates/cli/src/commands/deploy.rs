@@ -1,0 +1,104 @@
+//! `vatwork deploy` and `vatwork upload`
+
+use std::path::PathBuf;
+
+use anyhow::{Result, ensure};
+use serde_json::json;
+use vatwork_abi::services::Placement;
+use vatwork_client::{EncodedArguments, Operator, SpawnOptions};
+use vatwork_types::{ComponentId, ShardId};
+
+use crate::{connection::ConnectionOptions, input, output::OutputOptions};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The new component's name
+    #[arg(value_parser = parse_name)]
+    name: String,
+    #[command(flatten)]
+    upload: UploadArguments,
+    /// Arguments of the component's start: JSON, @FILE, or - for standard input
+    #[arg(default_value = "{}")]
+    arguments: String,
+    /// Attach a label; may be repeated
+    #[arg(long = "label", value_name = "KEY=VALUE", value_parser = input::parse_label)]
+    labels: Vec<(String, String)>,
+    /// Create the component in this shard
+    #[arg(long)]
+    shard: Option<u32>,
+    /// Give the component a shard of its own
+    #[arg(long, conflicts_with = "shard")]
+    dedicated: bool,
+}
+
+#[derive(clap::Args)]
+pub struct UploadArguments {
+    /// A .wasm file
+    module: PathBuf,
+    #[command(flatten)]
+    output: OutputOptions,
+    #[command(flatten)]
+    connection: ConnectionOptions,
+}
+
+/// A name must be usable as a URL path segment and as a `COMPONENT` argument.
+fn parse_name(name: &str) -> Result<String> {
+    let is_allowed = |character: char| character.is_alphanumeric() || "-_.".contains(character);
+    ensure!(
+        name.starts_with(char::is_alphanumeric) && name.chars().all(is_allowed),
+        "expected a letter or digit, followed by letters, digits, '-', '_' or '.'"
+    );
+    ensure!(name.parse::<ComponentId>().is_err(), "a name cannot have the form of a component ID");
+    Ok(name.to_owned())
+}
+
+pub fn run(arguments: Arguments) -> Result<()> {
+    let Arguments { name, upload, labels, .. } = &arguments;
+    let (wasm, manifest) = input::read_module(&upload.module)?;
+    let start_arguments = input::read_arguments(&arguments.arguments)?;
+    upload.connection.run_command(async |operator| {
+        operator.check_name_is_available(name).await?;
+        let module = operator.upload_module(wasm).await?;
+        let shard = arguments.select_shard(operator).await?;
+        let session = operator.get_pool().get_session(shard).await?;
+        let start_arguments =
+            input::resolve_references(operator, &session, start_arguments).await?;
+        let options = SpawnOptions {
+            labels: labels.iter().cloned().collect(),
+            placement: Placement::Shard(shard.0),
+            session: Some(session),
+        };
+        let component = operator
+            .deploy(name, module, &EncodedArguments(start_arguments), options)
+            .await?
+            .component;
+        upload.output.print_summary(
+            &json!({"name": name, "component": component, "module": module, "shard": shard}),
+            format_args!(
+                "Deployed {name} as {component}: {} {}, module {module:.12}",
+                manifest.name, manifest.version
+            ),
+        )
+    })
+}
+
+impl Arguments {
+    async fn select_shard(&self, operator: &Operator) -> Result<ShardId> {
+        Ok(match self.shard {
+            Some(shard) => ShardId(shard),
+            // Repeating a failed deployment reuses its shard.
+            None if self.dedicated => {
+                operator.add_shard(&format!("deploy {}", self.name), true).await?
+            }
+            None => operator.get_client().choose_shard()?,
+        })
+    }
+}
+
+pub fn run_upload(arguments: UploadArguments) -> Result<()> {
+    let (wasm, _) = input::read_module(&arguments.module)?;
+    arguments.connection.run_command(async |operator| {
+        let module = operator.upload_module(wasm).await?;
+        arguments.output.print_summary(&json!({"module": module}), module)
+    })
+}

@@ -1,0 +1,101 @@
+//! `vatwork inspect`
+
+use anyhow::Result;
+use vatwork_abi::{Durability, Manifest};
+use vatwork_types::inspect::{ComponentDetails, UpgradeRecord};
+
+use super::list::{format_labels, split_status};
+use crate::{
+    connection::ComponentOptions,
+    output::{Text, format_list, format_time},
+};
+
+pub fn run(target: ComponentOptions) -> Result<()> {
+    target.run_command(async |operator, component| {
+        let details = operator.get_component(component).await?;
+        target.output.print_report(&details, |text| {
+            describe_identity(text, &details);
+            describe_sizes(text, &details);
+            describe_interface(text, &details.manifest);
+            describe_history(text, &details.history);
+        })
+    })
+}
+
+fn describe_identity(
+    text: &mut Text,
+    ComponentDetails { summary, manifest, .. }: &ComponentDetails,
+) {
+    let (status, reason) = split_status(&summary.status);
+    let reason = reason.map(|reason| format!(": {reason}")).unwrap_or_default();
+    text.add_row(&[&"Component", &summary.component]);
+    text.add_row(&[&"Status", &format_args!("{status}{reason}")]);
+    text.add_row(&[&"Version", &format_args!("{} {}", manifest.name, manifest.version)]);
+    text.add_row(&[&"Module", &summary.module]);
+    text.add_row(&[&"Incarnation", &summary.incarnation]);
+    if !summary.labels.is_empty() {
+        text.add_row(&[&"Labels", &format_labels(summary)]);
+    }
+}
+
+fn describe_sizes(text: &mut Text, ComponentDetails { summary, tables, .. }: &ComponentDetails) {
+    text.add_line("");
+    for (label, count) in [
+        ("Queued events", summary.queued_event_count),
+        ("Traps", summary.trap_count),
+        ("Dead letters", summary.dead_letter_count),
+        ("Durable objects", tables.durable_object_count),
+        ("Transient objects", tables.transient_object_count),
+        ("Imports", tables.import_count),
+        ("Collection entries", tables.collection_entry_count),
+        ("Decided promises", tables.decided_promise_count),
+        ("Watchers", tables.watcher_count),
+        ("Timers", tables.timer_count),
+        ("Pending rejections", summary.pending_rejection_count),
+        ("Pending cleanup", summary.pending_cleanup_count),
+    ] {
+        text.add_row(&[&label, &count]);
+    }
+}
+
+fn describe_interface(text: &mut Text, manifest: &Manifest) {
+    for kind in &manifest.kinds {
+        let role = match kind.durability {
+            _ if kind.schema.name == manifest.root_kind => "root",
+            Durability::Durable => "durable",
+            Durability::Transient => "transient",
+        };
+        text.add_line("");
+        text.add_line(format_args!(
+            "{} ({role}, schema version {})",
+            kind.schema.name, kind.schema.version
+        ));
+        for method in &kind.methods {
+            let parameters = method.parameters.iter();
+            let parameters =
+                format_list(parameters.map(|field| format!("{}: {}", field.name, field.type_name)));
+            let suffix = if method.is_idempotent { " (idempotent)" } else { "" };
+            text.add_line(format_args!(
+                "  {}({parameters}) -> {}{suffix}",
+                method.name, method.result_type
+            ));
+        }
+    }
+}
+
+fn describe_history(text: &mut Text, history: &[UpgradeRecord]) {
+    text.add_header(&["TIME", "INCARNATION", "MODULE", "EVENT"]);
+    for UpgradeRecord { unix_time_us, module, incarnation, failure, .. } in history {
+        let event = match failure {
+            Some(failure) => format!("upgrade failed: {failure}"),
+            None if *incarnation == 1 => "spawned".into(),
+            None => "upgraded".into(),
+        };
+        text.add_row(&[
+            &format_time(*unix_time_us),
+            incarnation,
+            &format_args!("{module:.12}"),
+            &event,
+        ]);
+    }
+}

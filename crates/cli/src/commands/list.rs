@@ -1,0 +1,107 @@
+//! `vatwork list`
+
+use std::collections::HashMap;
+
+use anyhow::Result;
+use serde::Serialize;
+use vatwork_client::Operator;
+use vatwork_types::{
+    ComponentId,
+    inspect::{ComponentStatus, ComponentSummary},
+};
+
+use crate::{
+    connection::ConnectionOptions,
+    input,
+    output::{OutputOptions, Text, format_list},
+};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// List only components with this label; may be repeated
+    #[arg(long = "label", value_name = "KEY=VALUE", value_parser = input::parse_label)]
+    labels: Vec<(String, String)>,
+    /// Include terminated components
+    #[arg(long)]
+    all: bool,
+    #[command(flatten)]
+    output: OutputOptions,
+    #[command(flatten)]
+    connection: ConnectionOptions,
+}
+
+#[derive(Serialize)]
+struct ComponentRow {
+    name: Option<String>,
+    #[serde(flatten)]
+    summary: ComponentSummary,
+}
+
+pub fn run(arguments: Arguments) -> Result<()> {
+    arguments.connection.run_command(async |operator| {
+        let (mut names, summaries) =
+            tokio::try_join!(fetch_names_by_component(operator), operator.list_components())?;
+        let rows: Vec<_> = summaries
+            .into_iter()
+            .filter(|summary| arguments.is_selected(summary))
+            .map(|summary| ComponentRow { name: names.remove(&summary.component), summary })
+            .collect();
+        arguments.output.print_report(&rows, |text| describe_components(text, &rows))
+    })
+}
+
+impl Arguments {
+    fn is_selected(&self, summary: &ComponentSummary) -> bool {
+        (self.all || !matches!(summary.status, ComponentStatus::Terminated { .. }))
+            && self.labels.iter().all(|(key, value)| summary.labels.get(key) == Some(value))
+    }
+}
+
+pub async fn fetch_names_by_component(
+    operator: &Operator,
+) -> vatwork_client::Result<HashMap<ComponentId, String>> {
+    Ok(operator
+        .list_names()
+        .await?
+        .into_iter()
+        .map(|(name, component)| (component, name))
+        .collect())
+}
+
+fn describe_components(text: &mut Text, rows: &[ComponentRow]) {
+    text.add_header(&[
+        "COMPONENT",
+        "NAME",
+        "STATUS",
+        "INCARNATION",
+        "MODULE",
+        "QUEUED",
+        "TRAPS",
+        "LABELS",
+    ]);
+    for ComponentRow { name, summary } in rows {
+        text.add_row(&[
+            &summary.component,
+            &name.as_deref().unwrap_or("-"),
+            &split_status(&summary.status).0,
+            &summary.incarnation,
+            &format_args!("{:.12}", summary.module),
+            &summary.queued_event_count,
+            &summary.trap_count,
+            &format_labels(summary),
+        ]);
+    }
+}
+
+/// Returns the name of `status` and its reason.
+pub fn split_status(status: &ComponentStatus) -> (&'static str, Option<&str>) {
+    match status {
+        ComponentStatus::Running => ("running", None),
+        ComponentStatus::Suspended { reason } => ("suspended", Some(reason)),
+        ComponentStatus::Terminated { reason } => ("terminated", Some(reason)),
+    }
+}
+
+pub fn format_labels(summary: &ComponentSummary) -> String {
+    format_list(summary.labels.iter().map(|(key, value)| format!("{key}={value}")))
+}

@@ -1,0 +1,119 @@
+//! `vatwork token`
+
+use std::{path::PathBuf, time::Duration};
+
+use anyhow::{Context, Result, ensure};
+use futures::{StreamExt, stream};
+use serde_json::json;
+use vatwork_client::{Client, ClientConfig, Error};
+use vatwork_types::{TokenId, cluster_map::Grant};
+
+use crate::{
+    connection::ConnectionOptions,
+    output::{OutputOptions, format_list},
+};
+
+const PROPAGATION_TIMEOUT: Duration = Duration::from_secs(5);
+const PROPAGATION_POLL_INTERVAL: Duration = Duration::from_millis(20);
+const MAX_CONCURRENT_POLL_COUNT: usize = 32;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Create a token and print it. The cluster keeps only its hash
+    Create(CreateArguments),
+    /// List the valid tokens
+    List(CommonArguments),
+    /// Revoke a token and end its open streams
+    Revoke {
+        /// The ID that `token list` shows
+        id: u64,
+        #[command(flatten)]
+        common: CommonArguments,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct CommonArguments {
+    #[command(flatten)]
+    output: OutputOptions,
+    #[command(flatten)]
+    connection: ConnectionOptions,
+}
+
+#[derive(clap::Args)]
+pub struct CreateArguments {
+    /// Identifies the token's holder in the audit log
+    label: String,
+    /// Grant the root object of the component with this name; may be repeated
+    #[arg(long = "root", value_name = "NAME", required_unless_present = "operator")]
+    roots: Vec<String>,
+    /// Grant everything
+    #[arg(long, conflicts_with = "roots")]
+    operator: bool,
+    /// Also write a new client configuration that uses the token
+    #[arg(long, value_name = "FILE")]
+    write_config: Option<PathBuf>,
+    #[command(flatten)]
+    common: CommonArguments,
+}
+
+pub fn run(command: Command) -> Result<()> {
+    match command {
+        Command::Create(arguments) => create_token(arguments),
+        Command::List(common) => list_tokens(common),
+        Command::Revoke { id, common } => common.connection.run_command(async |operator| {
+            operator.revoke_token(TokenId(id)).await?;
+            common.output.print_summary(&json!({"id": id}), format_args!("Revoked token {id}"))
+        }),
+    }
+}
+
+fn create_token(arguments: CreateArguments) -> Result<()> {
+    let CreateArguments { label, roots, operator, write_config, common } = arguments;
+    if let Some(path) = &write_config {
+        ensure!(!path.exists(), "--write-config={path:?} already exists");
+    }
+    let grant = if operator { Grant::Operator } else { Grant::Roots(roots.into_iter().collect()) };
+    let config = common.connection.load_config()?;
+    common.connection.run_command(async |operator| {
+        let token = operator.create_token(&label, grant).await?;
+        let config = ClientConfig { token: token.text.clone(), ..config };
+        // A node that is cut off learns the token later.
+        let _ = tokio::time::timeout(PROPAGATION_TIMEOUT, wait_for_propagation(&config)).await;
+        let report = json!({"id": token.id, "label": label, "token": token.text});
+        common.output.print_summary(&report, &token.text)?;
+        write_config.map_or(Ok(()), |path| config.save(&path)).context("the token was created")
+    })
+}
+
+/// Returns once no configured endpoint refuses the token.
+async fn wait_for_propagation(config: &ClientConfig) {
+    let wait_for_endpoint = async |endpoint: &String| {
+        let config = ClientConfig { endpoints: vec![endpoint.clone()], ..config.clone() };
+        while let Err(Error::Unauthenticated(_)) = Client::connect(&config).await {
+            tokio::time::sleep(PROPAGATION_POLL_INTERVAL).await;
+        }
+    };
+    stream::iter(&config.endpoints)
+        .for_each_concurrent(MAX_CONCURRENT_POLL_COUNT, wait_for_endpoint)
+        .await;
+}
+
+fn list_tokens(CommonArguments { output, connection }: CommonArguments) -> Result<()> {
+    connection.run_command(async |operator| {
+        let tokens = operator.get_cluster_map().await?.tokens;
+        let rows = tokens
+            .iter()
+            .map(|(id, record)| json!({"id": id, "label": record.label, "grant": record.grant}));
+        output.print_report(&rows.collect::<Vec<_>>(), |text| {
+            text.add_header(&["ID", "LABEL", "GRANT"]);
+            for (id, record) in &tokens {
+                let grant = match &record.grant {
+                    Grant::Operator => "operator".to_owned(),
+                    Grant::Roots(names) => format!("roots: {}", format_list(names)),
+                };
+                text.add_row(&[id, &record.label, &grant]);
+            }
+        })
+    })
+}

@@ -1,0 +1,104 @@
+//! `vatwork upgrade` and `vatwork rollback`
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use serde::Serialize;
+use vatwork_abi::{
+    Incarnation,
+    services::{UpgradeOptions, UpgradeReport},
+};
+use vatwork_client::{EncodedArguments, Error};
+use vatwork_types::ComponentId;
+
+use crate::{connection::ComponentOptions, input, output::Text};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    component: ComponentOptions,
+    /// The new version's .wasm file
+    module: PathBuf,
+    #[command(flatten)]
+    switch: SwitchOptions,
+}
+
+#[derive(clap::Args)]
+pub struct RollbackArguments {
+    #[command(flatten)]
+    component: ComponentOptions,
+    #[command(flatten)]
+    switch: SwitchOptions,
+}
+
+#[derive(clap::Args)]
+struct SwitchOptions {
+    /// Arguments of the new version's start: JSON, @FILE, or - for standard input
+    #[arg(default_value = "{}")]
+    arguments: String,
+    /// Run the checks and the new version's start on the real state, report, and change nothing
+    #[arg(long)]
+    dry_run: bool,
+    /// Proceed although the new version lacks methods of the current one
+    #[arg(long)]
+    allow_removed_methods: bool,
+    /// Refuse unless this is the current incarnation, so that repeating the command is safe
+    #[arg(long, value_name = "INCARNATION")]
+    expected_incarnation: Option<Incarnation>,
+}
+
+#[derive(Serialize)]
+struct Report {
+    component: ComponentId,
+    dry_run: bool,
+    #[serde(flatten)]
+    upgrade: UpgradeReport,
+}
+
+pub fn run(arguments: Arguments) -> Result<()> {
+    let (wasm, _) = input::read_module(&arguments.module)?;
+    switch_module(&arguments.component, Some(wasm), arguments.switch)
+}
+
+pub fn run_rollback(arguments: RollbackArguments) -> Result<()> {
+    switch_module(&arguments.component, None, arguments.switch)
+}
+
+fn switch_module(
+    target: &ComponentOptions,
+    wasm: Option<Vec<u8>>,
+    switch: SwitchOptions,
+) -> Result<()> {
+    let SwitchOptions { arguments, dry_run, allow_removed_methods, expected_incarnation } = switch;
+    let options = UpgradeOptions { dry_run, allow_removed_methods, expected_incarnation };
+    let arguments = input::read_arguments(&arguments)?;
+    target.run_command(async |operator, component| {
+        let session = operator.get_pool().get_session(component.shard).await?;
+        let arguments =
+            EncodedArguments(input::resolve_references(operator, &session, arguments).await?);
+        let module = match wasm {
+            Some(wasm) => Some(operator.upload_module(wasm).await?),
+            None => None,
+        };
+        let upgrade = match operator.upgrade(component, module, &arguments, options).await {
+            Err(Error::Service(error)) => anyhow::bail!("{} is unchanged: {error}", target.name),
+            result => result?,
+        };
+        let report = Report { component, dry_run, upgrade };
+        target.output.print_report(&report, |text| describe_report(text, &target.name, &report))
+    })
+}
+
+fn describe_report(text: &mut Text, name: &str, report: &Report) {
+    let UpgradeReport { previous_module, module, incarnation, changes, .. } = &report.upgrade;
+    let verb = if report.dry_run { "Dry run: start succeeded. Would upgrade" } else { "Upgraded" };
+    text.add_line(format_args!(
+        "{verb} {name} to incarnation {incarnation}: module {previous_module:.12} -> {module:.12}"
+    ));
+    text.add_row(&[&"  Promises rejected:", &report.upgrade.rejected_promise_count]);
+    text.add_row(&[&"  Objects abandoned:", &report.upgrade.abandoned_object_count]);
+    if changes.is_empty() {
+        text.add_line("  No interface or schema changes");
+    }
+    changes.iter().for_each(|change| text.add_line(format_args!("  Change: {change}")));
+}
