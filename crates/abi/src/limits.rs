@@ -10,7 +10,7 @@ pub const MAX_NESTING_DEPTH: usize = 64;
 pub const MAX_IDENTIFIER_BYTES: usize = 128;
 /// Longest collection key.
 pub const MAX_KEY_BYTES: usize = 1024;
-/// Most causes kept in a rejection. The innermost ones are dropped.
+/// Most causes kept in a rejection. The outermost ones are dropped.
 pub const MAX_CAUSE_COUNT: usize = 8;
 /// Longest log record or trap message. Longer text is truncated.
 pub const MAX_TEXT_BYTES: usize = 4096;

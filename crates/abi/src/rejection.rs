@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Incarnation, LocalName, Value};
+use crate::{Incarnation, LocalName, Value, limits::MAX_CAUSE_COUNT};
 
 /// How a promise settled.
 pub type Outcome<N = LocalName> = Result<Value<N>, Rejection<N>>;
@@ -125,6 +125,12 @@ impl<N> From<Reason<N>> for Rejection<N> {
     }
 }
 
+/// Keeps the innermost [`MAX_CAUSE_COUNT`] causes. The innermost cause tells whether the outcome is
+/// unknown, so dropping it would turn the rejection into a definite failure.
+pub fn truncate_causes<N>(causes: &mut Vec<Reason<N>>) {
+    causes.drain(..causes.len().saturating_sub(MAX_CAUSE_COUNT));
+}
+
 /// An application error raised by a guest. It always becomes [`Reason::Failed`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Failure {
@@ -134,7 +140,7 @@ pub struct Failure {
 
 impl From<Failure> for Rejection {
     fn from(Failure { error, mut causes }: Failure) -> Self {
-        causes.truncate(crate::limits::MAX_CAUSE_COUNT);
+        truncate_causes(&mut causes);
         Self { reason: Reason::Failed { error }, causes }
     }
 }
