@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use vatwork_abi::{Incarnation, LogLevel, Manifest, ModuleHash};
+use vatwork_abi::{Incarnation, LocalName, LogLevel, Manifest, ModuleHash};
 
 use crate::{ComponentId, TraceId};
 
@@ -13,10 +13,43 @@ use crate::{ComponentId, TraceId};
 #[serde(rename_all = "snake_case")]
 pub enum Query {
     Statistics,
-    Components { after: Option<ComponentId>, limit: u32 },
-    Component { component: ComponentId },
-    Logs { component: ComponentId, after: Option<u64>, limit: u32 },
-    DeadLetters { component: ComponentId, after: Option<u64>, limit: u32 },
+    Components {
+        after: Option<ComponentId>,
+        limit: u32,
+    },
+    Component {
+        component: ComponentId,
+    },
+    Logs {
+        component: ComponentId,
+        after: Option<u64>,
+        limit: u32,
+    },
+    /// Those that belong to no component are kept by the shard's component with epoch and counter 0.
+    DeadLetters {
+        component: ComponentId,
+        after: Option<u64>,
+        limit: u32,
+    },
+    /// The promises that `component` decides, and who waits for them.
+    DecidedPromises {
+        component: ComponentId,
+        after: Option<LocalName>,
+        limit: u32,
+    },
+    /// The promises and timers that `component` awaits.
+    Watchers {
+        component: ComponentId,
+        after: Option<LocalName>,
+        limit: u32,
+    },
+    /// Who in the queried shard holds transient objects of one incarnation of `owner`. Ask every
+    /// shard, and pass each report's `cursor` back until it is `None`.
+    TransientHolders {
+        owner: ComponentId,
+        incarnation: Incarnation,
+        cursor: Option<Vec<u8>>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,6 +60,9 @@ pub enum Report {
     Component(Box<ComponentDetails>),
     Logs(Vec<LogRecord>),
     DeadLetters(Vec<DeadLetter>),
+    DecidedPromises(Vec<DecidedPromise>),
+    Watchers(Vec<WatcherSummary>),
+    TransientHolders(TransientHolders),
 }
 
 /// Counters since the current leader took over, then current sizes.
@@ -40,9 +76,16 @@ pub struct ShardStatistics {
     pub trap_count: u64,
     pub upgrade_rejection_count: u64,
     pub overload_refusal_count: u64,
+    /// Of `message_count`, those sent in response to a rejection.
+    pub retry_count: u64,
+    /// Rejections withheld by back-off.
+    pub delayed_rejection_count: u64,
+    /// Messages above their sender's quota.
+    pub throttled_message_count: u64,
 
     pub queued_event_count: u64,
     pub outbox_row_count: u64,
+    /// Unfinished sweeper jobs and steps of garbage collection.
     pub pending_sweep_count: u64,
 }
 
@@ -99,6 +142,9 @@ pub struct UpgradeRecord {
     /// The component's incarnation after the attempt.
     pub incarnation: Incarnation,
     pub failure: Option<String>,
+    /// For a committed upgrade, how long neither version could receive a delivery: from the leader's
+    /// last clock reading before the switch to its first one after it.
+    pub pause_us: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -119,4 +165,43 @@ pub struct DeadLetter {
     /// The method or handler.
     pub entry_point: String,
     pub cause: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DecidedPromise {
+    pub resolver: LocalName,
+    /// The promise's system-wide identifier, for display.
+    pub promise: String,
+    /// The ID of the component or session that made the call or created the promise.
+    pub creator: String,
+    /// The incarnation that received the resolver.
+    pub incarnation: Incarnation,
+    pub is_durable: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WatcherSummary {
+    pub watcher: LocalName,
+    pub handler: String,
+    pub trace: TraceId,
+    /// A timer's deadline, or the end of a rejection's back-off.
+    pub due_unix_us: Option<u64>,
+    /// Empty for a timer.
+    pub promises: Vec<AwaitedPromise>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AwaitedPromise {
+    /// The promise's system-wide identifier, for display.
+    pub promise: String,
+    /// The called component, if this shard made the call.
+    pub callee: Option<ComponentId>,
+    pub is_settled: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TransientHolders {
+    /// The objects on this page that each component or session holds, by its ID.
+    pub reference_counts: BTreeMap<String, u64>,
+    pub cursor: Option<Vec<u8>>,
 }

@@ -24,7 +24,7 @@ pub enum SessionOperation {
     Submit { id: CommandId, trace: TraceId, command: Command },
     /// Like a resend of `Submit`, for a client that no longer has the command.
     Fetch(CommandId),
-    /// Frees the stored results of these sequence numbers. Has no response.
+    /// Frees the stored results of these sequence numbers. Returns `Done`.
     DiscardResults(Vec<Range<u64>>),
     /// Returns `SessionOpened`.
     KeepAlive,
@@ -40,13 +40,12 @@ pub enum Capability {
     Spawner,
 }
 
-/// How a command is deduplicated.
+/// How a command is deduplicated. Reusing an ID for a different command is a `Conflict`.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum CommandId {
     /// Starts at 1. Only the next number is admitted.
     Sequence(u64),
     /// An idempotency key. Its result is kept for the session's idle timeout after it settles.
-    /// Reusing it for a different command is a `Conflict`.
     Key(String),
 }
 
@@ -64,6 +63,7 @@ pub enum Command {
     /// Returns `Settled` with a boolean: whether `proof` concerns the owner of `object`.
     CheckProof { proof: LocalName, object: LocalName },
     /// A session holds each name that it receives until it releases it. A name that also occurs
-    /// in a result not yet discarded stays held. Returns `Done`.
+    /// in a result not yet discarded stays held, and a name that is not held is ignored. At most
+    /// `MAX_SLOT_COUNT` names. Returns `Done`.
     Release { names: Vec<LocalName> },
 }

@@ -1,0 +1,335 @@
+//! Reads one shard's tables into the reference graph, and recomputes its live counts.
+
+use std::{collections::BTreeMap, ops::ControlFlow};
+
+use vatwork_abi::{Incarnation, LocalName, Record};
+use vatwork_types::{ShardId, state::StateReader};
+
+use super::graph::{Node, ReferenceGraph};
+use crate::{
+    frame::{Item, decode_items},
+    identity::{HolderId, Identity, Message, PromiseId, Sender, iter_outcome_slots},
+    names::{DURABLE, get_lifetime, has_ended, is_root},
+    storage::{Key, KeyRange, decode, rows::*, schema::*},
+};
+
+type Readers<'a> = BTreeMap<ShardId, &'a dyn StateReader>;
+
+pub struct ShardAuditor<'a> {
+    shard: ShardId,
+    readers: &'a Readers<'a>,
+    graph: &'a mut ReferenceGraph,
+    live_counts: BTreeMap<HolderId, LiveCounts>,
+    /// Each collection, and its node unless it is being freed.
+    collections: BTreeMap<(HolderId, LocalName), (Collection, Option<Node>)>,
+}
+
+impl<'a> ShardAuditor<'a> {
+    pub fn new(shard: ShardId, readers: &'a Readers<'a>, graph: &'a mut ReferenceGraph) -> Self {
+        Self { shard, readers, graph, live_counts: BTreeMap::new(), collections: BTreeMap::new() }
+    }
+
+    /// Must run for every shard before `recount_tables` runs for any.
+    pub fn record_holders(mut self) {
+        self.visit_table(|auditor, ComponentKey(holder), component| {
+            if matches!(component.status, Status::Running | Status::Suspended { .. }) {
+                let sender = auditor.get_sender(holder);
+                auditor.graph.live_incarnations.insert(sender, component.incarnation);
+            }
+        });
+        self.visit_table(|auditor, SessionKey(holder), _| {
+            auditor.graph.live_incarnations.insert(Sender { shard: auditor.shard, holder }, 1);
+        });
+    }
+
+    pub fn recount_tables(mut self) {
+        self.visit_table(|auditor, _: GarbageKey, garbage| auditor.count_garbage(garbage));
+        self.visit_table(Self::count_entry);
+        self.visit_table(Self::count_element);
+        self.visit_table(Self::check_import_name);
+        self.visit_table(Self::count_remote_object);
+        self.visit_table(Self::count_promise);
+        self.visit_table(|auditor, key: SubscriberKey, row| auditor.count_subscriber(key.0, row));
+        self.visit_table(|auditor, _: PipelinedKey, message| auditor.count_message(&message));
+        self.visit_table(Self::count_watcher);
+        self.visit_table(Self::count_result);
+        self.visit_table(|auditor, _: EventKey, event| auditor.count_event(event));
+        self.visit_table(|auditor, _: DeadLetterKey, letter| auditor.count_event(letter.event));
+        self.visit_table(Self::count_segment);
+        self.visit_table(Self::check_usage);
+    }
+
+    fn visit_table<K: Key>(&mut self, mut visit: impl FnMut(&mut Self, K, K::Row)) {
+        let range = KeyRange::from_prefix::<K>(());
+        self.readers[&self.shard].scan(&range.start, &range.end, &mut |key, value| {
+            visit(self, K::from_bytes(key), decode(value));
+            ControlFlow::Continue(())
+        });
+    }
+
+    fn read_row<K: Key>(&self, shard: ShardId, key: K) -> Option<K::Row> {
+        self.readers.get(&shard)?.get(&key.to_bytes()).map(|value| decode(&value))
+    }
+
+    fn get_sender(&self, holder: HolderId) -> Sender {
+        Sender { shard: self.shard, holder }
+    }
+
+    fn get_live_incarnation(&self, holder: HolderId) -> Option<Incarnation> {
+        self.graph.live_incarnations.get(&self.get_sender(holder)).copied()
+    }
+
+    fn add_root(&mut self, identity: Identity) {
+        self.graph.add_identity_edge(None, self.shard, identity);
+    }
+
+    fn count_names<'n>(
+        &mut self,
+        source: Option<Node>,
+        holder: HolderId,
+        names: impl IntoIterator<Item = &'n LocalName>,
+    ) {
+        let sender = self.get_sender(holder);
+        names.into_iter().for_each(|name| self.graph.add_name_edge(source, sender, *name));
+    }
+
+    fn count_record(
+        &mut self,
+        source: Option<Node>,
+        holder: HolderId,
+        role: RecordRole,
+        record: &Record,
+    ) {
+        self.count_names(source, holder, &record.value.slots);
+        self.live_counts.entry(holder).or_default().adjust_for_record(role, record, 1);
+    }
+
+    /// A record of an ended incarnation holds its names until the cursor of `job` passes it.
+    fn count_abandoned_record(&mut self, job: SweepKey, key: &impl Key, record: Option<&Record>) {
+        let holder = job.0;
+        match self.read_row(self.shard, job) {
+            None => {
+                self.graph.mismatches.push(format!("no job sweeps {key:?} in shard={}", self.shard))
+            }
+            Some(job) if job.remaining.contains(&key.to_bytes()) => {
+                self.count_names(
+                    None,
+                    holder,
+                    record.iter().flat_map(|record| &record.value.slots),
+                );
+            }
+            Some(_) => {}
+        }
+    }
+
+    fn count_garbage(&mut self, garbage: Garbage) {
+        match garbage {
+            Garbage::Entry(holder, name) => {
+                let node = Node::Entry(self.get_sender(holder), name);
+                self.graph.queued_for_freeing.insert(node);
+            }
+            Garbage::Elements(holder, collection, range) => {
+                let name = ElementKey::from_bytes(&range.start).2;
+                self.collections.insert((holder, name), (collection, None));
+            }
+            Garbage::Identities(identities) => {
+                identities.into_iter().for_each(|identity| self.add_root(identity))
+            }
+            Garbage::Results(..) => {}
+        }
+    }
+
+    fn count_entry(&mut self, key @ EntryKey(holder, name): EntryKey, entry: Entry) {
+        let Some(incarnation) = self.get_live_incarnation(holder) else {
+            return match entry.referent {
+                Referent::Import(identity) => self.add_root(identity),
+                Referent::Resolver(held) => self.graph.add_resolver(held.resolver.promise),
+                _ => {}
+            };
+        };
+        let node = Node::Entry(self.get_sender(holder), name);
+        match entry.referent {
+            Referent::Object(object) if has_ended(name, incarnation) => {
+                let job = SweepKey(holder, SweepPhase::Entries, get_lifetime(name));
+                return self.count_abandoned_record(job, &key, object.record.as_ref());
+            }
+            Referent::Object(Object { kind, record }) => {
+                let source = (!is_root(name)).then_some(node);
+                if let Some(record) = record {
+                    self.graph.originals.extend(source);
+                    self.count_record(source, holder, RecordRole::from_object(name, kind), &record);
+                }
+            }
+            Referent::Import(identity) => {
+                self.graph.add_identity_edge(Some(node), self.shard, identity);
+                self.live_counts.entry(holder).or_default().imports += 1;
+                if self.read_row(self.shard, ImportNameKey(identity, holder)) != Some(name) {
+                    self.graph.mismatches.push(format!("{node} has no reverse entry"));
+                }
+                if holder.is_session
+                    && entry.reference_count
+                        > self.read_row(self.shard, KeyedUseKey(holder, name)).unwrap_or(0)
+                {
+                    self.count_names(None, holder, [&name]);
+                }
+            }
+            Referent::Resolver(held) => {
+                self.graph.add_resolver(held.resolver.promise);
+                if has_ended(name, incarnation) && !held.is_durable {
+                    self.graph.queued_for_freeing.insert(node);
+                } else {
+                    self.live_counts
+                        .entry(holder)
+                        .or_default()
+                        .adjust_resolver_count(held.is_durable, 1);
+                }
+            }
+            Referent::Collection(collection) => {
+                self.graph.originals.push(node);
+                self.collections.insert((holder, name), (collection, Some(node)));
+            }
+        }
+        if !is_root(name) {
+            self.graph.stored_counts.insert(node, entry.reference_count);
+        }
+    }
+
+    fn count_element(&mut self, key: ElementKey, record: Record) {
+        let ElementKey(holder, lifetime, name, _) = key;
+        let Some(incarnation) = self.get_live_incarnation(holder) else { return };
+        if lifetime != DURABLE && lifetime != incarnation {
+            let job = SweepKey(holder, SweepPhase::Elements, lifetime);
+            return self.count_abandoned_record(job, &key, Some(&record));
+        }
+        match self.collections.get(&(holder, name)) {
+            Some((collection, source)) => {
+                self.count_record(*source, holder, collection.get_element_role(), &record)
+            }
+            None => self
+                .graph
+                .mismatches
+                .push(format!("{key:?} in shard={} has no collection", self.shard)),
+        }
+    }
+
+    fn check_import_name(
+        &mut self,
+        ImportNameKey(identity, holder): ImportNameKey,
+        name: LocalName,
+    ) {
+        let referent =
+            self.read_row(self.shard, EntryKey(holder, name)).map(|entry| entry.referent);
+        if !matches!(referent, Some(Referent::Import(imported)) if imported == identity) {
+            let node = Node::Entry(self.get_sender(holder), name);
+            self.graph.mismatches.push(format!("{node} has only a reverse entry"));
+        }
+    }
+
+    fn count_remote_object(&mut self, RemoteObjectKey(object): RemoteObjectKey, row: RemoteObject) {
+        let node = Node::RemoteObject(self.shard, object);
+        self.graph.stored_counts.insert(node, row.reference_count);
+        self.graph.add_identity_edge(Some(node), row.parent, Identity::Object(object));
+    }
+
+    fn count_promise(&mut self, PromiseKey(promise): PromiseKey, row: Promise) {
+        let (node, identity) = (Node::Promise(self.shard, promise), Identity::Promise(promise));
+        self.graph.stored_counts.insert(node, row.reference_count);
+        if promise.shard == self.shard {
+            self.graph.originals.push(node);
+            if row.outcome.is_none() && !promise.is_monitor {
+                self.graph.pending_promises.push(promise);
+            }
+        }
+        if let Some(parent) = row.parent {
+            self.graph.add_identity_edge(Some(node), parent, identity);
+        }
+        for slot in row.outcome.iter().flat_map(iter_outcome_slots) {
+            self.graph.add_identity_edge(Some(node), self.shard, *slot);
+        }
+        for _ in 0..u8::from(row.is_subscribed) + u8::from(row.is_queued) {
+            self.add_root(identity);
+        }
+        if let Some(subscriber) = row.first_subscriber {
+            self.count_subscriber(promise, subscriber);
+        }
+    }
+
+    fn count_subscriber(&mut self, promise: PromiseId, subscriber: Subscriber) {
+        match subscriber {
+            // Their subscriptions are counted with the watcher or the result.
+            Subscriber::Watcher(..) | Subscriber::Command(..) => return,
+            Subscriber::Follower(resolver) => self.graph.add_resolver(resolver.promise),
+            Subscriber::Shard(_) => {}
+        }
+        self.add_root(Identity::Promise(promise));
+    }
+
+    fn count_watcher(&mut self, WatcherKey(holder, _): WatcherKey, watcher: Watcher) {
+        if self.get_live_incarnation(holder).is_some() {
+            self.count_record(None, holder, watcher.get_context_role(), &watcher.context);
+        }
+        for subscription in watcher.subscriptions {
+            self.add_root(Identity::Promise(subscription.promise));
+        }
+    }
+
+    fn count_result(&mut self, ResultKey(session, _): ResultKey, result: CommandResult) {
+        self.count_names(None, session, result.iter_names());
+        if let CommandState::Pending(subscription) = result.state {
+            self.add_root(Identity::Promise(subscription.promise));
+        }
+    }
+
+    fn count_event(&mut self, event: Event) {
+        match event {
+            Event::Message(message) => self.count_message(&message),
+            Event::Migration(migration) => {
+                migration
+                    .reply
+                    .into_iter()
+                    .for_each(|reply| self.graph.add_resolver(reply.promise));
+            }
+            Event::Notification { .. } => {}
+        }
+    }
+
+    fn count_message(&mut self, message: &Message) {
+        let slots = message.arguments.slots.iter().copied();
+        let identities = slots.chain([message.target]).chain(message.reply.map(Identity::Resolver));
+        identities.for_each(|identity| self.add_root(identity));
+    }
+
+    fn count_segment(&mut self, SegmentKey(peer, sequence): SegmentKey, segment: Segment) {
+        segment.summary.targets.into_iter().for_each(|target| self.add_root(target));
+        let channel = self.read_row(peer, ChannelKey(self.shard)).unwrap_or_default();
+        if sequence < channel.next_inbound_sequence {
+            return;
+        }
+        for item in decode_items(&segment.payload).expect("stored segment is well-formed") {
+            item.iter_slots().for_each(|identity| self.add_root(*identity));
+            match item {
+                Item::Message(message) => {
+                    message
+                        .reply
+                        .into_iter()
+                        .for_each(|reply| self.graph.add_resolver(reply.promise));
+                }
+                Item::Settle(promise, _) if promise.shard == peer => {
+                    self.graph.add_resolver(promise)
+                }
+                Item::Decrement(identity) => self.graph.add_identity_edge(None, peer, identity),
+                Item::Settle(..) | Item::Subscribe(_) => {}
+            }
+        }
+    }
+
+    fn check_usage(&mut self, UsageKey(holder): UsageKey, usage: Usage) {
+        let recount = self.live_counts.remove(&holder).unwrap_or_default();
+        if recount != usage.live {
+            let holder = self.get_sender(holder);
+            self.graph
+                .mismatches
+                .push(format!("{holder} has {:?}, but recount={recount:?}", usage.live));
+        }
+    }
+}

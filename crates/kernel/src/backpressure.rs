@@ -1,0 +1,152 @@
+//! Slows whoever causes too much work: refusal at ingress, sender quotas and rejection back-off.
+//!
+//! A throttled component's own inbox grows, which throttles its senders in turn, until clients are
+//! refused. Every delay is capped, so a cycle of components cannot deadlock.
+
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use vatwork_types::{ComponentId, MonotonicTime};
+
+use crate::{
+    Kernel,
+    identity::{HolderId, Identity, RetryChain, Sender},
+};
+
+const MAX_THROTTLE_PAUSE: Duration = Duration::from_secs(1);
+/// A queue this short is not the cause of an overload.
+const SHORT_QUEUE_LENGTH: u64 = 64;
+/// A call and this many retries of it are rejected without delay.
+const UNDELAYED_RETRY_COUNT: u8 = 1;
+const INITIAL_BACKOFF: Duration = Duration::from_millis(1);
+const MIN_PRUNED_BACKOFF_COUNT: usize = 1024;
+
+#[derive(Default)]
+struct Throttle {
+    /// To be served after the next delivery.
+    pending_delay: Duration,
+    pause_end: MonotonicTime,
+}
+
+#[derive(Default)]
+pub struct Backpressure {
+    throttles: FxHashMap<HolderId, Throttle>,
+    /// When the last delayed rejection of each caller and callee is due.
+    backoff_ends: FxHashMap<(HolderId, Option<ComponentId>), MonotonicTime>,
+    /// The size of `backoff_ends` after it was last pruned.
+    pruned_backoff_count: usize,
+}
+
+impl Backpressure {
+    /// Returns the end of the component's pause if it must not run at `now`. Otherwise it gets one
+    /// delivery, and any pending delay starts.
+    pub fn check_pause(
+        &mut self,
+        component: HolderId,
+        now: MonotonicTime,
+    ) -> Option<MonotonicTime> {
+        let throttle = self.throttles.get_mut(&component)?;
+        if throttle.pause_end > now {
+            return Some(throttle.pause_end);
+        }
+        throttle.pause_end = now + std::mem::take(&mut throttle.pending_delay);
+        if throttle.pause_end == now {
+            self.throttles.remove(&component);
+        }
+        None
+    }
+
+    pub fn forget_holder(&mut self, component: HolderId) {
+        self.throttles.remove(&component);
+    }
+}
+
+impl Kernel {
+    pub(crate) fn is_replication_congested(&self) -> bool {
+        self.store.get_unapplied_bytes() > self.config.max_unapplied_bytes
+    }
+
+    /// Whether a client's message to `target` is to be refused. Administration never is.
+    pub(crate) fn is_target_overloaded(&mut self, target: Identity) -> bool {
+        let component_limit = self.config.max_component_queue_length;
+        match target {
+            Identity::Object(object) if object.owner.shard == self.shard => {
+                let length = self.scheduler.get_queue_length(object.owner.into());
+                let is_shard_full =
+                    self.scheduler.get_total_queue_length() >= self.config.max_shard_queue_length;
+                length >= component_limit || (is_shard_full && length >= SHORT_QUEUE_LENGTH)
+            }
+            Identity::Object(object) => self.is_channel_congested(object.owner.shard),
+            Identity::Promise(promise) => {
+                let messages = &self.store.get_promise(promise).messages;
+                messages.end - messages.start >= component_limit
+            }
+            _ => false,
+        }
+    }
+
+    /// `sender` now has `lane_length` messages queued at `component`.
+    pub(crate) fn enforce_sender_quota(
+        &mut self,
+        component: HolderId,
+        sender: Sender,
+        lane_length: u64,
+    ) {
+        let fills_inbox = lane_length > SHORT_QUEUE_LENGTH
+            && self.scheduler.get_queue_length(component) > self.config.max_component_queue_length;
+        // A session of this shard is refused at ingress instead.
+        let is_local_session = sender.shard == self.shard && sender.holder.is_session;
+        if (lane_length > self.config.sender_queue_quota || fills_inbox) && !is_local_session {
+            self.throttle_sender(sender);
+        }
+    }
+
+    /// Charges `sender` for one message above its quota.
+    pub(crate) fn throttle_sender(&mut self, sender: Sender) {
+        if self.config.throttle_delay.is_zero() {
+            return;
+        }
+        self.statistics.throttled_message_count += 1;
+        match sender.shard == self.shard {
+            true => self.add_throttle_delay(sender.holder),
+            false => {
+                self.channels.get_signals_mut(sender.shard).throttled_senders.push(sender.holder)
+            }
+        }
+    }
+
+    pub(crate) fn add_throttle_delay(&mut self, holder: HolderId) {
+        if self.store.get_live_incarnation(holder).is_some() {
+            let delay = &mut self.backpressure.throttles.entry(holder).or_default().pending_delay;
+            *delay = (*delay + self.config.throttle_delay).min(MAX_THROTTLE_PAUSE);
+        }
+    }
+
+    /// Returns the wall-clock time until which the rejection that ends `retry` is withheld.
+    ///
+    /// Delays of one caller and callee add up. Otherwise a caller that answers each rejection with
+    /// two calls would double its traffic after every delay.
+    pub(crate) fn reserve_backoff(
+        &mut self,
+        caller: HolderId,
+        callee: Option<ComponentId>,
+        retry: RetryChain,
+    ) -> Option<u64> {
+        let exponent = retry.length.checked_sub(UNDELAYED_RETRY_COUNT + 2)?;
+        let delay =
+            (INITIAL_BACKOFF * (1 << exponent.min(30))).min(self.config.max_rejection_backoff);
+        if delay.is_zero() {
+            return None;
+        }
+        self.statistics.delayed_rejection_count += 1;
+        let (state, now) = (&mut self.backpressure, self.now.monotonic);
+        if state.backoff_ends.len() > (2 * state.pruned_backoff_count).max(MIN_PRUNED_BACKOFF_COUNT)
+        {
+            state.backoff_ends.retain(|_, end| *end > now);
+            state.pruned_backoff_count = state.backoff_ends.len();
+        }
+        let end = state.backoff_ends.entry((caller, callee)).or_default();
+        *end = now.max(*end) + delay;
+        Some(self.now.unix_us.saturating_add(end.0 - now.0))
+    }
+}

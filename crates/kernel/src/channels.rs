@@ -1,0 +1,371 @@
+//! Exactly-once FIFO channels between shards.
+//!
+//! A batch's items for one peer form a numbered segment, which commits with the deliveries that
+//! produced it. The receiver's cursor commits with the segment's effects. Acknowledgements are
+//! cumulative, and lost frames are repaired by go-back-N retransmission.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use bytes::Bytes;
+use vatwork_types::{MonotonicTime, ShardId, state_machine::Output};
+
+use crate::{
+    Kernel,
+    frame::{Frame, Item, Signals, decode_items},
+    identity::HolderId,
+    references::is_counted,
+    storage::{
+        encode_into,
+        rows::{Channel, Segment, SegmentSummary, push_index},
+        schema::{ChannelKey, SegmentKey},
+    },
+};
+
+const MAX_SEGMENT_BYTES: usize = 64 << 10;
+const MAX_SEGMENT_ITEM_COUNT: u64 = 256;
+/// A frame ends with the segment that reaches this size.
+const MAX_FRAME_BYTES: usize = 128 << 10;
+/// Most unacknowledged data in transit to one peer. A receiver acknowledges a quarter at once.
+const WINDOW_BYTES: usize = 1 << 20;
+/// Added to each segment's size, so that the window also bounds the number of small segments.
+const SEGMENT_OVERHEAD_BYTES: usize = 512;
+const ITEM_COST_NS: u64 = 500;
+
+#[derive(Default)]
+struct OpenSegment {
+    payload: Vec<u8>,
+    summary: SegmentSummary,
+}
+
+/// The volatile state of the channel with one peer.
+#[derive(Default)]
+struct Link {
+    /// The sizes of the oldest unacknowledged segments that are in transit.
+    in_transit: VecDeque<usize>,
+    in_transit_bytes: usize,
+    retransmit_time: Option<MonotonicTime>,
+    /// Received since the last acknowledgement.
+    unacknowledged_bytes: usize,
+    /// The inbound sequence number whose absence was last reported.
+    reported_gap: Option<u64>,
+    /// A prompt acknowledgement was requested for the segments before this one.
+    prompt_ack_end: u64,
+    /// For the next frame.
+    signals: Signals,
+}
+
+#[derive(Default)]
+pub struct Channels {
+    links: BTreeMap<ShardId, Link>,
+    open_segments: BTreeMap<ShardId, OpenSegment>,
+    /// Peers that get a frame with the next batch.
+    urgent_peers: BTreeSet<ShardId>,
+    /// Peers that get a frame at the next tick, unless they get one sooner.
+    lazy_peers: BTreeSet<ShardId>,
+    next_tick: Option<MonotonicTime>,
+    pub outbox_item_count: u64,
+}
+
+impl Channels {
+    pub fn has_urgent_frames(&self) -> bool {
+        !self.urgent_peers.is_empty()
+    }
+
+    pub fn has_open_segments(&self) -> bool {
+        !self.open_segments.is_empty()
+    }
+
+    pub fn get_deadline(&self) -> Option<MonotonicTime> {
+        self.next_tick
+    }
+
+    /// The signals of the frame that `peer` gets with the next batch.
+    pub fn get_signals_mut(&mut self, peer: ShardId) -> &mut Signals {
+        self.urgent_peers.insert(peer);
+        &mut self.get_link_mut(peer).signals
+    }
+
+    fn get_link_mut(&mut self, peer: ShardId) -> &mut Link {
+        self.links.entry(peer).or_default()
+    }
+
+    /// Sends every unacknowledged segment again.
+    pub fn restart_transmission(&mut self, peer: ShardId) {
+        if let Some(link) = self.links.get_mut(&peer).filter(|link| !link.in_transit.is_empty()) {
+            link.in_transit.clear();
+            link.in_transit_bytes = 0;
+            link.retransmit_time = None;
+            self.urgent_peers.insert(peer);
+        }
+    }
+}
+
+impl Kernel {
+    pub(crate) fn load_channels(&mut self) {
+        for ChannelKey(peer) in self.store.load_table() {
+            let item_count = self.get_channel_mut(peer).outbox_item_count;
+            self.channels.outbox_item_count += item_count;
+            if item_count > 0 {
+                self.channels.urgent_peers.insert(peer);
+            }
+        }
+    }
+
+    fn get_channel_mut(&mut self, peer: ShardId) -> &mut Channel {
+        self.store.get_slot(ChannelKey(peer)).get_or_insert_default()
+    }
+
+    pub(crate) fn is_channel_congested(&mut self, peer: ShardId) -> bool {
+        let limit = self.config.max_shard_queue_length;
+        self.store.get(ChannelKey(peer)).is_some_and(|channel| channel.outbox_item_count >= limit)
+    }
+
+    /// The counts of the item's slots stay in this shard until `peer` returns decrements, and that
+    /// of a message's target until `peer` acknowledges it.
+    pub(crate) fn send_item(&mut self, peer: ShardId, item: Item) {
+        if let Item::Message(message) = &item {
+            self.record_item_sender(peer, message.sender.holder);
+        }
+        let segment = self.channels.open_segments.entry(peer).or_default();
+        let previous_length = segment.payload.len();
+        encode_into(&item, &mut segment.payload);
+        self.store.add_cost(ITEM_COST_NS + (segment.payload.len() - previous_length) as u64);
+        let summary = &mut segment.summary;
+        summary.item_count += 1;
+        if let Item::Message(message) = &item {
+            summary.targets.extend(Some(message.target).filter(is_counted));
+        }
+        let is_full = segment.payload.len() >= MAX_SEGMENT_BYTES
+            || summary.item_count >= MAX_SEGMENT_ITEM_COUNT;
+        if is_full && let Some(segment) = self.channels.open_segments.remove(&peer) {
+            self.store_segment(peer, segment);
+        }
+        if is_full || !matches!(item, Item::Decrement(_)) {
+            self.channels.urgent_peers.insert(peer);
+        } else {
+            self.schedule_lazy_frame(peer);
+        }
+    }
+
+    /// Attributes the next item for `peer` to `sender`. Does nothing if `peer` is this shard.
+    pub(crate) fn record_item_sender(&mut self, peer: ShardId, sender: HolderId) {
+        if peer != self.shard {
+            let senders = &mut self.channels.open_segments.entry(peer).or_default().summary.senders;
+            if senders.last() != Some(&sender) {
+                senders.push(sender);
+            }
+        }
+    }
+
+    fn store_segment(&mut self, peer: ShardId, OpenSegment { payload, summary }: OpenSegment) {
+        self.channels.outbox_item_count += summary.item_count;
+        let channel = self.get_channel_mut(peer);
+        channel.outbox_item_count += summary.item_count;
+        let sequence = push_index(&mut channel.outbox);
+        self.store.insert(SegmentKey(peer, sequence), Segment { payload: payload.into(), summary });
+    }
+
+    fn store_open_segments(&mut self) {
+        while let Some((peer, segment)) = self.channels.open_segments.pop_first() {
+            self.store_segment(peer, segment);
+        }
+    }
+
+    fn schedule_lazy_frame(&mut self, peer: ShardId) {
+        self.channels.lazy_peers.insert(peer);
+        self.schedule_channel_tick();
+    }
+
+    /// Ticks are aligned, so that the lazy frames of all of a node's shards share packets.
+    fn schedule_channel_tick(&mut self) {
+        let period_us = (self.config.lazy_frame_delay.as_micros() as u64).max(1);
+        let time = MonotonicTime((self.now.monotonic.0 + 1).next_multiple_of(period_us));
+        self.channels.next_tick.get_or_insert(time);
+    }
+
+    /// Releases lazy frames and retransmits after a timeout.
+    pub(crate) fn run_channel_tick(&mut self) {
+        let (channels, now) = (&mut self.channels, self.now.monotonic);
+        if channels.next_tick.take_if(|time| *time <= now).is_none() {
+            return;
+        }
+        channels.urgent_peers.append(&mut channels.lazy_peers);
+        let links = channels.links.iter();
+        let timers: Vec<_> =
+            links.filter_map(|(peer, link)| Some((*peer, link.retransmit_time?))).collect();
+        for (peer, retransmit_time) in timers {
+            match retransmit_time <= now {
+                true => self.channels.restart_transmission(peer),
+                false => self.schedule_channel_tick(),
+            }
+        }
+    }
+
+    /// Adds one frame for each urgent peer to the batch that is being sealed.
+    pub(crate) fn emit_frames(&mut self) {
+        self.store_open_segments();
+        for peer in std::mem::take(&mut self.channels.urgent_peers) {
+            self.channels.lazy_peers.remove(&peer);
+            let frame = self.build_frame(peer);
+            let (payload, expects_reply) = (frame.to_bytes(), !frame.segments.is_empty());
+            self.outputs.push(Some(Output::Frame { destination: peer, payload, expects_reply }));
+        }
+    }
+
+    fn build_frame(&mut self, peer: ShardId) -> Frame<Bytes> {
+        let channel = self.get_channel_mut(peer);
+        let (outbox, next_inbound_sequence) =
+            (channel.outbox.clone(), channel.next_inbound_sequence);
+        let link = self.channels.links.entry(peer).or_default();
+        link.unacknowledged_bytes = 0;
+        let first_sequence = outbox.start + link.in_transit.len() as u64;
+        let frame_limit = link.in_transit_bytes + MAX_FRAME_BYTES;
+        let mut segments = Vec::new();
+        for sequence in first_sequence..outbox.end {
+            if link.in_transit_bytes >= WINDOW_BYTES {
+                break;
+            }
+            if link.in_transit_bytes >= frame_limit {
+                self.channels.urgent_peers.insert(peer);
+                break;
+            }
+            let segment = self.store.get(SegmentKey(peer, sequence)).expect("outbox is dense");
+            link.in_transit.push_back(segment.payload.len() + SEGMENT_OVERHEAD_BYTES);
+            link.in_transit_bytes += segment.payload.len() + SEGMENT_OVERHEAD_BYTES;
+            segments.push(segment.payload.clone());
+        }
+        let signals = std::mem::take(&mut link.signals);
+        if !segments.is_empty() {
+            link.retransmit_time.get_or_insert(self.now.monotonic + self.config.retransmit_timeout);
+            self.schedule_channel_tick();
+        }
+        Frame { next_inbound_sequence, signals, first_sequence, segments }
+    }
+
+    /// A malformed frame is treated as lost.
+    pub(crate) fn receive_frame(&mut self, peer: ShardId, bytes: &[u8]) {
+        let Some(frame) = Frame::from_bytes(bytes) else { return };
+        self.receive_acknowledgement(peer, frame.next_inbound_sequence);
+        if frame.signals.has_gap {
+            self.channels.restart_transmission(peer);
+        }
+        if frame.signals.needs_prompt_ack {
+            self.channels.urgent_peers.insert(peer);
+        }
+        for sender in frame.signals.throttled_senders {
+            self.add_throttle_delay(sender);
+        }
+        for (sequence, payload) in (frame.first_sequence..u64::MAX).zip(frame.segments) {
+            self.receive_segment(peer, sequence, payload);
+        }
+    }
+
+    fn receive_acknowledgement(&mut self, peer: ShardId, acknowledged_end: u64) {
+        let outbox = self.get_channel_mut(peer).outbox.clone();
+        if acknowledged_end <= outbox.start || acknowledged_end > outbox.end {
+            return;
+        }
+        let mut item_count = 0;
+        for sequence in outbox.start..acknowledged_end {
+            let segment = self.store.remove(SegmentKey(peer, sequence)).expect("outbox is dense");
+            item_count += segment.summary.item_count;
+            self.release_identities(&segment.summary.targets);
+            let link = self.channels.get_link_mut(peer);
+            link.in_transit_bytes -= link.in_transit.pop_front().unwrap_or(0);
+        }
+        let channel = self.get_channel_mut(peer);
+        channel.outbox.start = acknowledged_end;
+        channel.outbox_item_count -= item_count;
+        self.channels.outbox_item_count -= item_count;
+
+        let link = self.channels.get_link_mut(peer);
+        let retransmit_time = self.now.monotonic + self.config.retransmit_timeout;
+        link.retransmit_time = (!link.in_transit.is_empty()).then_some(retransmit_time);
+        if acknowledged_end + (link.in_transit.len() as u64) < outbox.end {
+            self.channels.urgent_peers.insert(peer);
+        }
+        self.sweeper.resume_waiting_jobs();
+    }
+
+    fn receive_segment(&mut self, peer: ShardId, sequence: u64, payload: &[u8]) {
+        let expected = self.get_channel_mut(peer).next_inbound_sequence;
+        let link = self.channels.get_link_mut(peer);
+        if sequence > expected {
+            if link.reported_gap.replace(expected) != Some(expected) {
+                self.channels.get_signals_mut(peer).has_gap = true;
+            }
+            return;
+        }
+        link.unacknowledged_bytes += payload.len() + SEGMENT_OVERHEAD_BYTES;
+        if sequence < expected || link.unacknowledged_bytes >= WINDOW_BYTES / 4 {
+            self.channels.urgent_peers.insert(peer);
+        }
+        if sequence == expected
+            && let Ok(items) = decode_items(payload)
+        {
+            self.get_channel_mut(peer).next_inbound_sequence += 1;
+            self.schedule_lazy_frame(peer);
+            items.into_iter().for_each(|item| self.receive_item(peer, item));
+        }
+    }
+
+    fn receive_item(&mut self, peer: ShardId, item: Item) {
+        item.iter_slots().for_each(|identity| self.adopt_identity(peer, identity));
+        match item {
+            Item::Message(message) => {
+                self.retain_identity(&message.target);
+                self.receive_message(message);
+            }
+            Item::Settle(promise, outcome) => self.settle_promise(promise, outcome),
+            Item::Subscribe(promise) => self.handle_subscribe(peer, promise),
+            Item::Decrement(identity) => self.release_identity(&identity),
+        }
+    }
+
+    /// The end of each outbox that holds anything sent so far.
+    pub(crate) fn get_outbox_ends(&mut self) -> Vec<(ShardId, u64)> {
+        self.store_open_segments();
+        let Channels { links, urgent_peers, lazy_peers, .. } = &self.channels;
+        let peers: BTreeSet<_> = links.keys().chain(urgent_peers).chain(lazy_peers).collect();
+        let find_end = |peer: &ShardId| {
+            let outbox = &self.store.get(ChannelKey(*peer))?.outbox;
+            (!outbox.is_empty()).then_some((*peer, outbox.end))
+        };
+        peers.into_iter().filter_map(find_end).collect()
+    }
+
+    /// Lowers `end` past a bounded number of segments that hold no message of `sender`.
+    pub(crate) fn check_acknowledged(
+        &mut self,
+        peer: ShardId,
+        end: &mut u64,
+        sender: HolderId,
+    ) -> AcknowledgementStatus {
+        let first_sequence = self.get_channel_mut(peer).outbox.start;
+        for _ in 0..32 {
+            if *end <= first_sequence {
+                return AcknowledgementStatus::Complete;
+            }
+            let segment = self.store.get(SegmentKey(peer, *end - 1)).expect("outbox is dense");
+            if segment.summary.senders.contains(&sender) {
+                let link = self.channels.get_link_mut(peer);
+                if link.prompt_ack_end < *end {
+                    link.prompt_ack_end = *end;
+                    self.channels.get_signals_mut(peer).needs_prompt_ack = true;
+                }
+                return AcknowledgementStatus::Awaited;
+            }
+            *end -= 1;
+        }
+        AcknowledgementStatus::Unknown
+    }
+}
+
+/// Whether a peer has acknowledged one sender's messages.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum AcknowledgementStatus {
+    Complete,
+    Awaited,
+    /// More segments have to be examined.
+    Unknown,
+}

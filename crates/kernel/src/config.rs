@@ -1,0 +1,74 @@
+//! Tunable limits of one kernel. None of them affects a guarantee.
+
+use std::time::Duration;
+
+use vatwork_types::engine::ExecutionLimits;
+
+#[derive(Clone, Debug)]
+pub struct KernelConfig {
+    pub execution_limits: ExecutionLimits,
+    /// Most inbox events in one slice. Test drivers set 1 to step through deliveries.
+    pub max_slice_event_count: usize,
+    /// Most deliveries that stay in progress across slices. A further one restarts later.
+    pub max_yielded_execution_count: usize,
+    /// Approximate bound of each table's cache.
+    pub table_cache_bytes: usize,
+    /// Deliveries and ingress pause while more than this waits for replication.
+    pub max_unapplied_bytes: usize,
+
+    /// How long writes that no output depends on wait for a commit to share.
+    pub lazy_commit_delay: Duration,
+    /// How long acknowledgements and decrements wait for a frame to share.
+    pub lazy_frame_delay: Duration,
+    /// When unacknowledged channel data is sent again. Must exceed `lazy_frame_delay`.
+    pub retransmit_timeout: Duration,
+
+    /// Client commands are refused while their target has this many queued events.
+    pub max_component_queue_length: u64,
+    /// Client commands to a busy component are refused while the shard has this many queued
+    /// events, and commands to another shard while its channel has this many unacknowledged items.
+    pub max_shard_queue_length: u64,
+    /// Quota: the messages that one sender can queue at one component before it is throttled.
+    pub sender_queue_quota: u64,
+    /// How long a sender pauses for each message above its quota. Zero disables throttling.
+    pub throttle_delay: Duration,
+
+    /// Whether upgrade rejections, and calls made in response to a rejection, yield to other work.
+    pub deprioritizes_retries: bool,
+    /// Longest delay of a repeatedly retried call's rejection. Zero disables back-off.
+    pub max_rejection_backoff: Duration,
+    /// Floor and ceiling of the sweeper's rejections per second.
+    pub min_rejection_rate: u64,
+    pub max_rejection_rate: u64,
+    /// The queue delay of an upgraded component at which its rejections slow to the floor.
+    pub max_retry_queue_delay: Duration,
+    /// Floor and ceiling of the rows that the sweeper frees per second.
+    pub min_cleanup_rate: u64,
+    pub max_cleanup_rate: u64,
+}
+
+impl Default for KernelConfig {
+    fn default() -> Self {
+        Self {
+            execution_limits: ExecutionLimits::default(),
+            max_slice_event_count: usize::MAX,
+            max_yielded_execution_count: 8,
+            table_cache_bytes: 4 << 20,
+            max_unapplied_bytes: 32 << 20,
+            lazy_commit_delay: Duration::from_millis(50),
+            lazy_frame_delay: Duration::from_millis(100),
+            retransmit_timeout: Duration::from_millis(400),
+            max_component_queue_length: 16_384,
+            max_shard_queue_length: 65_536,
+            sender_queue_quota: 4096,
+            throttle_delay: Duration::from_micros(500),
+            deprioritizes_retries: true,
+            max_rejection_backoff: Duration::from_secs(1),
+            min_rejection_rate: 2_000,
+            max_rejection_rate: 100_000,
+            max_retry_queue_delay: Duration::from_millis(20),
+            min_cleanup_rate: 50_000,
+            max_cleanup_rate: 200_000,
+        }
+    }
+}

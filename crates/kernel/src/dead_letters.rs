@@ -1,0 +1,113 @@
+//! One-way messages and notifications that could not be delivered. They keep their reference counts
+//! until an `Admin` redelivers or discards them.
+
+use vatwork_abi::{
+    ModuleHash, Reason, Value, codec::decode_value, limits::MAX_TEXT_BYTES, services::ServiceError,
+};
+use vatwork_types::inspect::DeadLetter;
+
+use crate::{
+    Kernel,
+    identity::{HolderId, Sender},
+    storage::{
+        rows::{Component, Event, Lane, Status, StoredDeadLetter},
+        schema::{ComponentKey, DeadLetterKey},
+    },
+    transaction::get_schema_name,
+};
+
+pub fn truncate_text(mut text: String) -> String {
+    text.truncate(text.floor_char_boundary(MAX_TEXT_BYTES));
+    text
+}
+
+/// Describes `reason` for an operator.
+pub fn describe_reason<N>(reason: &Reason<N>) -> String {
+    let detail = match reason {
+        Reason::Failed { error } => {
+            match decode_value(&Value { body: error.body.clone(), slots: Vec::new() }) {
+                Ok(serde_json::Value::String(text)) => text,
+                Ok(json) => json.to_string(),
+                Err(_) => "an application error that has no JSON form".to_owned(),
+            }
+        }
+        Reason::Trapped { message } | Reason::InvalidArguments { message } => message.clone(),
+        Reason::NoSuchMethod { kind, method } => format!("kind={kind:?} method={method:?}"),
+        Reason::Upgraded { incarnation, .. } | Reason::Abandoned { incarnation, .. } => {
+            format!("incarnation={incarnation}")
+        }
+        _ => return reason.get_kind_name().to_owned(),
+    };
+    truncate_text(format!("{}: {detail}", reason.get_kind_name()))
+}
+
+impl Kernel {
+    pub(crate) fn record_dead_letter<N>(
+        &mut self,
+        component: HolderId,
+        event: Event,
+        reason: &Reason<N>,
+    ) {
+        if component == HolderId::KERNEL {
+            self.store.get_slot(ComponentKey(component)).get_or_insert_with(|| {
+                let reason = "holds the dead letters that belong to no component".to_owned();
+                let status = Status::Terminated { reason, has_proof: true };
+                Component::new(status, ModuleHash([0; 32]), Default::default())
+            });
+        }
+        let (entry_point, trace) = match &event {
+            Event::Message(message) => (message.method.clone(), message.trace),
+            Event::Notification { watcher, .. } => {
+                let schemas = self.store.get_component(component).schemas.clone();
+                let watcher = self.get_watcher_mut(component, *watcher);
+                (get_schema_name(&schemas, watcher.handler).to_owned(), watcher.trace)
+            }
+            Event::Migration(_) => unreachable!("a failed migration answers its requester"),
+        };
+        let usage = self.store.get_usage_mut(component);
+        usage.dead_letter_count += 1;
+        usage.last_dead_letter_sequence += 1;
+        let (sequence, unix_time_us) = (usage.last_dead_letter_sequence, self.now.unix_us);
+        let cause = describe_reason(reason);
+        let summary = DeadLetter { sequence, unix_time_us, trace, entry_point, cause };
+        self.store.insert(DeadLetterKey(component, sequence), StoredDeadLetter { summary, event });
+    }
+
+    /// Sends the dead letter again, as a new message from `requester`.
+    pub(crate) fn redeliver_dead_letter(
+        &mut self,
+        component: HolderId,
+        sequence: u64,
+        requester: Sender,
+    ) -> Result<(), ServiceError> {
+        match self.take_dead_letter(component, sequence)? {
+            Event::Message(mut message) => {
+                message.sender = requester;
+                self.send_message(message);
+            }
+            event => self.push_event(component, Lane::Notifications, event),
+        }
+        Ok(())
+    }
+
+    pub(crate) fn discard_dead_letter(
+        &mut self,
+        component: HolderId,
+        sequence: u64,
+    ) -> Result<(), ServiceError> {
+        let event = self.take_dead_letter(component, sequence)?;
+        self.release_event(component, event);
+        Ok(())
+    }
+
+    fn take_dead_letter(
+        &mut self,
+        component: HolderId,
+        sequence: u64,
+    ) -> Result<Event, ServiceError> {
+        let letter = self.store.remove(DeadLetterKey(component, sequence));
+        let letter = letter.ok_or(ServiceError::UnknownDeadLetter { sequence })?;
+        self.store.get_usage_mut(component).dead_letter_count -= 1;
+        Ok(letter.event)
+    }
+}

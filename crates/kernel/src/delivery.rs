@@ -1,0 +1,238 @@
+//! Runs the event at the head of a lane as one transaction, and acts on how it ends.
+
+use std::{rc::Rc, task::Poll, time::Duration};
+
+use vatwork_abi::{self as abi, LocalName, Reason, Rejection, TrapPolicy};
+use vatwork_types::engine::{Execution, ExecutionStatus, GuestModule};
+
+use crate::{
+    Kernel,
+    dead_letters::{describe_reason, truncate_text},
+    identity::{HolderId, Identity},
+    lifecycle::upgrade::StartPlan,
+    storage::{
+        encode,
+        rows::{Event, Lane, Status},
+        schema::WatcherKey,
+    },
+    transaction::{MigrationTarget, Scope, Transaction, Version},
+};
+
+const DELIVERY_COST_NS: u64 = 3000;
+const FUEL_PER_NS: u64 = 2;
+pub const SETTLEMENT_BUDGET_NS: u64 = 200_000;
+/// When a delivery that found no room to yield starts again.
+const RESTART_DELAY: Duration = Duration::from_millis(20);
+
+/// What a delivery's result is used for.
+pub enum Purpose {
+    /// A message or a notification.
+    Event,
+    Start(Box<StartPlan>),
+    Migration(Box<MigrationTarget>),
+}
+
+/// A delivery in progress. Dropping it has no effect, except that its names stay used.
+pub struct ActiveDelivery {
+    execution: Box<dyn Execution>,
+    transaction: Transaction,
+    lane: Lane,
+    pub purpose: Purpose,
+}
+
+impl Kernel {
+    pub(crate) fn run_deliveries(&mut self, budget_ns: u64) {
+        let cost_limit = self.store.get_cost_ns() + budget_ns;
+        let mut turns = 0..self.config.max_slice_event_count;
+        while self.store.get_cost_ns() < cost_limit
+            && turns.next().is_some()
+            && self.unmeasured_pause.is_none()
+            && let Some(component) = self.scheduler.select_component()
+        {
+            if let Some(delivery) = self.executions.remove(&component) {
+                self.scheduler.update_holds(component, |holds| holds.is_executing = false);
+                // The slice ends, so that postponed garbage is freed before the next delivery.
+                return self.resume_delivery(component, delivery);
+            }
+            let initial_cost = self.store.get_cost_ns();
+            self.store.add_cost(DELIVERY_COST_NS);
+            match self.scheduler.select_lane(component) {
+                Lane::Admin => self.run_admin_request(component),
+                lane => self.dispatch_event(component, lane),
+            }
+            self.sweeper.record_delivery_cost(self.store.get_cost_ns() - initial_cost);
+            self.run_settlements(SETTLEMENT_BUDGET_NS);
+        }
+    }
+
+    fn dispatch_event(&mut self, component: HolderId, lane: Lane) {
+        let row = self.store.get_component(component);
+        let (module, incarnation, schemas) = (row.module, row.incarnation, row.schemas.clone());
+        let lane = row.trapped_lane.unwrap_or(lane);
+        match row.status {
+            Status::Running => {}
+            Status::Terminated { has_proof: true, .. } => {
+                let proof = Identity::Proof(component.to_component(self.shard));
+                return self.reject_event(component, lane, Reason::Terminated { proof }.into());
+            }
+            _ => return self.scheduler.block_lane(component, lane),
+        }
+        if let Some(pause_end) = self.backpressure.check_pause(component, self.now.monotonic) {
+            self.scheduler.schedule_wake(component, pause_end);
+            return self.scheduler.block_lane(component, lane);
+        }
+        match self.load_module(module, component) {
+            Poll::Pending => self.scheduler.block_lane(component, lane),
+            Poll::Ready(Err(error)) => self.suspend_after_trap(component, error.to_string()),
+            Poll::Ready(Ok(module)) => {
+                let manifest = module.get_manifest().clone();
+                let version = Version { incarnation, manifest, schemas };
+                let lane = self.select_causal_lane(component, lane);
+                self.deliver_event(component, lane, &module, version);
+            }
+        }
+    }
+
+    fn deliver_event(
+        &mut self,
+        component: HolderId,
+        lane: Lane,
+        module: &Rc<dyn GuestModule>,
+        version: Version,
+    ) {
+        let mut transaction = self.begin_transaction(component, version);
+        let event = match *self.store.peek_event(component, lane) {
+            Event::Migration(_) => return self.run_migration_step(component, module, transaction),
+            Event::Message(_) => self.open_scope(&mut transaction).import_message(lane),
+            Event::Notification { watcher, .. } => {
+                if self.is_watcher_cancelled(component, watcher) {
+                    self.pop_event(component, lane);
+                    return;
+                }
+                let max_bytes = self.config.execution_limits.memory_bytes;
+                self.open_scope(&mut transaction).import_notification(watcher, max_bytes)
+            }
+        };
+        match event {
+            Ok(event) => self.start_delivery(module, transaction, event, lane, Purpose::Event),
+            Err(reason) => self.reject_event(component, lane, reason.into()),
+        }
+    }
+
+    fn is_watcher_cancelled(&mut self, component: HolderId, watcher: LocalName) -> bool {
+        self.store.get(WatcherKey(component, watcher)).is_none()
+    }
+
+    pub(crate) fn begin_transaction(&self, component: HolderId, version: Version) -> Transaction {
+        Transaction::new(component.to_component(self.shard), version, self.now.unix_us)
+    }
+
+    pub(crate) fn open_scope<'a>(&'a mut self, transaction: &'a mut Transaction) -> Scope<'a> {
+        Scope::new(transaction, &mut self.store, &mut self.names)
+    }
+
+    pub(crate) fn start_delivery(
+        &mut self,
+        module: &Rc<dyn GuestModule>,
+        transaction: Transaction,
+        event: abi::Event,
+        lane: Lane,
+        purpose: Purpose,
+    ) {
+        let input = encode(&transaction.describe_delivery(event));
+        self.store.add_cost(input.len() as u64);
+        let execution = module.begin_execution(input, self.config.execution_limits);
+        let component = transaction.get_holder();
+        self.resume_delivery(component, ActiveDelivery { execution, transaction, lane, purpose });
+    }
+
+    fn resume_delivery(&mut self, component: HolderId, mut delivery: ActiveDelivery) {
+        let mut scope = self.open_scope(&mut delivery.transaction);
+        let (result, fuel_used) = match delivery.execution.resume(&mut scope) {
+            ExecutionStatus::Yielded => return self.park_delivery(component, delivery),
+            ExecutionStatus::Trapped { message } => (Err(message), 0),
+            ExecutionStatus::Finished { output, fuel_used } => {
+                (scope.stage_completion(&output, &delivery.purpose), fuel_used)
+            }
+        };
+        self.store.add_cost(fuel_used.min(self.config.execution_limits.slice_fuel) / FUEL_PER_NS);
+        let ActiveDelivery { transaction, lane, purpose, .. } = delivery;
+        let trap_policy = transaction.get_version().manifest.on_trap;
+        let result = match result {
+            Ok(None) => Ok(transaction),
+            Ok(Some(rejection)) => Err(rejection),
+            Err(message) => Err(Reason::Trapped { message: truncate_text(message) }.into()),
+        };
+        match purpose {
+            Purpose::Event => self.finish_event(component, lane, trap_policy, result),
+            Purpose::Start(plan) => self.finish_start(component, *plan, result),
+            Purpose::Migration(_) => self.finish_migration_step(component, result),
+        }
+    }
+
+    fn park_delivery(&mut self, component: HolderId, delivery: ActiveDelivery) {
+        self.store.add_cost(self.config.execution_limits.slice_fuel / FUEL_PER_NS);
+        if self.executions.len() < self.config.max_yielded_execution_count.max(1) {
+            self.scheduler.update_holds(component, |holds| holds.is_executing = true);
+            self.executions.insert(component, delivery);
+        } else {
+            self.scheduler.block_lane(component, delivery.lane);
+            self.scheduler.schedule_wake(component, self.now.monotonic + RESTART_DELAY);
+        }
+    }
+
+    fn finish_event(
+        &mut self,
+        component: HolderId,
+        lane: Lane,
+        trap_policy: TrapPolicy,
+        result: Result<Transaction, Rejection<Identity>>,
+    ) {
+        match self.store.peek_event(component, lane) {
+            Event::Message(message) => {
+                self.statistics.message_count += 1;
+                self.statistics.retry_count += u64::from(message.retry.length > 0);
+            }
+            _ => self.statistics.notification_count += 1,
+        }
+        let rejection = match result {
+            Ok(transaction) => {
+                let event = self.pop_event(component, lane);
+                self.commit_transaction(transaction);
+                return self.release_event(component, event);
+            }
+            Err(rejection) => rejection,
+        };
+        if let Reason::Trapped { .. } = rejection.reason {
+            self.statistics.trap_count += 1;
+            self.store.get_usage_mut(component).trap_count += 1;
+            if trap_policy == TrapPolicy::Suspend {
+                self.store.get_component_mut(component).trapped_lane = Some(lane);
+                return self.suspend_after_trap(component, describe_reason(&rejection.reason));
+            }
+        }
+        self.reject_event(component, lane, rejection);
+    }
+
+    fn suspend_after_trap(&mut self, component: HolderId, reason: String) {
+        let status = Status::Suspended { reason, is_caused_by_trap: true };
+        self.store.get_component_mut(component).status = status;
+    }
+
+    /// Consumes the head of `lane` without any effect of the guest. `rejection` has no counts.
+    pub(crate) fn reject_event(
+        &mut self,
+        component: HolderId,
+        lane: Lane,
+        rejection: Rejection<Identity>,
+    ) {
+        match self.pop_event(component, lane) {
+            Event::Message(message) => self.reject_message(component, message, rejection),
+            Event::Migration(migration) => self.fail_migration(&migration, &rejection.reason),
+            // The sweeper removes a terminated component's watchers.
+            Event::Notification { .. } if matches!(rejection.reason, Reason::Terminated { .. }) => {
+            }
+            event => self.record_dead_letter(component, event, &rejection.reason),
+        }
+    }
+}

@@ -1,0 +1,80 @@
+//! The wire format of channels: a version byte, then a [`Frame`] in postcard.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use vatwork_abi::Outcome;
+
+use crate::{
+    identity::{HolderId, Identity, Message, PromiseId, iter_outcome_slots},
+    storage::encode,
+};
+
+const FRAME_VERSION: u8 = 1;
+
+/// What one shard tells another, exactly once and in order.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Item {
+    Message(Box<Message>),
+    /// An outcome, from a resolver to the promise's record or from the record to a proxy.
+    Settle(PromiseId, Outcome<Identity>),
+    Subscribe(PromiseId),
+    /// Ends one count that the receiver keeps on the sender's behalf.
+    Decrement(Identity),
+}
+
+impl Item {
+    /// The identities that the sending shard keeps counting on the receiver's behalf.
+    pub fn iter_slots(&self) -> impl Iterator<Item = &Identity> {
+        let (arguments, outcome) = match self {
+            Self::Message(message) => (&message.arguments.slots[..], None),
+            Self::Settle(_, outcome) => (&[][..], Some(outcome)),
+            Self::Subscribe(_) | Self::Decrement(_) => (&[][..], None),
+        };
+        arguments.iter().chain(outcome.into_iter().flat_map(iter_outcome_slots))
+    }
+}
+
+/// Decodes the payload of a segment.
+pub fn decode_items(mut payload: &[u8]) -> postcard::Result<Vec<Item>> {
+    let mut items = Vec::new();
+    while !payload.is_empty() {
+        let item;
+        (item, payload) = postcard::take_from_bytes(payload)?;
+        items.push(item);
+    }
+    Ok(items)
+}
+
+/// `P` is a segment's payload: owned when sending, borrowed when receiving.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Frame<P> {
+    /// Cumulative acknowledgement: the sender has committed every segment before this one.
+    pub next_inbound_sequence: u64,
+    pub signals: Signals,
+    /// The sequence number of `segments[0]`.
+    pub first_sequence: u64,
+    pub segments: Vec<P>,
+}
+
+/// Hints whose loss or repetition affects timing only.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Signals {
+    /// The sender discarded segments that arrived ahead of `next_inbound_sequence`.
+    pub has_gap: bool,
+    pub needs_prompt_ack: bool,
+    /// The sender of each message that arrived above its quota.
+    pub throttled_senders: Vec<HolderId>,
+}
+
+impl Frame<Bytes> {
+    pub fn to_bytes(&self) -> Bytes {
+        encode(&(FRAME_VERSION, self)).into()
+    }
+}
+
+impl<'a> Frame<&'a [u8]> {
+    /// Returns `None` for a malformed frame or an unknown version.
+    pub fn from_bytes(bytes: &'a [u8]) -> Option<Self> {
+        postcard::from_bytes(bytes.strip_prefix(&[FRAME_VERSION])?).ok()
+    }
+}

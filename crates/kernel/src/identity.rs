@@ -1,0 +1,270 @@
+//! System-wide identities, and the messages that carry them.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+use vatwork_abi::{Incarnation, LocalName, NameKind, Outcome, Rejection, Value};
+use vatwork_types::{ComponentId, Epoch, SessionId, ShardId, TraceId};
+
+use crate::names::get_root_name;
+
+/// The owner of a reference table, relative to its shard: a component or a session.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct HolderId {
+    pub is_session: bool,
+    pub epoch: u64,
+    pub counter: u64,
+}
+
+impl HolderId {
+    /// The pseudo-component that keeps the dead letters that belong to no component.
+    pub const KERNEL: Self = Self { is_session: false, epoch: 0, counter: 0 };
+
+    pub fn to_component(self, shard: ShardId) -> ComponentId {
+        ComponentId { shard, epoch: Epoch(self.epoch), counter: self.counter }
+    }
+
+    pub fn to_session(self, shard: ShardId) -> SessionId {
+        SessionId { shard, epoch: Epoch(self.epoch), counter: self.counter }
+    }
+}
+
+impl From<ComponentId> for HolderId {
+    fn from(component: ComponentId) -> Self {
+        Self { is_session: false, epoch: component.epoch.0, counter: component.counter }
+    }
+}
+
+impl From<SessionId> for HolderId {
+    fn from(session: SessionId) -> Self {
+        Self { is_session: true, epoch: session.epoch.0, counter: session.counter }
+    }
+}
+
+/// A component or session of any shard. Messages are ordered per sender.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Sender {
+    pub shard: ShardId,
+    pub holder: HolderId,
+}
+
+impl From<ComponentId> for Sender {
+    fn from(component: ComponentId) -> Self {
+        Self { shard: component.shard, holder: component.into() }
+    }
+}
+
+impl fmt::Display for Sender {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.holder.is_session {
+            true => self.holder.to_session(self.shard).fmt(formatter),
+            false => self.holder.to_component(self.shard).fmt(formatter),
+        }
+    }
+}
+
+/// An object is identified by its owner's local name for it, so exports need no reverse table.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ObjectId {
+    pub owner: ComponentId,
+    pub name: LocalName,
+}
+
+/// A promise. Its authoritative record is in `shard`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct PromiseId {
+    pub shard: ShardId,
+    /// A monitor's other fields are those of the monitored component. All monitors of one
+    /// component are therefore one promise, and each shard subscribes to it once.
+    pub is_monitor: bool,
+    pub epoch: u64,
+    pub counter: u64,
+}
+
+impl PromiseId {
+    pub fn from_monitored(component: ComponentId) -> Self {
+        let ComponentId { shard, epoch, counter } = component;
+        Self { shard, is_monitor: true, epoch: epoch.0, counter }
+    }
+
+    pub fn get_monitored(self) -> Option<ComponentId> {
+        let Self { shard, is_monitor, epoch, counter } = self;
+        is_monitor.then_some(ComponentId { shard, epoch: Epoch(epoch), counter })
+    }
+}
+
+impl fmt::Display for PromiseId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.get_monitored() {
+            Some(component) => write!(formatter, "monitor({component})"),
+            None => write!(formatter, "p{}.{}.{}", self.shard, self.epoch, self.counter),
+        }
+    }
+}
+
+/// The right to settle `promise`. It holds no reference count: a resolution of a promise that
+/// nobody holds is discarded, so an ordinary call causes no decrement.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Resolver {
+    pub promise: PromiseId,
+    /// The promise's creator, in `promise.shard`. For inspection only.
+    pub creator: HolderId,
+    pub role: ResolverRole,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum ResolverRole {
+    /// The result of a call, with the owner of the called reference.
+    Call,
+    /// The result of a call, handed to another component. `Terminated` is wrapped as a cause.
+    ForwardedCall,
+    /// Created by `CreatePromise`.
+    Explicit,
+}
+
+impl Resolver {
+    /// This resolver as another component receives it.
+    pub fn into_forwarded(self) -> Self {
+        match self.role {
+            ResolverRole::Call => Self { role: ResolverRole::ForwardedCall, ..self },
+            _ => self,
+        }
+    }
+}
+
+/// What a slot designates outside any reference table.
+///
+/// Ownership rule: each `Identity` in a kernel structure owns one reference count in its shard.
+/// Moving the structure moves the count; see [`crate::references`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Identity {
+    Object(ObjectId),
+    Promise(PromiseId),
+    Resolver(Resolver),
+    /// A resolver that no longer decides anything.
+    StaleResolver,
+    Component(ComponentId),
+    Proof(ComponentId),
+    Admin(ComponentId),
+    Spawner,
+}
+
+impl Identity {
+    pub fn from_root(owner: ComponentId) -> Self {
+        Self::Object(ObjectId { owner, name: get_root_name(owner.into()) })
+    }
+
+    pub fn get_name_kind(&self) -> NameKind {
+        match self {
+            Self::Object(_) | Self::Admin(_) | Self::Spawner => NameKind::Object,
+            Self::Promise(_) => NameKind::Promise,
+            Self::Resolver(_) | Self::StaleResolver => NameKind::Resolver,
+            Self::Component(_) => NameKind::Component,
+            Self::Proof(_) => NameKind::Proof,
+        }
+    }
+
+    /// The component that owns this object, or that this identity designates.
+    pub fn get_component(&self) -> Option<ComponentId> {
+        match *self {
+            Self::Object(ObjectId { owner: component, .. })
+            | Self::Admin(component)
+            | Self::Component(component)
+            | Self::Proof(component) => Some(component),
+            _ => None,
+        }
+    }
+
+    /// The promise that reports the termination of this object's component.
+    pub fn to_monitor(self) -> Result<PromiseId, String> {
+        let component = self.get_component().ok_or("the Spawner cannot be monitored")?;
+        Ok(PromiseId::from_monitored(component))
+    }
+
+    pub fn as_proof(&self) -> Option<ComponentId> {
+        if let Self::Proof(component) = self { Some(*component) } else { None }
+    }
+
+    pub fn as_promise(&self) -> Option<PromiseId> {
+        if let Self::Promise(promise) = self { Some(*promise) } else { None }
+    }
+}
+
+/// The chain of rejections that led to a call.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct RetryChain {
+    /// Consecutive rejections. 0 for a call that responds to none.
+    pub length: u8,
+    /// The highest incarnation among the chain's upgrade rejections.
+    pub incarnation: Incarnation,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Message {
+    pub sender: Sender,
+    pub target: Identity,
+    pub method: String,
+    pub arguments: Value<Identity>,
+    /// `None` for a one-way message.
+    pub reply: Option<Resolver>,
+    pub trace: TraceId,
+    /// Set if the message responds to a rejection.
+    pub retry: RetryChain,
+    /// How many target promises have forwarded this message.
+    pub forward_count: u8,
+    /// For a queued message that carries a proof: the end of its target's notification lane on
+    /// arrival. Those notifications may report the terminated component's last results.
+    pub preceding_notification_end: u64,
+}
+
+impl Message {
+    /// A one-way message.
+    pub fn new(
+        sender: Sender,
+        target: Identity,
+        method: String,
+        arguments: Value<Identity>,
+        trace: TraceId,
+    ) -> Self {
+        let (reply, retry, forward_count, preceding_notification_end) = Default::default();
+        Self {
+            sender,
+            target,
+            method,
+            arguments,
+            reply,
+            trace,
+            retry,
+            forward_count,
+            preceding_notification_end,
+        }
+    }
+
+    /// The terminated components whose proofs this message carries.
+    pub fn iter_proofs(&self) -> impl Iterator<Item = ComponentId> {
+        self.arguments.slots.iter().filter_map(Identity::as_proof)
+    }
+}
+
+/// Every slot of `outcome`.
+pub fn iter_outcome_slots<N>(outcome: &Outcome<N>) -> impl Iterator<Item = &N> {
+    let value_slots = outcome.iter().flat_map(|value| &value.slots);
+    value_slots.chain(outcome.as_ref().err().into_iter().flat_map(Rejection::iter_slots))
+}
+
+/// Translates every slot of `value`.
+pub fn map_value<N, M>(value: Value<N>, translate: impl FnMut(N) -> M) -> Value<M> {
+    Value { body: value.body, slots: value.slots.into_iter().map(translate).collect() }
+}
+
+/// Translates every slot of `outcome`.
+pub fn map_outcome<N, M>(outcome: Outcome<N>, mut translate: impl FnMut(N) -> M) -> Outcome<M> {
+    match outcome {
+        Ok(value) => Ok(map_value(value, translate)),
+        Err(rejection) => {
+            let Ok(rejection) =
+                rejection.try_map_slots(|slot| Ok::<_, std::convert::Infallible>(translate(slot)));
+            Err(rejection)
+        }
+    }
+}

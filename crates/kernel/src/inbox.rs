@@ -1,0 +1,145 @@
+//! The durable queues of events that await delivery. An event stays at the head of its lane until
+//! its delivery has ended, so a crash or a suspension loses nothing.
+
+use crate::{
+    Kernel,
+    identity::{HolderId, Message},
+    scheduler::LaneClass,
+    storage::{
+        Store,
+        rows::{Event, Lane, LaneBounds, push_index},
+        schema::{EventKey, LaneKey},
+    },
+};
+
+fn classify_lane(lane: Lane, bounds: &LaneBounds) -> Option<LaneClass> {
+    (!bounds.events.is_empty()).then_some(match lane {
+        Lane::Admin => LaneClass::Admin,
+        Lane::Notifications => LaneClass::Notifications,
+        Lane::Messages(_) if bounds.events.start < bounds.foreground_end => LaneClass::Messages,
+        Lane::Messages(_) | Lane::Rejections | Lane::Migrations => LaneClass::Background,
+    })
+}
+
+impl Store {
+    fn get_head_key(&mut self, component: HolderId, lane: Lane) -> EventKey {
+        let bounds = self.get(LaneKey(component, lane)).expect("lane is not empty");
+        EventKey(component, lane, bounds.events.start)
+    }
+
+    pub fn peek_event(&mut self, component: HolderId, lane: Lane) -> &Event {
+        let key = self.get_head_key(component, lane);
+        self.get(key).expect("lane is dense")
+    }
+
+    pub fn peek_event_mut(&mut self, component: HolderId, lane: Lane) -> &mut Event {
+        let key = self.get_head_key(component, lane);
+        self.get_mut(key).expect("lane is dense")
+    }
+
+    /// The head of the admin lane or of a sender's lane.
+    pub fn peek_message(&mut self, component: HolderId, lane: Lane) -> &Message {
+        match self.peek_event(component, lane) {
+            Event::Message(message) => message,
+            event => unreachable!("lane={lane:?} holds event={event:?}"),
+        }
+    }
+}
+
+impl Kernel {
+    pub(crate) fn load_lanes(&mut self) {
+        for LaneKey(component, lane) in self.store.load_table() {
+            let bounds = self.store.get(LaneKey(component, lane)).expect("lane was just loaded");
+            let length = (bounds.events.end - bounds.events.start) as i64;
+            self.scheduler.update_lane(
+                component,
+                lane,
+                (None, classify_lane(lane, bounds)),
+                length,
+            );
+        }
+    }
+
+    pub(crate) fn push_event(&mut self, component: HolderId, lane: Lane, event: Event) {
+        let message = if let Event::Message(message) = &event { Some(message) } else { None };
+        let is_retry = message.is_some_and(|message| message.retry.length > 0);
+        let bounds = self.store.get_slot(LaneKey(component, lane)).get_or_insert_default();
+        let old_class = classify_lane(lane, bounds);
+        let index = push_index(&mut bounds.events);
+        if !(is_retry && self.config.deprioritizes_retries) {
+            bounds.foreground_end = index + 1;
+        }
+        self.scheduler.update_lane(component, lane, (old_class, classify_lane(lane, bounds)), 1);
+        let lane_length = index + 1 - bounds.events.start;
+        if let Some(message) = message {
+            self.enforce_sender_quota(component, message.sender, lane_length);
+        }
+        self.store.insert(EventKey(component, lane, index), event);
+    }
+
+    pub(crate) fn pop_event(&mut self, component: HolderId, lane: Lane) -> Event {
+        if self.store.get_component(component).trapped_lane == Some(lane) {
+            self.store.get_component_mut(component).trapped_lane = None;
+        }
+        let bounds = self.store.get_mut(LaneKey(component, lane)).expect("lane is not empty");
+        let old_class = classify_lane(lane, bounds);
+        let index = bounds.events.next().expect("stored lane is not empty");
+        let new_class = classify_lane(lane, bounds);
+        self.scheduler.update_lane(component, lane, (old_class, new_class), -1);
+        if new_class.is_none() {
+            self.store.delete(LaneKey(component, lane));
+        }
+        self.store.remove(EventKey(component, lane, index)).expect("lane is dense")
+    }
+
+    pub(crate) fn pop_message(&mut self, component: HolderId, lane: Lane) -> Box<Message> {
+        match self.pop_event(component, lane) {
+            Event::Message(message) => message,
+            event => unreachable!("lane={lane:?} holds event={event:?}"),
+        }
+    }
+
+    /// Ends the counts of a consumed event.
+    pub(crate) fn release_event(&mut self, component: HolderId, event: Event) {
+        match event {
+            Event::Message(message) => self.release_message(&message),
+            Event::Notification { watcher, .. } => self.remove_watcher(component, watcher),
+            Event::Migration(_) => {}
+        }
+    }
+
+    /// Returns the lane to serve instead of `lane`, so that a termination proof never overtakes the
+    /// terminated component's messages and results.
+    pub(crate) fn select_causal_lane(&mut self, component: HolderId, mut lane: Lane) -> Lane {
+        let (mut visited, mut notification_waiter) = (Vec::new(), None);
+        while let Some(preceding_lane) = self.find_preceding_lane(component, lane) {
+            if preceding_lane == Lane::Notifications {
+                notification_waiter = Some(lane);
+            }
+            if visited.contains(&preceding_lane) {
+                // Indexes restart in an emptied lane, so a wait for notifications can be spurious.
+                return notification_waiter.unwrap_or(lane);
+            }
+            visited.push(std::mem::replace(&mut lane, preceding_lane));
+        }
+        lane
+    }
+
+    /// Finds a lane whose head must be delivered before the head of `lane`.
+    fn find_preceding_lane(&mut self, component: HolderId, lane: Lane) -> Option<Lane> {
+        let (proofs, notification_end) = match self.store.peek_event(component, lane) {
+            Event::Message(message) => {
+                (message.iter_proofs().collect(), message.preceding_notification_end)
+            }
+            Event::Notification { proofs, .. } => (proofs.clone(), 0),
+            Event::Migration(_) => return None,
+        };
+        if proofs.is_empty() {
+            return None;
+        }
+        let senders = proofs.into_iter().map(|sender| (Lane::Messages(sender.into()), u64::MAX));
+        senders.chain([(Lane::Notifications, notification_end)]).find_map(|(lane, end)| {
+            (self.store.get(LaneKey(component, lane))?.events.start < end).then_some(lane)
+        })
+    }
+}

@@ -1,0 +1,234 @@
+//! Answers operators' queries. Each answer reads one bounded page.
+
+use std::collections::BTreeMap;
+
+use vatwork_abi::{Incarnation, LocalName, NameKind};
+use vatwork_types::{
+    ComponentId,
+    inspect::{
+        AwaitedPromise, ComponentDetails, ComponentStatus, ComponentSummary, DecidedPromise, Query,
+        Report, TableSizes, TransientHolders, WatcherSummary,
+    },
+    request::RequestError,
+};
+
+use crate::{
+    Kernel,
+    identity::{HolderId, Sender},
+    names::get_lifetime,
+    storage::{
+        Key, KeyPart, KeyRange,
+        rows::{Component, Referent, Status},
+        schema::{
+            ComponentKey, DeadLetterKey, EntryKey, HistoryKey, ImportNameKey, LogKey, ManifestKey,
+            WatcherKey,
+        },
+    },
+    transaction::get_schema_name,
+};
+
+const MAX_PAGE_LENGTH: usize = 1024;
+
+impl Kernel {
+    pub(crate) fn answer_query(&mut self, query: Query) -> Result<Report, RequestError> {
+        Ok(match query {
+            Query::Statistics => Report::Statistics(self.get_statistics()),
+            Query::Components { after, limit } => {
+                Report::Components(self.list_components(after, limit))
+            }
+            Query::Component { component } => {
+                Report::Component(Box::new(self.describe_component(component)?))
+            }
+            Query::Logs { component, after, limit } => {
+                let holder = self.require_component(component)?;
+                let page = self.read_page(holder, after.map(|after| LogKey(holder, after)), limit);
+                Report::Logs(page.into_iter().map(|(_, record)| record).collect())
+            }
+            Query::DeadLetters { component, after, limit } => {
+                let holder = self.require_component(component)?;
+                let page =
+                    self.read_page(holder, after.map(|after| DeadLetterKey(holder, after)), limit);
+                Report::DeadLetters(page.into_iter().map(|(_, letter)| letter.summary).collect())
+            }
+            Query::DecidedPromises { component, after, limit } => {
+                let holder = self.require_component(component)?;
+                Report::DecidedPromises(self.list_decided_promises(holder, after, limit))
+            }
+            Query::Watchers { component, after, limit } => {
+                let holder = self.require_component(component)?;
+                Report::Watchers(self.list_watchers(holder, after, limit))
+            }
+            Query::TransientHolders { owner, incarnation, cursor } => {
+                Report::TransientHolders(self.list_transient_holders(owner, incarnation, cursor))
+            }
+        })
+    }
+
+    pub(crate) fn require_component(
+        &mut self,
+        component: ComponentId,
+    ) -> Result<HolderId, RequestError> {
+        match self.store.find_component(component.into()) {
+            Some(_) if component.shard == self.shard => Ok(component.into()),
+            _ => Err(RequestError::NotFound {
+                message: format!("component={component} does not exist in shard={}", self.shard),
+            }),
+        }
+    }
+
+    fn read_page<K: Key>(
+        &mut self,
+        prefix: impl KeyPart,
+        after: Option<K>,
+        limit: u32,
+    ) -> Vec<(K, K::Row)> {
+        let mut range = KeyRange::from_prefix::<K>(prefix);
+        if let Some(after) = after {
+            range.skip_through(&after.to_bytes());
+        }
+        self.store.scan_page(&mut range, MAX_PAGE_LENGTH.min(limit as usize))
+    }
+
+    fn list_components(&mut self, after: Option<ComponentId>, limit: u32) -> Vec<ComponentSummary> {
+        let mut after = ComponentKey(after.map_or(HolderId::KERNEL, HolderId::from));
+        loop {
+            let page = self.read_page((), Some(after), limit);
+            let Some((last_key, _)) = page.last() else { return Vec::new() };
+            after = last_key.clone();
+            let summaries: Vec<_> = page
+                .into_iter()
+                .filter_map(|(key, row)| self.summarize_component(key.0, row))
+                .collect();
+            if !summaries.is_empty() {
+                return summaries;
+            }
+        }
+    }
+
+    /// Returns `None` for a component whose spawn has not committed.
+    fn summarize_component(
+        &mut self,
+        holder: HolderId,
+        row: Component,
+    ) -> Option<ComponentSummary> {
+        let status = match row.status {
+            Status::Spawning => return None,
+            Status::Running => ComponentStatus::Running,
+            Status::Suspended { reason, .. } => ComponentStatus::Suspended { reason },
+            Status::Terminated { reason, .. } => ComponentStatus::Terminated { reason },
+        };
+        let usage = self.store.get_usage(holder);
+        let (pending_rejection_count, pending_cleanup_count) = self.count_unswept_rows(holder);
+        Some(ComponentSummary {
+            component: holder.to_component(self.shard),
+            module: row.module,
+            incarnation: row.incarnation,
+            status,
+            labels: row.labels,
+            queued_event_count: self.scheduler.get_queue_length(holder),
+            trap_count: usage.trap_count,
+            dead_letter_count: usage.dead_letter_count,
+            pending_rejection_count,
+            pending_cleanup_count,
+        })
+    }
+
+    fn describe_component(
+        &mut self,
+        component: ComponentId,
+    ) -> Result<ComponentDetails, RequestError> {
+        let holder = self.require_component(component)?;
+        let row = self.store.get_component(holder).clone();
+        let manifest = self.store.get(ManifestKey(row.module)).cloned();
+        let Some((summary, manifest)) = self.summarize_component(holder, row).zip(manifest) else {
+            return Err(RequestError::NotFound {
+                message: format!("component={component} has no module"),
+            });
+        };
+        let history = self.store.get(HistoryKey(holder)).cloned().unwrap_or_default();
+        let counts = self.store.get_usage(holder).live;
+        let tables = TableSizes {
+            durable_object_count: counts.durable_objects,
+            transient_object_count: counts.transient_objects,
+            import_count: counts.imports,
+            collection_entry_count: counts.durable_elements + counts.transient_elements,
+            decided_promise_count: counts.durable_resolvers + counts.transient_resolvers,
+            watcher_count: counts.watchers,
+            timer_count: counts.timers,
+        };
+        Ok(ComponentDetails { summary, manifest, history, tables })
+    }
+
+    fn list_decided_promises(
+        &mut self,
+        holder: HolderId,
+        after: Option<LocalName>,
+        limit: u32,
+    ) -> Vec<DecidedPromise> {
+        let after = after.map(|name| EntryKey(holder, name));
+        let page = self.read_page((holder, NameKind::Resolver), after, limit).into_iter();
+        page.filter_map(|(EntryKey(_, name), entry)| {
+            let Referent::Resolver(held) = entry.referent else { return None };
+            let promise = held.resolver.promise;
+            Some(DecidedPromise {
+                resolver: name,
+                promise: promise.to_string(),
+                creator: Sender { shard: promise.shard, holder: held.resolver.creator }.to_string(),
+                incarnation: get_lifetime(name),
+                is_durable: held.is_durable,
+            })
+        })
+        .collect()
+    }
+
+    fn list_watchers(
+        &mut self,
+        holder: HolderId,
+        after: Option<LocalName>,
+        limit: u32,
+    ) -> Vec<WatcherSummary> {
+        let schemas = self.store.get_component(holder).schemas.clone();
+        let (mut summaries, mut promise_count) = (Vec::new(), 0);
+        for (key, watcher) in
+            self.read_page(holder, after.map(|name| WatcherKey(holder, name)), limit)
+        {
+            let promises = watcher.subscriptions.iter().map(|subscription| {
+                let row = self.store.get_promise(subscription.promise);
+                let promise = subscription.promise.to_string();
+                AwaitedPromise { promise, callee: row.callee, is_settled: row.outcome.is_some() }
+            });
+            summaries.push(WatcherSummary {
+                watcher: key.1,
+                handler: get_schema_name(&schemas, watcher.handler).to_owned(),
+                trace: watcher.trace,
+                due_unix_us: watcher.alarm_unix_us,
+                promises: promises.collect(),
+            });
+            promise_count += watcher.subscriptions.len();
+            if promise_count >= MAX_PAGE_LENGTH {
+                break;
+            }
+        }
+        summaries
+    }
+
+    fn list_transient_holders(
+        &mut self,
+        owner: ComponentId,
+        incarnation: Incarnation,
+        cursor: Option<Vec<u8>>,
+    ) -> TransientHolders {
+        let mut range = KeyRange::from_object_imports(owner, incarnation);
+        range.start = range.start.max(cursor.unwrap_or_default());
+        let mut reference_counts = BTreeMap::<HolderId, u64>::new();
+        for (ImportNameKey(_, holder), _) in self.store.scan_page(&mut range, 4 * MAX_PAGE_LENGTH) {
+            *reference_counts.entry(holder).or_default() += 1;
+        }
+        let name_holder =
+            |(holder, count)| (Sender { shard: self.shard, holder }.to_string(), count);
+        TransientHolders {
+            reference_counts: reference_counts.into_iter().map(name_holder).collect(),
+            cursor: (!range.is_empty()).then_some(range.start),
+        }
+    }
+}

@@ -1,0 +1,347 @@
+//! The kernel's state and entry points.
+
+use std::{collections::VecDeque, rc::Rc};
+
+use bytes::Bytes;
+use rustc_hash::FxHashMap;
+use vatwork_abi::ModuleHash;
+use vatwork_types::{
+    MonotonicTime, Now, ShardId,
+    engine::Engine,
+    inspect::ShardStatistics,
+    request::{Principal, ReplyAddress, Response, ShardRequest},
+    state::StateReader,
+    state_machine::{Batch, LeaderStateMachine, Output},
+};
+
+use crate::{
+    KernelConfig,
+    alarms::AlarmIndex,
+    backpressure::Backpressure,
+    channels::Channels,
+    delivery::ActiveDelivery,
+    identity::HolderId,
+    lifecycle::{modules::Modules, spawn::ShardDirectory, sweeper::Sweeper},
+    names::NameAllocator,
+    scheduler::Scheduler,
+    session::{OVERLOADED, SessionActivity},
+    storage::{
+        Store,
+        schema::{HeaderKey, SCHEMA_VERSION},
+    },
+};
+
+/// Estimated CPU time of one slice's deliveries, and of each other kind of work in it.
+const DELIVERY_BUDGET_NS: u64 = 800_000;
+const TASK_BUDGET_NS: u64 = 300_000;
+/// Writes that no output depends on are committed at once above this size.
+const MAX_LAZY_BYTES: usize = 64 << 10;
+const MAX_EARLY_INPUT_COUNT: usize = 16_384;
+
+/// An input that arrived before the first epoch was committed.
+enum EarlyInput {
+    Request(ReplyAddress, Principal, ShardRequest),
+    Frame(ShardId, Bytes),
+}
+
+/// The leader logic of one shard. See [`LeaderStateMachine`] for how to drive it.
+pub struct Kernel {
+    pub(crate) shard: ShardId,
+    pub(crate) config: KernelConfig,
+    pub(crate) engine: Rc<dyn Engine>,
+    pub(crate) now: Now,
+    /// When this leader took over.
+    pub(crate) start_time: MonotonicTime,
+    pub(crate) store: Store,
+    pub(crate) names: NameAllocator,
+
+    pub(crate) alarms: AlarmIndex,
+    pub(crate) backpressure: Backpressure,
+    pub(crate) channels: Channels,
+    pub(crate) directory: ShardDirectory,
+    /// Deliveries that have yielded.
+    pub(crate) executions: FxHashMap<HolderId, ActiveDelivery>,
+    pub(crate) modules: Modules,
+    pub(crate) scheduler: Scheduler,
+    pub(crate) sessions: FxHashMap<HolderId, SessionActivity>,
+    pub(crate) sweeper: Sweeper,
+    /// The lengths of the two task queues.
+    pub(crate) garbage_count: u64,
+    pub(crate) settlement_count: u64,
+    /// The previous slice left foreground deliveries waiting.
+    pub(crate) is_foreground_backlogged: bool,
+    pub(crate) statistics: ShardStatistics,
+    /// A component that was just upgraded, and when its pause began. The next clock reading ends it.
+    pub(crate) unmeasured_pause: Option<(HolderId, MonotonicTime)>,
+
+    /// The number and outputs of the unsealed batch. `None` is a withdrawn output.
+    pub(crate) batch_number: u64,
+    pub(crate) outputs: Vec<Option<Output>>,
+    /// The unsealed batch is to be committed even if it has no outputs.
+    pub(crate) is_commit_due: bool,
+    commit_deadline: Option<MonotonicTime>,
+    generation: u32,
+    /// The batch that holds an epoch not yet in use.
+    epoch_batch_number: Option<u64>,
+    early_inputs: VecDeque<EarlyInput>,
+}
+
+impl Kernel {
+    /// `reader` must show every committed write. `seed` varies the placement of new components.
+    pub fn new(
+        shard: ShardId,
+        generation: u32,
+        config: KernelConfig,
+        reader: Box<dyn StateReader>,
+        engine: Rc<dyn Engine>,
+        seed: u64,
+        now: Now,
+    ) -> Self {
+        let mut store = Store::new(reader);
+        let is_new = store.load_table::<HeaderKey>().is_empty();
+        let header = store.get_header_mut();
+        assert!(
+            is_new || header.schema_version == SCHEMA_VERSION,
+            "shard={shard} has schema_version={}, but this build reads {SCHEMA_VERSION}",
+            header.schema_version
+        );
+        header.schema_version = SCHEMA_VERSION;
+        let mut kernel = Self {
+            garbage_count: header.garbage.end - header.garbage.start,
+            settlement_count: header.settlements.end - header.settlements.start,
+            shard,
+            config,
+            engine,
+            now,
+            start_time: now.monotonic,
+            is_foreground_backlogged: false,
+            store,
+            names: NameAllocator::default(),
+            alarms: AlarmIndex::default(),
+            backpressure: Backpressure::default(),
+            channels: Channels::default(),
+            directory: ShardDirectory::new(seed),
+            executions: FxHashMap::default(),
+            modules: Modules::default(),
+            scheduler: Scheduler::default(),
+            sessions: FxHashMap::default(),
+            sweeper: Sweeper::default(),
+            statistics: ShardStatistics::default(),
+            unmeasured_pause: None,
+            batch_number: 1,
+            outputs: Vec::new(),
+            is_commit_due: false,
+            commit_deadline: Some(now.monotonic),
+            generation,
+            epoch_batch_number: None,
+            early_inputs: VecDeque::new(),
+        };
+        kernel.propose_epoch();
+        kernel.load_lanes();
+        kernel.load_channels();
+        kernel.load_sweeps();
+        kernel.load_module_uses();
+        kernel
+    }
+
+    pub fn handle_request(
+        &mut self,
+        now: Now,
+        reply_to: ReplyAddress,
+        principal: Principal,
+        request: ShardRequest,
+    ) {
+        self.set_time(now);
+        if self.is_serving() {
+            self.serve_request(reply_to, principal, request);
+        } else if self.early_inputs.len() < MAX_EARLY_INPUT_COUNT {
+            self.early_inputs.push_back(EarlyInput::Request(reply_to, principal, request));
+        } else {
+            self.send_response(reply_to, Response::Refused(OVERLOADED));
+        }
+    }
+
+    /// Handles the payload of an [`Output::Frame`] of the shard `source`.
+    pub fn handle_frame(&mut self, now: Now, source: ShardId, payload: Bytes) {
+        self.set_time(now);
+        if self.is_serving() {
+            self.serve_frame(source, &payload);
+        } else if self.early_inputs.len() < MAX_EARLY_INPUT_COUNT {
+            self.early_inputs.push_back(EarlyInput::Frame(source, payload));
+        }
+    }
+
+    /// Frames to `destination` may have been lost, so the next batch repeats them.
+    pub fn handle_route_reset(&mut self, now: Now, destination: ShardId) {
+        self.set_time(now);
+        self.channels.restart_transmission(destination);
+        self.schedule_remaining_frames();
+    }
+
+    /// Answers an [`Output::FetchModule`]. `None` means that the registry lacks `module`.
+    pub fn handle_module(&mut self, now: Now, module: ModuleHash, wasm: Option<Bytes>) {
+        self.set_time(now);
+        self.receive_module(module, wasm);
+    }
+
+    /// Sets the shards that new components can be placed in, each with whether it is dedicated.
+    pub fn set_shards(&mut self, shards: impl IntoIterator<Item = (ShardId, bool)>) {
+        self.directory.set_shards(shards);
+    }
+
+    pub fn get_statistics(&self) -> ShardStatistics {
+        ShardStatistics {
+            epoch: self.names.get_epoch(),
+            queued_event_count: self.scheduler.get_total_queue_length(),
+            outbox_row_count: self.channels.outbox_item_count,
+            pending_sweep_count: self.sweeper.get_job_count() + self.garbage_count,
+            ..self.statistics.clone()
+        }
+    }
+
+    pub(crate) fn send_response(&mut self, reply_to: ReplyAddress, response: Response) {
+        self.outputs.push(Some(Output::Response { reply_to, response }));
+    }
+
+    fn set_time(&mut self, now: Now) {
+        self.now = now;
+        if let Some((component, start_time)) = self.unmeasured_pause.take() {
+            self.record_pause(component, now.monotonic.duration_since(start_time));
+        }
+    }
+
+    fn propose_epoch(&mut self) {
+        let header = self.store.get_header_mut();
+        let sequence = (header.epoch as u32).checked_add(1).expect("epochs are exhausted");
+        header.epoch = u64::from(self.generation) << 32 | u64::from(sequence);
+        self.epoch_batch_number = Some(self.batch_number);
+        self.is_commit_due = true;
+    }
+
+    fn has_epoch(&self) -> bool {
+        self.names.get_epoch() != 0
+    }
+
+    fn is_serving(&self) -> bool {
+        self.has_epoch() && self.early_inputs.is_empty()
+    }
+
+    /// While replication is far behind, frames are dropped; their senders repeat them.
+    fn serve_frame(&mut self, source: ShardId, payload: &[u8]) {
+        if self.store.get_unapplied_bytes() / 2 <= self.config.max_unapplied_bytes {
+            self.receive_frame(source, payload);
+            self.run_settlements(TASK_BUDGET_NS);
+        }
+    }
+
+    fn serve_early_inputs(&mut self) {
+        let cost_limit = self.store.get_cost_ns() + DELIVERY_BUDGET_NS;
+        while self.store.get_cost_ns() < cost_limit
+            && let Some(input) = self.early_inputs.pop_front()
+        {
+            match input {
+                EarlyInput::Request(reply_to, principal, request) => {
+                    self.serve_request(reply_to, principal, request);
+                }
+                EarlyInput::Frame(source, payload) => self.serve_frame(source, &payload),
+            }
+            if self.early_inputs.is_empty() {
+                self.early_inputs.shrink_to_fit();
+            }
+        }
+    }
+
+    /// Makes the host take another batch if frames are waiting for one.
+    fn schedule_remaining_frames(&mut self) {
+        if self.channels.has_urgent_frames() {
+            self.commit_deadline = Some(self.now.monotonic);
+        }
+    }
+
+    /// Nothing can observe a write before an output depends on it, so such writes wait for a while
+    /// to share another commit.
+    fn should_seal_batch(&mut self) -> bool {
+        if !self.outputs.is_empty() || self.channels.has_urgent_frames() {
+            return true;
+        }
+        let unsealed_bytes = self.store.flush_changes();
+        if unsealed_bytes == 0 && !self.channels.has_open_segments() {
+            (self.is_commit_due, self.commit_deadline) = (false, None);
+            return false;
+        }
+        let now = self.now.monotonic;
+        let deadline = *self.commit_deadline.get_or_insert(now + self.config.lazy_commit_delay);
+        self.is_commit_due || deadline <= now || unsealed_bytes > MAX_LAZY_BYTES
+    }
+}
+
+impl LeaderStateMachine for Kernel {
+    fn run_slice(&mut self, now: Now) {
+        self.set_time(now);
+        self.is_commit_due |= self.commit_deadline.take_if(|time| *time <= now.monotonic).is_some();
+        if !self.has_epoch() || self.is_replication_congested() {
+            return;
+        }
+        if self.names.needs_new_epoch() && self.epoch_batch_number.is_none() {
+            self.propose_epoch();
+        }
+        self.serve_early_inputs();
+        self.run_channel_tick();
+        self.poll_modules();
+        self.scheduler.wake_due_components(now.monotonic);
+        self.fire_alarms(TASK_BUDGET_NS);
+        self.run_sweeper(TASK_BUDGET_NS);
+        self.run_settlements(TASK_BUDGET_NS);
+        self.run_deliveries(DELIVERY_BUDGET_NS);
+        self.is_foreground_backlogged = self.scheduler.has_foreground_work();
+        let is_behind = self.is_garbage_backlogged();
+        self.collect_garbage(if is_behind { DELIVERY_BUDGET_NS } else { TASK_BUDGET_NS });
+        self.store.evict_rows(self.config.table_cache_bytes);
+    }
+
+    fn get_next_deadline(&self) -> Option<MonotonicTime> {
+        if !self.has_epoch() || self.is_replication_congested() {
+            return self.commit_deadline;
+        }
+        if self.scheduler.has_runnable_components()
+            || self.garbage_count + self.settlement_count > 0
+            || !self.early_inputs.is_empty()
+        {
+            return Some(self.now.monotonic);
+        }
+        let deadlines = [
+            self.commit_deadline,
+            self.channels.get_deadline(),
+            self.modules.get_deadline(),
+            self.scheduler.get_wake_deadline(),
+            self.sweeper.get_deadline(),
+            self.get_alarm_deadline(),
+        ];
+        deadlines.into_iter().flatten().min()
+    }
+
+    fn take_batch(&mut self, now: Now) -> Option<Batch> {
+        self.set_time(now);
+        if !self.should_seal_batch() {
+            return None;
+        }
+        self.emit_frames();
+        let number = self.batch_number;
+        self.batch_number += 1;
+        (self.is_commit_due, self.commit_deadline) = (false, None);
+        self.schedule_remaining_frames();
+        let write_set = self.store.seal_batch(number);
+        self.store.evict_rows(self.config.table_cache_bytes);
+        Some(Batch { number, write_set, outputs: self.outputs.drain(..).flatten().collect() })
+    }
+
+    fn handle_applied(&mut self, now: Now, batch_number: u64) {
+        self.set_time(now);
+        self.store.handle_applied(batch_number);
+        if self.epoch_batch_number.take_if(|number| *number <= batch_number).is_some() {
+            self.names = NameAllocator::new(self.store.get_header_mut().epoch);
+            self.statistics = ShardStatistics::default();
+        }
+        self.release_stored_modules(batch_number);
+    }
+}

@@ -1,0 +1,45 @@
+//! One shard's leader logic, sans-IO. [`Kernel`] turns requests and channel frames into write sets
+//! and the outputs that depend on them.
+//!
+//! | Modules | Job |
+//! |---|---|
+//! | `storage` | The schema, and a typed write-back cache over the replicated state. |
+//! | `identity`, `names` | System-wide identities and local names. |
+//! | `references`, `reference_table`, `garbage` | Reference counting and freeing. |
+//! | `routing`, `channels`, `frame`, `dead_letters` | Moving messages, exactly once. |
+//! | `promises`, `watchers`, `alarms` | Settlement, continuations and timers. |
+//! | `inbox`, `scheduler`, `backpressure` | What runs next. |
+//! | `delivery`, `transaction` | Running guest code atomically. |
+//! | `lifecycle` | Modules, spawn, upgrade, migration, termination and the sweeper. |
+//! | `session` | Durable client sessions. |
+//! | `inspect`, `audit` | Read-only reports. |
+
+mod alarms;
+mod audit;
+mod backpressure;
+mod channels;
+mod config;
+mod dead_letters;
+mod delivery;
+mod frame;
+mod garbage;
+mod identity;
+mod inbox;
+mod inspect;
+mod kernel;
+mod lifecycle;
+mod names;
+mod promises;
+mod reference_table;
+mod references;
+mod routing;
+mod scheduler;
+mod session;
+mod storage;
+mod transaction;
+mod watchers;
+
+pub use audit::{AuditReport, audit_shards};
+pub use config::KernelConfig;
+pub use kernel::Kernel;
+pub use lifecycle::modules::{parse_module_write, visit_stored_modules};

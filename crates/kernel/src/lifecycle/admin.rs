@@ -1,0 +1,119 @@
+//! Serves a component's admin lane, one request at a time. A request stays at the head of the lane
+//! until it is answered, so a new leader starts it again and it gets exactly one answer.
+
+use serde::{Serialize, de::DeserializeOwned};
+use vatwork_abi::{
+    LocalName, NameKind, Outcome, Reason, Rejection, Value,
+    codec::{Slot, decode_value, encode_value},
+    services::{self, DeadLetterArguments, ServiceError, TerminateArguments},
+};
+
+use crate::{
+    Kernel,
+    dead_letters::truncate_text,
+    identity::{HolderId, Identity, Message, map_value},
+    routing::create_failure,
+    storage::rows::{Lane, Status},
+};
+
+/// The codec works on local names, so the kernel passes it the indexes of identities as names.
+pub fn create_index_slot(index: usize) -> Slot {
+    Slot(LocalName { kind: NameKind::Object, epoch: 0, counter: index as u64 })
+}
+
+pub fn get_slot_indexes(value: Value) -> Value<usize> {
+    map_value(value, |name| name.counter as usize)
+}
+
+/// Names in the result come from [`create_index_slot`].
+pub fn decode_arguments<T: DeserializeOwned>(message: &Message) -> Result<T, Rejection<Identity>> {
+    let slots =
+        (0..message.arguments.slots.len()).map(|index| create_index_slot(index).0).collect();
+    decode_value(&Value { body: message.arguments.body.clone(), slots }).map_err(|error| {
+        Reason::InvalidArguments { message: truncate_text(error.to_string()) }.into()
+    })
+}
+
+/// Each slot in `result` is an index of `identities`.
+pub fn encode_result(result: &impl Serialize, identities: &[Identity]) -> Value<Identity> {
+    let value = get_slot_indexes(encode_value(result).expect("service results encode"));
+    map_value(value, |index| identities[index])
+}
+
+pub fn create_no_such_method(kind: &str, method: &str) -> Rejection<Identity> {
+    Reason::NoSuchMethod { kind: kind.to_owned(), method: method.to_owned() }.into()
+}
+
+impl Kernel {
+    pub(crate) fn run_admin_request(&mut self, component: HolderId) {
+        let method = self.store.peek_message(component, Lane::Admin).method.clone();
+        let result = match (&self.store.get_component(component).status, method.as_str()) {
+            (Status::Spawning, _) => return self.prepare_spawn(component),
+            (_, services::REDELIVER_DEAD_LETTER | services::DISCARD_DEAD_LETTER) => {
+                self.handle_dead_letter_request(component)
+            }
+            (Status::Terminated { .. }, _) => Err(create_failure(&ServiceError::AlreadyTerminated)),
+            (_, services::UPGRADE) => return self.prepare_upgrade(component),
+            (_, services::MIGRATE) => return self.begin_migration(component),
+            (_, services::TERMINATE) => {
+                let request = self.store.peek_message(component, Lane::Admin);
+                decode_arguments(request).map(|TerminateArguments { reason }| {
+                    self.terminate_component(component, truncate_text(reason));
+                })
+            }
+            (_, services::SUSPEND) => {
+                let reason = "suspended by its Admin".to_owned();
+                self.set_status(component, Status::Suspended { reason, is_caused_by_trap: false });
+                Ok(())
+            }
+            (_, services::RESUME) => {
+                self.set_status(component, Status::Running);
+                Ok(())
+            }
+            _ => Err(create_no_such_method("Admin", &method)),
+        };
+        self.answer_admin_request(component, result.map(|()| Value::null()));
+    }
+
+    fn handle_dead_letter_request(
+        &mut self,
+        component: HolderId,
+    ) -> Result<(), Rejection<Identity>> {
+        let request = self.store.peek_message(component, Lane::Admin);
+        let (DeadLetterArguments { sequence }, requester) =
+            (decode_arguments(request)?, request.sender);
+        let result = match request.method.as_str() {
+            services::DISCARD_DEAD_LETTER => self.discard_dead_letter(component, sequence),
+            _ => self.redeliver_dead_letter(component, sequence, requester),
+        };
+        result.map_err(|error| create_failure(&error))
+    }
+
+    pub(crate) fn set_status(&mut self, component: HolderId, status: Status) {
+        self.store.get_component_mut(component).status = status;
+        self.scheduler.wake_component(component);
+    }
+
+    /// Consumes the request at the head of the admin lane. `outcome` holds no counted identity.
+    pub(super) fn answer_admin_request(&mut self, component: HolderId, outcome: Outcome<Identity>) {
+        let mut request = self.pop_message(component, Lane::Admin);
+        match outcome {
+            Ok(value) => {
+                self.drop_resolvers(&mut request.arguments);
+                self.fulfill_request(&request, value);
+            }
+            Err(rejection) if request.target == Identity::Spawner => {
+                self.return_to_sender(request, rejection);
+            }
+            Err(rejection) => self.reject_message(component, request, rejection),
+        }
+    }
+
+    /// The resolvers among the request's arguments must have moved or been dropped.
+    pub(super) fn fulfill_request(&mut self, request: &Message, value: Value<Identity>) {
+        if let Some(reply) = request.reply {
+            self.resolve_promise(reply, Ok(value));
+        }
+        self.release_message(request);
+    }
+}

@@ -1,0 +1,11 @@
+//! The life of a component: its modules, spawn, upgrades, migrations, termination and clean-up.
+
+mod admin;
+mod compatibility;
+mod migration;
+pub mod modules;
+mod rejections;
+pub mod spawn;
+pub mod sweeper;
+mod termination;
+pub mod upgrade;

@@ -1,0 +1,226 @@
+//! Obtains, compiles and stores modules while components keep running.
+//!
+//! A module becomes ready only after its bytes are committed, so a new leader needs no registry
+//! and the log entry that switches versions is small.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::ControlFlow,
+    rc::Rc,
+    task::Poll,
+    time::Duration,
+};
+
+use bytes::Bytes;
+use rustc_hash::FxHashMap;
+use vatwork_abi::{ModuleHash, services::ServiceError};
+use vatwork_types::{
+    MonotonicTime,
+    engine::{GuestModule, ModuleStatus},
+    state::{StateReader, Write},
+    state_machine::Output,
+};
+
+use crate::{
+    Kernel,
+    delivery::Purpose,
+    identity::HolderId,
+    storage::{
+        Key, KeyRange,
+        rows::adjust_count,
+        schema::{ModuleBytesKey, ModuleUseKey},
+    },
+};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(1);
+
+/// Passes each module of a shard's state to `visit`, so that a follower can compile it early.
+pub fn visit_stored_modules(reader: &dyn StateReader, mut visit: impl FnMut(ModuleHash, &[u8])) {
+    let range = KeyRange::from_prefix::<ModuleBytesKey>(());
+    reader.scan(&range.start, &range.end, &mut |key, value| {
+        if let Some((module, wasm)) = parse_module_write(&Write::Put { key, value }) {
+            visit(module, wasm);
+        }
+        ControlFlow::Continue(())
+    });
+}
+
+/// Returns the module that a kernel's `write` stores, if it stores one.
+pub fn parse_module_write<'a>(write: &Write<'a>) -> Option<(ModuleHash, &'a [u8])> {
+    let Write::Put { key: [ModuleBytesKey::TAG, hash @ ..], value } = *write else { return None };
+    Some((ModuleHash(hash.try_into().ok()?), postcard::from_bytes(value).ok()?))
+}
+
+enum Stage {
+    Fetching,
+    Compiling { wasm: Bytes },
+    Committing { batch_number: u64, module: Rc<dyn GuestModule> },
+    Ready(Rc<dyn GuestModule>),
+}
+
+struct TrackedModule {
+    stage: Stage,
+    /// Components that have asked for the module and not yet received it.
+    waiters: BTreeSet<HolderId>,
+}
+
+#[derive(Default)]
+pub struct Modules {
+    tracked: FxHashMap<ModuleHash, TrackedModule>,
+    /// The modules that are compiling or committing.
+    in_progress: BTreeSet<ModuleHash>,
+    /// Stored modules with a use count of 0.
+    unused: BTreeSet<ModuleHash>,
+    /// Errors that their waiters have yet to receive.
+    failures: BTreeMap<(HolderId, ModuleHash), ServiceError>,
+    poll_time: Option<MonotonicTime>,
+}
+
+impl Modules {
+    pub fn get_deadline(&self) -> Option<MonotonicTime> {
+        self.poll_time
+    }
+}
+
+impl Kernel {
+    pub(crate) fn load_module_uses(&mut self) {
+        for ModuleUseKey(module) in self.store.load_table() {
+            self.adjust_module_use(module, 0);
+        }
+    }
+
+    /// After `Pending`, `waiter` is woken to ask again.
+    pub(crate) fn load_module(
+        &mut self,
+        hash: ModuleHash,
+        waiter: HolderId,
+    ) -> Poll<Result<Rc<dyn GuestModule>, ServiceError>> {
+        if let Some(error) = self.modules.failures.remove(&(waiter, hash)) {
+            return Poll::Ready(Err(error));
+        }
+        if let Some(tracked) = self.modules.tracked.get_mut(&hash) {
+            if let Stage::Ready(module) = &tracked.stage {
+                tracked.waiters.remove(&waiter);
+                return Poll::Ready(Ok(module.clone()));
+            }
+            tracked.waiters.insert(waiter);
+            return Poll::Pending;
+        }
+        let tracked = TrackedModule { stage: Stage::Fetching, waiters: BTreeSet::from([waiter]) };
+        self.modules.tracked.insert(hash, tracked);
+        if self.store.get(ModuleUseKey(hash)).is_none() {
+            self.outputs.push(Some(Output::FetchModule(hash)));
+        } else if let ModuleStatus::Ready(module) = self.engine.get_module_status(hash) {
+            self.set_module_stage(hash, Stage::Ready(module));
+        } else {
+            let wasm = self.store.read_uncached(ModuleBytesKey(hash));
+            self.receive_module(hash, wasm);
+        }
+        self.load_module(hash, waiter)
+    }
+
+    pub(crate) fn receive_module(&mut self, hash: ModuleHash, wasm: Option<Bytes>) {
+        let Some(TrackedModule { stage: Stage::Fetching, .. }) = self.modules.tracked.get(&hash)
+        else {
+            return;
+        };
+        let Some(wasm) = wasm else {
+            return self.fail_module(hash, ServiceError::UnknownModule { module: hash });
+        };
+        self.engine.prepare_module(hash, wasm.clone());
+        self.set_module_stage(hash, Stage::Compiling { wasm });
+        self.poll_compilation(hash);
+    }
+
+    pub(crate) fn poll_modules(&mut self) {
+        if self.modules.poll_time.take_if(|time| *time <= self.now.monotonic).is_some() {
+            for hash in self.modules.in_progress.clone() {
+                self.poll_compilation(hash);
+            }
+        }
+    }
+
+    fn poll_compilation(&mut self, hash: ModuleHash) {
+        let Stage::Compiling { wasm } = &self.modules.tracked[&hash].stage else { return };
+        match self.engine.get_module_status(hash) {
+            ModuleStatus::Ready(module) => return self.store_module(hash, wasm.clone(), module),
+            ModuleStatus::Invalid { message } => {
+                return self.fail_module(hash, ServiceError::InvalidModule { message });
+            }
+            ModuleStatus::Unknown => self.engine.prepare_module(hash, wasm.clone()),
+            ModuleStatus::Compiling => {}
+        }
+        self.modules.poll_time.get_or_insert(self.now.monotonic + POLL_INTERVAL);
+    }
+
+    fn store_module(&mut self, hash: ModuleHash, wasm: Bytes, module: Rc<dyn GuestModule>) {
+        if self.store.get(ModuleUseKey(hash)).is_some() {
+            return self.set_module_stage(hash, Stage::Ready(module));
+        }
+        self.store.write_uncached(ModuleBytesKey(hash), &wasm);
+        self.adjust_module_use(hash, 0);
+        self.is_commit_due = true;
+        self.set_module_stage(hash, Stage::Committing { batch_number: self.batch_number, module });
+    }
+
+    pub(crate) fn release_stored_modules(&mut self, applied_number: u64) {
+        for hash in self.modules.in_progress.clone() {
+            if let Stage::Committing { batch_number, module } = &self.modules.tracked[&hash].stage
+                && *batch_number <= applied_number
+            {
+                self.set_module_stage(hash, Stage::Ready(module.clone()));
+            }
+        }
+    }
+
+    fn set_module_stage(&mut self, hash: ModuleHash, stage: Stage) {
+        let tracked = self.modules.tracked.get_mut(&hash).expect("module is tracked");
+        if let Stage::Ready(_) = stage {
+            self.modules.in_progress.remove(&hash);
+            tracked.waiters.iter().for_each(|waiter| self.scheduler.wake_component(*waiter));
+        } else {
+            self.modules.in_progress.insert(hash);
+        }
+        tracked.stage = stage;
+    }
+
+    fn fail_module(&mut self, hash: ModuleHash, error: ServiceError) {
+        self.modules.in_progress.remove(&hash);
+        for waiter in self.modules.tracked.remove(&hash).expect("module is tracked").waiters {
+            self.modules.failures.insert((waiter, hash), error.clone());
+            self.scheduler.wake_component(waiter);
+        }
+    }
+
+    pub(crate) fn adjust_module_use(&mut self, hash: ModuleHash, delta: i64) {
+        let use_count = self.store.get_slot(ModuleUseKey(hash)).get_or_insert_default();
+        adjust_count(use_count, delta);
+        match *use_count {
+            0 => self.modules.unused.insert(hash),
+            _ => self.modules.unused.remove(&hash),
+        };
+    }
+
+    /// Withdraws the module requests of `component`, whose lanes ask again for what they still
+    /// need, and deletes the modules that nothing uses or awaits.
+    pub(crate) fn prune_modules(&mut self, component: HolderId) {
+        self.scheduler.wake_component(component);
+        for tracked in self.modules.tracked.values_mut() {
+            tracked.waiters.remove(&component);
+        }
+        for hash in self.modules.unused.clone() {
+            let is_awaited =
+                self.modules.tracked.get(&hash).is_some_and(|tracked| !tracked.waiters.is_empty());
+            let is_starting = self.executions.values().any(
+                |delivery| matches!(&delivery.purpose, Purpose::Start(plan) if plan.module == hash),
+            );
+            if !is_awaited && !is_starting {
+                self.modules.unused.remove(&hash);
+                self.modules.in_progress.remove(&hash);
+                self.modules.tracked.remove(&hash);
+                self.store.delete(ModuleUseKey(hash));
+                self.store.delete(ModuleBytesKey(hash));
+            }
+        }
+    }
+}

@@ -1,0 +1,99 @@
+//! The `Spawner` service. The sender's shard chooses the placement; the chosen shard treats the
+//! request as an upgrade from incarnation 0.
+
+use std::collections::BTreeSet;
+
+use vatwork_abi::{
+    Rejection,
+    services::{self, Placement, ServiceError, SpawnArguments, UpgradeOptions},
+};
+use vatwork_types::ShardId;
+
+use super::admin::{create_no_such_method, decode_arguments};
+use crate::{
+    Kernel,
+    identity::{HolderId, Identity, Message},
+    routing::create_failure,
+    storage::{
+        rows::{Component, Event, Lane, Status},
+        schema::ComponentKey,
+    },
+    transaction::check_limit,
+};
+
+const MAX_LABEL_COUNT: usize = 64;
+
+/// The shards that components can be placed in.
+pub struct ShardDirectory {
+    all_shards: BTreeSet<ShardId>,
+    /// The shards that are not dedicated, in order.
+    shared_shards: Vec<ShardId>,
+    turn: u64,
+}
+
+impl ShardDirectory {
+    pub fn new(seed: u64) -> Self {
+        Self { all_shards: BTreeSet::new(), shared_shards: Vec::new(), turn: seed }
+    }
+
+    pub fn set_shards(&mut self, shards: impl IntoIterator<Item = (ShardId, bool)>) {
+        *self = Self::new(self.turn);
+        for (shard, is_dedicated) in shards {
+            if shard != ShardId::CONTROL && self.all_shards.insert(shard) && !is_dedicated {
+                self.shared_shards.push(shard);
+            }
+        }
+        self.shared_shards.sort_unstable();
+    }
+
+    fn select_shard(&mut self) -> Option<ShardId> {
+        self.turn = self.turn.wrapping_add(1);
+        let index = self.turn.checked_rem(self.shared_shards.len() as u64)?;
+        Some(self.shared_shards[index as usize])
+    }
+}
+
+fn decode_spawn_request(message: &Message) -> Result<SpawnArguments, Rejection<Identity>> {
+    if message.method != services::SPAWN {
+        return Err(create_no_such_method("Spawner", &message.method));
+    }
+    let arguments: SpawnArguments = decode_arguments(message)?;
+    let lengths = arguments.labels.iter().map(|(name, value)| name.len().max(value.len()));
+    let max_bytes = vatwork_abi::limits::MAX_IDENTIFIER_BYTES;
+    check_limit("label_count", arguments.labels.len(), MAX_LABEL_COUNT)
+        .and(check_limit("label_bytes", lengths.max().unwrap_or(0), max_bytes))
+        .map_err(|message| vatwork_abi::Reason::InvalidArguments { message })?;
+    Ok(arguments)
+}
+
+impl Kernel {
+    pub(crate) fn place_component(
+        &mut self,
+        request: &Message,
+    ) -> Result<ShardId, Rejection<Identity>> {
+        match decode_spawn_request(request)?.placement {
+            Placement::Any => Ok(self.directory.select_shard().unwrap_or(self.shard)),
+            Placement::Shard(shard) => Some(ShardId(shard))
+                .filter(|shard| *shard == self.shard || self.directory.all_shards.contains(shard))
+                .ok_or_else(|| create_failure(&ServiceError::UnknownShard { shard })),
+        }
+    }
+
+    /// Reserves a component for a request that was placed in this shard.
+    pub(crate) fn begin_spawn(&mut self, request: Box<Message>) {
+        let arguments = match decode_spawn_request(&request) {
+            Ok(arguments) => arguments,
+            Err(rejection) => return self.return_to_sender(request, rejection),
+        };
+        let component = self.names.allocate_holder(false);
+        let row = Component::new(Status::Spawning, arguments.module, arguments.labels);
+        self.store.insert(ComponentKey(component), row);
+        self.push_event(component, Lane::Admin, Event::Message(request));
+    }
+
+    pub(super) fn prepare_spawn(&mut self, component: HolderId) {
+        let request = decode_spawn_request(self.store.peek_message(component, Lane::Admin));
+        let SpawnArguments { module, arguments, .. } = request.expect("request was validated");
+        self.prepare_start(component, module, arguments, &UpgradeOptions::default());
+    }
+}

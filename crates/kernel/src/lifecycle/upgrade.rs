@@ -1,0 +1,244 @@
+//! Starts a new incarnation, atomically and in time independent of the component's size.
+//!
+//! The old version serves until the new module is compiled and committed. Then, between two
+//! deliveries, the manifests are compared against the live counts and the new `start` runs as a
+//! transaction. Its commit changes the component's row, which by itself ends everything transient:
+//! the sweeper only tells waiters and reclaims space.
+
+use std::{rc::Rc, task::Poll, time::Duration};
+
+use vatwork_abi::{
+    Manifest, ModuleHash, Rejection, SchemaOwner, Value,
+    services::{ServiceError, Spawned, UpgradeArguments, UpgradeOptions, UpgradeReport},
+};
+use vatwork_types::{MonotonicTime, engine::GuestModule, inspect::UpgradeRecord};
+
+use super::{
+    admin::{create_index_slot, decode_arguments, encode_result, get_slot_indexes},
+    compatibility::compare_manifests,
+};
+use crate::{
+    Kernel,
+    dead_letters::{describe_reason, truncate_text},
+    delivery::Purpose,
+    identity::{HolderId, Identity},
+    names::MAX_INCARNATION,
+    routing::{create_failure, create_plain_value},
+    storage::{
+        rows::{Lane, Status},
+        schema::{ComponentKey, HistoryKey, ManifestKey},
+    },
+    transaction::{Transaction, Version, check_limit},
+};
+
+const HISTORY_CAPACITY: usize = 128;
+
+/// What is decided before `start` runs.
+pub struct StartPlan {
+    pub module: ModuleHash,
+    changes: Vec<String>,
+    is_dry_run: bool,
+    /// When the old version stopped receiving deliveries.
+    pause_start: MonotonicTime,
+}
+
+/// Appends the schemas of `manifest` that `known` lacks.
+fn extend_schemas(known: &[SchemaOwner], manifest: &Manifest) -> Rc<[SchemaOwner]> {
+    let kinds = manifest.kinds.iter().map(|kind| SchemaOwner::Kind(kind.schema.name.clone()));
+    let handlers = manifest.handlers.iter().map(|schema| SchemaOwner::Handler(schema.name.clone()));
+    let entries =
+        manifest.entry_schemas.iter().map(|schema| SchemaOwner::Entry(schema.name.clone()));
+    let added = kinds.chain(handlers).chain(entries).filter(|owner| !known.contains(owner));
+    known.iter().cloned().chain(added).collect()
+}
+
+impl Kernel {
+    pub(super) fn prepare_upgrade(&mut self, component: HolderId) {
+        let request = decode_arguments(self.store.peek_message(component, Lane::Admin));
+        let UpgradeArguments { module, arguments, options } = match request {
+            Ok(request) => request,
+            Err(rejection) => return self.answer_admin_request(component, Err(rejection)),
+        };
+        let row = self.store.get_component(component);
+        let module = match options.expected_incarnation {
+            Some(expected) if expected != row.incarnation => {
+                Err(ServiceError::IncarnationMismatch { expected, actual: row.incarnation })
+            }
+            _ => module.or(row.previous_module).ok_or(ServiceError::NoPreviousModule),
+        };
+        match module {
+            Ok(module) => self.prepare_start(component, module, arguments, &options),
+            Err(error) => self.answer_admin_request(component, Err(create_failure(&error))),
+        }
+    }
+
+    pub(super) fn prepare_start(
+        &mut self,
+        component: HolderId,
+        hash: ModuleHash,
+        arguments: Value,
+        options: &UpgradeOptions,
+    ) {
+        let Poll::Ready(module) = self.load_module(hash, component) else {
+            return self.scheduler.block_lane(component, Lane::Admin);
+        };
+        let result =
+            module.and_then(|module| self.run_start(component, hash, &module, arguments, options));
+        if let Err(error) = result {
+            self.fail_start(component, hash, options.dry_run, error);
+        }
+    }
+
+    fn run_start(
+        &mut self,
+        component: HolderId,
+        hash: ModuleHash,
+        module: &Rc<dyn GuestModule>,
+        arguments: Value,
+        options: &UpgradeOptions,
+    ) -> Result<(), ServiceError> {
+        let manifest = module.get_manifest().clone();
+        let changes = self.check_compatibility(component, &manifest, options)?;
+        let row = self.store.get_component(component);
+        let schemas = extend_schemas(&row.schemas, &manifest);
+        let version = Version { incarnation: row.incarnation + 1, manifest, schemas };
+        let mut transaction = self.begin_transaction(component, version);
+        let event = self.open_scope(&mut transaction).import_start(get_slot_indexes(arguments));
+        let event = event.map_err(|message| ServiceError::InvalidModule { message })?;
+        let (is_dry_run, pause_start) = (options.dry_run, self.now.monotonic);
+        let plan = Box::new(StartPlan { module: hash, changes, is_dry_run, pause_start });
+        self.start_delivery(module, transaction, event, Lane::Admin, Purpose::Start(plan));
+        Ok(())
+    }
+
+    /// Returns the differences between the current manifest and `new`.
+    fn check_compatibility(
+        &mut self,
+        component: HolderId,
+        new: &Manifest,
+        options: &UpgradeOptions,
+    ) -> Result<Vec<String>, ServiceError> {
+        let Some(row) = self.store.find_component(component).cloned() else {
+            return Ok(Vec::new());
+        };
+        let records = self.store.get_usage(component).live.records.into_iter();
+        let live_counts = records
+            .map(|((schema, version), count)| ((row.schemas[schema.0].clone(), version), count))
+            .collect();
+        let old = self.store.get(ManifestKey(row.module)).expect("running module has a manifest");
+        let mut comparison =
+            compare_manifests(old, new, &live_counts, options.allow_removed_methods);
+        comparison
+            .problems
+            .extend(check_limit("incarnation", row.incarnation + 1, MAX_INCARNATION).err());
+        match comparison.problems.is_empty() {
+            true => Ok(comparison.changes),
+            false => Err(ServiceError::Incompatible { problems: comparison.problems }),
+        }
+    }
+
+    pub(crate) fn finish_start(
+        &mut self,
+        component: HolderId,
+        plan: StartPlan,
+        result: Result<Transaction, Rejection<Identity>>,
+    ) {
+        let transaction = match result {
+            Ok(transaction) => transaction,
+            Err(rejection) => {
+                let error =
+                    ServiceError::StartFailed { message: describe_reason(&rejection.reason) };
+                return self.fail_start(component, plan.module, plan.is_dry_run, error);
+            }
+        };
+        let answer = self.describe_start(component, &plan);
+        if plan.is_dry_run {
+            self.answer_admin_request(component, Ok(answer));
+        } else {
+            let request = self.pop_message(component, Lane::Admin);
+            self.switch_version(component, &plan, transaction.get_version());
+            self.commit_transaction(transaction);
+            self.fulfill_request(&request, answer);
+        }
+        self.prune_modules(component);
+    }
+
+    /// The answer to a successful spawn or upgrade, from the state before the switch.
+    fn describe_start(&mut self, component: HolderId, plan: &StartPlan) -> Value<Identity> {
+        let Some(row) = self.store.find_component(component) else {
+            let component = component.to_component(self.shard);
+            let spawned = Spawned { root: create_index_slot(0), admin: create_index_slot(1) };
+            return encode_result(
+                &spawned,
+                &[Identity::from_root(component), Identity::Admin(component)],
+            );
+        };
+        let (previous_module, incarnation) = (row.module, row.incarnation + 1);
+        let counts = self.store.get_usage(component).live;
+        create_plain_value(&UpgradeReport {
+            previous_module,
+            module: plan.module,
+            incarnation,
+            changes: plan.changes.clone(),
+            rejected_promise_count: counts.transient_resolvers,
+            abandoned_object_count: counts.transient_objects,
+        })
+    }
+
+    fn switch_version(&mut self, component: HolderId, plan: &StartPlan, version: &Version) {
+        self.adjust_module_use(plan.module, 1);
+        if self.store.get(ManifestKey(plan.module)).is_none() {
+            self.store.insert(ManifestKey(plan.module), (*version.manifest).clone());
+        }
+        let row = self.store.get_component_mut(component);
+        let old_module = std::mem::replace(&mut row.module, plan.module);
+        let ended_incarnation = std::mem::replace(&mut row.incarnation, version.incarnation);
+        row.schemas = version.schemas.clone();
+        if !matches!(row.status, Status::Suspended { is_caused_by_trap: false, .. }) {
+            row.status = Status::Running;
+        }
+        if ended_incarnation > 0 {
+            if let Some(forgotten_module) = row.previous_module.replace(old_module) {
+                self.adjust_module_use(forgotten_module, -1);
+            }
+            self.sweep_incarnation(component, ended_incarnation);
+            self.unmeasured_pause = Some((component, plan.pause_start));
+        }
+        self.append_history(component, plan.module, None);
+    }
+
+    fn fail_start(
+        &mut self,
+        component: HolderId,
+        module: ModuleHash,
+        is_dry_run: bool,
+        error: ServiceError,
+    ) {
+        self.answer_admin_request(component, Err(create_failure(&error)));
+        if self.store.find_component(component).is_none() {
+            self.store.delete(ComponentKey(component));
+            self.names.forget_holder(component);
+        } else if !is_dry_run {
+            self.append_history(component, module, Some(truncate_text(error.to_string())));
+        }
+        self.prune_modules(component);
+    }
+
+    fn append_history(&mut self, component: HolderId, module: ModuleHash, failure: Option<String>) {
+        let incarnation = self.store.get_component(component).incarnation;
+        let history = self.store.get_slot(HistoryKey(component)).get_or_insert_default();
+        if history.len() == HISTORY_CAPACITY {
+            history.remove(1);
+        }
+        let unix_time_us = self.now.unix_us;
+        history.push(UpgradeRecord { unix_time_us, module, incarnation, failure, pause_us: None });
+    }
+
+    pub(crate) fn record_pause(&mut self, component: HolderId, pause: Duration) {
+        if let Some(record) =
+            self.store.get_mut(HistoryKey(component)).and_then(|all| all.last_mut())
+        {
+            record.pause_us = Some(pause.as_micros() as u64);
+        }
+    }
+}

@@ -1,0 +1,130 @@
+//! Allocation and layout of names.
+//!
+//! Invariant: every name contains an epoch that was committed before the name was issued, and a
+//! counter that only rises within that epoch. Counters are never stored, evicted or rolled back, so
+//! neither a crash nor a failed transaction can make a name appear twice.
+//!
+//! A local name's `counter` is `lifetime << 44 | serial`. The lifetime is the incarnation that a
+//! transient object or a resolver belongs to, and 0 otherwise. An abandoned object is therefore
+//! recognised from its name alone, and the sweeper leaves no row behind for it.
+
+use rustc_hash::FxHashMap;
+use vatwork_abi::{Incarnation, LocalName, NameKind};
+use vatwork_types::ShardId;
+
+use crate::identity::{HolderId, PromiseId};
+
+const SERIAL_BITS: u32 = 44;
+/// A new epoch starts here, which leaves 2^43 names for the time that it takes to commit.
+const RENEWAL_SERIAL: u64 = 1 << (SERIAL_BITS - 1);
+
+/// The lifetime of whatever outlives incarnations.
+pub const DURABLE: Incarnation = 0;
+pub const MAX_INCARNATION: Incarnation = (1 << (u64::BITS - SERIAL_BITS)) - 1;
+
+pub fn get_lifetime(name: LocalName) -> Incarnation {
+    (name.counter >> SERIAL_BITS) as Incarnation
+}
+
+pub fn get_serial(name: LocalName) -> u64 {
+    name.counter & ((1 << SERIAL_BITS) - 1)
+}
+
+pub fn compose_name(kind: NameKind, lifetime: Incarnation, epoch: u64, serial: u64) -> LocalName {
+    LocalName { kind, epoch, counter: u64::from(lifetime) << SERIAL_BITS | serial }
+}
+
+pub fn get_root_name(component: HolderId) -> LocalName {
+    compose_name(NameKind::Object, DURABLE, component.epoch, 0)
+}
+
+/// A root object lives as long as its component, so references to it are not counted.
+pub fn is_root(name: LocalName) -> bool {
+    name.counter == 0
+}
+
+/// Whether `name` belongs to an incarnation before `incarnation`.
+pub fn has_ended(name: LocalName, incarnation: Incarnation) -> bool {
+    (DURABLE + 1..incarnation).contains(&get_lifetime(name))
+}
+
+/// Issues the names of one epoch.
+#[derive(Default)]
+pub struct NameAllocator {
+    epoch: u64,
+    holder_counter: u64,
+    promise_counter: u64,
+    serials: FxHashMap<HolderId, u64>,
+    needs_new_epoch: bool,
+}
+
+impl NameAllocator {
+    /// `epoch` must be committed.
+    pub fn new(epoch: u64) -> Self {
+        Self { epoch, ..Self::default() }
+    }
+
+    /// 0 until the first epoch is committed.
+    pub fn get_epoch(&self) -> u64 {
+        self.epoch
+    }
+
+    pub fn needs_new_epoch(&self) -> bool {
+        self.needs_new_epoch
+    }
+
+    pub fn allocate_holder(&mut self, is_session: bool) -> HolderId {
+        self.holder_counter += 1;
+        HolderId { is_session, epoch: self.epoch, counter: self.holder_counter }
+    }
+
+    pub fn allocate_promise(&mut self, shard: ShardId) -> PromiseId {
+        self.promise_counter += 1;
+        PromiseId { shard, is_monitor: false, epoch: self.epoch, counter: self.promise_counter }
+    }
+
+    pub fn allocate_name(
+        &mut self,
+        holder: HolderId,
+        kind: NameKind,
+        lifetime: Incarnation,
+    ) -> LocalName {
+        let serial = self.serials.entry(holder).or_default();
+        *serial += 1;
+        assert!(self.epoch != 0 && *serial < 1 << SERIAL_BITS, "no committed epoch has names left");
+        self.needs_new_epoch |= *serial >= RENEWAL_SERIAL;
+        compose_name(kind, lifetime, self.epoch, *serial)
+    }
+
+    /// False for a name that is certainly forged.
+    pub fn could_have_issued(&self, holder: HolderId, name: LocalName) -> bool {
+        if name.epoch == self.epoch {
+            return (1..=self.serials.get(&holder).copied().unwrap_or(0))
+                .contains(&get_serial(name));
+        }
+        (holder.epoch as u32..self.epoch as u32).contains(&(name.epoch as u32))
+    }
+
+    /// `holder` has ended, so it is never issued another name.
+    pub fn forget_holder(&mut self, holder: HolderId) {
+        self.serials.remove(&holder);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn new_epoch_is_requested_long_before_serials_run_out() {
+        let mut allocator = NameAllocator::new(1);
+        let holder = allocator.allocate_holder(false);
+        allocator.serials.insert(holder, RENEWAL_SERIAL - 2);
+        allocator.allocate_name(holder, NameKind::Object, MAX_INCARNATION);
+        assert!(!allocator.needs_new_epoch());
+
+        let name = allocator.allocate_name(holder, NameKind::Object, MAX_INCARNATION);
+        assert!(allocator.needs_new_epoch());
+        assert_eq!((get_lifetime(name), get_serial(name)), (MAX_INCARNATION, RENEWAL_SERIAL));
+    }
+}

@@ -1,0 +1,317 @@
+//! Promise records, subscriptions and settlement.
+//!
+//! A promise's record is in its creator's shard. Another shard that holds the promise has a proxy,
+//! which subscribes once, when something there first waits for it. A settled promise forwards the
+//! messages that were sent to it before it notifies any subscriber.
+
+use vatwork_abi::{Outcome, Reason, Rejection, Value};
+use vatwork_types::{ComponentId, ShardId};
+
+use crate::{
+    Kernel,
+    frame::Item,
+    identity::{
+        Identity, Message, PromiseId, Resolver, ResolverRole, RetryChain, iter_outcome_slots,
+    },
+    references::is_counted,
+    routing::{create_failure, create_unknown_component_failure, wrap_rejection},
+    storage::{
+        KeyRange,
+        rows::{
+            Garbage, Promise, Status, Subscriber, Subscription, adjust_count, pop_reusable_index,
+            push_index,
+        },
+        schema::{PipelinedKey, PromiseKey, SettlementKey, SubscriberKey},
+    },
+};
+
+const STEP_COST_NS: u64 = 1000;
+/// Messages and subscribers of one promise served before the next promise gets a turn.
+const STEPS_PER_TURN: usize = 128;
+/// Ends the forwarding of a message around promises that are fulfilled with each other.
+const MAX_FORWARD_COUNT: u8 = 64;
+
+impl Kernel {
+    /// Creates the record of `promise` with one count, which the caller owns.
+    pub(crate) fn create_promise(
+        &mut self,
+        promise: PromiseId,
+        callee: Option<ComponentId>,
+        retry: RetryChain,
+    ) {
+        let row = Promise { reference_count: 1, callee, retry, ..Promise::default() };
+        self.store.insert(PromiseKey(promise), row);
+    }
+
+    fn get_promise_mut(&mut self, promise: PromiseId) -> &mut Promise {
+        self.store.get_mut(PromiseKey(promise)).expect("held promise has a row")
+    }
+
+    /// A monitor needs no previous count: its row is created on demand.
+    pub(crate) fn adjust_promise(&mut self, promise: PromiseId, delta: i64) {
+        if let Some(component) = promise.get_monitored()
+            && self.store.get(PromiseKey(promise)).is_none()
+        {
+            let outcome = self.get_monitor_outcome(component);
+            self.store.insert(PromiseKey(promise), Promise { outcome, ..Promise::default() });
+        }
+        let row = self.get_promise_mut(promise);
+        adjust_count(&mut row.reference_count, delta);
+        if row.reference_count == 0 {
+            self.free_promise(promise);
+        }
+    }
+
+    fn get_monitor_outcome(&mut self, component: ComponentId) -> Option<Outcome<Identity>> {
+        if component.shard != self.shard {
+            return None;
+        }
+        let Some(row) = self.store.find_component(component.into()) else {
+            return Some(Err(create_unknown_component_failure(component)));
+        };
+        matches!(row.status, Status::Terminated { has_proof: true, .. })
+            .then(|| Ok(Value::from_slot(Identity::Proof(component))))
+    }
+
+    fn free_promise(&mut self, promise: PromiseId) {
+        let row = self.store.remove(PromiseKey(promise)).expect("freed promise has a row");
+        if let Some(parent) = row.parent {
+            self.send_item(parent, Item::Decrement(Identity::Promise(promise)));
+        }
+        let slots = row.outcome.iter().flat_map(iter_outcome_slots).copied();
+        let identities: Vec<_> = slots.filter(is_counted).collect();
+        if !identities.is_empty() {
+            self.queue_garbage(Garbage::Identities(identities));
+        }
+    }
+
+    /// Uses up `resolver`. Takes over the counts of `outcome`.
+    pub(crate) fn resolve_promise(&mut self, resolver: Resolver, mut outcome: Outcome<Identity>) {
+        if resolver.role == ResolverRole::ForwardedCall
+            && matches!(outcome, Err(Rejection { reason: Reason::Terminated { .. }, .. }))
+        {
+            let text = "a component that the result depended on terminated";
+            outcome = outcome.map_err(|rejection| wrap_rejection(text, rejection));
+        }
+        let promise = resolver.promise;
+        match promise.shard == self.shard {
+            true => self.settle_promise(promise, outcome),
+            false => self.send_item(promise.shard, Item::Settle(promise, outcome)),
+        }
+    }
+
+    /// Stores `outcome` in this shard's record or proxy, or releases it if nobody holds `promise`.
+    pub(crate) fn settle_promise(&mut self, promise: PromiseId, outcome: Outcome<Identity>) {
+        let row = self.store.get_mut(PromiseKey(promise)).filter(|row| row.outcome.is_none());
+        let Some(row) = row else { return self.release_outcome(&outcome) };
+        row.outcome = Some(outcome);
+        let was_subscribed = std::mem::take(&mut row.is_subscribed);
+        // Notifying a follower settles another promise, so it goes through the queue, not the stack.
+        let is_simple = self.settlement_count == 0
+            && row.messages.is_empty()
+            && row.subscribers.end <= 1
+            && !matches!(row.first_subscriber, Some(Subscriber::Follower(_)));
+        if !is_simple {
+            self.queue_settlement(promise);
+        } else if let Some(subscriber) = self.pop_subscriber(promise) {
+            self.notify_subscriber(promise, subscriber);
+        }
+        if was_subscribed {
+            self.adjust_promise(promise, -1);
+        }
+    }
+
+    /// Adds a subscriber, which holds a count of its own. It is never notified within this call.
+    pub(crate) fn add_subscriber(
+        &mut self,
+        promise: PromiseId,
+        subscriber: Subscriber,
+    ) -> Subscription {
+        self.adjust_promise(promise, 1);
+        let row = self.get_promise_mut(promise);
+        let index = push_index(&mut row.subscribers);
+        match index {
+            0 => row.first_subscriber = Some(subscriber),
+            _ => self.store.insert(SubscriberKey(promise, index), subscriber),
+        }
+        self.request_outcome(promise);
+        Subscription { promise, index }
+    }
+
+    /// Ends `subscription`, whether or not it has been notified.
+    pub(crate) fn remove_subscription(&mut self, Subscription { promise, index }: Subscription) {
+        let row = self.get_promise_mut(promise);
+        if index == 0 {
+            row.first_subscriber = None;
+        } else if row.subscribers.contains(&index) {
+            self.store.delete(SubscriberKey(promise, index));
+        }
+        self.adjust_promise(promise, -1);
+    }
+
+    /// Holds `message` until its target, `promise`, is settled.
+    pub(crate) fn pipeline_message(&mut self, promise: PromiseId, message: Box<Message>) {
+        let Promise { outcome, messages, .. } = self.get_promise_mut(promise);
+        if outcome.is_some() && messages.is_empty() {
+            return self.forward_message(promise, message);
+        }
+        let (first_index, index) = (messages.start, push_index(messages));
+        if index - first_index >= self.config.sender_queue_quota {
+            self.throttle_sender(message.sender);
+        }
+        self.store.insert(PipelinedKey(promise, index), message);
+        self.request_outcome(promise);
+    }
+
+    /// Ensures that whatever waits for `promise` is served once it is settled.
+    fn request_outcome(&mut self, promise: PromiseId) {
+        let is_proxy = promise.shard != self.shard;
+        let row = self.get_promise_mut(promise);
+        if row.outcome.is_some() {
+            self.queue_settlement(promise);
+        } else if is_proxy && !std::mem::replace(&mut row.is_subscribed, true) {
+            row.reference_count += 1;
+            self.send_item(promise.shard, Item::Subscribe(promise));
+        }
+    }
+
+    pub(crate) fn handle_subscribe(&mut self, source: ShardId, promise: PromiseId) {
+        self.add_subscriber(promise, Subscriber::Shard(source));
+    }
+
+    fn queue_settlement(&mut self, promise: PromiseId) {
+        let row = self.get_promise_mut(promise);
+        if !std::mem::replace(&mut row.is_queued, true) {
+            row.reference_count += 1;
+            let index = push_index(&mut self.store.get_header_mut().settlements);
+            self.store.insert(SettlementKey(index), promise);
+            self.settlement_count += 1;
+        }
+    }
+
+    pub(crate) fn run_settlements(&mut self, budget_ns: u64) {
+        let cost_limit = self.store.get_cost_ns() + budget_ns;
+        while self.settlement_count > 0 && self.store.get_cost_ns() < cost_limit {
+            let index = pop_reusable_index(&mut self.store.get_header_mut().settlements);
+            let promise = index.and_then(|index| self.store.remove(SettlementKey(index)));
+            let promise = promise.expect("settlement queue is dense");
+            self.settlement_count -= 1;
+            let has_more = (0..STEPS_PER_TURN).all(|_| self.run_settlement_step(promise));
+            self.get_promise_mut(promise).is_queued = false;
+            if has_more {
+                self.queue_settlement(promise);
+            }
+            self.adjust_promise(promise, -1);
+        }
+    }
+
+    /// Returns whether there was a message or a subscriber to serve.
+    fn run_settlement_step(&mut self, promise: PromiseId) -> bool {
+        self.store.add_cost(STEP_COST_NS);
+        if let Some(index) = self.get_promise_mut(promise).messages.next() {
+            let message = self.store.remove(PipelinedKey(promise, index));
+            self.forward_message(promise, message.expect("message queue is dense"));
+            return true;
+        }
+        let Some(subscriber) = self.pop_subscriber(promise) else { return false };
+        self.notify_subscriber(promise, subscriber);
+        true
+    }
+
+    fn pop_subscriber(&mut self, promise: PromiseId) -> Option<Subscriber> {
+        let row = self.get_promise_mut(promise);
+        let (index, end) = (row.subscribers.next()?, row.subscribers.end);
+        let subscriber = match index {
+            0 => row.first_subscriber.take(),
+            _ => self.store.remove(SubscriberKey(promise, index)),
+        };
+        if subscriber.is_some() || index + 1 == end {
+            return subscriber;
+        }
+        let mut range = KeyRange::from_bounds::<SubscriberKey>((promise, index), (promise, end));
+        let next = self.store.scan_page::<SubscriberKey>(&mut range, 1).pop();
+        self.get_promise_mut(promise).subscribers.start = next.map_or(end, |(key, _)| key.1);
+        self.pop_subscriber(promise)
+    }
+
+    /// Returns the outcome of a settled promise, without counts of its own.
+    pub(crate) fn copy_outcome(&mut self, promise: PromiseId) -> Outcome<Identity> {
+        let outcome = self.store.get_promise(promise).outcome.clone().expect("promise is settled");
+        self.store.add_cost(get_outcome_bytes(&outcome) as u64);
+        outcome
+    }
+
+    /// Ends a subscriber's count of `promise`, and returns the outcome with counts of its own.
+    fn exchange_for_outcome(&mut self, promise: PromiseId) -> Outcome<Identity> {
+        let outcome = self.copy_outcome(promise);
+        self.retain_identities(iter_outcome_slots(&outcome));
+        self.adjust_promise(promise, -1);
+        outcome
+    }
+
+    fn notify_subscriber(&mut self, promise: PromiseId, subscriber: Subscriber) {
+        match subscriber {
+            Subscriber::Watcher(component, name) => self.notify_watcher(component, name),
+            Subscriber::Command(session, command) => self.settle_command(session, command, promise),
+            Subscriber::Follower(resolver) => {
+                let outcome = self.exchange_for_outcome(promise);
+                let resolver = Resolver { role: ResolverRole::ForwardedCall, ..resolver };
+                self.resolve_promise(resolver, outcome);
+            }
+            Subscriber::Shard(shard) => {
+                let outcome = self.exchange_for_outcome(promise);
+                self.send_item(shard, Item::Settle(promise, outcome));
+            }
+        }
+    }
+
+    fn forward_message(&mut self, promise: PromiseId, mut message: Box<Message>) {
+        match find_forwarding_target(self.copy_outcome(promise), message.forward_count) {
+            Ok(target) => {
+                self.retain_identity(&target);
+                self.adjust_promise(promise, -1);
+                message.target = target;
+                message.forward_count += 1;
+                self.send_message(message);
+            }
+            Err(rejection) => self.return_to_sender(message, rejection),
+        }
+    }
+}
+
+fn find_forwarding_target(
+    outcome: Outcome<Identity>,
+    forward_count: u8,
+) -> Result<Identity, Rejection<Identity>> {
+    let value =
+        outcome.map_err(|cause| wrap_rejection("the target promise was rejected", cause))?;
+    match value.as_slot() {
+        Some(Identity::Promise(_)) if forward_count >= MAX_FORWARD_COUNT => Err(create_failure(
+            &format!("the chain of target promises exceeds max_length={MAX_FORWARD_COUNT}"),
+        )),
+        Some(
+            target @ (Identity::Object(_)
+            | Identity::Promise(_)
+            | Identity::Admin(_)
+            | Identity::Spawner),
+        ) => Ok(*target),
+        _ => Err(create_failure("the target promise resolved to a value that is not an object")),
+    }
+}
+
+/// The approximate memory that a copy of `outcome` takes.
+pub fn get_outcome_bytes(outcome: &Outcome<Identity>) -> usize {
+    let get_value_bytes =
+        |value: &Value<Identity>| value.body.len() + size_of_val(&value.slots[..]);
+    let get_reason_bytes = |reason: &Reason<Identity>| match reason {
+        Reason::Failed { error } => get_value_bytes(error),
+        Reason::Trapped { message } | Reason::InvalidArguments { message } => message.len(),
+        _ => 0,
+    };
+    match outcome {
+        Ok(value) => get_value_bytes(value),
+        Err(Rejection { reason, causes }) => {
+            causes.iter().chain([reason]).map(get_reason_bytes).sum()
+        }
+    }
+}

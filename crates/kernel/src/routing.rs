@@ -1,0 +1,127 @@
+//! Takes a message to its target's queue, or disposes of one that cannot be delivered.
+
+use vatwork_abi::{Reason, Rejection, Value, codec::encode_value, limits::MAX_CAUSE_COUNT};
+use vatwork_types::{ComponentId, ShardId};
+
+use crate::{
+    Kernel,
+    frame::Item,
+    identity::{HolderId, Identity, Message},
+    storage::{
+        rows::{Event, Lane},
+        schema::LaneKey,
+    },
+};
+
+/// Encodes data that holds no name.
+pub fn create_plain_value<N>(data: &(impl serde::Serialize + ?Sized)) -> Value<N> {
+    Value { body: encode_value(data).expect("plain data encodes").body, slots: Vec::new() }
+}
+
+/// A `Failed` rejection raised by the kernel.
+pub fn create_failure(error: &(impl serde::Serialize + ?Sized)) -> Rejection<Identity> {
+    Reason::Failed { error: create_plain_value(error) }.into()
+}
+
+/// Only an operator's import can name a component that never existed.
+pub fn create_unknown_component_failure(component: ComponentId) -> Rejection<Identity> {
+    create_failure(&format!("component={component} does not exist"))
+}
+
+/// Demotes `cause` to a cause. Innermost causes can be dropped, so count the slots afterwards.
+pub fn wrap_rejection(text: &str, cause: Rejection<Identity>) -> Rejection<Identity> {
+    let causes = std::iter::once(cause.reason).chain(cause.causes).take(MAX_CAUSE_COUNT).collect();
+    Rejection { causes, ..create_failure(text) }
+}
+
+impl Kernel {
+    /// Takes over the counts of the message's target and arguments.
+    pub(crate) fn send_message(&mut self, message: Box<Message>) {
+        let shard = match message.target {
+            Identity::Promise(promise) => return self.pipeline_message(promise, message),
+            Identity::Spawner => self.place_component(&message),
+            target => Ok(target.get_component().expect("target is an object").shard),
+        };
+        match shard {
+            Ok(shard) if shard == self.shard => self.receive_message(message),
+            Ok(shard) => self.send_remote_message(shard, message),
+            Err(rejection) => self.return_to_sender(message, rejection),
+        }
+    }
+
+    fn send_remote_message(&mut self, shard: ShardId, message: Box<Message>) {
+        if self.is_channel_congested(shard) {
+            self.throttle_sender(message.sender);
+        }
+        self.send_item(shard, Item::Message(message));
+    }
+
+    /// Queues a message whose target is in this shard.
+    pub(crate) fn receive_message(&mut self, mut message: Box<Message>) {
+        let Some(component) = message.target.get_component() else {
+            return self.begin_spawn(message);
+        };
+        if self.store.find_component(component.into()).is_none() {
+            return self.return_to_sender(message, create_unknown_component_failure(component));
+        }
+        if message.iter_proofs().next().is_some() {
+            let notifications = self.store.get(LaneKey(component.into(), Lane::Notifications));
+            message.preceding_notification_end = notifications.map_or(0, |lane| lane.events.end);
+        }
+        let lane = match message.target {
+            Identity::Admin(_) => Lane::Admin,
+            _ => Lane::Messages(message.sender),
+        };
+        self.push_event(component.into(), lane, Event::Message(message));
+    }
+
+    /// Like [`Self::reject_message`], for a message that reached no component.
+    pub(crate) fn return_to_sender(
+        &mut self,
+        message: Box<Message>,
+        rejection: Rejection<Identity>,
+    ) {
+        let sender = message.sender;
+        let is_local_component = sender.shard == self.shard && !sender.holder.is_session;
+        let component = if is_local_component { sender.holder } else { HolderId::KERNEL };
+        self.reject_message(component, message, rejection);
+    }
+
+    /// Rejects a call, or records a one-way message as a dead letter of `component`. Resolvers among
+    /// the arguments are rejected. `rejection` has no counts of its own.
+    pub(crate) fn reject_message(
+        &mut self,
+        component: HolderId,
+        mut message: Box<Message>,
+        rejection: Rejection<Identity>,
+    ) {
+        self.drop_resolvers(&mut message.arguments);
+        let Some(reply) = message.reply else {
+            return self.record_dead_letter(component, Event::Message(message), &rejection.reason);
+        };
+        self.retain_identities(rejection.iter_slots());
+        self.resolve_promise(reply, Err(rejection));
+        self.release_message(&message);
+    }
+
+    pub(crate) fn drop_resolvers(&mut self, arguments: &mut Value<Identity>) {
+        for slot in &mut arguments.slots {
+            if let Identity::Resolver(resolver) = *slot {
+                *slot = Identity::StaleResolver;
+                self.resolve_promise(resolver, Err(Reason::ResolverDropped.into()));
+            }
+        }
+    }
+
+    /// Gives a new message counts of its own.
+    pub(crate) fn retain_message(&mut self, message: &Message) {
+        self.retain_identity(&message.target);
+        self.retain_identities(&message.arguments.slots);
+    }
+
+    /// Ends the counts of a consumed message.
+    pub(crate) fn release_message(&mut self, message: &Message) {
+        self.release_identity(&message.target);
+        self.release_identities(&message.arguments.slots);
+    }
+}

@@ -1,0 +1,237 @@
+//! Admits and performs a session's commands, each exactly once.
+
+use vatwork_abi::{
+    LocalName, NameKind, Value,
+    limits::{MAX_KEY_BYTES, MAX_SLOT_COUNT},
+};
+use vatwork_types::{
+    TraceId,
+    request::{ReplyAddress, RequestError},
+    session::{Command, CommandId},
+};
+
+use super::{OVERLOADED, create_invalid_error};
+use crate::{
+    Kernel,
+    identity::{
+        HolderId, Identity, Message, PromiseId, Resolver, ResolverRole, RetryChain, Sender,
+    },
+    routing::create_plain_value,
+    storage::{
+        encode,
+        rows::{CommandResult, CommandState, Subscriber},
+        schema::ResultKey,
+    },
+    transaction::{check_limit, check_method_name, check_name_kind, check_value_size},
+};
+
+/// A session with this many undiscarded results is refused further commands.
+const MAX_RESULT_COUNT: u64 = 1 << 24;
+
+/// A validated command. Its identities have no counts yet.
+enum Action {
+    Call { message: Box<Message>, names_promise: bool },
+    Send(Box<Message>),
+    Watch(PromiseId),
+    Answer(bool),
+    Release(Vec<LocalName>),
+}
+
+fn compute_fingerprint(command: &Command) -> [u8; 8] {
+    *blake3::hash(&encode(command)).as_bytes().first_chunk().expect("a hash has 32 bytes")
+}
+
+impl Kernel {
+    pub(super) fn submit_command(
+        &mut self,
+        reply_to: ReplyAddress,
+        session: HolderId,
+        id: CommandId,
+        trace: TraceId,
+        command: Command,
+    ) -> Result<(), RequestError> {
+        let fingerprint = compute_fingerprint(&command);
+        if self.is_resend(session, &id, fingerprint)? {
+            return self.report_result(reply_to, session, id);
+        }
+        let action = self.validate_command(session, trace, command);
+        if self.is_overloaded(session, action.as_ref().ok()) {
+            self.statistics.overload_refusal_count += 1;
+            return Err(OVERLOADED);
+        }
+        let row = self.get_session_mut(session);
+        row.next_sequence += u64::from(matches!(id, CommandId::Sequence(_)));
+        row.result_count += 1;
+
+        let mut result = CommandResult {
+            fingerprint,
+            state: CommandState::Done,
+            promise_name: None,
+            alarm: None,
+        };
+        let message = match action {
+            Ok(action) => self.perform_action(session, &id, action, &mut result),
+            Err(message) => {
+                result.state = CommandState::Invalid(message);
+                None
+            }
+        };
+        // Sending can settle the command, so its result must exist first.
+        self.store_result(session, id.clone(), result);
+        self.report_result(reply_to, session, id)?;
+        if let Some(message) = message {
+            self.retain_message(&message);
+            self.send_message(message);
+        }
+        Ok(())
+    }
+
+    fn is_resend(
+        &mut self,
+        session: HolderId,
+        id: &CommandId,
+        fingerprint: [u8; 8],
+    ) -> Result<bool, RequestError> {
+        let expected = self.get_session(session).next_sequence;
+        match id {
+            CommandId::Sequence(sequence) if *sequence == expected => return Ok(false),
+            CommandId::Sequence(sequence) if (1..expected).contains(sequence) => {}
+            CommandId::Sequence(_) => return Err(RequestError::OutOfSequence { expected }),
+            CommandId::Key(key) => {
+                check_limit("idempotency_key_bytes", key.len(), MAX_KEY_BYTES)
+                    .map_err(create_invalid_error)?;
+            }
+        }
+        match (self.store.get(ResultKey(session, id.clone())), id) {
+            (Some(result), _) if result.fingerprint == fingerprint => Ok(true),
+            (Some(_), CommandId::Sequence(sequence)) => Err(RequestError::Conflict {
+                message: format!("sequence={sequence} was used for a different command"),
+            }),
+            (Some(_), CommandId::Key(key)) => Err(RequestError::Conflict {
+                message: format!("idempotency key={key:?} was used for a different command"),
+            }),
+            (None, CommandId::Sequence(_)) => Err(RequestError::NoStoredResult),
+            (None, CommandId::Key(_)) => Ok(false),
+        }
+    }
+
+    fn is_overloaded(&mut self, session: HolderId, action: Option<&Action>) -> bool {
+        if self.is_replication_congested()
+            || self.get_session(session).result_count >= MAX_RESULT_COUNT
+        {
+            return true;
+        }
+        let Some(Action::Call { message, .. } | Action::Send(message)) = action else {
+            return false;
+        };
+        // The queue of another shard's component is known only through that shard's throttling.
+        let is_remote =
+            matches!(message.target, Identity::Object(object) if object.owner.shard != self.shard);
+        self.is_target_overloaded(message.target)
+            || (is_remote && self.backpressure.check_pause(session, self.now.monotonic).is_some())
+    }
+
+    fn get_identity_of_kind(
+        &mut self,
+        session: HolderId,
+        name: LocalName,
+        expected: &[NameKind],
+    ) -> Result<Identity, String> {
+        check_name_kind(name, expected)?;
+        self.get_held_identity(session, name)
+    }
+
+    fn validate_command(
+        &mut self,
+        session: HolderId,
+        trace: TraceId,
+        command: Command,
+    ) -> Result<Action, String> {
+        match command {
+            Command::Call { target, method, arguments, names_promise } => {
+                let message = self.validate_message(session, trace, target, method, arguments)?;
+                Ok(Action::Call { message, names_promise })
+            }
+            Command::Send { target, method, arguments } => {
+                self.validate_message(session, trace, target, method, arguments).map(Action::Send)
+            }
+            Command::Watch { promise } => {
+                let identity = self.get_identity_of_kind(session, promise, &[NameKind::Promise])?;
+                Ok(Action::Watch(
+                    identity.as_promise().expect("a promise name designates a promise"),
+                ))
+            }
+            Command::Monitor { object } => self
+                .get_identity_of_kind(session, object, &[NameKind::Object])?
+                .to_monitor()
+                .map(Action::Watch),
+            Command::CheckProof { proof, object } => {
+                let proof = self.get_identity_of_kind(session, proof, &[NameKind::Proof])?;
+                let object = self.get_identity_of_kind(session, object, &[NameKind::Object])?;
+                Ok(Action::Answer(proof.get_component() == object.get_component()))
+            }
+            Command::Release { names } => {
+                check_limit("released_name_count", names.len(), MAX_SLOT_COUNT)?;
+                Ok(Action::Release(names))
+            }
+        }
+    }
+
+    fn validate_message(
+        &mut self,
+        session: HolderId,
+        trace: TraceId,
+        target: LocalName,
+        method: String,
+        arguments: Value,
+    ) -> Result<Box<Message>, String> {
+        check_method_name(&method)?;
+        check_value_size(&arguments)?;
+        let target =
+            self.get_identity_of_kind(session, target, &[NameKind::Object, NameKind::Promise])?;
+        let arguments = arguments.try_map_slots(|name| self.get_held_identity(session, name))?;
+        let sender = Sender { shard: self.shard, holder: session };
+        Ok(Box::new(Message::new(sender, target, method, arguments, trace)))
+    }
+
+    /// Fills in `result`, and returns the message that is left to send.
+    fn perform_action(
+        &mut self,
+        session: HolderId,
+        id: &CommandId,
+        action: Action,
+        result: &mut CommandResult,
+    ) -> Option<Box<Message>> {
+        let subscriber = Subscriber::Command(session, id.clone());
+        match action {
+            Action::Call { mut message, names_promise } => {
+                let promise = self.names.allocate_promise(self.shard);
+                self.create_promise(promise, message.target.get_component(), RetryChain::default());
+                result.state = CommandState::Pending(self.add_subscriber(promise, subscriber));
+                if names_promise {
+                    result.promise_name =
+                        Some(self.hold_result_slot(session, Identity::Promise(promise)));
+                }
+                self.adjust_promise(promise, -1);
+                message.reply =
+                    Some(Resolver { promise, creator: session, role: ResolverRole::Call });
+                return Some(message);
+            }
+            Action::Send(message) => return Some(message),
+            Action::Watch(promise) => {
+                result.state = CommandState::Pending(self.add_subscriber(promise, subscriber));
+            }
+            Action::Answer(flag) => {
+                result.state = CommandState::Settled(Ok(create_plain_value(&flag)))
+            }
+            Action::Release(names) => {
+                for name in names {
+                    if self.get_name_count(session, name) == 1 {
+                        self.adjust_name(session, name, -1);
+                    }
+                }
+            }
+        }
+        None
+    }
+}

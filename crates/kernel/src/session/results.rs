@@ -1,0 +1,175 @@
+//! The stored result of each command, and the responses that report it.
+
+use std::{ops::Range, time::Duration};
+
+use vatwork_abi::LocalName;
+use vatwork_types::{
+    request::{ReplyAddress, RequestError, Response},
+    session::CommandId,
+};
+
+use super::create_invalid_error;
+use crate::{
+    Kernel,
+    identity::{HolderId, Identity, PromiseId, map_outcome},
+    storage::{
+        KeyRange,
+        rows::{Alarm, CommandResult, CommandState, Garbage},
+        schema::{KeyedUseKey, ResultKey, SessionKey},
+    },
+    transaction::check_limit,
+};
+
+const MAX_DISCARD_RANGE_COUNT: usize = 1 << 16;
+/// Sequence numbers beyond this many in one request are discarded in the background.
+const MAX_IMMEDIATE_DISCARD_COUNT: u64 = 1 << 14;
+
+/// Where a pending command's `Settled` goes.
+pub struct PendingReply {
+    pub reply_to: ReplyAddress,
+    /// The batch number and output index of an `Accepted` that `Settled` makes redundant.
+    acceptance: Option<(u64, usize)>,
+}
+
+impl Kernel {
+    /// Holds `identity`, and counts its occurrence in a stored result.
+    pub(super) fn hold_result_slot(&mut self, session: HolderId, identity: Identity) -> LocalName {
+        let name = self.hold_identity(session, identity);
+        self.adjust_name(session, name, 1);
+        name
+    }
+
+    /// The result's row must be absent or taken.
+    pub(super) fn store_result(
+        &mut self,
+        session: HolderId,
+        id: CommandId,
+        mut result: CommandResult,
+    ) {
+        if matches!(id, CommandId::Key(_)) && !matches!(result.state, CommandState::Pending(_)) {
+            let retention = Duration::from_secs(self.get_session(session).idle_timeout_s.into());
+            result.alarm =
+                Some(self.schedule_alarm(session, retention, Alarm::ExpireResult(id.clone())));
+            self.adjust_keyed_uses(session, &result, 1);
+        }
+        self.store.insert(ResultKey(session, id), result);
+    }
+
+    fn adjust_keyed_uses(&mut self, session: HolderId, result: &CommandResult, delta: i64) {
+        for name in result.iter_names() {
+            let slot = self.store.get_slot(KeyedUseKey(session, *name));
+            *slot = Some(slot.unwrap_or(0).strict_add_signed(delta)).filter(|count| *count > 0);
+        }
+    }
+
+    /// Sends the command's current state, and directs a later `Settled` to `reply_to`.
+    pub(super) fn report_result(
+        &mut self,
+        reply_to: ReplyAddress,
+        session: HolderId,
+        id: CommandId,
+    ) -> Result<(), RequestError> {
+        let result =
+            self.store.get(ResultKey(session, id.clone())).ok_or(RequestError::NoStoredResult)?;
+        let promise = result.promise_name;
+        let final_response = match &result.state {
+            CommandState::Pending(_) => None,
+            CommandState::Done => Some(Response::Done),
+            CommandState::Settled(outcome) => Some(Response::Settled(outcome.clone())),
+            CommandState::Invalid(message) => {
+                Some(Response::Refused(create_invalid_error(message.clone())))
+            }
+        };
+        if final_response.is_none() {
+            let acceptance = promise.is_none().then_some((self.batch_number, self.outputs.len()));
+            let pending_replies = &mut self.sessions.entry(session).or_default().pending_replies;
+            pending_replies.insert(id, PendingReply { reply_to, acceptance });
+        }
+        if final_response.is_none() || promise.is_some() {
+            self.send_response(reply_to, Response::Accepted { promise });
+        }
+        if let Some(response) = final_response {
+            self.send_response(reply_to, response);
+        }
+        Ok(())
+    }
+
+    /// The promise that a pending command subscribed to has settled.
+    pub(crate) fn settle_command(&mut self, session: HolderId, id: CommandId, promise: PromiseId) {
+        if self.store.get(SessionKey(session)).is_none() {
+            return;
+        }
+        let outcome =
+            map_outcome(self.copy_outcome(promise), |slot| self.hold_result_slot(session, slot));
+        self.adjust_promise(promise, -1);
+        if let Some(PendingReply { reply_to, acceptance }) = self.take_pending_reply(session, &id) {
+            if let Some((_, index)) = acceptance.filter(|(number, _)| *number == self.batch_number)
+            {
+                self.outputs[index] = None;
+            }
+            self.send_response(reply_to, Response::Settled(outcome.clone()));
+        }
+        let result = self.store.get_slot(ResultKey(session, id.clone())).take();
+        let result = result.expect("subscribed command has a result");
+        self.store_result(
+            session,
+            id,
+            CommandResult { state: CommandState::Settled(outcome), ..result },
+        );
+    }
+
+    fn take_pending_reply(&mut self, session: HolderId, id: &CommandId) -> Option<PendingReply> {
+        self.sessions.get_mut(&session)?.pending_replies.remove(id)
+    }
+
+    pub(super) fn discard_results(
+        &mut self,
+        session: HolderId,
+        ranges: Vec<Range<u64>>,
+    ) -> Result<(), RequestError> {
+        check_limit("range_count", ranges.len(), MAX_DISCARD_RANGE_COUNT)
+            .map_err(create_invalid_error)?;
+        let next_sequence = self.get_session(session).next_sequence;
+        let mut immediate_count = 0;
+        for range in ranges {
+            let mut sequences = range.start..range.end.min(next_sequence);
+            while immediate_count < MAX_IMMEDIATE_DISCARD_COUNT
+                && let Some(sequence) = sequences.next_back()
+            {
+                self.discard_result(session, CommandId::Sequence(sequence));
+                immediate_count += 1;
+            }
+            if !sequences.is_empty() {
+                let get_bound = |sequence| (session, CommandId::Sequence(sequence));
+                let range = KeyRange::from_bounds::<ResultKey>(
+                    get_bound(sequences.start),
+                    get_bound(sequences.end),
+                );
+                self.queue_garbage(Garbage::Results(session, range));
+            }
+        }
+        Ok(())
+    }
+
+    /// Frees a result, pending or not, of an open or closed session.
+    pub(crate) fn discard_result(&mut self, session: HolderId, id: CommandId) {
+        let Some(result) = self.store.remove(ResultKey(session, id.clone())) else { return };
+        if let Some(row) = self.store.get_mut(SessionKey(session)) {
+            row.result_count -= 1;
+        }
+        self.adjust_names(session, result.iter_names(), -1);
+        if let Some(alarm) = result.alarm {
+            self.cancel_alarm(session, alarm);
+            self.adjust_keyed_uses(session, &result, -1);
+        }
+        if let CommandState::Pending(subscription) = result.state {
+            self.remove_subscription(subscription);
+            if let Some(pending) = self.take_pending_reply(session, &id) {
+                self.send_response(
+                    pending.reply_to,
+                    Response::Refused(RequestError::NoStoredResult),
+                );
+            }
+        }
+    }
+}

@@ -1,0 +1,206 @@
+//! A bounded write-back cache of one table's decoded rows.
+//!
+//! A row that is inserted and removed between two flushes is never encoded, and a row whose
+//! encoding did not change is not written.
+
+use std::collections::hash_map;
+
+use rustc_hash::FxHashMap;
+
+use super::{Key, decode, encode_into, overlay::Overlay};
+
+/// Estimated cost of a read that misses the cache.
+const READ_COST_NS: u64 = 4000;
+/// Estimated cost of encoding, replicating and applying a row.
+const WRITE_COST_NS: u64 = 300;
+
+/// What all caches share.
+pub struct Backend {
+    pub overlay: Overlay,
+    /// Estimated CPU time so far. The kernel has no clock, so it budgets slices with this.
+    pub cost_ns: u64,
+    key_buffer: Vec<u8>,
+    value_buffer: Vec<u8>,
+}
+
+impl Backend {
+    pub fn new(overlay: Overlay) -> Self {
+        Self { overlay, cost_ns: 0, key_buffer: Vec::new(), value_buffer: Vec::new() }
+    }
+
+    fn buffer_key<K: Key>(&mut self, key: &K) {
+        self.key_buffer.clear();
+        self.key_buffer.push(K::TAG);
+        key.write_to(&mut self.key_buffer);
+    }
+
+    fn read_value<K: Key>(&mut self, key: &K) -> Option<Vec<u8>> {
+        self.buffer_key(key);
+        let value = self.overlay.get(&self.key_buffer).map(|value| value.into_owned());
+        self.cost_ns += READ_COST_NS + value.as_ref().map_or(0, Vec::len) as u64;
+        value
+    }
+
+    fn delete_value<K: Key>(&mut self, key: &K) {
+        self.buffer_key(key);
+        self.cost_ns += WRITE_COST_NS;
+        self.overlay.delete(&self.key_buffer);
+    }
+}
+
+struct CachedRow<R> {
+    /// `None` if the row is known to be absent.
+    row: Option<R>,
+    /// What the overlay shows for this key.
+    stored: Option<Vec<u8>>,
+    is_dirty: bool,
+}
+
+impl<R: serde::de::DeserializeOwned> CachedRow<R> {
+    fn from_stored(stored: Option<Vec<u8>>) -> Self {
+        Self { row: stored.as_deref().map(decode), stored, is_dirty: false }
+    }
+
+    /// The decoded row is assumed to be as large as its encoding.
+    fn get_heap_bytes(&self) -> usize {
+        self.stored.as_ref().map_or(0, |stored| 2 * stored.len())
+    }
+}
+
+/// Rows live in two generations. Eviction drops the older one, and a use moves a row to the newer.
+/// Dirty rows are always in the newer.
+pub struct TableCache<K: Key> {
+    newer: FxHashMap<K, CachedRow<K::Row>>,
+    older: FxHashMap<K, CachedRow<K::Row>>,
+    newer_heap_bytes: usize,
+    /// May hold keys that are no longer dirty.
+    dirty_keys: Vec<K>,
+}
+
+impl<K: Key> Default for TableCache<K> {
+    fn default() -> Self {
+        let (newer, older) = Default::default();
+        Self { newer, older, newer_heap_bytes: 0, dirty_keys: Vec::new() }
+    }
+}
+
+/// Why a row is accessed.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Access {
+    Read,
+    Write,
+    /// A write to a row that the caller knows to be absent, which saves the read.
+    Create,
+}
+
+impl<K: Key> TableCache<K> {
+    pub fn access_row(
+        &mut self,
+        backend: &mut Backend,
+        key: K,
+        access: Access,
+    ) -> &mut Option<K::Row> {
+        let entry = match self.newer.entry(key) {
+            hash_map::Entry::Occupied(entry) => entry,
+            hash_map::Entry::Vacant(entry) => {
+                let cached = self.older.remove(entry.key()).unwrap_or_else(|| {
+                    let may_exist = !K::IS_RESIDENT && access != Access::Create;
+                    CachedRow::from_stored(
+                        may_exist.then(|| backend.read_value(entry.key())).flatten(),
+                    )
+                });
+                self.newer_heap_bytes += cached.get_heap_bytes();
+                entry.insert_entry(cached)
+            }
+        };
+        let becomes_dirty = access != Access::Read && !entry.get().is_dirty;
+        if becomes_dirty {
+            backend.cost_ns += WRITE_COST_NS;
+            self.dirty_keys.push(entry.key().clone());
+        }
+        let cached = entry.into_mut();
+        cached.is_dirty |= becomes_dirty;
+        &mut cached.row
+    }
+
+    /// Whether `key` is certainly absent. This keeps misses out of a resident table's cache.
+    pub fn is_known_absent(&self, key: &K) -> bool {
+        K::IS_RESIDENT && !self.newer.contains_key(key)
+    }
+
+    pub fn preload_row(&mut self, key: K, stored: Vec<u8>) {
+        let cached = CachedRow::from_stored(Some(stored));
+        self.newer_heap_bytes += cached.get_heap_bytes();
+        self.newer.insert(key, cached);
+    }
+
+    fn take_cached(&mut self, key: &K) -> Option<CachedRow<K::Row>> {
+        let Some(cached) = self.newer.remove(key) else { return self.older.remove(key) };
+        self.newer_heap_bytes -= cached.get_heap_bytes();
+        Some(cached)
+    }
+
+    pub fn remove_row(&mut self, backend: &mut Backend, key: &K) -> Option<K::Row> {
+        let cached = match self.take_cached(key) {
+            Some(cached) => cached,
+            None if K::IS_RESIDENT => return None,
+            None => CachedRow::from_stored(backend.read_value(key)),
+        };
+        if cached.stored.is_some() {
+            backend.delete_value(key);
+        }
+        cached.row
+    }
+
+    /// Like `remove_row`, but never reads the row.
+    pub fn delete_row(&mut self, backend: &mut Backend, key: &K) {
+        if self.take_cached(key).is_none_or(|cached| cached.stored.is_some()) {
+            backend.delete_value(key);
+        }
+    }
+
+    /// Writes the changed rows to the overlay.
+    pub fn flush(&mut self, backend: &mut Backend) {
+        for key in self.dirty_keys.drain(..) {
+            if let Some(cached) = self.newer.get_mut(&key).filter(|cached| cached.is_dirty) {
+                self.newer_heap_bytes -= cached.get_heap_bytes();
+                write_back(backend, &key, cached);
+                self.newer_heap_bytes += cached.get_heap_bytes();
+            }
+        }
+    }
+
+    pub fn evict(&mut self, backend: &mut Backend, limit_bytes: usize) {
+        let slot_bytes = size_of::<(K, CachedRow<K::Row>)>();
+        let newer_bytes = self.newer_heap_bytes + self.newer.len() * slot_bytes;
+        if K::IS_RESIDENT || newer_bytes <= limit_bytes / 2 {
+            return;
+        }
+        self.flush(backend);
+        self.older.clear();
+        self.older.shrink_to(limit_bytes / 2 / slot_bytes);
+        std::mem::swap(&mut self.newer, &mut self.older);
+        self.newer_heap_bytes = 0;
+    }
+}
+
+fn write_back<K: Key>(backend: &mut Backend, key: &K, cached: &mut CachedRow<K::Row>) {
+    cached.is_dirty = false;
+    let Some(row) = &cached.row else {
+        if cached.stored.take().is_some() {
+            backend.delete_value(key);
+        }
+        return;
+    };
+    backend.value_buffer.clear();
+    encode_into(row, &mut backend.value_buffer);
+    if cached.stored.as_ref() == Some(&backend.value_buffer) {
+        return;
+    }
+    backend.buffer_key(key);
+    let value = backend.value_buffer.clone();
+    match cached.stored.replace(value.clone()) {
+        Some(_) => backend.overlay.put(&backend.key_buffer, value),
+        None => backend.overlay.insert_new(&backend.key_buffer, value),
+    }
+}

@@ -1,0 +1,231 @@
+//! Typed access to a shard's state.
+//!
+//! Reads and writes pass through three layers: the decoded caches, the overlay of encoded writes
+//! that are not yet applied, and the replicated state store.
+
+mod cache;
+mod key;
+mod overlay;
+pub mod rows;
+pub mod schema;
+
+use std::{fmt::Debug, hash::Hash, ops::ControlFlow};
+
+use cache::{Access, Backend, TableCache};
+pub use key::{KeyPart, KeyRange};
+use overlay::Overlay;
+use rows::{Component, Promise, ShardHeader, Status, Usage};
+use schema::{Caches, ComponentKey, HeaderKey, PromiseKey, SessionKey, UsageKey};
+use serde::{Serialize, de::DeserializeOwned};
+use vatwork_abi::Incarnation;
+use vatwork_types::state::{StateReader, WriteSet};
+
+use crate::identity::{HolderId, PromiseId};
+
+const SEEK_COST_NS: u64 = 10_000;
+const SCANNED_ROW_COST_NS: u64 = 400;
+/// A page of a scan ends with the row that reaches this size.
+pub const MAX_PAGE_BYTES: usize = 256 << 10;
+
+/// The key of one table of the [`schema`].
+pub trait Key: KeyPart + Clone + Debug + Eq + Hash + 'static {
+    const TAG: u8;
+    const IS_RESIDENT: bool;
+    type Row: Serialize + DeserializeOwned;
+
+    fn select_cache(caches: &mut Caches) -> &mut TableCache<Self>;
+
+    fn to_bytes(&self) -> Vec<u8> {
+        key::encode_prefix::<Self>(self)
+    }
+
+    fn from_bytes(encoded_key: &[u8]) -> Self {
+        Self::read_from(&mut &encoded_key[1..])
+    }
+}
+
+/// Appends the postcard encoding of `value`.
+pub fn encode_into(value: &impl Serialize, output: &mut Vec<u8>) {
+    postcard::to_io(value, output).expect("kernel types encode infallibly");
+}
+
+pub fn encode(value: &impl Serialize) -> Vec<u8> {
+    let mut output = Vec::with_capacity(512);
+    encode_into(value, &mut output);
+    output
+}
+
+/// Panics on corruption, because any value returned could become a wrong answer.
+pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> T {
+    postcard::from_bytes(bytes).unwrap_or_else(|error| {
+        panic!("stored {} is malformed: {error}", std::any::type_name::<T>())
+    })
+}
+
+/// A shard's state as its leader sees it.
+pub struct Store {
+    caches: Caches,
+    backend: Backend,
+}
+
+impl Store {
+    pub fn new(reader: Box<dyn StateReader>) -> Self {
+        Self { caches: Caches::default(), backend: Backend::new(Overlay::new(reader)) }
+    }
+
+    /// Loads a resident table and returns its keys. Call it once, before any access to the table.
+    pub fn load_table<K: Key>(&mut self) -> Vec<K> {
+        let (range, cache) = (KeyRange::from_prefix::<K>(()), K::select_cache(&mut self.caches));
+        let mut keys = Vec::new();
+        self.backend.overlay.scan(&range.start, &range.end, &mut |key, value| {
+            keys.push(K::from_bytes(key));
+            cache.preload_row(K::from_bytes(key), value.to_vec());
+            ControlFlow::Continue(())
+        });
+        keys
+    }
+
+    fn access_existing<K: Key>(&mut self, key: K, access: Access) -> Option<&mut K::Row> {
+        let cache = K::select_cache(&mut self.caches);
+        if cache.is_known_absent(&key) {
+            return None;
+        }
+        cache.access_row(&mut self.backend, key, access).as_mut()
+    }
+
+    pub fn get<K: Key>(&mut self, key: K) -> Option<&K::Row> {
+        self.access_existing(key, Access::Read).map(|row| &*row)
+    }
+
+    pub fn get_mut<K: Key>(&mut self, key: K) -> Option<&mut K::Row> {
+        self.access_existing(key, Access::Write)
+    }
+
+    /// The row's slot, through which it can be created, replaced or removed.
+    pub fn get_slot<K: Key>(&mut self, key: K) -> &mut Option<K::Row> {
+        K::select_cache(&mut self.caches).access_row(&mut self.backend, key, Access::Write)
+    }
+
+    /// Adds a row that the caller knows to be absent.
+    pub fn insert<K: Key>(&mut self, key: K, row: K::Row) {
+        let cache = K::select_cache(&mut self.caches);
+        let previous = cache.access_row(&mut self.backend, key, Access::Create).replace(row);
+        debug_assert!(previous.is_none(), "inserted row of table={} was present", K::TAG);
+    }
+
+    pub fn remove<K: Key>(&mut self, key: K) -> Option<K::Row> {
+        K::select_cache(&mut self.caches).remove_row(&mut self.backend, &key)
+    }
+
+    /// Reads a row of a table that is never cached, because its rows are large.
+    pub fn read_uncached<K: Key>(&self, key: K) -> Option<K::Row> {
+        self.backend.overlay.get(&key.to_bytes()).map(|value| decode(&value))
+    }
+
+    pub fn write_uncached<K: Key>(&mut self, key: K, row: &K::Row) {
+        self.backend.overlay.put(&key.to_bytes(), encode(row));
+    }
+
+    /// Removes a row without reading it.
+    pub fn delete<K: Key>(&mut self, key: K) {
+        K::select_cache(&mut self.caches).delete_row(&mut self.backend, &key);
+    }
+
+    /// Removes rows that are flushed and never accessed again. Cached copies are left to age out.
+    pub fn delete_range(&mut self, start: &[u8], end: &[u8]) {
+        self.backend.overlay.delete_range(start, end);
+    }
+
+    /// Returns up to `limit` (at least 1) of the first rows of `range`, and removes their keys from
+    /// it. The rows bypass the cache, so a long scan evicts nothing.
+    pub fn scan_page<K: Key>(&mut self, range: &mut KeyRange, limit: usize) -> Vec<(K, K::Row)> {
+        K::select_cache(&mut self.caches).flush(&mut self.backend);
+        let (mut rows, mut page_bytes, mut last_key) = (Vec::new(), 0, None);
+        self.backend.overlay.scan(&range.start, &range.end, &mut |key, value| {
+            rows.push((K::from_bytes(key), decode(value)));
+            page_bytes += key.len() + value.len();
+            if rows.len() < limit && page_bytes < MAX_PAGE_BYTES {
+                return ControlFlow::Continue(());
+            }
+            last_key = Some(key.to_vec());
+            ControlFlow::Break(())
+        });
+        match last_key {
+            Some(last_key) => range.skip_through(&last_key),
+            None => range.start.clone_from(&range.end),
+        }
+        self.add_cost(SEEK_COST_NS + rows.len() as u64 * SCANNED_ROW_COST_NS + page_bytes as u64);
+        rows
+    }
+
+    /// Estimated CPU time that this kernel has used.
+    pub fn get_cost_ns(&self) -> u64 {
+        self.backend.cost_ns
+    }
+
+    pub fn add_cost(&mut self, cost_ns: u64) {
+        self.backend.cost_ns += cost_ns;
+    }
+
+    pub fn evict_rows(&mut self, table_cache_bytes: usize) {
+        self.caches.evict_all(&mut self.backend, table_cache_bytes);
+    }
+
+    /// Encodes every change, and returns the approximate size of the next write set.
+    pub fn flush_changes(&mut self) -> usize {
+        self.caches.flush_all(&mut self.backend);
+        self.backend.overlay.get_unsealed_bytes()
+    }
+
+    pub fn get_unapplied_bytes(&self) -> usize {
+        self.backend.overlay.get_unapplied_bytes()
+    }
+
+    pub fn seal_batch(&mut self, batch_number: u64) -> WriteSet {
+        self.flush_changes();
+        self.backend.overlay.seal_batch(batch_number)
+    }
+
+    pub fn handle_applied(&mut self, batch_number: u64) {
+        self.backend.overlay.handle_applied(batch_number);
+    }
+
+    pub fn get_header_mut(&mut self) -> &mut ShardHeader {
+        self.get_slot(HeaderKey(())).get_or_insert_default()
+    }
+
+    pub fn get_promise(&mut self, promise: PromiseId) -> &Promise {
+        self.get(PromiseKey(promise)).expect("held promise has a row")
+    }
+
+    pub fn get_usage(&mut self, holder: HolderId) -> Usage {
+        self.get(UsageKey(holder)).cloned().unwrap_or_default()
+    }
+
+    pub fn get_usage_mut(&mut self, holder: HolderId) -> &mut Usage {
+        self.get_slot(UsageKey(holder)).get_or_insert_default()
+    }
+
+    /// The row of a component that is known to have one.
+    pub fn get_component(&mut self, component: HolderId) -> &Component {
+        self.get(ComponentKey(component)).expect("component has a row")
+    }
+
+    pub fn get_component_mut(&mut self, component: HolderId) -> &mut Component {
+        self.get_mut(ComponentKey(component)).expect("component has a row")
+    }
+
+    /// The row of `component`, if its spawn has committed.
+    pub fn find_component(&mut self, component: HolderId) -> Option<&Component> {
+        self.get(ComponentKey(component)).filter(|row| !matches!(row.status, Status::Spawning))
+    }
+
+    /// `None` once `holder` has ended. From then on only the sweeper touches its tables.
+    pub fn get_live_incarnation(&mut self, holder: HolderId) -> Option<Incarnation> {
+        if holder.is_session {
+            return self.get(SessionKey(holder)).map(|_| 1);
+        }
+        let component = self.find_component(holder)?;
+        (!matches!(component.status, Status::Terminated { .. })).then_some(component.incarnation)
+    }
+}

@@ -1,0 +1,455 @@
+//! The values of the tables in [`super::schema`]. The order of fields and variants is part of the
+//! disk format.
+
+use std::{collections::BTreeMap, ops::Range, rc::Rc};
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use vatwork_abi::{Incarnation, LocalName, ModuleHash, Outcome, Record, SchemaOwner};
+use vatwork_types::{
+    ComponentId, ShardId, TokenId, TraceId, inspect::DeadLetter, session::CommandId,
+};
+
+use super::KeyRange;
+use crate::identity::{HolderId, Identity, Message, PromiseId, Resolver, RetryChain, Sender};
+
+/// The indexes in a queue. `next()` pops one, and [`push_index`] appends one.
+pub type QueueBounds = Range<u64>;
+
+pub fn push_index(bounds: &mut QueueBounds) -> u64 {
+    bounds.end += 1;
+    bounds.end - 1
+}
+
+/// Pops an index, and restarts an emptied queue at 0 so that its bounds need no write.
+pub fn pop_reusable_index(bounds: &mut QueueBounds) -> Option<u64> {
+    let index = bounds.next();
+    if bounds.is_empty() {
+        *bounds = 0..0;
+    }
+    index
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct ShardHeader {
+    pub schema_version: u8,
+    pub epoch: u64,
+    pub settlements: QueueBounds,
+    pub garbage: QueueBounds,
+}
+
+/// A position in [`Component::schemas`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct SchemaIndex(pub usize);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Component {
+    pub status: Status,
+    pub incarnation: Incarnation,
+    pub module: ModuleHash,
+    pub previous_module: Option<ModuleHash>,
+    /// Every schema of every incarnation. Append-only, so rows can refer to it by index.
+    pub schemas: Rc<[SchemaOwner]>,
+    pub labels: BTreeMap<String, String>,
+    /// The lane whose head suspended the component. That event is the next one delivered.
+    pub trapped_lane: Option<Lane>,
+}
+
+impl Component {
+    /// A component that has not run yet.
+    pub fn new(status: Status, module: ModuleHash, labels: BTreeMap<String, String>) -> Self {
+        Self {
+            status,
+            incarnation: 0,
+            module,
+            previous_module: None,
+            schemas: Rc::new([]),
+            labels,
+            trapped_lane: None,
+        }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Status {
+    /// The first `start` has not committed, so the component does not exist for callers.
+    Spawning,
+    Running,
+    /// An upgrade ends a suspension that a trap caused, but not one that an `Admin` ordered.
+    Suspended {
+        reason: String,
+        is_caused_by_trap: bool,
+    },
+    /// `has_proof` is set once every final message is saved in its target's shard.
+    Terminated {
+        reason: String,
+        has_proof: bool,
+    },
+}
+
+/// Transient counts cover the current incarnation only.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LiveCounts {
+    pub durable_objects: u64,
+    pub transient_objects: u64,
+    pub durable_elements: u64,
+    pub transient_elements: u64,
+    pub durable_resolvers: u64,
+    pub transient_resolvers: u64,
+    pub imports: u64,
+    pub watchers: u64,
+    pub timers: u64,
+    /// Records that survive an upgrade, by schema and version. No count is 0.
+    pub records: BTreeMap<(SchemaIndex, u32), u64>,
+}
+
+pub fn adjust_count(count: &mut u64, delta: i64) {
+    debug_assert!(count.checked_add_signed(delta).is_some(), "count={count} delta={delta}");
+    *count = count.saturating_add_signed(delta);
+}
+
+impl LiveCounts {
+    pub fn adjust_record_count(&mut self, schema: SchemaIndex, record: &Record, delta: i64) {
+        let key = (schema, record.schema_version);
+        let count = self.records.entry(key).or_default();
+        adjust_count(count, delta);
+        if *count == 0 {
+            self.records.remove(&key);
+        }
+    }
+
+    /// Counts `record` in or out.
+    pub fn adjust_for_record(&mut self, role: RecordRole, record: &Record, delta: i64) {
+        let (count, schema) = match role {
+            RecordRole::DurableObject(kind) => (&mut self.durable_objects, Some(kind)),
+            RecordRole::TransientObject => (&mut self.transient_objects, None),
+            RecordRole::DurableElement(schema) => (&mut self.durable_elements, schema),
+            RecordRole::TransientElement => (&mut self.transient_elements, None),
+            RecordRole::Watcher(handler) => (&mut self.watchers, Some(handler)),
+            RecordRole::Timer(handler) => (&mut self.timers, Some(handler)),
+        };
+        adjust_count(count, delta);
+        if let Some(schema) = schema {
+            self.adjust_record_count(schema, record, delta);
+        }
+    }
+
+    pub fn adjust_resolver_count(&mut self, is_durable: bool, delta: i64) {
+        match is_durable {
+            true => adjust_count(&mut self.durable_resolvers, delta),
+            false => adjust_count(&mut self.transient_resolvers, delta),
+        }
+    }
+}
+
+/// What a record is stored as, which decides the [`LiveCounts`] that include it.
+#[derive(Clone, Copy, Debug)]
+pub enum RecordRole {
+    DurableObject(SchemaIndex),
+    TransientObject,
+    DurableElement(Option<SchemaIndex>),
+    TransientElement,
+    Watcher(SchemaIndex),
+    Timer(SchemaIndex),
+}
+
+impl RecordRole {
+    pub fn from_object(name: LocalName, kind: SchemaIndex) -> Self {
+        match crate::names::get_lifetime(name) {
+            crate::names::DURABLE => Self::DurableObject(kind),
+            _ => Self::TransientObject,
+        }
+    }
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Usage {
+    pub live: LiveCounts,
+    pub trap_count: u64,
+    pub dead_letter_count: u64,
+    pub last_dead_letter_sequence: u64,
+    pub last_log_sequence: u64,
+}
+
+/// One entry of a reference table.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Entry {
+    /// Occurrences of the name in the holder's records or stored results, plus 1 while a session
+    /// holds it. For an own object, also every count of its [`Identity`].
+    pub reference_count: u64,
+    pub referent: Referent,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Referent {
+    Object(Object),
+    Import(Identity),
+    /// A resolver name without an entry is stale.
+    Resolver(HeldResolver),
+    Collection(Collection),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Object {
+    pub kind: SchemaIndex,
+    /// `None` once revoked.
+    pub record: Option<Record>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct HeldResolver {
+    pub resolver: Resolver,
+    pub is_durable: bool,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Collection {
+    /// The lifetime of the elements that `length` counts.
+    pub lifetime: Incarnation,
+    pub length: u64,
+    pub schema: Option<SchemaIndex>,
+}
+
+impl Collection {
+    /// The collection as `incarnation` sees it: a transient one starts empty.
+    pub fn view_from(self, incarnation: Incarnation) -> Self {
+        match self.lifetime == crate::names::DURABLE || self.lifetime == incarnation {
+            true => self,
+            false => Self { lifetime: incarnation, length: 0, ..self },
+        }
+    }
+
+    pub fn get_element_role(&self) -> RecordRole {
+        match self.lifetime {
+            crate::names::DURABLE => RecordRole::DurableElement(self.schema),
+            _ => RecordRole::TransientElement,
+        }
+    }
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct RemoteObject {
+    pub reference_count: u64,
+    /// The shard that keeps a count on this shard's behalf.
+    pub parent: ShardId,
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Promise {
+    /// Counts of its [`Identity`], plus one for each subscriber, for `is_subscribed` and for
+    /// `is_queued`.
+    pub reference_count: u64,
+    /// The shard that keeps a count on this proxy's behalf.
+    pub parent: Option<ShardId>,
+    pub outcome: Option<Outcome<Identity>>,
+    /// This proxy awaits the outcome from the promise's shard.
+    pub is_subscribed: bool,
+    /// The promise is in the settlement queue.
+    pub is_queued: bool,
+    /// The subscriber at index 0. Unsubscribing leaves gaps in `subscribers`.
+    pub first_subscriber: Option<Subscriber>,
+    pub subscribers: QueueBounds,
+    pub messages: QueueBounds,
+    /// For a call's result: the called component, and the rejections that led to the call.
+    pub callee: Option<ComponentId>,
+    pub retry: RetryChain,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Subscriber {
+    Watcher(HolderId, LocalName),
+    Command(HolderId, CommandId),
+    /// The resolver of a promise that settles as this one does.
+    Follower(Resolver),
+    /// A shard that has a proxy.
+    Shard(ShardId),
+}
+
+/// A watcher's or command's link to a promise. It owns the subscriber's reference count.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Subscription {
+    pub promise: PromiseId,
+    pub index: u64,
+}
+
+/// A continuation. The row lasts until its notification is consumed, dead letters included.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Watcher {
+    pub handler: SchemaIndex,
+    pub context: Record,
+    /// Empty for a timer.
+    pub subscriptions: Vec<Subscription>,
+    pub unsettled_count: usize,
+    /// The time of its [`Alarm`]: a timer's deadline, or the end of a rejection's back-off.
+    pub alarm_unix_us: Option<u64>,
+    pub trace: TraceId,
+}
+
+impl Watcher {
+    pub fn get_context_role(&self) -> RecordRole {
+        match self.subscriptions.is_empty() {
+            true => RecordRole::Timer(self.handler),
+            false => RecordRole::Watcher(self.handler),
+        }
+    }
+}
+
+/// An alarm's time and a name that makes its key unique.
+pub type AlarmHandle = (u64, LocalName);
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Alarm {
+    NotifyWatcher,
+    CheckIdleSession,
+    ExpireResult(CommandId),
+}
+
+/// A FIFO queue within a component's inbox.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Lane {
+    /// Messages to the component's `Admin`, and its spawn request. They precede all other lanes.
+    Admin,
+    Notifications,
+    /// Notifications of upgrade rejections and of repeated rejections.
+    Rejections,
+    Migrations,
+    Messages(Sender),
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct LaneBounds {
+    pub events: QueueBounds,
+    /// One past the last event with normal priority. The events ahead of it inherit that priority.
+    pub foreground_end: u64,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Event {
+    Message(Box<Message>),
+    /// `proofs` are the terminated components that the watched outcomes mention.
+    Notification {
+        watcher: LocalName,
+        proofs: Vec<ComponentId>,
+    },
+    Migration(Box<Migration>),
+}
+
+/// The progress of one `Admin.migrate` request.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Migration {
+    pub reply: Option<Resolver>,
+    /// The pass restarts when this is no longer the current incarnation.
+    pub incarnation: Incarnation,
+    pub objects: KeyRange,
+    pub elements: KeyRange,
+    pub watchers: KeyRange,
+    pub migrated_count: u64,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct StoredDeadLetter {
+    pub summary: DeadLetter,
+    pub event: Event,
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Channel {
+    /// Sequence numbers of the unacknowledged segments.
+    pub outbox: QueueBounds,
+    pub outbox_item_count: u64,
+    /// Every segment of the peer before this sequence number has taken effect.
+    pub next_inbound_sequence: u64,
+}
+
+/// Consecutive channel items that are sent, received and acknowledged as a unit.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Segment {
+    /// Each [`Item`](crate::frame::Item) in postcard.
+    pub payload: Bytes,
+    pub summary: SegmentSummary,
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct SegmentSummary {
+    pub item_count: u64,
+    /// The counted targets of its messages, held until the acknowledgement.
+    pub targets: Vec<Identity>,
+    /// Who sent its messages and resolutions, which a termination proof must not overtake.
+    pub senders: Vec<HolderId>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Session {
+    pub token: TokenId,
+    pub key: String,
+    pub idle_timeout_s: u32,
+    pub next_sequence: u64,
+    pub result_count: u64,
+    pub alarm: AlarmHandle,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct CommandResult {
+    /// Detects the reuse of a command ID for a different command.
+    pub fingerprint: [u8; 8],
+    pub state: CommandState,
+    /// The result promise, if the command asked for its name.
+    pub promise_name: Option<LocalName>,
+    /// The expiry of a completed command that has an idempotency key.
+    pub alarm: Option<AlarmHandle>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum CommandState {
+    Pending(Subscription),
+    Done,
+    Settled(Outcome),
+    Invalid(String),
+}
+
+impl CommandResult {
+    /// The names that this row counts.
+    pub fn iter_names(&self) -> impl Iterator<Item = &LocalName> {
+        let outcome = match &self.state {
+            CommandState::Settled(outcome) => Some(outcome),
+            _ => None,
+        };
+        outcome.into_iter().flat_map(crate::identity::iter_outcome_slots).chain(&self.promise_name)
+    }
+}
+
+/// A holder's sweep jobs run in this order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum SweepPhase {
+    /// Waits until a terminated component's messages are acknowledged.
+    FinalMessages,
+    Resolvers,
+    Watchers,
+    Results,
+    Entries,
+    Elements,
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Sweep {
+    /// The start of the job's rows. Those before `remaining` are already released.
+    #[serde(with = "serde_bytes")]
+    pub first_key: Vec<u8>,
+    pub remaining: KeyRange,
+    pub remaining_count: u64,
+    /// For `FinalMessages`: each peer must acknowledge the segments before this sequence number.
+    pub unacknowledged: Vec<(ShardId, u64)>,
+}
+
+/// One step of freeing.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Garbage {
+    /// An entry to free if its count is still 0.
+    Entry(HolderId, LocalName),
+    /// The remaining elements of a freed collection.
+    Elements(HolderId, Collection, KeyRange),
+    /// The counts that a freed promise's outcome held.
+    Identities(Vec<Identity>),
+    /// Stored results that a session discarded.
+    Results(HolderId, KeyRange),
+}

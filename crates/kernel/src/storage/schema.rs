@@ -1,0 +1,150 @@
+//! The storage schema: every table of a shard.
+//!
+//! A key is the table's tag byte followed by its fields, encoded as in [`super::key`]. A value is a
+//! type of [`super::rows`] in postcard. [`ShardHeader::schema_version`] versions all of it.
+//!
+//! A *resident* table is loaded by each new leader and never evicted; its size follows the backlog
+//! of work, not the amount of state. Every other table is read lazily through a bounded cache.
+//! Queues have dense indexes between stored bounds, so they are read without scans.
+
+use bytes::Bytes;
+use vatwork_abi::{Incarnation, LocalName, Manifest, ModuleHash, Record};
+use vatwork_types::{
+    ShardId, TokenId,
+    inspect::{LogRecord, UpgradeRecord},
+    session::CommandId,
+};
+
+use super::{
+    Key,
+    cache::{Backend, TableCache},
+    key::KeyPart,
+    rows::*,
+};
+use crate::identity::{HolderId, Identity, Message, ObjectId, PromiseId};
+
+pub const SCHEMA_VERSION: u8 = 1;
+
+const RESIDENT: bool = true;
+const LAZY: bool = false;
+
+macro_rules! define_tables {
+    ($(
+        $(#[$documentation:meta])*
+        $tag:literal $residency:ident $field:ident:
+        $key:ident($($part:ident: $part_type:ty),+) => $row:ty;
+    )+) => {
+        $(
+            $(#[$documentation])*
+            #[derive(Clone, Debug, PartialEq, Eq, Hash)]
+            pub struct $key($(pub $part_type),+);
+
+            impl KeyPart for $key {
+                fn write_to(&self, output: &mut Vec<u8>) {
+                    let Self($($part),+) = self;
+                    $($part.write_to(output);)+
+                }
+
+                fn read_from(input: &mut &[u8]) -> Self {
+                    Self($(<$part_type>::read_from(input)),+)
+                }
+            }
+
+            impl Key for $key {
+                const TAG: u8 = $tag;
+                const IS_RESIDENT: bool = $residency;
+                type Row = $row;
+
+                fn select_cache(caches: &mut Caches) -> &mut TableCache<Self> {
+                    &mut caches.$field
+                }
+            }
+        )+
+
+        /// One cache for each table.
+        #[derive(Default)]
+        pub struct Caches {
+            $($field: TableCache<$key>,)+
+        }
+
+        impl Caches {
+            pub(super) fn flush_all(&mut self, backend: &mut Backend) {
+                $(self.$field.flush(backend);)+
+            }
+
+            pub(super) fn evict_all(&mut self, backend: &mut Backend, limit_bytes: usize) {
+                $(self.$field.evict(backend, limit_bytes);)+
+            }
+        }
+    };
+}
+
+define_tables! {
+    /// The schema version, the newest epoch and the bounds of the two task queues.
+    0 RESIDENT header: HeaderKey(unit: ()) => ShardHeader;
+
+    /// The bytes of each module that a component runs or can roll back to.
+    1 LAZY module_bytes: ModuleBytesKey(module: ModuleHash) => Bytes;
+    /// How many components run a stored module or can roll back to it.
+    2 LAZY module_uses: ModuleUseKey(module: ModuleHash) => u64;
+    /// The manifest of each module that ever ran here, for inspection.
+    3 LAZY manifests: ManifestKey(module: ModuleHash) => Manifest;
+
+    /// Components. The row of a terminated component is its permanent exit record.
+    4 LAZY components: ComponentKey(component: HolderId) => Component;
+    /// Live counts, so that an upgrade is checked without reading any table.
+    5 LAZY usage: UsageKey(holder: HolderId) => Usage;
+    /// The spawn and the most recent upgrade attempts.
+    6 LAZY history: HistoryKey(component: HolderId) => Vec<UpgradeRecord>;
+    /// The most recent log records.
+    7 LAZY logs: LogKey(component: HolderId, sequence: u64) => LogRecord;
+    8 LAZY dead_letters: DeadLetterKey(component: HolderId, sequence: u64) => StoredDeadLetter;
+
+    /// Reference tables. An own object's entry includes its record.
+    9 LAZY entries: EntryKey(holder: HolderId, name: LocalName) => Entry;
+    /// The reverse of each [`Referent::Import`] entry.
+    10 LAZY import_names: ImportNameKey(identity: Identity, holder: HolderId) => LocalName;
+    /// This shard's counts of objects that other shards own.
+    11 LAZY remote_objects: RemoteObjectKey(object: ObjectId) => RemoteObject;
+    /// The contents of collections. `lifetime` is 0 for a durable collection, and otherwise the
+    /// incarnation that wrote the element.
+    12 LAZY elements: ElementKey(
+        component: HolderId, lifetime: Incarnation, collection: LocalName, key: Vec<u8>
+    ) => Record;
+
+    /// This shard's promises, and its proxies of other shards' promises.
+    13 LAZY promises: PromiseKey(promise: PromiseId) => Promise;
+    /// A promise's subscribers after the first.
+    14 LAZY subscribers: SubscriberKey(promise: PromiseId, index: u64) => Subscriber;
+    /// Messages sent to a promise from this shard.
+    15 LAZY pipelined_messages: PipelinedKey(promise: PromiseId, index: u64) => Box<Message>;
+    /// Continuations: watches, joins and timers.
+    16 LAZY watchers: WatcherKey(component: HolderId, name: LocalName) => Watcher;
+    /// Everything that is due at a wall-clock time.
+    17 LAZY alarms: AlarmKey(unix_us: u64, holder: HolderId, name: LocalName) => Alarm;
+
+    /// The non-empty lanes of every inbox.
+    18 RESIDENT lanes: LaneKey(component: HolderId, lane: Lane) => LaneBounds;
+    19 LAZY events: EventKey(component: HolderId, lane: Lane, index: u64) => Event;
+    /// Both directions of the channel with each peer shard.
+    20 RESIDENT channels: ChannelKey(peer: ShardId) => Channel;
+    /// The outbox: unacknowledged channel data, normally one row for each batch and peer.
+    21 LAZY segments: SegmentKey(peer: ShardId, sequence: u64) => Segment;
+
+    22 LAZY sessions: SessionKey(session: HolderId) => Session;
+    /// Finds the session that a token opened with a key.
+    23 LAZY session_index: SessionIndexKey(token: TokenId, key: String) => HolderId;
+    24 LAZY results: ResultKey(session: HolderId, command: CommandId) => CommandResult;
+    /// The part of an entry's count that comes from results with idempotency keys. A client cannot
+    /// discard those, so they do not prevent the release of the name.
+    25 LAZY keyed_uses: KeyedUseKey(session: HolderId, name: LocalName) => u64;
+
+    /// Queue of settled promises that have messages to forward or subscribers to notify.
+    26 LAZY settlements: SettlementKey(index: u64) => PromiseId;
+    /// Queue of things to free, which bounds the work of one step of a cascade.
+    27 LAZY garbage: GarbageKey(index: u64) => Garbage;
+    /// The sweeper's jobs. `incarnation` is the one that ended, or 0 if the holder did.
+    28 RESIDENT sweeps: SweepKey(
+        holder: HolderId, phase: SweepPhase, incarnation: Incarnation
+    ) => Sweep;
+}

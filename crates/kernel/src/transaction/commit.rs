@@ -1,0 +1,198 @@
+//! Applies a transaction to the shard. Nothing here can fail.
+
+use std::collections::BTreeMap;
+
+use vatwork_abi::{LocalName, LogLevel, Record};
+use vatwork_types::{TraceId, inspect::LogRecord};
+
+use super::{Changes, Effect, Staged, Transaction};
+use crate::{
+    Kernel,
+    delivery::SETTLEMENT_BUDGET_NS,
+    identity::{HolderId, iter_outcome_slots},
+    names::is_root,
+    storage::{
+        rows::{
+            Collection, Entry, Garbage, HeldResolver, Object, RecordRole, Referent, Subscriber,
+        },
+        schema::{ElementKey, EntryKey, LogKey, WatcherKey},
+    },
+};
+
+/// Log records kept for each component.
+const LOG_CAPACITY: u64 = 1024;
+
+impl Kernel {
+    /// The counts of the delivered event must outlast this call.
+    pub(crate) fn commit_transaction(&mut self, transaction: Transaction) {
+        let Transaction { component, trace, retry, changes, .. } = transaction;
+        let component = HolderId::from(component);
+        for (promise, callee) in &changes.promises {
+            self.create_promise(*promise, *callee, retry);
+        }
+        // Every new entry must exist before a record counts its name.
+        let new_names = self.insert_new_entries(component, &changes);
+        for (name, staged) in changes.resolvers.into_iter().filter(|(_, staged)| !staged.is_new) {
+            self.update_resolver(component, name, staged.value);
+        }
+        for (name, staged) in changes.objects {
+            self.store_object(component, name, staged.value);
+        }
+        for (name, elements) in changes.elements {
+            self.store_elements(component, name, changes.collections[&name].value, elements);
+        }
+        let settlement_limit = self.store.get_cost_ns() + SETTLEMENT_BUDGET_NS;
+        for effect in changes.effects {
+            // Messages that an earlier effect's resolution released precede this effect's.
+            self.run_settlements(settlement_limit.saturating_sub(self.store.get_cost_ns()));
+            self.apply_effect(component, trace, effect);
+        }
+        for (promise, _) in changes.promises {
+            self.adjust_promise(promise, -1);
+        }
+        for name in new_names.into_iter().filter(|name| !is_root(*name)) {
+            if self.get_entry_mut(component, name).reference_count == 0 {
+                self.queue_garbage(Garbage::Entry(component, name));
+            }
+        }
+        if let Some(reason) = changes.exit_reason {
+            self.terminate_component(component, reason);
+        }
+    }
+
+    fn get_entry_mut(&mut self, component: HolderId, name: LocalName) -> &mut Entry {
+        self.store.get_mut(EntryKey(component, name)).expect("staged name has an entry")
+    }
+
+    /// Inserts them with a count of 0 and without records, and returns their names.
+    fn insert_new_entries(&mut self, component: HolderId, changes: &Changes) -> Vec<LocalName> {
+        let mut names = Vec::new();
+        for (name, import) in changes.imports.iter().filter(|(_, import)| import.is_stored) {
+            self.insert_import(component, *name, import.identity, 0);
+            names.push(*name);
+        }
+        let objects = iter_new(&changes.objects)
+            .map(|(name, object)| (name, Referent::Object(Object { record: None, ..*object })));
+        let collections = iter_new(&changes.collections).map(|(name, collection)| {
+            (name, Referent::Collection(Collection { length: 0, ..*collection }))
+        });
+        let resolvers = iter_new(&changes.resolvers)
+            .filter_map(|(name, held)| Some((name, Referent::Resolver((*held)?))));
+        for (name, referent) in objects.chain(collections).chain(resolvers) {
+            if let Referent::Resolver(held) = referent {
+                self.store.get_usage_mut(component).live.adjust_resolver_count(held.is_durable, 1);
+            }
+            self.store.insert(EntryKey(component, name), Entry { reference_count: 0, referent });
+            names.push(name);
+        }
+        names
+    }
+
+    fn update_resolver(&mut self, component: HolderId, name: LocalName, new: Option<HeldResolver>) {
+        let entry = self.get_entry_mut(component, name);
+        let Referent::Resolver(old) = entry.referent else { unreachable!("name={name}") };
+        match new {
+            Some(new) => entry.referent = Referent::Resolver(new),
+            None => self.store.delete(EntryKey(component, name)),
+        }
+        let counts = &mut self.store.get_usage_mut(component).live;
+        counts.adjust_resolver_count(old.is_durable, -1);
+        if let Some(new) = new {
+            counts.adjust_resolver_count(new.is_durable, 1);
+        }
+    }
+
+    fn store_object(&mut self, component: HolderId, name: LocalName, new: Object) {
+        let Referent::Object(old) = &mut self.get_entry_mut(component, name).referent else {
+            unreachable!("name={name}");
+        };
+        let old_record = old.record.take();
+        let role = RecordRole::from_object(name, new.kind);
+        self.recount_record(component, role, old_record.as_ref(), new.record.as_ref());
+        self.get_entry_mut(component, name).referent = Referent::Object(new);
+    }
+
+    fn store_elements(
+        &mut self,
+        component: HolderId,
+        name: LocalName,
+        collection: Collection,
+        elements: BTreeMap<Vec<u8>, Option<Record>>,
+    ) {
+        let Referent::Collection(stored) = &mut self.get_entry_mut(component, name).referent else {
+            unreachable!("name={name}");
+        };
+        let was_empty = stored.length == 0 || stored.lifetime != collection.lifetime;
+        *stored = collection;
+        for (key, new) in elements {
+            let key = ElementKey(component, collection.lifetime, name, key);
+            let old = if was_empty { None } else { self.store.get_slot(key.clone()).take() };
+            self.recount_record(
+                component,
+                collection.get_element_role(),
+                old.as_ref(),
+                new.as_ref(),
+            );
+            match new {
+                Some(record) => self.store.insert(key, record),
+                None if !was_empty => self.store.delete(key),
+                None => {}
+            }
+        }
+    }
+
+    fn apply_effect(&mut self, component: HolderId, trace: TraceId, effect: Effect) {
+        match effect {
+            Effect::Send(message) => {
+                self.retain_message(&message);
+                self.send_message(message);
+            }
+            Effect::Resolve(resolver, outcome) => {
+                self.retain_identities(iter_outcome_slots(&outcome));
+                self.record_item_sender(resolver.promise.shard, component);
+                self.resolve_promise(resolver, outcome);
+            }
+            Effect::Follow(resolver, promise) => {
+                self.add_subscriber(promise, Subscriber::Follower(resolver));
+            }
+            Effect::Watch { name, handler, context, trigger } => {
+                self.add_watcher(WatcherKey(component, name), handler, context, trigger, trace);
+            }
+            Effect::ReplaceContext(name, new) => {
+                let watcher = self.get_watcher_mut(component, name);
+                let role = watcher.get_context_role();
+                let old = std::mem::replace(&mut watcher.context, new.clone());
+                self.recount_record(component, role, Some(&old), Some(&new));
+            }
+            Effect::CancelTimer(name) => self.remove_watcher(component, name),
+            Effect::Log(level, message) => self.append_log(component, trace, level, message),
+        }
+    }
+
+    fn append_log(
+        &mut self,
+        component: HolderId,
+        trace: TraceId,
+        level: LogLevel,
+        message: String,
+    ) {
+        let incarnation = self.store.get_component(component).incarnation;
+        let usage = self.store.get_usage_mut(component);
+        usage.last_log_sequence += 1;
+        let (sequence, unix_time_us) = (usage.last_log_sequence, self.now.unix_us);
+        let record = LogRecord { sequence, unix_time_us, incarnation, trace, level, message };
+        self.store.insert(LogKey(component, sequence), record);
+        if sequence > LOG_CAPACITY {
+            self.store.delete(LogKey(component, sequence - LOG_CAPACITY));
+        }
+    }
+}
+
+fn iter_new<'a, T: 'a>(
+    staged: impl IntoIterator<Item = (&'a LocalName, &'a Staged<T>)>,
+) -> impl Iterator<Item = (LocalName, &'a T)> {
+    staged
+        .into_iter()
+        .filter(|(_, staged)| staged.is_new)
+        .map(|(name, staged)| (*name, &staged.value))
+}

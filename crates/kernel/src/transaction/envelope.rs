@@ -1,0 +1,191 @@
+//! The two ends of a transaction: the event that the guest receives, and its completion.
+
+use vatwork_abi::{
+    Completion, Delivery, Event, Failure, LocalName, Reason, Record, Rejection, SchemaOwner, Value,
+};
+
+use super::{Effect, Reply, Scope, Staged, Transaction, Trap, check_limit, get_schema_name};
+use crate::{
+    dead_letters::truncate_text,
+    delivery::Purpose,
+    identity::{Identity, map_outcome, map_value},
+    names::{get_lifetime, get_root_name},
+    promises::get_outcome_bytes,
+    storage::{
+        rows::{Lane, Object, SchemaIndex},
+        schema::WatcherKey,
+    },
+    watchers::extend_retry_chain,
+};
+
+/// The record that a migration delivery's result replaces.
+pub struct MigrationTarget {
+    pub location: RecordLocation,
+    pub schema: SchemaIndex,
+    pub current_version: u32,
+}
+
+pub enum RecordLocation {
+    Object(LocalName),
+    Element(LocalName, Vec<u8>),
+    Watcher(LocalName),
+}
+
+impl Transaction {
+    pub fn describe_delivery(&self, event: Event) -> Delivery {
+        let root = get_root_name(self.get_holder());
+        Delivery { incarnation: self.version.incarnation, unix_time_us: self.unix_us, root, event }
+    }
+}
+
+impl Scope<'_> {
+    /// Translates the message at the head of `lane`, or returns why it cannot be delivered.
+    pub fn import_message(&mut self, lane: Lane) -> Result<Event, Reason<Identity>> {
+        let message = self.store.peek_message(self.holder, lane).clone();
+        let Identity::Object(target) = message.target else {
+            unreachable!("a sender's lane holds messages to objects");
+        };
+        if self.is_abandoned(target.name) {
+            let component = Identity::Component(target.owner);
+            return Err(Reason::Abandoned { component, incarnation: get_lifetime(target.name) });
+        }
+        let object = self.find_object(target.name).ok().flatten().cloned();
+        let Object { kind, record } = object.expect("a message keeps its target alive");
+        let record = record.ok_or(Reason::Revoked)?;
+        let version = &self.transaction.version;
+        let (kind, method) = (get_schema_name(&version.schemas, kind).to_owned(), message.method);
+        if version.manifest.find_kind(&kind).and_then(|kind| kind.find_method(&method)).is_none() {
+            return Err(Reason::NoSuchMethod { kind, method });
+        }
+        self.transaction.trace = message.trace;
+        self.transaction.reply = message.reply.map_or(Reply::NotExpected, Reply::Pending);
+        if message.sender == target.owner.into() {
+            // A retry loop cannot escape back-off through a message to itself.
+            self.transaction.retry = message.retry;
+        }
+        let arguments = self.import_value(message.arguments);
+        Ok(Event::Message { object: target.name, kind, record, method, arguments })
+    }
+
+    /// Translates a due watcher. Its outcomes must fit in `max_bytes`.
+    pub fn import_notification(
+        &mut self,
+        name: LocalName,
+        max_bytes: usize,
+    ) -> Result<Event, Reason<Identity>> {
+        let watcher = self.store.get(WatcherKey(self.holder, name)).cloned();
+        let watcher = watcher.expect("watcher is not cancelled");
+        self.transaction.trace = watcher.trace;
+        if watcher.subscriptions.is_empty() {
+            self.transaction.changes.ended_timers.insert(name);
+        }
+        let (mut outcomes, mut total_bytes) = (Vec::new(), 0);
+        for subscription in watcher.subscriptions {
+            let promise = self.store.get_promise(subscription.promise);
+            self.transaction.retry = self.transaction.retry.max(extend_retry_chain(promise));
+            let outcome = promise.outcome.clone().expect("watched promise is settled");
+            total_bytes += get_outcome_bytes(&outcome);
+            check_limit("joined_outcome_bytes", total_bytes, max_bytes)
+                .map_err(|message| Reason::Trapped { message })?;
+            outcomes.push(map_outcome(outcome, |identity| self.import_identity(identity)));
+        }
+        let handler =
+            get_schema_name(&self.transaction.version.schemas, watcher.handler).to_owned();
+        Ok(Event::Notification { handler, context: watcher.context, outcomes })
+    }
+
+    /// Translates the spawn or upgrade request at the head of the admin lane. The slots of
+    /// `arguments` are indexes of the request's slots.
+    pub fn import_start(&mut self, arguments: Value<usize>) -> Result<Event, Trap> {
+        let request = self.store.peek_message(self.holder, Lane::Admin);
+        self.transaction.trace = request.trace;
+        let slots = request.arguments.slots.clone();
+        let names: Vec<_> = slots.into_iter().map(|slot| self.import_identity(slot)).collect();
+        if self.transaction.version.incarnation == 1 {
+            let root_kind = self.transaction.version.manifest.root_kind.clone();
+            let kind = self.find_schema_index(&SchemaOwner::Kind(root_kind))?;
+            let root = Staged { value: Object { kind, record: None }, is_new: true };
+            self.transaction.changes.objects.insert(get_root_name(self.holder), root);
+            self.transaction.is_root_unwritten = true;
+        }
+        Ok(Event::Start { arguments: map_value(arguments, |index| names[index]) })
+    }
+
+    /// Returns `None` if the transaction is to commit, or the rejection with which it aborted.
+    pub fn stage_completion(
+        &mut self,
+        output: &[u8],
+        purpose: &Purpose,
+    ) -> Result<Option<Rejection<Identity>>, Trap> {
+        match postcard::from_bytes(output)
+            .map_err(|error| format!("malformed completion: {error}"))?
+        {
+            Completion::Return(value) => self.stage_result(value, purpose).map(|()| None),
+            Completion::Abort(failure) => self.export_abort(failure).map(Some),
+            Completion::InvalidArguments { message } => {
+                Ok(Some(Reason::InvalidArguments { message: truncate_text(message) }.into()))
+            }
+        }
+    }
+
+    fn stage_result(&mut self, value: Value, purpose: &Purpose) -> Result<(), Trap> {
+        if self.transaction.is_root_unwritten {
+            return Err("the first start did not write the root object".to_owned());
+        }
+        if let Purpose::Migration(target) = purpose {
+            return self.stage_migrated_record(target, value);
+        }
+        if let Reply::Pending(resolver) = self.transaction.reply {
+            let value = self.export_result(value)?;
+            self.stage_effect(Effect::Resolve(resolver, Ok(value)));
+        }
+        Ok(())
+    }
+
+    /// A write that the guest made to the same record takes precedence.
+    fn stage_migrated_record(
+        &mut self,
+        target: &MigrationTarget,
+        value: Value,
+    ) -> Result<(), Trap> {
+        let record = Record { schema_version: target.current_version, value };
+        let changes = &self.transaction.changes;
+        match &target.location {
+            RecordLocation::Object(name) if changes.objects.contains_key(name) => Ok(()),
+            RecordLocation::Object(name) => self.write_object(*name, Some(record)).map(drop),
+            RecordLocation::Element(name, key) => {
+                if changes.elements.get(name).is_some_and(|elements| elements.contains_key(key)) {
+                    return Ok(());
+                }
+                self.put_element(*name, key.clone(), record).map(drop)
+            }
+            RecordLocation::Watcher(name) if changes.ended_timers.contains(name) => Ok(()),
+            RecordLocation::Watcher(name) => {
+                self.check_record(Some(target.schema), &record)?;
+                self.stage_effect(Effect::ReplaceContext(*name, record));
+                Ok(())
+            }
+        }
+    }
+
+    fn export_abort(&mut self, failure: Failure) -> Result<Rejection<Identity>, Trap> {
+        let rejection = self.export_failure(failure)?;
+        let changes = &self.transaction.changes;
+        let is_rolled_back = |identity: &Identity| match identity {
+            Identity::Object(object) => {
+                object.owner == self.transaction.component
+                    && changes.objects.get(&object.name).is_some_and(|staged| staged.is_new)
+            }
+            Identity::Promise(promise) => {
+                changes.promises.binary_search_by_key(promise, |(created, _)| *created).is_ok()
+            }
+            _ => false,
+        };
+        if rejection.iter_slots().any(is_rolled_back) {
+            return Err(
+                "an aborted delivery's error holds an object or promise that it created".to_owned()
+            );
+        }
+        Ok(rejection)
+    }
+}

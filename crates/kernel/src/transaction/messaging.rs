@@ -1,0 +1,206 @@
+//! Syscalls on messages, promises, timers and proofs.
+
+use vatwork_abi::{
+    Failure, LocalName, NameKind, Reason, Record, Rejection, ReplyMode, Resolution, SchemaOwner,
+    SyscallResult, Value, limits::MAX_SLOT_COUNT,
+};
+use vatwork_types::ComponentId;
+
+use super::{
+    Effect, Reply, Scope, Trap, check_limit, check_method_name, check_name_kind, check_value_size,
+};
+use crate::{
+    dead_letters::truncate_text,
+    identity::{Identity, Message, Resolver, ResolverRole},
+    names::DURABLE,
+    routing::create_failure,
+    storage::{rows::HeldResolver, schema::WatcherKey},
+    watchers::Trigger,
+};
+
+impl Scope<'_> {
+    pub(super) fn stage_message(
+        &mut self,
+        target: LocalName,
+        method: String,
+        arguments: Value,
+        reply_mode: ReplyMode,
+    ) -> Result<SyscallResult, Trap> {
+        check_method_name(&method)?;
+        let target = self.export_name_of_kind(target, &[NameKind::Object, NameKind::Promise])?;
+        let (sender, callee) = (self.transaction.component, target.get_component());
+        let (reply, result) = match reply_mode {
+            ReplyMode::OneWay => (None, SyscallResult::Done),
+            ReplyMode::Promise => {
+                let (name, resolver) = self.create_promise(ResolverRole::Call, callee);
+                (Some(resolver), SyscallResult::Name(name))
+            }
+            ReplyMode::Forward { resolver } => match self.take_resolver(resolver)? {
+                Some(resolver) if callee == Some(sender) => (Some(resolver), SyscallResult::Done),
+                Some(resolver) => (Some(resolver.into_forwarded()), SyscallResult::Done),
+                None => (None, SyscallResult::Stale),
+            },
+        };
+        let arguments = self.export_arguments(arguments)?;
+        let message =
+            Message::new(sender.into(), target, method, arguments, self.transaction.trace);
+        let message = Message { reply, retry: self.transaction.retry, ..message };
+        self.stage_effect(Effect::Send(Box::new(message)));
+        Ok(result)
+    }
+
+    /// The promise gets no record, so nobody can watch it.
+    fn allocate_resolver(&mut self, role: ResolverRole) -> Resolver {
+        let promise = self.names.allocate_promise(self.transaction.component.shard);
+        Resolver { promise, creator: self.holder, role }
+    }
+
+    fn create_promise(
+        &mut self,
+        role: ResolverRole,
+        callee: Option<ComponentId>,
+    ) -> (LocalName, Resolver) {
+        let resolver = self.allocate_resolver(role);
+        self.transaction.changes.promises.push((resolver.promise, callee));
+        (self.issue_import_name(Identity::Promise(resolver.promise)), resolver)
+    }
+
+    pub(super) fn create_explicit_promise(&mut self) -> SyscallResult {
+        let (promise, resolver) = self.create_promise(ResolverRole::Explicit, None);
+        SyscallResult::Promise { promise, resolver: self.import_resolver(Some(resolver)) }
+    }
+
+    pub(super) fn take_reply_resolver(&mut self) -> LocalName {
+        let resolver = match self.transaction.reply {
+            Reply::Taken(name) => return name,
+            Reply::Pending(resolver) => resolver,
+            Reply::NotExpected => self.allocate_resolver(ResolverRole::Call),
+        };
+        let name = self.import_resolver(Some(resolver));
+        self.transaction.reply = Reply::Taken(name);
+        name
+    }
+
+    pub(super) fn stage_resolution(
+        &mut self,
+        resolver: LocalName,
+        resolution: Resolution,
+    ) -> Result<SyscallResult, Trap> {
+        let Some(resolver) = self.take_resolver(resolver)? else { return Ok(SyscallResult::Stale) };
+        let effect = match resolution {
+            Resolution::Fulfill(value) => Effect::Resolve(resolver, Ok(self.export_result(value)?)),
+            Resolution::Reject(failure) => {
+                Effect::Resolve(resolver, Err(self.export_failure(failure)?))
+            }
+            Resolution::Follow { promise } => match self.export_promise(promise)? {
+                promise if promise == resolver.promise => {
+                    Effect::Resolve(resolver, Err(create_failure("a promise cannot follow itself")))
+                }
+                promise => Effect::Follow(resolver, promise),
+            },
+        };
+        self.stage_effect(effect);
+        Ok(SyscallResult::Done)
+    }
+
+    pub(super) fn export_failure(&mut self, failure: Failure) -> Result<Rejection<Identity>, Trap> {
+        check_value_size(&failure.error)?;
+        let mut rejection = Rejection::from(failure);
+        for cause in &mut rejection.causes {
+            match cause {
+                Reason::Failed { error } => check_value_size(error)?,
+                Reason::Trapped { message } | Reason::InvalidArguments { message } => {
+                    *message = truncate_text(std::mem::take(message));
+                }
+                Reason::NoSuchMethod { kind, method } => {
+                    check_method_name(kind).and(check_method_name(method))?;
+                }
+                Reason::Upgraded { component, .. } | Reason::Abandoned { component, .. } => {
+                    check_name_kind(*component, &[NameKind::Component])?;
+                }
+                Reason::Terminated { proof } => check_name_kind(*proof, &[NameKind::Proof])?,
+                Reason::Revoked | Reason::ResolverDropped => {}
+            }
+        }
+        rejection.try_map_slots(|name| self.export_name(name))
+    }
+
+    pub(super) fn make_resolver_durable(&mut self, name: LocalName) -> Result<SyscallResult, Trap> {
+        let Some(held) = self.find_resolver(name)? else { return Ok(SyscallResult::Stale) };
+        self.stage_resolver(name, Some(HeldResolver { is_durable: true, ..held }));
+        Ok(SyscallResult::Done)
+    }
+
+    fn stage_watcher(
+        &mut self,
+        trigger: Trigger,
+        handler: String,
+        context: Record,
+    ) -> Result<LocalName, Trap> {
+        let handler = self.find_schema_index(&SchemaOwner::Handler(handler))?;
+        self.check_record(Some(handler), &context)?;
+        let name = self.names.allocate_name(self.holder, NameKind::Timer, DURABLE);
+        self.stage_effect(Effect::Watch { name, handler, context, trigger });
+        Ok(name)
+    }
+
+    pub(super) fn watch_promises(
+        &mut self,
+        promises: &[LocalName],
+        handler: String,
+        context: Record,
+    ) -> Result<SyscallResult, Trap> {
+        check_limit("watched_promise_count", promises.len(), MAX_SLOT_COUNT)?;
+        let trigger = match promises {
+            [] => Trigger::Deadline { unix_us: self.transaction.unix_us },
+            _ => Trigger::Promises(
+                promises.iter().map(|name| self.export_promise(*name)).collect::<Result<_, _>>()?,
+            ),
+        };
+        self.stage_watcher(trigger, handler, context).map(|_| SyscallResult::Done)
+    }
+
+    pub(super) fn set_timer(
+        &mut self,
+        delay_us: u64,
+        handler: String,
+        context: Record,
+    ) -> Result<SyscallResult, Trap> {
+        let unix_us = self.transaction.unix_us.saturating_add(delay_us);
+        let name = self.stage_watcher(Trigger::Deadline { unix_us }, handler, context)?;
+        self.transaction.changes.new_timers.insert(name);
+        Ok(SyscallResult::Name(name))
+    }
+
+    /// A timer is pending until its handler runs, even if it is already due.
+    pub(super) fn cancel_timer(&mut self, name: LocalName) -> Result<SyscallResult, Trap> {
+        check_name_kind(name, &[NameKind::Timer])?;
+        self.check_issued(name)?;
+        let changes = &mut self.transaction.changes;
+        let is_timer = changes.new_timers.contains(&name)
+            || self
+                .store
+                .get(WatcherKey(self.holder, name))
+                .is_some_and(|watcher| watcher.subscriptions.is_empty());
+        let was_pending = is_timer && changes.ended_timers.insert(name);
+        if was_pending {
+            self.stage_effect(Effect::CancelTimer(name));
+        }
+        Ok(SyscallResult::Flag(was_pending))
+    }
+
+    pub(super) fn monitor_object(&mut self, object: LocalName) -> Result<SyscallResult, Trap> {
+        let promise = self.export_name_of_kind(object, &[NameKind::Object])?.to_monitor()?;
+        Ok(SyscallResult::Name(self.import_identity(Identity::Promise(promise))))
+    }
+
+    pub(super) fn check_proof(
+        &mut self,
+        proof: LocalName,
+        object: LocalName,
+    ) -> Result<SyscallResult, Trap> {
+        let proof = self.export_name_of_kind(proof, &[NameKind::Proof])?;
+        let object = self.export_name_of_kind(object, &[NameKind::Object])?;
+        Ok(SyscallResult::Flag(proof.get_component() == object.get_component()))
+    }
+}

@@ -1,0 +1,286 @@
+//! One delivery's staged effects.
+//!
+//! A running guest reads the store but writes only to its [`Transaction`], so discarding the
+//! transaction is the whole rollback. Everything is validated while it is staged, so that a commit
+//! cannot fail. What a transaction has read stays valid while it is suspended, because only the
+//! component itself changes its records, and its table entries are not freed meanwhile.
+
+mod commit;
+mod envelope;
+mod messaging;
+mod state;
+mod translation;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    rc::Rc,
+    sync::Arc,
+};
+
+pub use envelope::{MigrationTarget, RecordLocation};
+use rustc_hash::FxHashMap;
+pub use translation::{
+    check_method_name, check_name_kind, check_value_size, describe_unknown_name,
+};
+use vatwork_abi::{
+    Incarnation, LocalName, LogLevel, Manifest, Outcome, Record, SchemaOwner, Syscall,
+    SyscallResult,
+};
+use vatwork_types::{
+    ComponentId, TraceId,
+    engine::{SyscallFlow, SyscallHandler},
+};
+
+use crate::{
+    dead_letters::truncate_text,
+    identity::{HolderId, Identity, Message, PromiseId, Resolver, RetryChain},
+    names::NameAllocator,
+    storage::{
+        Store, encode_into,
+        rows::{Collection, HeldResolver, Object, SchemaIndex},
+    },
+    watchers::Trigger,
+};
+
+/// Most writes, sends and other staged operations of one delivery.
+const MAX_STAGED_COUNT: usize = 1 << 17;
+const MAX_STAGED_BYTES: usize = 32 << 20;
+const SYSCALL_COST_NS: u64 = 300;
+/// The guest yields after this much kernel work, and traps after that much in all.
+const YIELD_COST_NS: u64 = 500_000;
+const MAX_TOTAL_COST_NS: u64 = 5_000_000_000;
+
+/// The message of the trap that a guest's misuse causes.
+type Trap = String;
+
+/// The code that a transaction runs as. During an upgrade's `start` it is not yet the current one.
+#[derive(Clone)]
+pub struct Version {
+    pub incarnation: Incarnation,
+    pub manifest: Arc<Manifest>,
+    pub schemas: Rc<[SchemaOwner]>,
+}
+
+pub fn get_schema_name(schemas: &[SchemaOwner], index: SchemaIndex) -> &str {
+    let (SchemaOwner::Kind(name) | SchemaOwner::Handler(name) | SchemaOwner::Entry(name)) =
+        &schemas[index.0];
+    name
+}
+
+/// A created or changed table entry.
+struct Staged<T> {
+    value: T,
+    is_new: bool,
+}
+
+/// A name that this delivery received or created. It gets an entry only if a record stores it.
+struct NewImport {
+    identity: Identity,
+    is_stored: bool,
+}
+
+#[derive(Clone, Copy)]
+enum Reply {
+    NotExpected,
+    Pending(Resolver),
+    /// The guest has the resolver under this name.
+    Taken(LocalName),
+}
+
+/// The identities in an effect have no counts until the commit.
+enum Effect {
+    Send(Box<Message>),
+    Resolve(Resolver, Outcome<Identity>),
+    Follow(Resolver, PromiseId),
+    Watch { name: LocalName, handler: SchemaIndex, context: Record, trigger: Trigger },
+    ReplaceContext(LocalName, Record),
+    CancelTimer(LocalName),
+    Log(LogLevel, String),
+}
+
+#[derive(Default)]
+struct Changes {
+    imports: FxHashMap<LocalName, NewImport>,
+    import_names: FxHashMap<Identity, LocalName>,
+    /// Created promises, each with the called component.
+    promises: Vec<(PromiseId, Option<ComponentId>)>,
+    objects: FxHashMap<LocalName, Staged<Object>>,
+    collections: FxHashMap<LocalName, Staged<Collection>>,
+    /// `None` is a used or moved resolver.
+    resolvers: FxHashMap<LocalName, Staged<Option<HeldResolver>>>,
+    /// `None` is a removed element.
+    elements: FxHashMap<LocalName, BTreeMap<Vec<u8>, Option<Record>>>,
+    new_timers: BTreeSet<LocalName>,
+    /// Cancelled timers, and the timer that this delivery consumes.
+    ended_timers: BTreeSet<LocalName>,
+    effects: Vec<Effect>,
+    exit_reason: Option<String>,
+}
+
+pub struct Transaction {
+    component: ComponentId,
+    version: Version,
+    unix_us: u64,
+    trace: TraceId,
+    /// Inherited by every message that this delivery sends.
+    retry: RetryChain,
+    reply: Reply,
+    /// The first `start` has yet to write the root object.
+    is_root_unwritten: bool,
+    changes: Changes,
+    staged_count: usize,
+    staged_bytes: usize,
+    total_cost_ns: u64,
+}
+
+impl Transaction {
+    pub fn new(component: ComponentId, version: Version, unix_us: u64) -> Self {
+        Self {
+            component,
+            version,
+            unix_us,
+            trace: TraceId::default(),
+            retry: RetryChain::default(),
+            reply: Reply::NotExpected,
+            is_root_unwritten: false,
+            changes: Changes::default(),
+            staged_count: 0,
+            staged_bytes: 0,
+            total_cost_ns: 0,
+        }
+    }
+
+    pub fn get_holder(&self) -> HolderId {
+        self.component.into()
+    }
+
+    pub fn get_version(&self) -> &Version {
+        &self.version
+    }
+}
+
+/// A transaction together with what it reads, for as long as the guest has the thread.
+pub struct Scope<'a> {
+    transaction: &'a mut Transaction,
+    holder: HolderId,
+    store: &'a mut Store,
+    names: &'a mut NameAllocator,
+    yield_cost_ns: u64,
+}
+
+impl<'a> Scope<'a> {
+    pub fn new(
+        transaction: &'a mut Transaction,
+        store: &'a mut Store,
+        names: &'a mut NameAllocator,
+    ) -> Self {
+        let (holder, yield_cost_ns) =
+            (transaction.get_holder(), store.get_cost_ns() + YIELD_COST_NS);
+        Self { transaction, holder, store, names, yield_cost_ns }
+    }
+
+    fn run_syscall(&mut self, request: &[u8], response: &mut Vec<u8>) -> Result<(), Trap> {
+        let initial_cost = self.store.get_cost_ns();
+        let syscall =
+            postcard::from_bytes(request).map_err(|error| format!("malformed syscall: {error}"))?;
+        if !is_read_only(&syscall) {
+            self.transaction.staged_count += 1;
+            self.transaction.staged_bytes += request.len();
+        }
+        encode_into(&self.dispatch_syscall(syscall)?, response);
+        self.store.add_cost(SYSCALL_COST_NS + (request.len() + response.len()) as u64);
+        self.transaction.total_cost_ns += self.store.get_cost_ns() - initial_cost;
+
+        let Transaction { staged_count, staged_bytes, total_cost_ns, .. } = *self.transaction;
+        check_limit("staged_operation_count", staged_count, MAX_STAGED_COUNT)?;
+        check_limit("staged_bytes", staged_bytes, MAX_STAGED_BYTES)?;
+        check_limit("syscall_cost", total_cost_ns, MAX_TOTAL_COST_NS)
+    }
+
+    fn dispatch_syscall(&mut self, syscall: Syscall) -> Result<SyscallResult, Trap> {
+        match syscall {
+            Syscall::CreateObject { kind, record } => self.create_object(kind, record),
+            Syscall::ReadObject { object } => self.read_object(object),
+            Syscall::WriteObject { object, record } => self.write_object(object, Some(record)),
+            Syscall::Revoke { object } => self.write_object(object, None),
+            Syscall::CreateCollection { durability, schema } => {
+                self.create_collection(durability, schema)
+            }
+            Syscall::GetEntry { collection, key } => self.get_element(collection, key.into_vec()),
+            Syscall::PutEntry { collection, key, record } => {
+                self.put_element(collection, key.into_vec(), record)
+            }
+            Syscall::RemoveEntry { collection, key } => {
+                self.remove_element(collection, key.into_vec())
+            }
+            Syscall::ScanEntries { collection, start, end, limit } => self.scan_elements(
+                collection,
+                start.into_vec(),
+                end.map(|end| end.into_vec()),
+                limit,
+            ),
+            Syscall::CountEntries { collection } => {
+                Ok(SyscallResult::Count(self.get_collection(collection)?.length))
+            }
+            Syscall::Send { target, method, arguments, reply } => {
+                self.stage_message(target, method, arguments, reply)
+            }
+            Syscall::TakeResolver => Ok(SyscallResult::Name(self.take_reply_resolver())),
+            Syscall::CreatePromise => Ok(self.create_explicit_promise()),
+            Syscall::Resolve { resolver, resolution } => {
+                self.stage_resolution(resolver, resolution)
+            }
+            Syscall::MakeResolverDurable { resolver } => self.make_resolver_durable(resolver),
+            Syscall::Watch { promises, handler, context } => {
+                self.watch_promises(&promises, handler, context)
+            }
+            Syscall::SetTimer { delay_us, handler, context } => {
+                self.set_timer(delay_us, handler, context)
+            }
+            Syscall::CancelTimer { timer } => self.cancel_timer(timer),
+            Syscall::Monitor { object } => self.monitor_object(object),
+            Syscall::CheckProof { proof, object } => self.check_proof(proof, object),
+            Syscall::Exit { reason } => {
+                self.transaction.changes.exit_reason.get_or_insert(truncate_text(reason));
+                Ok(SyscallResult::Done)
+            }
+            Syscall::Log { level, message } => {
+                self.stage_effect(Effect::Log(level, truncate_text(message)));
+                Ok(SyscallResult::Done)
+            }
+        }
+    }
+
+    fn stage_effect(&mut self, effect: Effect) {
+        self.transaction.changes.effects.push(effect);
+    }
+}
+
+impl SyscallHandler for Scope<'_> {
+    fn handle_syscall(&mut self, request: &[u8], response: &mut Vec<u8>) -> SyscallFlow {
+        match self.run_syscall(request, response) {
+            Err(message) => SyscallFlow::Trap { message },
+            Ok(()) if self.store.get_cost_ns() >= self.yield_cost_ns => SyscallFlow::Yield,
+            Ok(()) => SyscallFlow::Continue,
+        }
+    }
+}
+
+fn is_read_only(syscall: &Syscall) -> bool {
+    matches!(
+        syscall,
+        Syscall::ReadObject { .. }
+            | Syscall::GetEntry { .. }
+            | Syscall::ScanEntries { .. }
+            | Syscall::CountEntries { .. }
+            | Syscall::CheckProof { .. }
+    )
+}
+
+pub fn check_limit<T: PartialOrd + std::fmt::Display>(
+    parameter: &str,
+    value: T,
+    limit: T,
+) -> Result<(), String> {
+    if value > limit { Err(format!("{parameter}={value} exceeds limit={limit}")) } else { Ok(()) }
+}

@@ -1,0 +1,162 @@
+//! Durable continuations: watches, joins and timers.
+
+use vatwork_abi::{LocalName, Reason, Record, Rejection};
+use vatwork_types::{ComponentId, TraceId};
+
+use crate::{
+    Kernel,
+    identity::{HolderId, Identity, PromiseId, RetryChain, iter_outcome_slots},
+    storage::{
+        rows::{Alarm, Event, Lane, Promise, SchemaIndex, Subscriber, Subscription, Watcher},
+        schema::WatcherKey,
+    },
+};
+
+/// What a new watcher waits for.
+pub enum Trigger {
+    /// Not empty.
+    Promises(Vec<PromiseId>),
+    Deadline {
+        unix_us: u64,
+    },
+}
+
+/// What the outcomes of a watcher's promises mean for its scheduling.
+#[derive(Default)]
+struct OutcomeSummary {
+    proofs: Vec<ComponentId>,
+    has_upgrade_rejection: bool,
+    /// The longest chain of rejections, and the component that its last call went to.
+    retry: RetryChain,
+    callee: Option<ComponentId>,
+}
+
+/// The chain that a call made in response to the outcome of `promise` continues.
+///
+/// An upgrade rejection of a new incarnation restarts the chain, because one retry for each upgrade
+/// is correct behaviour.
+pub fn extend_retry_chain(promise: &Promise) -> RetryChain {
+    let previous = promise.retry;
+    match promise.outcome {
+        Some(Err(Rejection { reason: Reason::Upgraded { incarnation, .. }, .. }))
+            if incarnation > previous.incarnation =>
+        {
+            RetryChain { length: 1, incarnation }
+        }
+        Some(Err(_)) => RetryChain { length: previous.length.saturating_add(1), ..previous },
+        _ => RetryChain::default(),
+    }
+}
+
+impl Kernel {
+    pub(crate) fn add_watcher(
+        &mut self,
+        WatcherKey(component, name): WatcherKey,
+        handler: SchemaIndex,
+        context: Record,
+        trigger: Trigger,
+        trace: TraceId,
+    ) {
+        let (promises, alarm_unix_us) = match trigger {
+            Trigger::Promises(promises) => (promises, None),
+            Trigger::Deadline { unix_us } => {
+                self.set_alarm(component, (unix_us, name), Alarm::NotifyWatcher);
+                (Vec::new(), Some(unix_us))
+            }
+        };
+        let subscribe =
+            |promise| self.add_subscriber(promise, Subscriber::Watcher(component, name));
+        let subscriptions: Vec<_> = promises.into_iter().map(subscribe).collect();
+        let unsettled_count = subscriptions.len();
+        let watcher =
+            Watcher { handler, context, subscriptions, unsettled_count, alarm_unix_us, trace };
+        self.recount_record(component, watcher.get_context_role(), None, Some(&watcher.context));
+        self.store.insert(WatcherKey(component, name), watcher);
+    }
+
+    /// Does nothing if the watcher is already gone.
+    pub(crate) fn remove_watcher(&mut self, component: HolderId, name: LocalName) {
+        let Some(watcher) = self.store.remove(WatcherKey(component, name)) else { return };
+        if self.store.get_live_incarnation(component).is_some() {
+            self.recount_record(
+                component,
+                watcher.get_context_role(),
+                Some(&watcher.context),
+                None,
+            );
+        }
+        if let Some(unix_us) = watcher.alarm_unix_us {
+            self.cancel_alarm(component, (unix_us, name));
+        }
+        for subscription in watcher.subscriptions {
+            self.remove_subscription(subscription);
+        }
+    }
+
+    /// One of the watcher's promises has settled.
+    pub(crate) fn notify_watcher(&mut self, component: HolderId, name: LocalName) {
+        let watcher = self.get_watcher_mut(component, name);
+        watcher.unsettled_count -= 1;
+        if watcher.unsettled_count > 0 {
+            return;
+        }
+        let subscriptions = watcher.subscriptions.clone();
+        let summary = self.summarize_outcomes(&subscriptions);
+        match self.reserve_backoff(component, summary.callee, summary.retry) {
+            Some(unix_us) => {
+                self.get_watcher_mut(component, name).alarm_unix_us = Some(unix_us);
+                self.set_alarm(component, (unix_us, name), Alarm::NotifyWatcher);
+            }
+            None => {
+                let is_background = summary.has_upgrade_rejection;
+                self.queue_notification(component, name, summary.proofs, is_background);
+            }
+        }
+    }
+
+    /// A timer is due, or a rejection's back-off has ended.
+    pub(crate) fn handle_watcher_alarm(&mut self, component: HolderId, name: LocalName) {
+        let watcher = self.get_watcher_mut(component, name);
+        watcher.alarm_unix_us = None;
+        let subscriptions = watcher.subscriptions.clone();
+        let proofs = self.summarize_outcomes(&subscriptions).proofs;
+        self.queue_notification(component, name, proofs, !subscriptions.is_empty());
+    }
+
+    pub(crate) fn get_watcher_mut(&mut self, component: HolderId, name: LocalName) -> &mut Watcher {
+        self.store.get_mut(WatcherKey(component, name)).expect("pending watcher has a row")
+    }
+
+    fn queue_notification(
+        &mut self,
+        component: HolderId,
+        watcher: LocalName,
+        proofs: Vec<ComponentId>,
+        is_background: bool,
+    ) {
+        // A proof stays in order with the terminated component's last results.
+        let is_background = is_background && proofs.is_empty() && self.config.deprioritizes_retries;
+        let lane = if is_background { Lane::Rejections } else { Lane::Notifications };
+        self.push_event(component, lane, Event::Notification { watcher, proofs });
+    }
+
+    fn summarize_outcomes(&mut self, subscriptions: &[Subscription]) -> OutcomeSummary {
+        let mut summary = OutcomeSummary::default();
+        for subscription in subscriptions {
+            let promise = self.store.get_promise(subscription.promise);
+            let slots = promise.outcome.iter().flat_map(iter_outcome_slots);
+            summary.proofs.extend(slots.filter_map(Identity::as_proof));
+            summary.has_upgrade_rejection |= matches!(
+                promise.outcome,
+                Some(Err(Rejection { reason: Reason::Upgraded { .. }, .. }))
+            );
+            let retry = extend_retry_chain(promise);
+            if retry > summary.retry {
+                (summary.retry, summary.callee) = (retry, promise.callee);
+            }
+        }
+        summary.proofs.sort_unstable();
+        summary.proofs.dedup();
+        summary
+    }
+}
