@@ -2,8 +2,9 @@
 
 use std::collections::BTreeMap;
 
+use rand::seq::IteratorRandom;
 use serde::Serialize;
-use vatwork_types::{NodeId, ShardId};
+use vatwork_types::{NodeId, ShardId, request::RequestError};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct Topology {
@@ -25,6 +26,13 @@ pub struct ShardRoute {
 }
 
 impl Topology {
+    /// Returns a random kernel shard that is not dedicated.
+    pub fn choose_shard(&self) -> Result<ShardId, RequestError> {
+        let shards = self.iter_kernel_shards().filter(|shard| !self.shards[shard].is_dedicated);
+        let shard = shards.choose(&mut rand::rng());
+        shard.ok_or_else(|| RequestError::NotFound { message: "every shard is dedicated".into() })
+    }
+
     /// The shards that hold components and sessions.
     pub fn iter_kernel_shards(&self) -> impl Iterator<Item = ShardId> {
         self.shards.keys().copied().filter(|shard| *shard != ShardId::CONTROL)

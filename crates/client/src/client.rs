@@ -2,14 +2,13 @@
 
 use std::{future::poll_fn, sync::Arc, time::Duration};
 
-use rand::seq::IteratorRandom;
 use tokio::sync::mpsc;
 use vatwork_abi::limits::MAX_IDENTIFIER_BYTES;
 use vatwork_api::{ClientConfig, ClientRequest, Topology};
 use vatwork_types::{
-    ComponentId, NodeId, SessionId, ShardId,
+    ComponentId, NodeId, SessionId, ShardId, TraceId,
     control::{ControlRequest, ControlResponse},
-    request::{RequestBody, RequestError, Response, ShardRequest},
+    request::{RequestBody, Response, ShardRequest},
     session::SessionOperation,
 };
 
@@ -70,21 +69,11 @@ impl Client {
         }
     }
 
-    /// Returns a random kernel shard that is not dedicated.
-    pub fn choose_shard(&self) -> Result<ShardId> {
-        let topology = self.get_topology();
-        let shards =
-            topology.iter_kernel_shards().filter(|shard| !topology.shards[shard].is_dedicated);
-        shards.choose(&mut rand::rng()).ok_or_else(|| {
-            RequestError::NotFound { message: "every shard is dedicated".into() }.into()
-        })
-    }
-
     pub async fn open_session(&self, options: SessionOptions) -> Result<Session> {
         let shard = match (options.shard, &options.key) {
             (Some(shard), _) => shard,
             (None, Some(_)) => FIRST_KERNEL_SHARD,
-            (None, None) => self.choose_shard()?,
+            (None, None) => self.get_topology().choose_shard()?,
         };
         let key = options.key.unwrap_or_else(generate_key);
         check_limit("key_bytes", key.len(), MAX_IDENTIFIER_BYTES)?;
@@ -156,4 +145,9 @@ impl Client {
 /// Returns a random key for a session or an idempotent command.
 pub fn generate_key() -> String {
     format!("{:032x}", rand::random::<u128>())
+}
+
+/// Returns a random trace ID below 2^53, so that every JSON parser reads it exactly.
+pub fn generate_trace() -> TraceId {
+    TraceId(rand::random_range(1..1 << 53))
 }

@@ -46,7 +46,8 @@ impl Error {
         }
     }
 
-    pub(crate) fn from_unexpected_response(response: impl std::fmt::Debug) -> Self {
+    /// For a response that the request cannot have.
+    pub fn from_unexpected_response(response: impl std::fmt::Debug) -> Self {
         Self::Protocol(format!("unexpected response {:.200}", format!("{response:?}")))
     }
 }

@@ -31,7 +31,7 @@ mod reply;
 mod session;
 pub mod transport;
 
-pub use client::{Client, generate_key};
+pub use client::{Client, generate_key, generate_trace};
 pub use dispatch::ClientStatistics;
 pub use error::{Error, Result};
 pub use operator::{Deployment, EncodedArguments, Operator, SpawnOptions, StartArguments};

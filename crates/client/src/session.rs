@@ -11,7 +11,7 @@ use vatwork_abi::{
 };
 use vatwork_api::ClientRequest;
 use vatwork_types::{
-    SessionId, ShardId, TraceId,
+    SessionId, ShardId,
     request::Response,
     session::{Capability, Command, CommandId, SessionOperation},
 };
@@ -140,9 +140,18 @@ impl Session {
 
     /// Returns the result of an earlier command, waiting for it if it is pending.
     pub fn fetch_result<R: DeserializeOwned>(&self, id: CommandId) -> Pending<R> {
+        self.submit_fetch(id, pending::decode_result)
+    }
+
+    /// Like [`Self::fetch_result`]. The names in the outcome stay held until [`Self::release`].
+    pub fn fetch_raw_outcome(&self, id: CommandId) -> Pending<Outcome> {
+        self.submit_fetch(id, pending::decode_raw_outcome)
+    }
+
+    fn submit_fetch<R>(&self, id: CommandId, decoder: Decoder<R>) -> Pending<R> {
         let reply = Reply::new(None);
         self.enqueue_operation(SessionOperation::Fetch(id), &reply);
-        Pending::new(self, reply, pending::decode_result)
+        Pending::new(self, reply, decoder)
     }
 
     /// Frees stored results. Only [`Cleanup::Manual`] needs it.
@@ -190,7 +199,7 @@ impl Session {
             Ok(command) => command,
             Err(error) => return Pending::from_error(self, error, decoder),
         };
-        let trace = TraceId(rand::random_range(1..1 << 53));
+        let trace = crate::generate_trace();
         if let Some(key) = key {
             let (id, reply) = (CommandId::Key(key), Reply::new(None));
             self.enqueue_operation(SessionOperation::Submit { id, trace, command }, &reply);

@@ -15,6 +15,7 @@ use crate::{
     authentication::{Caller, describe_invalid_token},
     exchange::OVERLOADED,
     gateway::GatewayState,
+    http::Targets,
 };
 
 /// Bounds one token's requests that are not yet saved, including those whose caller has left.
@@ -22,6 +23,7 @@ const MAX_UNACKNOWLEDGED_BYTES: usize = 16 << 20;
 
 pub(crate) struct LocalClient {
     pub client: Client,
+    pub targets: Targets,
 }
 
 impl Gateway {
@@ -37,7 +39,7 @@ impl Gateway {
                     caller: Arc::downgrade(caller),
                 };
                 let client = Client::from_transport(transport, vec![String::new()]).await?;
-                Result::Ok(LocalClient { client })
+                Result::Ok(LocalClient { client, targets: Targets::default() })
             })
         };
         let local_client = caller.local_client.get_or_try_init(create_client).await?;

@@ -90,7 +90,7 @@ impl Arguments {
             None if self.dedicated => {
                 operator.add_shard(&format!("deploy {}", self.name), true).await?
             }
-            None => operator.get_client().choose_shard()?,
+            None => operator.get_client().get_topology().choose_shard()?,
         })
     }
 }

@@ -221,13 +221,16 @@ impl Dispatcher {
         self.queues.retain(|_, queue| !queue.is_empty());
         let mut silent_nodes = Vec::new();
         for (key, queue) in &mut self.queues {
-            self.ready_queues.push(*key);
-            let Some(node) = queue.node else { continue };
-            if queue.check_timeouts(now) {
-                self.routes.avoid_node(key.0, node);
+            if let Some(node) = queue.node {
+                if queue.check_timeouts(now) {
+                    self.routes.avoid_node(key.0, node);
+                }
+                if !self.connections.check_liveness(now, node) && !silent_nodes.contains(&node) {
+                    silent_nodes.push(node);
+                }
             }
-            if !self.connections.check_liveness(now, node) && !silent_nodes.contains(&node) {
-                silent_nodes.push(node);
+            if queue.has_queued_requests() {
+                self.ready_queues.push(*key);
             }
         }
         for node in silent_nodes {

@@ -80,7 +80,7 @@ impl Operator {
         let import_spawner = async {
             let session = match session {
                 Some(session) => session,
-                None => self.pool.get_session(self.client.choose_shard()?).await?,
+                None => self.pool.get_session(self.client.get_topology().choose_shard()?).await?,
             };
             session.import(Capability::Spawner).await
         };

@@ -25,6 +25,10 @@ impl ApiError {
     pub fn new(status: StatusCode, kind: &'static str, message: impl ToString) -> Self {
         Self { status, kind, message: message.to_string() }
     }
+
+    pub fn from_invalid_input(message: impl ToString) -> Self {
+        Self::new(StatusCode::BAD_REQUEST, "invalid_request", message)
+    }
 }
 
 impl From<RequestError> for ApiError {

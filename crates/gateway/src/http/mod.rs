@@ -1,12 +1,48 @@
-//! The HTTP/JSON API.
+//! The HTTP/JSON API, described by `docs/openapi.yaml`.
 
+mod components;
 mod error;
+mod message;
+mod sessions;
+mod targets;
 
-use axum::Router;
+use axum::{
+    Router,
+    extract::DefaultBodyLimit,
+    http::{StatusCode, header::CONTENT_TYPE},
+    routing::{delete, get, post},
+};
 pub(crate) use error::ApiError;
+pub(crate) use targets::Targets;
+use vatwork_api::json::MAX_JSON_BYTES;
 
 use crate::Gateway;
 
+const OPENAPI_DOCUMENT: &str = include_str!("../../../../docs/openapi.yaml");
+
 pub(crate) fn build_router(gateway: Gateway) -> Router {
-    Router::new().with_state(gateway)
+    let reference_path = "/v1/sessions/{session}/references/{reference}";
+    Router::new()
+        .route("/v1/openapi.yaml", get(([(CONTENT_TYPE, "application/yaml")], OPENAPI_DOCUMENT)))
+        .route("/v1/components/{name}/call/{method}", post(components::invoke_method::<false>))
+        .route("/v1/components/{name}/send/{method}", post(components::invoke_method::<true>))
+        .route("/v1/components/{name}/results/{key}", get(components::fetch_result))
+        .route("/v1/sessions", post(sessions::open_session))
+        .route("/v1/sessions/{session}", delete(sessions::close_session))
+        .route("/v1/sessions/{session}/import/{name}", post(sessions::import_name))
+        .route("/v1/sessions/{session}/results/{key}", get(sessions::fetch_result))
+        .route(reference_path, delete(sessions::release_reference))
+        .route(&format!("{reference_path}/call/{{method}}"), post(sessions::invoke_method::<false>))
+        .route(&format!("{reference_path}/send/{{method}}"), post(sessions::invoke_method::<true>))
+        .route(&format!("{reference_path}/watch"), post(sessions::watch_promise))
+        .route(&format!("{reference_path}/monitor"), post(sessions::monitor_object))
+        .route(&format!("{reference_path}/check-proof/{{proof}}"), post(sessions::check_proof))
+        .method_not_allowed_fallback(async || {
+            ApiError::new(StatusCode::METHOD_NOT_ALLOWED, "invalid_request", "wrong HTTP method")
+        })
+        .fallback(async || {
+            ApiError::new(StatusCode::NOT_FOUND, "not_found", "no such path; see /v1/openapi.yaml")
+        })
+        .layer(DefaultBodyLimit::max(MAX_JSON_BYTES))
+        .with_state(gateway)
 }

@@ -1,0 +1,140 @@
+//! Reads the parts of a request, and writes an outcome as a response.
+
+use std::{fmt::Display, sync::Arc};
+
+use axum::{
+    Json,
+    body::Bytes,
+    extract::{FromRequest, FromRequestParts, Path, Request},
+    http::{HeaderName, HeaderValue, StatusCode, request::Parts},
+    response::{IntoResponse, Response},
+};
+use serde::{Serialize, de::DeserializeOwned};
+use vatwork_abi::{LocalName, Outcome, Reason, Value, limits::MAX_IDENTIFIER_BYTES};
+use vatwork_api::json::{JsonBody, JsonRejection, MAX_JSON_BYTES, TranscodeError, parse_json};
+use vatwork_types::{TraceId, session::Command};
+
+use super::{ApiError, error::render_error};
+use crate::{Gateway, authentication::Caller, local_client::LocalClient};
+
+const IDEMPOTENCY_KEY: HeaderName = HeaderName::from_static("idempotency-key");
+const TRACE_HEADER: HeaderName = HeaderName::from_static("vatwork-trace");
+
+pub(super) type ApiResult<T = Response> = Result<T, ApiError>;
+
+/// What every handler needs from a request's head. `P` holds the path parameters.
+pub(super) struct Head<P>(pub Context, pub P);
+
+pub(super) struct Context {
+    pub gateway: Gateway,
+    pub caller: Arc<Caller>,
+    pub idempotency_key: Option<String>,
+}
+
+impl Context {
+    pub async fn get_local_client(&self) -> ApiResult<&LocalClient> {
+        Ok(self.gateway.get_local_client(&self.caller).await?)
+    }
+}
+
+impl<P: DeserializeOwned + Send> FromRequestParts<Gateway> for Head<P> {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, gateway: &Gateway) -> ApiResult<Self> {
+        let Path(parameters) =
+            Path::from_request_parts(parts, gateway).await.map_err(ApiError::from_invalid_input)?;
+        let caller = parts.extensions.remove().expect("the server authenticates every request");
+        let idempotency_key = parts.headers.get(IDEMPOTENCY_KEY).map(parse_key).transpose()?;
+        Ok(Self(Context { gateway: gateway.clone(), caller, idempotency_key }, parameters))
+    }
+}
+
+fn parse_key(value: &HeaderValue) -> ApiResult<String> {
+    match value.to_str() {
+        Ok(key) if (1..=MAX_IDENTIFIER_BYTES).contains(&key.len()) => Ok(key.to_owned()),
+        _ => Err(ApiError::from_invalid_input(format!(
+            "Idempotency-Key must have 1 to {MAX_IDENTIFIER_BYTES} ASCII characters"
+        ))),
+    }
+}
+
+/// A request's JSON text. An empty body stands for `{}`.
+pub(super) struct JsonText(pub Bytes);
+
+impl FromRequest<Gateway> for JsonText {
+    type Rejection = ApiError;
+
+    async fn from_request(request: Request, gateway: &Gateway) -> ApiResult<Self> {
+        match Bytes::from_request(request, gateway).await {
+            Ok(body) if body.is_empty() => Ok(Self(Bytes::from_static(b"{}"))),
+            Ok(body) => Ok(Self(body)),
+            Err(error) if error.status() == StatusCode::PAYLOAD_TOO_LARGE => {
+                Err(describe_excess(format!("the body exceeds limit={MAX_JSON_BYTES} bytes")))
+            }
+            Err(error) => Err(ApiError::from_invalid_input(error)),
+        }
+    }
+}
+
+impl JsonText {
+    pub fn parse_arguments(self) -> ApiResult<Value> {
+        let arguments = parse_json(&self.0).map_err(|error| match error {
+            TranscodeError::TooLarge { .. } => describe_excess(error),
+            _ => ApiError::from_invalid_input(error),
+        })?;
+        arguments.try_map_slots(|text| parse_name(&text))
+    }
+}
+
+fn describe_excess(message: impl ToString) -> ApiError {
+    ApiError::new(StatusCode::PAYLOAD_TOO_LARGE, "too_large", message)
+}
+
+pub(super) fn parse_name(text: &str) -> ApiResult<LocalName> {
+    text.parse().map_err(ApiError::from_invalid_input)
+}
+
+pub(super) fn build_invocation(
+    is_one_way: bool,
+    target: LocalName,
+    method: String,
+    arguments: Value,
+) -> Command {
+    match is_one_way {
+        true => Command::Send { target, method, arguments },
+        false => Command::Call { target, method, arguments, names_promise: false },
+    }
+}
+
+/// `trace` is absent for a stored result.
+pub(super) fn render_outcome<N: Display>(outcome: &Outcome<N>, trace: Option<TraceId>) -> Response {
+    #[derive(Serialize)]
+    struct ResultBody {
+        result: JsonBody,
+    }
+    let mut response = match outcome.as_ref().map(JsonBody::from_value) {
+        Ok(Ok(result)) => Json(ResultBody { result }).into_response(),
+        Ok(Err(error)) => {
+            ApiError::new(StatusCode::UNPROCESSABLE_ENTITY, "invalid_result", error).into_response()
+        }
+        Err(rejection) => {
+            render_error(select_status(&rejection.reason), JsonRejection::new(rejection))
+        }
+    };
+    response.headers_mut().extend(trace.map(|trace| (TRACE_HEADER, HeaderValue::from(trace.0))));
+    response
+}
+
+/// No rejection has a 5xx status, which proxies and HTTP libraries may retry by themselves.
+fn select_status<N>(reason: &Reason<N>) -> StatusCode {
+    match reason {
+        Reason::Failed { .. } | Reason::Trapped { .. } => StatusCode::UNPROCESSABLE_ENTITY,
+        Reason::Upgraded { .. } | Reason::ResolverDropped => StatusCode::CONFLICT,
+        Reason::NoSuchMethod { .. } | Reason::Abandoned { .. } | Reason::Revoked => {
+            StatusCode::NOT_FOUND
+        }
+        Reason::InvalidArguments { .. } => StatusCode::BAD_REQUEST,
+        // Only real termination has this status.
+        Reason::Terminated { .. } => StatusCode::GONE,
+    }
+}

@@ -1,0 +1,119 @@
+//! Requests within a caller's session. Every command has a key, so any node can serve any request.
+
+use axum::{Json, response::IntoResponse};
+use serde::Deserialize;
+use serde_json::json;
+use vatwork_abi::Value;
+use vatwork_api::ClientRequest;
+use vatwork_client::{Error, generate_key, generate_trace};
+use vatwork_types::{
+    SessionId, TraceId,
+    request::{RequestBody, Response, ShardRequest},
+    session::{Command, CommandId, SessionOperation},
+};
+
+use super::{
+    ApiError,
+    message::{ApiResult, Context, Head, JsonText, build_invocation, parse_name, render_outcome},
+};
+
+const DEFAULT_IDLE_TIMEOUT_S: u32 = 3600;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct SessionParameters {
+    /// Places the session in this component's shard.
+    component: Option<String>,
+    idle_timeout_s: Option<u32>,
+}
+
+pub(super) async fn open_session(
+    Head(context, ()): Head<()>,
+    JsonText(body): JsonText,
+) -> ApiResult {
+    let SessionParameters { component, idle_timeout_s } =
+        serde_json::from_slice(&body).map_err(ApiError::from_invalid_input)?;
+    let shard = match component {
+        Some(name) => context.get_local_client().await?.client.resolve_name(&name).await?.shard,
+        None => context.gateway.get_topology().choose_shard()?,
+    };
+    let idle_timeout_s = idle_timeout_s.unwrap_or(DEFAULT_IDLE_TIMEOUT_S);
+    let request = ShardRequest::OpenSession { key: generate_key(), idle_timeout_s };
+    perform_request(&context, ClientRequest::Routed(RequestBody::Shard(shard, request)), None).await
+}
+
+pub(super) async fn close_session(Head(context, session): Head<SessionId>) -> ApiResult {
+    let request = ClientRequest::from_operation(session, SessionOperation::Close);
+    perform_request(&context, request, None).await
+}
+
+pub(super) async fn import_name(
+    Head(context, (session, name)): Head<(SessionId, String)>,
+) -> ApiResult {
+    perform_request(&context, ClientRequest::ImportName { session, name }, None).await
+}
+
+pub(super) async fn fetch_result(
+    Head(context, (session, key)): Head<(SessionId, String)>,
+) -> ApiResult {
+    let operation = SessionOperation::Fetch(CommandId::Key(key));
+    perform_request(&context, ClientRequest::from_operation(session, operation), None).await
+}
+
+pub(super) async fn invoke_method<const IS_ONE_WAY: bool>(
+    Head(context, (session, target, method)): Head<(SessionId, String, String)>,
+    body: JsonText,
+) -> ApiResult {
+    let command =
+        build_invocation(IS_ONE_WAY, parse_name(&target)?, method, body.parse_arguments()?);
+    submit_command(context, session, command).await
+}
+
+pub(super) async fn watch_promise(
+    Head(context, (session, promise)): Head<(SessionId, String)>,
+) -> ApiResult {
+    submit_command(context, session, Command::Watch { promise: parse_name(&promise)? }).await
+}
+
+pub(super) async fn monitor_object(
+    Head(context, (session, object)): Head<(SessionId, String)>,
+) -> ApiResult {
+    submit_command(context, session, Command::Monitor { object: parse_name(&object)? }).await
+}
+
+pub(super) async fn check_proof(
+    Head(context, (session, object, proof)): Head<(SessionId, String, String)>,
+) -> ApiResult {
+    let command = Command::CheckProof { proof: parse_name(&proof)?, object: parse_name(&object)? };
+    submit_command(context, session, command).await
+}
+
+pub(super) async fn release_reference(
+    Head(context, (session, name)): Head<(SessionId, String)>,
+) -> ApiResult {
+    submit_command(context, session, Command::Release { names: vec![parse_name(&name)?] }).await
+}
+
+async fn submit_command(mut context: Context, session: SessionId, command: Command) -> ApiResult {
+    let id = CommandId::Key(context.idempotency_key.take().unwrap_or_else(generate_key));
+    let trace = generate_trace();
+    let operation = SessionOperation::Submit { id, trace, command };
+    perform_request(&context, ClientRequest::from_operation(session, operation), Some(trace)).await
+}
+
+async fn perform_request(
+    context: &Context,
+    request: ClientRequest,
+    trace: Option<TraceId>,
+) -> ApiResult {
+    let outcome = match context.get_local_client().await?.client.send_request(request).await? {
+        Response::SessionOpened { session, .. } => {
+            return Ok(Json(json!({"session": session})).into_response());
+        }
+        Response::Settled(outcome) => outcome,
+        Response::Imported(name) => Ok(Value::from_slot(name)),
+        Response::Done => Ok(Value::null()),
+        response => return Err(Error::from_unexpected_response(response).into()),
+    };
+    Ok(render_outcome(&outcome, trace))
+}

@@ -1,0 +1,217 @@
+openapi: 3.1.0
+info:
+  title: Vatwork HTTP API
+  version: "1"
+  description: Calls components through the client address of any node.
+  license: { name: Apache-2.0, identifier: Apache-2.0 }
+servers:
+  - url: https://{address}
+    variables:
+      address: { default: "localhost:7400", description: A node's client address. }
+security:
+  - token: []
+
+paths:
+  /v1/components/{name}/call/{method}:
+    parameters:
+      - $ref: "#/components/parameters/Name"
+      - $ref: "#/components/parameters/Method"
+      - $ref: "#/components/parameters/IdempotencyKey"
+    post:
+      operationId: callComponent
+      summary: Call a method of a component's root object
+      description: References in the outcome are released. Use a session to keep or pass them.
+      requestBody: { $ref: "#/components/requestBodies/Arguments" }
+      responses: &outcome
+        "200": { $ref: "#/components/responses/Result" }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/components/{name}/send/{method}:
+    parameters:
+      - $ref: "#/components/parameters/Name"
+      - $ref: "#/components/parameters/Method"
+      - $ref: "#/components/parameters/IdempotencyKey"
+    post:
+      operationId: sendToComponent
+      summary: Send a one-way message; the result is null once it is saved
+      requestBody: { $ref: "#/components/requestBodies/Arguments" }
+      responses: *outcome
+  /v1/components/{name}/results/{key}:
+    parameters:
+      - $ref: "#/components/parameters/Name"
+      - $ref: "#/components/parameters/Key"
+    get:
+      operationId: fetchComponentResult
+      summary: Wait for the outcome of an earlier request with an idempotency key
+      responses: *outcome
+
+  /v1/sessions:
+    post:
+      operationId: openSession
+      summary: Open a session, which holds references
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                component:
+                  type: string
+                  description: Places the session in this component's shard, which makes calls to it faster.
+                idle_timeout_s: { type: integer, minimum: 1, default: 3600 }
+      responses:
+        "200":
+          description: The new session.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [session]
+                properties:
+                  session: { type: string, examples: [s2.1.17] }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/sessions/{session}:
+    parameters:
+      - $ref: "#/components/parameters/Session"
+    delete:
+      operationId: closeSession
+      summary: Free a session's references and stored results
+      responses: *outcome
+  /v1/sessions/{session}/import/{name}:
+    parameters:
+      - $ref: "#/components/parameters/Session"
+      - $ref: "#/components/parameters/Name"
+    post:
+      operationId: importRoot
+      summary: Get a reference to a component's root object
+      responses: *outcome
+  /v1/sessions/{session}/results/{key}:
+    parameters:
+      - $ref: "#/components/parameters/Session"
+      - $ref: "#/components/parameters/Key"
+    get:
+      operationId: fetchSessionResult
+      summary: Wait for the outcome of an earlier request with an idempotency key
+      responses: *outcome
+  /v1/sessions/{session}/references/{reference}:
+    parameters: &reference
+      - $ref: "#/components/parameters/Session"
+      - $ref: "#/components/parameters/Reference"
+      - $ref: "#/components/parameters/IdempotencyKey"
+    delete:
+      operationId: releaseReference
+      summary: Release a reference
+      responses: *outcome
+  /v1/sessions/{session}/references/{reference}/call/{method}:
+    parameters: &invocation
+      - $ref: "#/components/parameters/Session"
+      - $ref: "#/components/parameters/Reference"
+      - $ref: "#/components/parameters/Method"
+      - $ref: "#/components/parameters/IdempotencyKey"
+    post:
+      operationId: callReference
+      summary: Call a method of an object or a promise
+      requestBody: { $ref: "#/components/requestBodies/Arguments" }
+      responses: *outcome
+  /v1/sessions/{session}/references/{reference}/send/{method}:
+    parameters: *invocation
+    post:
+      operationId: sendToReference
+      summary: Send a one-way message; the result is null once it is saved
+      requestBody: { $ref: "#/components/requestBodies/Arguments" }
+      responses: *outcome
+  /v1/sessions/{session}/references/{reference}/watch:
+    parameters: *reference
+    post:
+      operationId: watchPromise
+      summary: Wait for a promise to settle
+      responses: *outcome
+  /v1/sessions/{session}/references/{reference}/monitor:
+    parameters: *reference
+    post:
+      operationId: monitorObject
+      summary: Wait for an object's owner to terminate; the result is the proof
+      responses: *outcome
+  /v1/sessions/{session}/references/{reference}/check-proof/{proof}:
+    parameters:
+      - $ref: "#/components/parameters/Session"
+      - $ref: "#/components/parameters/Reference"
+      - { name: proof, in: path, required: true, schema: { type: string, examples: ["proof:1.5"] } }
+    post:
+      operationId: checkProof
+      summary: Ask whether a proof shows that the object's owner terminated
+      responses: *outcome
+
+components:
+  securitySchemes:
+    token: { type: http, scheme: bearer }
+  parameters:
+    Name: { name: name, in: path, required: true, schema: { type: string, examples: [counter] } }
+    Method: { name: method, in: path, required: true, schema: { type: string, maxLength: 128 } }
+    Key: { name: key, in: path, required: true, schema: { type: string, maxLength: 128 } }
+    Session: { name: session, in: path, required: true, schema: { type: string, examples: [s2.1.17] } }
+    Reference: { name: reference, in: path, required: true, schema: { type: string, examples: ["object:3.17"] } }
+    IdempotencyKey:
+      name: Idempotency-Key
+      in: header
+      description: >-
+        Repeating a request with the same key, through any node, returns the first outcome. The key
+        is kept for 24 hours after the outcome, or within a session for its idle timeout.
+      schema: { type: string, minLength: 1, maxLength: 128 }
+  requestBodies:
+    Arguments:
+      description: The arguments by parameter name. At most 2 MiB. An empty body stands for {}.
+      content:
+        application/json:
+          schema:
+            type: object
+            additionalProperties: { $ref: "#/components/schemas/Value" }
+  responses:
+    Result:
+      description: The request succeeded.
+      headers:
+        Vatwork-Trace:
+          description: The trace ID of the log records that this request causes.
+          schema: { type: integer }
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [result]
+            properties:
+              result: { $ref: "#/components/schemas/Value" }
+    Error:
+      description: The request was refused, or its promise was rejected.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [error]
+            properties:
+              error: { $ref: "#/components/schemas/Error" }
+  schemas:
+    Value:
+      description: >-
+        Any JSON value, nested at most 64 deep. Integers are exact up to 128 bits. An object whose only
+        key is $ref (a reference), $bytes (base64), $float (NaN, inf, -inf) or $map ([key, value]
+        pairs) stands for what JSON lacks. Any other key that starts with $ is written with one more $.
+    Error:
+      type: object
+      required: [kind, message]
+      properties:
+        kind:
+          type: string
+          enum:
+            [failed, trapped, upgraded, abandoned, revoked, resolver_dropped, no_such_method,
+             invalid_arguments, terminated, invalid_result, invalid_request, too_large, unauthenticated,
+             permission_denied, not_found, unknown_session, no_stored_result, conflict, overloaded,
+             unavailable]
+        message: { type: string }
+        value: { $ref: "#/components/schemas/Value", description: The application's error (failed). }
+        component: { $ref: "#/components/schemas/Value", description: "The component (upgraded, abandoned)." }
+        incarnation: { type: integer, description: "The incarnation that ended (upgraded, abandoned)." }
+        proof: { $ref: "#/components/schemas/Value", description: The termination proof (terminated). }
+        causes:
+          type: array
+          description: Wrapped rejections, outermost first. They are diagnostic; a component can supply them.
+          items: { $ref: "#/components/schemas/Error" }
