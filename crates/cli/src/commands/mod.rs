@@ -1,7 +1,9 @@
 //! The subcommands, one module each.
 
 mod audit;
+mod bench;
 mod call;
+mod check;
 mod cluster;
 mod completions;
 mod dead_letters;
@@ -49,6 +51,10 @@ pub enum Command {
     /// Start, stop, inspect and change a cluster
     #[command(subcommand)]
     Cluster(cluster::Command),
+    /// Run a workload, measure it and check its history
+    Bench(bench::Arguments),
+    /// Check a saved history against the guarantees
+    Check(check::Arguments),
     /// Print a shell completion script
     Completions(completions::Arguments),
 }
@@ -71,6 +77,8 @@ pub fn run(command: Command) -> anyhow::Result<()> {
         Command::Token(arguments) => token::run(arguments),
         Command::Audit(arguments) => audit::run(arguments),
         Command::Cluster(command) => cluster::run(command),
+        Command::Bench(arguments) => bench::run(arguments),
+        Command::Check(arguments) => check::run(arguments),
         Command::Completions(arguments) => completions::run(arguments),
     }
 }

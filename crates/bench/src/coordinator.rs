@@ -1,0 +1,191 @@
+//! The phases of a run: deploy, warm up, measure, drain, audit, check and report.
+
+use std::{fs::File, io::Write, path::Path, sync::Arc, time::Duration};
+
+use anyhow::{Context as _, Result};
+use tokio::{net::TcpListener, time::timeout};
+use vatwork_checker::{CheckReport, check_history};
+
+use crate::{
+    FaultOptions, Report,
+    context::Environment,
+    coordination::RemoteGenerators,
+    disruption::find_disruptions,
+    faults::inject_faults,
+    forgery::probe_forged_names,
+    generator::{Measurement, Schedule},
+    plot::Plot,
+    recorder::History,
+    report::{LoadFigures, Settings},
+    resources::ResourceUsage,
+    target::LocalTarget,
+    timeline::BUCKET_US,
+    worker_pool::WorkerPool,
+    workload::{Context, Figures, Workload},
+};
+
+/// Time for the schedule to reach every worker.
+const START_DELAY_US: u64 = 100_000;
+/// The limit on deploying and on auditing, up to scale 1.
+const PHASE_TIMEOUT: Duration = Duration::from_secs(600);
+
+pub(crate) struct Coordinator<'a, W> {
+    pub workload: Arc<W>,
+    pub environment: Environment,
+    /// In each generator process.
+    pub thread_count: u32,
+    pub target: Option<&'a LocalTarget>,
+    pub fault_options: &'a FaultOptions,
+    pub directory: &'a Path,
+}
+
+impl<W: Workload> Coordinator<'_, W> {
+    /// Once the load has started, a failure of the workload still gives a report.
+    pub async fn run_phases(
+        &self,
+        mut history: History,
+        listener: Option<TcpListener>,
+        plot_file: Option<File>,
+    ) -> Result<Report> {
+        let Self { ref workload, ref environment, thread_count, .. } = *self;
+        let recorder = history.create_recorder();
+        let context =
+            &environment.clone().create_context(environment.worker_count, recorder).await?;
+        let (deployment, mut controller) =
+            run_phase("deployment", context, workload.deploy(context)).await?;
+        let deployment = Arc::new(deployment);
+
+        let mut pool =
+            WorkerPool::create(workload, &deployment, environment, &mut history, 0..thread_count)
+                .await?;
+        let mut remotes = match listener {
+            Some(listener) => {
+                RemoteGenerators::accept(listener, &**workload, &deployment, context, thread_count)
+                    .await?
+            }
+            None => RemoteGenerators::default(),
+        };
+        let schedule = warm_up(context, &mut pool, &mut remotes).await?;
+        let scenario = workload.run_scenario(context, &deployment, &mut controller);
+        let period = self.run_measured_period(context, schedule, scenario, &pool, &mut remotes);
+        let (usage, scenario_result) = tokio::select! {
+            output = ResourceUsage::measure_during(context, period) => output,
+            never = pool.show_progress(&context.progress) => match never {},
+        };
+
+        context.progress.set_status(String::new());
+        context.report_progress("Waiting for the last replies, then auditing");
+        let mut measurement = pool.collect_measurements(schedule).await?;
+        let remote_histories = remotes.collect_results(&mut measurement, self.directory).await?;
+        let figures = run_phase("audit", context, async {
+            // The audit would wait for a cluster that has stopped answering.
+            let count = measurement.unanswered_count;
+            anyhow::ensure!(count == 0, "unanswered_count={count} calls timed out");
+            probe_forged_names(context).await?;
+            workload.audit(context, &deployment, controller, &measurement.timeline).await
+        })
+        .await;
+
+        context.report_progress("Checking the history");
+        let checker = check_history(File::open(history.finish(remote_histories)?)?)?;
+        self.create_report(
+            context,
+            measurement,
+            &usage,
+            scenario_result.and(figures),
+            checker,
+            plot_file,
+        )
+    }
+
+    /// Returns at the end of the measured period. The workers get their stop time even on failure.
+    async fn run_measured_period(
+        &self,
+        context: &Context,
+        Schedule { measurement_start_us: start_us, .. }: Schedule,
+        scenario: impl Future<Output = Result<()>>,
+        pool: &WorkerPool,
+        remotes: &mut RemoteGenerators,
+    ) -> Result<()> {
+        context.report_progress("Measuring");
+        let duration_us = context.options.duration.as_micros() as u64;
+        let faults = async {
+            let Some(target) = self.target else { return Ok(()) };
+            inject_faults(context, target, self.fault_options, start_us + duration_us).await
+        };
+        let (scenario_result, fault_result) = tokio::join!(scenario, faults);
+        let elapsed_us = context.clock.get_time_us() + START_DELAY_US - start_us;
+        let stop_us = start_us + duration_us.max(elapsed_us).next_multiple_of(BUCKET_US);
+        pool.set_stop_time(stop_us);
+        remotes.set_stop_time(stop_us).await?;
+        context.clock.sleep_until(stop_us).await;
+        fault_result.and(scenario_result.context("the scenario failed"))
+    }
+
+    fn create_report(
+        &self,
+        context: &Context,
+        mut measurement: Measurement,
+        usage: &ResourceUsage,
+        figures: Result<Figures>,
+        checker: CheckReport,
+        plot_file: Option<File>,
+    ) -> Result<Report> {
+        let class_names = &[self.workload.get_class_names(), &["failed"]].concat();
+        let all_classes: Vec<_> = (0..class_names.len()).collect();
+        let load = LoadFigures::new(&mut measurement, class_names, context.options.rate.is_some());
+        let settings = Settings::new(self.workload.get_name(), context);
+        let (timeline, markers) = (&measurement.timeline, &context.progress.finish());
+        if let Some(mut file) = plot_file {
+            let subtitle = format!("{settings}, {:.0} messages/s", load.messages_per_second);
+            let svg = Plot { subtitle, timeline, class_names, markers }.to_string();
+            file.write_all(svg.as_bytes()).context("cannot write the --report file")?;
+        }
+        let violation_count = checker.get_violation_count();
+        let failure = match &figures {
+            Err(error) => Some(format!("{error:#}; the checked history may be incomplete")),
+            Ok(_) if violation_count > 0 => {
+                Some(format!("the checker found violation_count={violation_count}"))
+            }
+            Ok(_) => None,
+        };
+        Ok(Report {
+            settings,
+            resources: usage.compute_figures(timeline),
+            load,
+            figures: figures.unwrap_or_default(),
+            disruptions: find_disruptions(timeline, &all_classes, markers),
+            violation_count,
+            checker,
+            failure,
+        })
+    }
+}
+
+/// Starts the load, and returns at the start of the measured period.
+async fn warm_up(
+    context: &Context,
+    pool: &mut WorkerPool,
+    remotes: &mut RemoteGenerators,
+) -> Result<Schedule> {
+    context.report_progress("Warming up");
+    let warmup_start_us = context.clock.get_time_us() + START_DELAY_US;
+    let measurement_start_us = warmup_start_us + context.options.warmup.as_micros() as u64;
+    let schedule = Schedule { warmup_start_us, measurement_start_us };
+    pool.start_load(schedule);
+    remotes.start_load(schedule).await?;
+    context.clock.sleep_until(measurement_start_us).await;
+    Ok(schedule)
+}
+
+async fn run_phase<T>(
+    name: &str,
+    context: &Context,
+    phase: impl Future<Output = Result<T>>,
+) -> Result<T> {
+    let limit = PHASE_TIMEOUT.mul_f64(context.options.scale.max(1.0));
+    let result = timeout(limit, phase)
+        .await
+        .with_context(|| format!("the {name} exceeded timeout={limit:?}"))?;
+    result.with_context(|| format!("the {name} failed"))
+}

@@ -1,0 +1,29 @@
+//! Drives a workload against a cluster, measures it, and passes its history through the checker.
+//! `docs/benchmarks.md` describes the method.
+
+mod clock;
+mod context;
+mod coordination;
+mod coordinator;
+pub mod counters;
+mod disruption;
+mod faults;
+mod forgery;
+mod generator;
+mod options;
+pub mod payload;
+mod plot;
+mod progress;
+mod recorder;
+mod report;
+mod resources;
+mod run;
+mod target;
+mod timeline;
+mod worker_pool;
+pub mod workload;
+
+pub use faults::{FaultKind, FaultOptions};
+pub use options::{LoadOptions, RunOptions};
+pub use report::Report;
+pub use run::run_workload;

@@ -1,0 +1,220 @@
+//! The result of a run: one JSON object, or text for a terminal.
+
+use std::{collections::BTreeMap, fmt};
+
+use indicatif::HumanCount;
+use serde::Serialize;
+use vatwork_checker::CheckReport;
+
+use crate::{
+    disruption::Disruption,
+    generator::Measurement,
+    resources::ResourceFigures,
+    workload::{Figures, KeyDistribution, LatencySummary, LoadOptions, SessionPlacement},
+};
+
+/// A run is overloaded if it completes less than this share of the calls that were due.
+const MIN_COMPLETED_SHARE: f64 = 0.97;
+
+#[derive(Debug, Serialize)]
+pub struct Report {
+    #[serde(flatten)]
+    pub(crate) settings: Settings,
+    #[serde(flatten)]
+    pub(crate) load: LoadFigures,
+    #[serde(flatten)]
+    pub(crate) resources: ResourceFigures,
+    #[serde(flatten)]
+    pub(crate) figures: Figures,
+    pub(crate) disruptions: Vec<Disruption>,
+    pub(crate) violation_count: u64,
+    pub(crate) checker: CheckReport,
+    /// Why the figures of this run do not count.
+    pub failure: Option<String>,
+}
+
+#[derive(Debug, Serialize)]
+pub(crate) struct Settings {
+    workload: &'static str,
+    seed: u64,
+    scale: f64,
+    node_count: usize,
+    generator_thread_count: u32,
+    offered_messages_per_second: Option<f64>,
+    concurrency: Option<u32>,
+    distribution: KeyDistribution,
+    sessions: SessionPlacement,
+}
+
+impl Settings {
+    pub fn new(workload: &'static str, context: &crate::workload::Context) -> Self {
+        let LoadOptions { seed, scale, rate, concurrency, distribution, sessions, .. } =
+            *context.options;
+        Self {
+            workload,
+            seed,
+            scale,
+            node_count: context.client.get_topology().nodes.len(),
+            generator_thread_count: context.worker_count,
+            offered_messages_per_second: rate,
+            concurrency,
+            distribution,
+            sessions,
+        }
+    }
+}
+
+impl fmt::Display for Settings {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { workload, node_count, scale, seed, .. } = self;
+        write!(formatter, "Workload {workload} at scale {scale} on {node_count} nodes, seed {seed}")
+    }
+}
+
+#[derive(Debug, Serialize)]
+pub(crate) struct LoadFigures {
+    duration_s: f64,
+    pub messages_per_second: f64,
+    calls_per_second: f64,
+    /// Over all classes.
+    #[serde(flatten)]
+    latency: Option<LatencySummary>,
+    worst_p99_ms: Option<f64>,
+    classes: BTreeMap<&'static str, LatencySummary>,
+    generator_lag: Option<LatencySummary>,
+    is_overloaded: bool,
+    unsent_count: u64,
+    unanswered_count: u64,
+    resend_count: u64,
+    overload_refusal_count: u64,
+}
+
+impl LoadFigures {
+    pub fn new(
+        measurement: &mut Measurement,
+        class_names: &[&'static str],
+        is_open_loop: bool,
+    ) -> Self {
+        let Measurement { ref timeline, unsent_count, .. } = *measurement;
+        let range_us = timeline.get_range_us();
+        let duration_s = (range_us.end - range_us.start) as f64 / 1e6;
+        let (call_count, message_count) = timeline.count_completions();
+        let all_classes: Vec<_> = (0..class_names.len()).collect();
+        let latency = timeline.summarize(&all_classes, range_us.clone());
+        let due_count = latency.map_or(0, |latency| latency.sample_count) + unsent_count;
+        let summarize_class = |&class: &usize| {
+            Some((class_names[class], timeline.summarize(&[class], range_us.clone())?))
+        };
+        Self {
+            duration_s,
+            messages_per_second: round_figure(message_count as f64 / duration_s),
+            calls_per_second: round_figure(call_count as f64 / duration_s),
+            latency,
+            worst_p99_ms: timeline.get_worst_p99_ms(&all_classes, range_us.clone()),
+            classes: all_classes.iter().filter_map(summarize_class).collect(),
+            generator_lag: LatencySummary::from_samples(&mut measurement.lags_us),
+            is_overloaded: is_open_loop
+                && (call_count as f64) < due_count as f64 * MIN_COMPLETED_SHARE,
+            unsent_count,
+            unanswered_count: measurement.unanswered_count,
+            resend_count: measurement.resend_count,
+            overload_refusal_count: measurement.overload_refusal_count,
+        }
+    }
+}
+
+/// Rounds to four decimal places.
+pub(crate) fn round_figure(value: f64) -> f64 {
+    (value * 1e4).round() / 1e4
+}
+
+impl fmt::Display for LoadFigures {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let [messages, calls] = [self.messages_per_second, self.calls_per_second]
+            .map(|rate| HumanCount(rate.round() as u64));
+        writeln!(
+            formatter,
+            "Throughput  {messages} messages/s, {calls} calls/s for {} s",
+            self.duration_s
+        )?;
+        if self.is_overloaded {
+            writeln!(
+                formatter,
+                "OVERLOADED  the offered rate was not sustained: {} calls unsent, {} refusals",
+                HumanCount(self.unsent_count),
+                HumanCount(self.overload_refusal_count)
+            )?;
+        }
+        writeln!(
+            formatter,
+            "\n{:<24}{:>10}{:>10}{:>10}{:>10}{:>12}",
+            "Latency (ms)", "p50", "p99", "p99.9", "max", "calls"
+        )?;
+        let classes = self.classes.iter().map(|(name, summary)| (*name, Some(*summary)));
+        let rows = [("all calls", self.latency)]
+            .into_iter()
+            .chain(classes.filter(|_| self.classes.len() > 1))
+            .chain([("generator lag", self.generator_lag)]);
+        for (name, summary) in rows {
+            let Some(LatencySummary { sample_count, p50_ms, p99_ms, p999_ms, max_ms }) = summary
+            else {
+                continue;
+            };
+            let (name, count) = (name.replace('_', " "), HumanCount(sample_count).to_string());
+            writeln!(
+                formatter,
+                "  {name:<22}{p50_ms:>10.2}{p99_ms:>10.2}{p999_ms:>10.2}{max_ms:>10.2}{count:>12}"
+            )?;
+        }
+        Ok(())
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}\n{}\n{}", self.settings, self.load, self.resources)?;
+        if !self.figures.is_empty() {
+            writeln!(formatter, "\nWorkload")?;
+        }
+        for (key, value) in &self.figures {
+            write_figure(formatter, key, value)?;
+        }
+        write_disruptions(formatter, &self.disruptions)?;
+        write!(formatter, "\nChecker\n{}", self.checker)
+    }
+}
+
+/// Writes a numeric figure, deriving its label and unit from `key`.
+fn write_figure(
+    formatter: &mut fmt::Formatter<'_>,
+    key: &str,
+    value: &serde_json::Value,
+) -> fmt::Result {
+    let Some(number) = value.as_f64() else { return Ok(()) };
+    let (label, text) = match (key.rsplit_once('_'), value.as_u64()) {
+        (Some((label, unit @ ("ms" | "s"))), _) => (label, format!("{number:.2} {unit}")),
+        (_, Some(count)) => (key, HumanCount(count).to_string()),
+        (_, None) => (key, format!("{number:.2}")),
+    };
+    writeln!(formatter, "  {:<46}{text}", label.replace('_', " "))
+}
+
+fn write_disruptions(
+    formatter: &mut fmt::Formatter<'_>,
+    disruptions: &[Disruption],
+) -> fmt::Result {
+    if !disruptions.is_empty() {
+        writeln!(
+            formatter,
+            "\n{:<44}{:>8}{:>12}{:>12}",
+            "Recovery (s)", "at", "serving", "normal p99"
+        )?;
+    }
+    for Disruption { cause, time_s, time_to_serve_s, time_to_normal_p99_s, .. } in disruptions {
+        let [serving, normal] = [time_to_serve_s, time_to_normal_p99_s].map(|seconds| {
+            seconds.map_or("not seen".to_owned(), |seconds| format!("{seconds:.2}"))
+        });
+        writeln!(formatter, "  {cause:<42}{time_s:>8.1}{serving:>12}{normal:>12}")?;
+    }
+    Ok(())
+}

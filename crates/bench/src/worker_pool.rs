@@ -1,0 +1,166 @@
+//! The worker threads of one generator process.
+
+use std::{
+    convert::Infallible,
+    ops::Range,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    thread,
+    time::Duration,
+};
+
+use anyhow::{Context as _, Result, anyhow};
+use indicatif::HumanCount;
+use tokio::{sync::oneshot, task::LocalSet, time::timeout};
+
+use crate::{
+    context::Environment,
+    generator::{Generator, LoadState, Measurement, Pacing, Schedule},
+    progress::Progress,
+    recorder::History,
+    workload::{Context, Worker, Workload},
+};
+
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Runs `future` on a runtime that uses only the calling thread.
+pub(crate) fn block_on<T>(future: impl Future<Output = Result<T>>) -> Result<T> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    LocalSet::new().block_on(&runtime, future)
+}
+
+/// A worker that is ready sends the channel on which it awaits the schedule.
+type ReadySender = oneshot::Sender<oneshot::Sender<Schedule>>;
+
+/// Dropping the pool stops its workers.
+pub(crate) struct WorkerPool {
+    state: Arc<LoadState>,
+    schedule_senders: Vec<oneshot::Sender<Schedule>>,
+    result_receivers: Vec<oneshot::Receiver<Result<Measurement>>>,
+}
+
+impl WorkerPool {
+    /// Starts one thread for each of `worker_indexes`, and waits until all are ready.
+    pub async fn create<W: Workload>(
+        workload: &Arc<W>,
+        deployment: &Arc<W::Deployment>,
+        environment: &Environment,
+        history: &mut History,
+        worker_indexes: Range<u32>,
+    ) -> Result<Self> {
+        let mut pool = Self {
+            state: Arc::default(),
+            schedule_senders: Vec::new(),
+            result_receivers: Vec::new(),
+        };
+        let mut receivers = Vec::new();
+        for worker_index in worker_indexes {
+            let (ready_sender, ready_receiver) = oneshot::channel();
+            let (result_sender, result_receiver) = oneshot::channel();
+            let (workload, deployment, state) =
+                (workload.clone(), deployment.clone(), pool.state.clone());
+            let (environment, recorder) = (environment.clone(), history.create_recorder());
+            thread::Builder::new().name(format!("generator-{worker_index}")).spawn(move || {
+                _ = result_sender.send(block_on(async {
+                    let context = environment.create_context(worker_index, recorder).await?;
+                    run_worker(&*workload, &deployment, &context, state, ready_sender).await
+                }));
+            })?;
+            receivers.push((ready_receiver, result_receiver));
+        }
+        for (ready_receiver, result_receiver) in receivers {
+            let Ok(schedule_sender) = ready_receiver.await else {
+                let error = result_receiver.await.ok().and_then(Result::err);
+                return Err(error.unwrap_or_else(|| anyhow!("a generator thread panicked")));
+            };
+            pool.schedule_senders.push(schedule_sender);
+            pool.result_receivers.push(result_receiver);
+        }
+        Ok(pool)
+    }
+
+    pub fn start_load(&mut self, schedule: Schedule) {
+        // A worker that has failed reports its error to `collect_measurements`.
+        self.schedule_senders.drain(..).for_each(|sender| _ = sender.send(schedule));
+    }
+
+    pub fn set_stop_time(&self, stop_us: u64) {
+        self.state.stop_us.store(stop_us, Relaxed);
+    }
+
+    /// Updates the status line once a second.
+    pub fn show_progress(&self, progress: &Progress) -> impl Future<Output = Infallible> + use<> {
+        let (state, progress) = (self.state.clone(), progress.clone());
+        async move {
+            loop {
+                tokio::time::sleep(Duration::from_secs(1)).await;
+                let call_count = HumanCount(state.completed_count.swap(0, Relaxed));
+                let max_ms = state.max_latency_us.swap(0, Relaxed) as f64 / 1e3;
+                progress
+                    .set_status(format!("{call_count} calls/s, maximum latency {max_ms:.1} ms"));
+            }
+        }
+    }
+
+    /// Waits until every worker has drained and finished.
+    pub async fn collect_measurements(mut self, schedule: Schedule) -> Result<Measurement> {
+        let mut measurement = Measurement::new(schedule);
+        for receiver in self.result_receivers.drain(..) {
+            measurement.merge(receiver.await.context("a generator thread panicked")??);
+        }
+        Ok(measurement)
+    }
+}
+
+impl Drop for WorkerPool {
+    fn drop(&mut self) {
+        self.set_stop_time(0);
+    }
+}
+
+async fn run_worker<W: Workload>(
+    workload: &W,
+    deployment: &W::Deployment,
+    context: &Context,
+    state: Arc<LoadState>,
+    ready_sender: ReadySender,
+) -> Result<Measurement> {
+    let mut worker = workload.create_worker(context, deployment).await?;
+    let (schedule_sender, schedule_receiver) = oneshot::channel();
+    _ = ready_sender.send(schedule_sender);
+    let generator = Generator {
+        clock: context.clock,
+        recorder: context.recorder.clone(),
+        state,
+        schedule: schedule_receiver.await?,
+        pacing: get_pacing(workload, context),
+        failure_class: workload.get_class_names().len(),
+        drain_timeout: DRAIN_TIMEOUT,
+    };
+    let before = context.client.get_statistics();
+    let mut measurement = generator.generate_load(&mut worker, context.create_random()).await?;
+    let after = context.client.get_statistics();
+    measurement.resend_count = after.resend_count - before.resend_count;
+    measurement.overload_refusal_count = after.overload_count - before.overload_count;
+
+    let result = timeout(DRAIN_TIMEOUT, worker.finish()).await;
+    // A run with unanswered calls has failed already, and its report is the more useful error.
+    if measurement.unanswered_count == 0 {
+        result.context("timed out closing the generator's sessions")??;
+    }
+    Ok(measurement)
+}
+
+/// This worker's share of the load.
+fn get_pacing(workload: &impl Workload, context: &Context) -> Pacing {
+    let Context { options, worker_index, worker_count, .. } = context;
+    match options.rate {
+        Some(rate) => {
+            let total = rate / workload.get_messages_per_operation();
+            Pacing::OpenLoop { operations_per_second: total / f64::from(*worker_count) }
+        }
+        None => {
+            let total = options.concurrency.expect("the coordinator sets rate or concurrency");
+            Pacing::ClosedLoop { concurrency: ((total + worker_index) / worker_count) as usize }
+        }
+    }
+}

@@ -1,0 +1,54 @@
+//! The component of the `call`, `chain` and `hub` workloads: a counter that passes each addition
+//! on to its successor, and replies with a receipt from every counter that took part.
+
+use vatwork_sdk::prelude::*;
+
+/// The number of additions so far, their total, and the incarnation that answered.
+type Receipt = (u32, u64, u32);
+
+#[data]
+pub struct Counter {
+    count: u32,
+    total: u64,
+    successor: Option<CounterRef>,
+}
+
+#[object]
+impl Counter {
+    #[init]
+    fn new(successor: Option<CounterRef>) -> Self {
+        Self { count: 0, total: 0, successor }
+    }
+
+    /// Adds the sum of the bytes of `payload`, so that the total also shows that it arrived intact.
+    /// The receipts start with that of the last counter in the chain.
+    pub fn add(&mut self, payload: String) -> Reply<Vec<Receipt>> {
+        self.count += 1;
+        self.total += payload.bytes().map(u64::from).sum::<u64>();
+        let Some(successor) = self.successor else {
+            return Reply::from_value(vec![self.get_receipt()]);
+        };
+        let (reply, resolver) = defer_result();
+        successor.add(payload).watch(Self::handlers().append_receipt(resolver, self.get_receipt()));
+        reply
+    }
+
+    #[idempotent]
+    pub fn get_receipt(&self) -> Receipt {
+        (self.count, self.total, get_incarnation())
+    }
+
+    #[handler]
+    fn append_receipt(
+        resolver: Resolver<Vec<Receipt>>,
+        receipt: Receipt,
+        outcome: Outcome<Vec<Receipt>>,
+    ) -> Result<()> {
+        let mut receipts = outcome?;
+        receipts.push(receipt);
+        resolver.resolve(receipts);
+        Ok(())
+    }
+}
+
+component!(Counter);
