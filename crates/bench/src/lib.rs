@@ -10,6 +10,7 @@ mod disruption;
 mod faults;
 mod forgery;
 mod generator;
+mod http;
 mod options;
 pub mod payload;
 mod plot;
@@ -24,6 +25,6 @@ mod worker_pool;
 pub mod workload;
 
 pub use faults::{FaultKind, FaultOptions};
-pub use options::{LoadOptions, RunOptions};
+pub use options::{Interface, LoadOptions, RunOptions};
 pub use report::Report;
 pub use run::run_workload;

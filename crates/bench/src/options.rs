@@ -24,6 +24,17 @@ pub enum SessionPlacement {
     AnyShard,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Interface {
+    /// The streaming client, connected to each shard's leader
+    Grpc,
+    /// One HTTP/1.1 request per call, to each node in turn
+    Http,
+    /// HTTP with an idempotency key on each call, so that it can be repeated after a fault
+    HttpKeyed,
+}
+
 /// The shape of the load. Every generator process uses the coordinator's.
 #[derive(Clone, Debug, Args, Serialize, Deserialize)]
 #[command(next_help_heading = "Load")]
@@ -52,9 +63,12 @@ pub struct LoadOptions {
     /// How calls choose their target
     #[arg(long, default_value = "zipf")]
     pub distribution: KeyDistribution,
-    /// Where the generator opens its sessions
+    /// Where the streaming client opens its sessions
     #[arg(long, default_value = "target-shard")]
     pub sessions: SessionPlacement,
+    /// The API through which the calls are made
+    #[arg(long, default_value = "grpc")]
+    pub interface: Interface,
     /// Worker threads in each generator process [default: set by the load and the core count]
     #[arg(long = "threads", value_name = "COUNT", value_parser = value_parser!(u32).range(1..=256))]
     pub thread_count: Option<u32>,

@@ -7,6 +7,7 @@ use serde::Serialize;
 use vatwork_checker::CheckReport;
 
 use crate::{
+    Interface,
     disruption::Disruption,
     generator::Measurement,
     resources::ResourceFigures,
@@ -44,12 +45,14 @@ pub(crate) struct Settings {
     concurrency: Option<u32>,
     distribution: KeyDistribution,
     sessions: SessionPlacement,
+    interface: Interface,
 }
 
 impl Settings {
     pub fn new(workload: &'static str, context: &crate::workload::Context) -> Self {
-        let LoadOptions { seed, scale, rate, concurrency, distribution, sessions, .. } =
-            *context.options;
+        let LoadOptions {
+            seed, scale, rate, concurrency, distribution, sessions, interface, ..
+        } = *context.options;
         Self {
             workload,
             seed,
@@ -60,6 +63,7 @@ impl Settings {
             concurrency,
             distribution,
             sessions,
+            interface,
         }
     }
 }

@@ -10,7 +10,7 @@ use tokio::{
 use vatwork_client::ClientConfig;
 
 use crate::{
-    Report, RunOptions,
+    Interface, Report, RunOptions,
     context::Environment,
     coordination::join_run,
     coordinator::Coordinator,
@@ -36,6 +36,10 @@ pub fn run_workload<W: Workload>(workload: W, mut options: RunOptions) -> Result
         options.fault_options.faults.is_empty() || options.node_count >= 3,
         "--faults requires at least 3 nodes, but nodes={}",
         options.node_count
+    );
+    ensure!(
+        options.fault_options.faults.is_empty() || options.load.interface != Interface::Http,
+        "--faults requires calls that can be repeated: use --interface http-keyed or grpc"
     );
     if options.load.concurrency.is_none() {
         options.load.rate.get_or_insert(workload.get_default_rate(options.load.scale));
