@@ -36,6 +36,7 @@ pub fn expand_derive(input: DeriveInput) -> Result<TokenStream> {
     let generics = add_bound(&input.generics, quote!(::vatwork_sdk::Data));
     let (impl_generics, type_generics, where_clause) = generics.split_for_impl();
     let versioning = options.generate_versioning()?;
+    let gap_check = options.generate_gap_check()?;
     let name = describe_name(&input, &options);
     let structure = describe_structure(&input)?;
     let field_specs = generate_field_specs(&input)?;
@@ -66,6 +67,7 @@ pub fn expand_derive(input: DeriveInput) -> Result<TokenStream> {
         #[automatically_derived]
         impl #impl_generics ::vatwork_sdk::PlainData for #identifier #type_generics #where_clause {}
 
+        #gap_check
         #key_impl
     })
 }

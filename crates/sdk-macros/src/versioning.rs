@@ -32,31 +32,44 @@ impl SchemaOptions {
         Ok(options)
     }
 
+    /// `compatible_since` and `version`.
+    fn parse_versions(&self) -> Result<(u32, u32)> {
+        let version = parse_version(&self.version, u32::MAX)?.unwrap_or(1);
+        Ok((parse_version(&self.compatible_since, version)?.unwrap_or(version), version))
+    }
+
     /// The version constants and the migration step of a `Data` implementation.
     pub fn generate_versioning(&self) -> Result<TokenStream> {
-        let version = parse_version(&self.version, u32::MAX)?.unwrap_or(1);
-        let compatible_since = parse_version(&self.compatible_since, version)?.unwrap_or(version);
+        let (compatible_since, version) = self.parse_versions()?;
         let migration = self.previous.as_ref().map(|previous| {
-            let message = format!("the previous type must have version = {}", compatible_since - 1);
             quote_spanned! {previous.span()=>
-                const OLDEST_VERSION: u32 = {
-                    assert!(<#previous as ::vatwork_sdk::Data>::VERSION + 1 == #compatible_since, #message);
-                    <#previous as ::vatwork_sdk::Data>::OLDEST_VERSION
-                };
+                const OLDEST_VERSION: u32 = <#previous as ::vatwork_sdk::Data>::OLDEST_VERSION;
 
-                fn migrate_record(record: &::vatwork_sdk::abi::Record) -> ::vatwork_sdk::private::Stored<Self> {
+                fn migrate_record(
+                    record: &::vatwork_sdk::abi::Record,
+                ) -> ::vatwork_sdk::private::Stored<Self> {
                     ::vatwork_sdk::private::Stored::<#previous>::from_record(record).convert_value()
                 }
             }
         });
-        if let (Some(previous), 1) = (&self.previous, compatible_since) {
-            return Err(Error::new_spanned(previous, "`previous` requires `version = 2` or later"));
-        }
         Ok(quote! {
             const VERSION: u32 = #version;
             const COMPATIBLE_SINCE: u32 = #compatible_since;
             #migration
         })
+    }
+
+    /// An item that fails to compile if the migration step skips a version.
+    pub fn generate_gap_check(&self) -> Result<Option<TokenStream>> {
+        let Some(previous) = &self.previous else { return Ok(None) };
+        let expected = self.parse_versions()?.0 - 1;
+        if expected == 0 {
+            return Err(Error::new_spanned(previous, "`previous` requires `version = 2` or later"));
+        }
+        let message = format!("the previous type must have version = {expected}");
+        Ok(Some(quote_spanned! {previous.span()=>
+            const _: () = assert!(<#previous as ::vatwork_sdk::Data>::VERSION == #expected, #message);
+        }))
     }
 }
 

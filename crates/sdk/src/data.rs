@@ -48,6 +48,10 @@ pub trait Data: Serialize + DeserializeOwned {
 }
 
 /// [`Data`] that a method returns as it is: every type except `Result` and `Promise`.
+#[diagnostic::on_unimplemented(
+    message = "a method cannot return `{Self}`",
+    note = "return a #[data] type, a Promise, a Reply, or a Result of one of them"
+)]
 pub trait PlainData: Data {}
 
 /// Implements [`PlainData`] for types that are described by their Rust name.

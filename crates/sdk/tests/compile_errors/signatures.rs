@@ -1,0 +1,60 @@
+use vatwork_sdk::prelude::*;
+
+struct Counter;
+
+#[object]
+impl Counter {
+    pub async fn is_async(&self) {} // error: a delivery cannot await
+}
+
+#[object]
+impl Counter {
+    pub fn borrows(&self, _name: &str) {} // error: an owned, concrete type
+}
+
+#[object]
+impl Counter {
+    pub fn consumes(self) {} // error: expected `&self` or `&mut self`
+}
+
+#[object]
+impl Counter {
+    pub fn destructures(&self, (_left, _right): (u8, u8)) {} // error: must be an identifier
+}
+
+#[object]
+impl Counter {
+    pub fn is_generic<T>(&self, _value: T) {} // error: cannot be generic
+}
+
+#[object]
+impl Counter {
+    #[handler]
+    fn lacks_outcome(&self) {} // error: last parameter must be the outcome
+}
+
+#[object]
+impl Counter {
+    #[init]
+    fn create_first() -> Self { Self }
+    #[init]
+    fn create_second() -> Self { Self } // error: at most one #[init]
+}
+
+#[object(durable)] // error: expected `transient` or `name`
+impl Counter {}
+
+#[interface]
+trait Peer {
+    fn has_body(&self) {} // error: without a body
+}
+
+#[data(previous = u8)] // error: requires `version = 2`
+struct LacksVersion;
+
+#[data(key)]
+enum KeyWithFields { // error: an enum without fields
+    Variant(u8),
+}
+
+fn main() {}
