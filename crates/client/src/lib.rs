@@ -34,7 +34,9 @@ pub mod transport;
 pub use client::{Client, generate_key, generate_trace};
 pub use dispatch::ClientStatistics;
 pub use error::{Error, Result};
-pub use operator::{Deployment, EncodedArguments, Operator, SpawnOptions, StartArguments};
+pub use operator::{
+    Deployment, EncodedArguments, Operator, SpawnOptions, StartArguments, collect_pages,
+};
 pub use pending::Pending;
 pub use pool::SessionPool;
 pub use reference::{NoArguments, Reference};

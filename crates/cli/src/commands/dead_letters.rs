@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use serde_json::json;
-use vatwork_client::Operator;
+use vatwork_client::{Operator, collect_pages};
 use vatwork_types::{ComponentId, inspect::DeadLetter};
 
 use crate::{connection::ComponentOptions, output::format_time};
@@ -47,15 +47,11 @@ async fn print_dead_letters(
     operator: &Operator,
     component: ComponentId,
 ) -> Result<()> {
-    let mut letters = Vec::<DeadLetter>::new();
-    while letters.len() <= arguments.limit {
-        let after = letters.last().map(|letter| letter.sequence).or(arguments.after);
-        let page = operator.list_dead_letters(component, after).await?;
-        if page.is_empty() {
-            break;
-        }
-        letters.extend(page);
-    }
+    let fetch_page = |last: Option<&DeadLetter>| {
+        operator
+            .list_dead_letters(component, last.map(|letter| letter.sequence).or(arguments.after))
+    };
+    let mut letters = collect_pages(arguments.limit.saturating_add(1), fetch_page).await?;
     if letters.len() > arguments.limit {
         letters.truncate(arguments.limit);
         eprintln!("note: more dead letters follow; list them with --after or --limit");

@@ -1,8 +1,12 @@
 //! `vatwork inspect`
 
 use anyhow::Result;
+use serde::Serialize;
 use vatwork_abi::{Durability, Manifest};
-use vatwork_types::inspect::{ComponentDetails, UpgradeRecord};
+use vatwork_client::collect_pages;
+use vatwork_types::inspect::{
+    AwaitedPromise, ComponentDetails, DecidedPromise, UpgradeRecord, WatcherSummary,
+};
 
 use super::list::{format_labels, split_status};
 use crate::{
@@ -10,14 +14,42 @@ use crate::{
     output::{Text, format_list, format_time},
 };
 
-pub fn run(target: ComponentOptions) -> Result<()> {
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    target: ComponentOptions,
+    /// List at most this many decided promises, and as many watchers
+    #[arg(long, default_value_t = 10)]
+    limit: usize,
+}
+
+#[derive(Serialize)]
+struct Report {
+    #[serde(flatten)]
+    details: ComponentDetails,
+    decided_promises: Vec<DecidedPromise>,
+    watchers: Vec<WatcherSummary>,
+}
+
+pub fn run(Arguments { target, limit }: Arguments) -> Result<()> {
     target.run_command(async |operator, component| {
-        let details = operator.get_component(component).await?;
-        target.output.print_report(&details, |text| {
-            describe_identity(text, &details);
-            describe_sizes(text, &details);
-            describe_interface(text, &details.manifest);
-            describe_history(text, &details.history);
+        let (details, decided_promises, watchers) = tokio::try_join!(
+            operator.get_component(component),
+            collect_pages(limit, |last: Option<&DecidedPromise>| {
+                operator.list_decided_promises(component, last.map(|promise| promise.resolver))
+            }),
+            collect_pages(limit, |last: Option<&WatcherSummary>| {
+                operator.list_watchers(component, last.map(|summary| summary.watcher))
+            }),
+        )?;
+        let report = Report { details, decided_promises, watchers };
+        target.output.print_report(&report, |text| {
+            describe_identity(text, &report.details);
+            describe_sizes(text, &report.details);
+            describe_interface(text, &report.details.manifest);
+            describe_history(text, &report.details.history);
+            describe_decided_promises(text, &report.decided_promises);
+            describe_watchers(text, &report.watchers);
         })
     })
 }
@@ -97,5 +129,39 @@ fn describe_history(text: &mut Text, history: &[UpgradeRecord]) {
             &format_args!("{module:.12}"),
             &event,
         ]);
+    }
+}
+
+fn describe_decided_promises(text: &mut Text, promises: &[DecidedPromise]) {
+    if !promises.is_empty() {
+        text.add_header(&["DECIDED PROMISE", "WAITER", "RESOLVER"]);
+    }
+    for promise in promises {
+        let resolver = match promise.is_durable {
+            true => "durable".to_owned(),
+            false => format!("ends with incarnation {}", promise.incarnation),
+        };
+        text.add_row(&[&promise.promise, &promise.creator, &resolver]);
+    }
+}
+
+fn describe_watchers(text: &mut Text, watchers: &[WatcherSummary]) {
+    if !watchers.is_empty() {
+        text.add_header(&["HANDLER", "TRACE", "AWAITS"]);
+    }
+    for watcher in watchers {
+        let promises = watcher.promises.iter().map(format_awaited_promise);
+        let deadline = watcher.due_unix_us.map(|deadline| format_time(deadline).to_string());
+        text.add_row(&[&watcher.handler, &watcher.trace, &format_list(promises.chain(deadline))]);
+    }
+}
+
+fn format_awaited_promise(
+    AwaitedPromise { promise, callee, is_settled }: &AwaitedPromise,
+) -> String {
+    match callee {
+        _ if *is_settled => format!("{promise} (settled)"),
+        Some(callee) => format!("{promise} (call to {callee})"),
+        None => promise.clone(),
     }
 }

@@ -14,6 +14,7 @@ mod list;
 mod logs;
 mod token;
 mod upgrade;
+mod upgrade_impact;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -38,7 +39,7 @@ pub enum Command {
     /// List components
     List(list::Arguments),
     /// Show a component's version, tables, interface and history
-    Inspect(crate::connection::ComponentOptions),
+    Inspect(inspect::Arguments),
     /// Print a component's log
     Logs(logs::Arguments),
     /// List, redeliver or discard a component's failed one-way messages

@@ -11,6 +11,7 @@ use vatwork_abi::{
 use vatwork_client::{EncodedArguments, Error};
 use vatwork_types::ComponentId;
 
+use super::upgrade_impact::Impact;
 use crate::{connection::ComponentOptions, input, output::Text};
 
 #[derive(clap::Args)]
@@ -53,6 +54,9 @@ struct Report {
     dry_run: bool,
     #[serde(flatten)]
     upgrade: UpgradeReport,
+    /// Present in a dry run.
+    #[serde(flatten)]
+    impact: Option<Impact>,
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
@@ -84,7 +88,11 @@ fn switch_module(
             Err(Error::Service(error)) => anyhow::bail!("{} is unchanged: {error}", target.name),
             result => result?,
         };
-        let report = Report { component, dry_run, upgrade };
+        let impact = match dry_run {
+            true => Some(Impact::fetch(operator, component, upgrade.incarnation - 1).await?),
+            false => None,
+        };
+        let report = Report { component, dry_run, upgrade, impact };
         target.output.print_report(&report, |text| describe_report(text, &target.name, &report))
     })
 }
@@ -101,4 +109,7 @@ fn describe_report(text: &mut Text, name: &str, report: &Report) {
         text.add_line("  No interface or schema changes");
     }
     changes.iter().for_each(|change| text.add_line(format_args!("  Change: {change}")));
+    if let Some(impact) = &report.impact {
+        impact.describe_holders(text);
+    }
 }

@@ -1,11 +1,15 @@
 //! Read-only queries to shards.
 
+use std::collections::BTreeMap;
+
 use futures::future::try_join_all;
+use vatwork_abi::{Incarnation, LocalName};
 use vatwork_api::ClientRequest;
 use vatwork_types::{
     ComponentId, ShardId,
     inspect::{
-        ComponentDetails, ComponentSummary, DeadLetter, LogRecord, Query, Report, ShardStatistics,
+        ComponentDetails, ComponentSummary, DeadLetter, DecidedPromise, LogRecord, Query, Report,
+        ShardStatistics, WatcherSummary,
     },
     request::{RequestBody, Response, ShardRequest},
 };
@@ -43,15 +47,16 @@ impl Operator {
     }
 
     async fn list_shard_components(&self, shard: ShardId) -> Result<Vec<ComponentSummary>> {
-        let mut summaries = Vec::<ComponentSummary>::new();
-        loop {
-            let after = summaries.last().map(|summary| summary.component);
-            match self.inspect(shard, Query::Components { after, limit: PAGE_LIMIT }).await? {
-                Report::Components(page) if page.is_empty() => return Ok(summaries),
-                Report::Components(page) => summaries.extend(page),
-                report => return Err(Error::from_unexpected_response(report)),
+        collect_pages(usize::MAX, |last: Option<&ComponentSummary>| {
+            let after = last.map(|summary| summary.component);
+            async move {
+                match self.inspect(shard, Query::Components { after, limit: PAGE_LIMIT }).await? {
+                    Report::Components(page) => Ok(page),
+                    report => Err(Error::from_unexpected_response(report)),
+                }
             }
-        }
+        })
+        .await
     }
 
     /// Returns one page of the component's log, oldest first.
@@ -79,4 +84,85 @@ impl Operator {
             report => Err(Error::from_unexpected_response(report)),
         }
     }
+
+    /// Returns one page of the promises that the component decides.
+    pub async fn list_decided_promises(
+        &self,
+        component: ComponentId,
+        after: Option<LocalName>,
+    ) -> Result<Vec<DecidedPromise>> {
+        let query = Query::DecidedPromises { component, after, limit: PAGE_LIMIT };
+        match self.inspect(component.shard, query).await? {
+            Report::DecidedPromises(promises) => Ok(promises),
+            report => Err(Error::from_unexpected_response(report)),
+        }
+    }
+
+    /// Returns one page of the component's watchers and timers.
+    pub async fn list_watchers(
+        &self,
+        component: ComponentId,
+        after: Option<LocalName>,
+    ) -> Result<Vec<WatcherSummary>> {
+        let query = Query::Watchers { component, after, limit: PAGE_LIMIT };
+        match self.inspect(component.shard, query).await? {
+            Report::Watchers(watchers) => Ok(watchers),
+            report => Err(Error::from_unexpected_response(report)),
+        }
+    }
+
+    /// Counts the transient objects of `owner`'s `incarnation` that each component or session
+    /// holds, by the holder's ID.
+    pub async fn count_transient_references(
+        &self,
+        owner: ComponentId,
+        incarnation: Incarnation,
+    ) -> Result<BTreeMap<String, u64>> {
+        let shards: Vec<_> = self.client.refresh_topology().await?.iter_kernel_shards().collect();
+        let counts =
+            shards.into_iter().map(|shard| self.count_shard_references(shard, owner, incarnation));
+        Ok(try_join_all(counts).await?.into_iter().flatten().collect())
+    }
+
+    async fn count_shard_references(
+        &self,
+        shard: ShardId,
+        owner: ComponentId,
+        incarnation: Incarnation,
+    ) -> Result<BTreeMap<String, u64>> {
+        let (mut counts, mut cursor) = (BTreeMap::new(), None);
+        loop {
+            let page = match self
+                .inspect(shard, Query::TransientHolders { owner, incarnation, cursor })
+                .await?
+            {
+                Report::TransientHolders(page) => page,
+                report => return Err(Error::from_unexpected_response(report)),
+            };
+            for (holder, count) in page.reference_counts {
+                *counts.entry(holder).or_default() += count;
+            }
+            cursor = page.cursor;
+            if cursor.is_none() {
+                return Ok(counts);
+            }
+        }
+    }
+}
+
+/// Collects up to `limit` elements of a paged list. `fetch_page` receives the last element so far.
+pub async fn collect_pages<T, F: Future<Output = Result<Vec<T>>>>(
+    limit: usize,
+    mut fetch_page: impl FnMut(Option<&T>) -> F,
+) -> Result<Vec<T>> {
+    let mut elements = Vec::new();
+    while elements.len() < limit {
+        let page = fetch_page(elements.last()).await?;
+        if page.is_empty() {
+            break;
+        }
+        elements.extend(page);
+    }
+    elements.truncate(limit);
+    Ok(elements)
 }

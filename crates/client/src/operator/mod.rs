@@ -6,6 +6,7 @@ mod lifecycle;
 
 use std::sync::Arc;
 
+pub use inspection::collect_pages;
 pub use lifecycle::{Deployment, EncodedArguments, SpawnOptions, StartArguments};
 use vatwork_types::SessionId;
 
