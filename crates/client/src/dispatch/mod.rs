@@ -4,6 +4,10 @@
 mod connections;
 mod queue;
 mod routes;
+#[cfg(test)]
+mod simulation;
+#[cfg(test)]
+mod tests;
 mod window;
 
 use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};

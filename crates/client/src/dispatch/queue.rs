@@ -289,6 +289,10 @@ impl RequestQueue {
 
     /// Backs off if the previous resend made no progress.
     pub fn delay_resend(&mut self, now: Instant) {
+        // Extending a delay would let frequent route resets postpone the resend indefinitely.
+        if now <= self.resume_at {
+            return;
+        }
         if let Some(exponent) = self.failure_count.checked_sub(1) {
             self.resume_at = now + compute_backoff(MIN_RESEND_DELAY, exponent, MAX_RESEND_DELAY);
         }

@@ -1,0 +1,33 @@
+//! `client.toml`
+
+use std::{fs, os::unix::fs::PermissionsExt};
+
+use vatwork_api::ClientConfig;
+
+#[test]
+fn saved_configuration_is_private_and_loads_unchanged() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("client.toml");
+    let config = ClientConfig {
+        endpoints: vec!["127.0.0.1:1".into()],
+        token: "vw_secret".into(),
+        ca_certificate: "first\nsecond\n".into(),
+    };
+    config.save(&path).unwrap();
+    assert_eq!(fs::metadata(&path).unwrap().permissions().mode() & 0o777, 0o600);
+    assert_eq!(ClientConfig::load(&path).unwrap(), config);
+}
+
+#[test]
+fn invalid_configuration_names_the_file_key_and_value_but_not_the_token() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let load_text = |text: &str| {
+        fs::write(&file, text).unwrap();
+        ClientConfig::load(file.path()).unwrap_err().to_string()
+    };
+    let message = load_text("endpoints = 7400");
+    for expected in [file.path().to_str().unwrap(), "endpoints", "7400"] {
+        assert!(message.contains(expected), "{message}");
+    }
+    assert!(!load_text("token = \"vw_secret").contains("vw_secret"));
+}

@@ -1,0 +1,214 @@
+//! The gRPC stream, as a client in any language sees it.
+
+mod support;
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use futures::channel::mpsc;
+use support::{NODE, start_gateway};
+use tonic::{
+    Code, Status, Streaming,
+    transport::{Certificate, ClientTlsConfig, Endpoint},
+};
+use vatwork_abi::Value;
+use vatwork_api::{
+    ClientConfig, ClientFrame, ClientRequest, RouteUpdate, ServerFrame, TLS_SERVER_NAME,
+    proto::{self, gateway_client::GatewayClient},
+};
+use vatwork_client::{Client, Error, Operator};
+use vatwork_types::{
+    ComponentId, Epoch, NodeId, SessionId, ShardId,
+    cluster_map::Grant,
+    control::{ControlRequest, ControlResponse},
+    inspect::Query,
+    request::{RequestBody, RequestError, Response, ShardRequest},
+    session::{Capability, SessionOperation},
+};
+
+const SESSION: SessionId = SessionId { shard: ShardId(1), epoch: Epoch(1), counter: 1 };
+const COMPONENT: ComponentId = ComponentId { shard: ShardId(1), epoch: Epoch(1), counter: 2 };
+
+struct RawStream {
+    sender: mpsc::UnboundedSender<proto::ClientFrame>,
+    receiver: Streaming<proto::ServerFrame>,
+}
+
+impl RawStream {
+    async fn open(config: &ClientConfig) -> Result<Self, Status> {
+        let certificate = Certificate::from_pem(&config.ca_certificate);
+        let tls = ClientTlsConfig::new().ca_certificate(certificate).domain_name(TLS_SERVER_NAME);
+        let endpoint = Endpoint::from_shared(format!("https://{}", config.endpoints[0])).unwrap();
+        let channel = endpoint.tls_config(tls).unwrap().connect().await.unwrap();
+        let (sender, frames) = mpsc::unbounded();
+        let mut request = tonic::Request::new(frames);
+        let authorization = format!("Bearer {}", config.token).parse().unwrap();
+        request.metadata_mut().insert("authorization", authorization);
+        let receiver = GatewayClient::new(channel).exchange(request).await?.into_inner();
+        Ok(Self { sender, receiver })
+    }
+
+    fn send_requests(&self, requests: impl IntoIterator<Item = ClientRequest>) {
+        let frame = ClientFrame { requests: (0..).zip(requests).collect() };
+        self.sender.unbounded_send(frame.into()).unwrap();
+    }
+
+    async fn receive_frame(&mut self) -> Result<ServerFrame, Status> {
+        Ok(self.receiver.message().await?.unwrap().try_into().unwrap())
+    }
+}
+
+fn create_keep_alive() -> ClientRequest {
+    ClientRequest::from_operation(SESSION, SessionOperation::KeepAlive)
+}
+
+fn create_import(capability: Capability) -> ClientRequest {
+    ClientRequest::from_operation(SESSION, SessionOperation::Import(capability))
+}
+
+fn create_control_request(request: ControlRequest) -> ClientRequest {
+    ClientRequest::Routed(RequestBody::Control(request))
+}
+
+fn create_counter_grant() -> Grant {
+    Grant::Roots(["counter".to_owned()].into())
+}
+
+#[tokio::test]
+async fn unknown_token_and_untrusted_certificate_are_refused() {
+    let config = start_gateway(Grant::Operator).await.config;
+    let other_config = start_gateway(Grant::Operator).await.config;
+    let wrong_token = ClientConfig { token: other_config.token, ..config.clone() };
+    assert_eq!(RawStream::open(&wrong_token).await.err().unwrap().code(), Code::Unauthenticated);
+    assert!(matches!(Client::connect(&wrong_token).await, Err(Error::Unauthenticated(_))));
+    let wrong_authority = ClientConfig { ca_certificate: other_config.ca_certificate, ..config };
+    let error = Client::connect(&wrong_authority).await.err().unwrap().to_string();
+    assert!(error.contains("certificate"), "{error}");
+}
+
+#[tokio::test]
+async fn frame_reaches_the_backend_as_one_ordered_batch() {
+    let mut node = start_gateway(create_counter_grant()).await;
+    let stream = RawStream::open(&node.config).await.unwrap();
+    stream.send_requests(vec![create_keep_alive(); 1000]);
+    let requests = node.batches.recv().await.unwrap().requests;
+    assert!(requests.iter().map(|request| request.reply_to.request_id).eq(0..1000));
+    assert!(requests.iter().all(|request| !request.principal.is_operator));
+}
+
+#[tokio::test]
+async fn client_token_is_denied_everything_but_its_names() {
+    let node = start_gateway(create_counter_grant()).await;
+    let mut stream = RawStream::open(&node.config).await.unwrap();
+    for request in [
+        create_import(Capability::Root(COMPONENT)),
+        create_import(Capability::Admin(COMPONENT)),
+        create_import(Capability::Spawner),
+        ClientRequest::ImportName { session: SESSION, name: "bank".into() },
+        create_control_request(ControlRequest::ResolveName { name: "bank".into() }),
+        create_control_request(ControlRequest::GetClusterMap),
+        ClientRequest::Routed(RequestBody::Shard(
+            ShardId(1),
+            ShardRequest::Inspect(Query::Statistics),
+        )),
+    ] {
+        stream.send_requests([request]);
+        let (_, response) = stream.receive_frame().await.unwrap().responses.remove(0);
+        assert!(matches!(response, Response::Refused(RequestError::PermissionDenied { .. })));
+    }
+    assert!(node.batches.is_empty());
+    let operator = Operator::new(&Client::connect(&node.config).await.unwrap());
+    assert!(matches!(operator.get_node_status(NODE).await, Err(Error::Refused(_))));
+}
+
+#[tokio::test]
+async fn granted_name_is_resolved_and_imported() {
+    let mut node = start_gateway(create_counter_grant()).await;
+    let stream = RawStream::open(&node.config).await.unwrap();
+    stream.send_requests([ClientRequest::ImportName { session: SESSION, name: "counter".into() }]);
+    let lookup = node.batches.recv().await.unwrap().requests.remove(0);
+    assert_eq!(
+        lookup.body,
+        RequestBody::Control(ControlRequest::ResolveName { name: "counter".into() })
+    );
+    let response = Response::Control(Box::new(ControlResponse::Component(COMPONENT)));
+    node.gateway.deliver_responses([(lookup.reply_to, response)]);
+    let mut body = lookup.body.clone();
+    while body == lookup.body {
+        body = node.batches.recv().await.unwrap().requests.remove(0).body;
+    }
+    assert_eq!(ClientRequest::Routed(body), create_import(Capability::Root(COMPONENT)));
+}
+
+#[tokio::test]
+async fn revocation_ends_an_open_stream_and_stops_its_requests() {
+    let node = start_gateway(Grant::Operator).await;
+    let mut stream = RawStream::open(&node.config).await.unwrap();
+    stream.send_requests([create_keep_alive()]);
+    node.gateway.set_cluster_map(Arc::default());
+    assert_eq!(stream.receive_frame().await.unwrap_err().code(), Code::Unauthenticated);
+    assert!(node.batches.is_empty());
+}
+
+#[tokio::test]
+async fn route_reset_reaches_a_stream_only_for_shards_that_it_used() {
+    let mut node = start_gateway(Grant::Operator).await;
+    let mut stream = RawStream::open(&node.config).await.unwrap();
+    stream.send_requests([create_keep_alive()]);
+    node.batches.recv().await.unwrap();
+    let leader = Some(NodeId(2));
+    node.gateway.reset_route(ShardId(2), leader);
+    node.gateway.reset_route(SESSION.shard, leader);
+    let expected = RouteUpdate { shard: SESSION.shard, leader, is_reset: true };
+    assert_eq!(stream.receive_frame().await.unwrap().route_updates, [expected]);
+
+    stream.send_requests([create_keep_alive()]);
+    let leader_hint = RouteUpdate { is_reset: false, ..expected };
+    assert_eq!(stream.receive_frame().await.unwrap().route_updates, [leader_hint]);
+}
+
+#[tokio::test]
+async fn malformed_request_ends_the_stream_with_its_cause() {
+    let node = start_gateway(Grant::Operator).await;
+    let mut stream = RawStream::open(&node.config).await.unwrap();
+    stream
+        .sender
+        .unbounded_send(proto::ClientFrame { requests: vec![Default::default()] })
+        .unwrap();
+    let status = stream.receive_frame().await.unwrap_err();
+    assert_eq!(status.code(), Code::InvalidArgument);
+    assert!(status.message().contains("Request.body"), "{status}");
+}
+
+#[tokio::test]
+async fn stalled_backend_stops_reading_and_the_stream_sends_heartbeats() {
+    let mut node = start_gateway(Grant::Operator).await;
+    let mut stream = RawStream::open(&node.config).await.unwrap();
+    let request =
+        create_control_request(ControlRequest::PutModule { wasm: vec![0; 1 << 20].into() });
+    (0..10).for_each(|_| stream.send_requests([request.clone()]));
+    assert_eq!(stream.receive_frame().await.unwrap(), ServerFrame::default());
+    assert_eq!(node.batches.len(), 3);
+    for _ in 0..10 {
+        node.batches.recv().await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn responses_beyond_the_queue_limit_are_replaced_by_a_route_reset() {
+    let mut node = start_gateway(Grant::Operator).await;
+    let mut stream = RawStream::open(&node.config).await.unwrap();
+    stream.send_requests(vec![create_keep_alive(); 100]);
+    let requests = node.batches.recv().await.unwrap().requests;
+    let response = Response::Settled(Ok(Value { body: vec![0; 1 << 20], slots: Vec::new() }));
+    node.gateway
+        .deliver_responses(requests.iter().map(|request| (request.reply_to, response.clone())));
+    let mut answered_ids = BTreeSet::new();
+    loop {
+        let frame = stream.receive_frame().await.unwrap();
+        answered_ids.extend(frame.responses.iter().map(|(request_id, _)| *request_id));
+        if frame.route_updates.iter().any(|update| update.is_reset) {
+            break;
+        }
+    }
+    assert!(answered_ids.into_iter().eq(0..16));
+}

@@ -1,0 +1,68 @@
+//! A gateway on a loopback port, whose backend is a channel.
+
+use std::sync::Arc;
+
+use futures::future::BoxFuture;
+use rustls::ServerConfig;
+use tokio::{net::TcpListener, sync::mpsc};
+use vatwork_api::{ClientConfig, TLS_SERVER_NAME, token::generate_token};
+use vatwork_gateway::{Backend, Gateway, RequestBatch};
+use vatwork_types::{
+    NodeId, ShardId,
+    cluster_map::{ClusterMap, Grant, NodeDescriptor, ShardPlacement},
+};
+
+pub const NODE: NodeId = NodeId(1);
+
+pub struct TestGateway {
+    pub gateway: Gateway,
+    pub config: ClientConfig,
+    pub batches: mpsc::UnboundedReceiver<RequestBatch>,
+}
+
+struct ChannelBackend(mpsc::UnboundedSender<RequestBatch>);
+
+impl Backend for ChannelBackend {
+    fn submit_requests(&self, batch: RequestBatch) {
+        let _ = self.0.send(batch);
+    }
+
+    fn get_node_status(&self) -> BoxFuture<'static, serde_json::Value> {
+        Box::pin(async { serde_json::Value::Null })
+    }
+}
+
+/// Starts a gateway with shards 0 to 2 and one token, which has `grant`.
+pub async fn start_gateway(grant: Grant) -> TestGateway {
+    let identity = rcgen::generate_simple_self_signed([TLS_SERVER_NAME.to_owned()]).unwrap();
+    let tls = ServerConfig::builder()
+        .with_no_client_auth()
+        .with_single_cert(vec![identity.cert.der().clone()], identity.signing_key.into())
+        .unwrap();
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    let token = generate_token("test", grant);
+    let descriptor = NodeDescriptor {
+        peer_address: String::new(),
+        client_address: address.clone(),
+        failure_domain: String::new(),
+    };
+    let (sender, batches) = mpsc::unbounded_channel();
+    let gateway = Gateway::new(NODE, Arc::new(ChannelBackend(sender)));
+    gateway.set_cluster_map(Arc::new(ClusterMap {
+        nodes: [(NODE, descriptor)].into(),
+        shards: (0..3)
+            .map(|shard| (ShardId(shard), ShardPlacement::new([NODE].into(), NODE)))
+            .collect(),
+        tokens: [(token.id, token.record)].into(),
+        ..ClusterMap::default()
+    }));
+    let server = gateway.clone();
+    tokio::spawn(async move { server.serve(listener, tls, axum::Router::new()).await });
+    let config = ClientConfig {
+        endpoints: vec![address],
+        token: token.text,
+        ca_certificate: identity.cert.pem(),
+    };
+    TestGateway { gateway, config, batches }
+}
