@@ -26,10 +26,7 @@ const MAX_WASM_STACK_BYTES: usize = 512 << 10;
 
 static LINKER: LazyLock<Linker<GuestContext>> = LazyLock::new(|| {
     let mut config = Config::new();
-    let mut pool = wasmtime::PoolingAllocationConfig::new();
-    pool.linear_memory_keep_resident(1 << 20).table_keep_resident(1 << 16);
     config
-        .allocation_strategy(pool)
         .consume_fuel(true)
         .max_wasm_stack(MAX_WASM_STACK_BYTES)
         .async_stack_size(2 * MAX_WASM_STACK_BYTES)

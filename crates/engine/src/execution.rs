@@ -21,8 +21,6 @@ use crate::{
 /// Fuel for one syscall, on top of one unit for each byte of its request and result.
 const SYSCALL_FUEL: u64 = 2_000;
 
-const REUSES_INSTANCES: bool = false;
-
 type CallFuture = Pin<Box<dyn Future<Output = (Box<GuestInstance>, wasmtime::Result<u64>)>>>;
 
 pub(crate) struct FiberExecution {
@@ -79,9 +77,7 @@ impl Execution for FiberExecution {
         loop {
             if let Poll::Ready((instance, result)) = poll_once(self.call.as_mut()) {
                 let status = self.finish_call(result);
-                if REUSES_INSTANCES {
-                    self.pool.release_instance(instance);
-                }
+                self.pool.release_instance(instance);
                 return status;
             }
             let buffers = &mut *self.buffers.lock();
