@@ -19,6 +19,7 @@ mod recorder;
 mod report;
 mod resources;
 mod run;
+pub mod settlement;
 mod target;
 mod timeline;
 mod worker_pool;

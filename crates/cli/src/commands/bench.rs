@@ -1,10 +1,18 @@
 //! `vatwork bench`
 
 use anyhow::{Result, anyhow};
-use vatwork_bench::{RunOptions, counters::Counters, run_workload, workload::Workload};
+use vatwork_bench::{
+    RunOptions,
+    counters::Counters,
+    run_workload,
+    settlement::{Settlement, SettlementOptions},
+    workload::Workload,
+};
 
 #[derive(Clone, Copy, clap::ValueEnum)]
 enum WorkloadName {
+    /// Trades and single calls while the admin hub and other components are upgraded
+    Settlement,
     /// Calls to 6,000 components, each of which reads, adds, writes and replies
     Call,
     /// A calls B calls C, and the reply returns through all three
@@ -21,10 +29,15 @@ pub struct Arguments {
     json: bool,
     #[command(flatten)]
     options: Box<RunOptions>,
+    #[command(flatten, next_help_heading = "Settlement workload")]
+    settlement: SettlementOptions,
 }
 
-pub fn run(Arguments { workload, json, options }: Arguments) -> Result<()> {
+pub fn run(Arguments { workload, json, options, settlement }: Arguments) -> Result<()> {
     match workload {
+        WorkloadName::Settlement => {
+            run_and_print_report(Settlement::new(settlement), *options, json)
+        }
         WorkloadName::Call => run_and_print_report(Counters::Call, *options, json),
         WorkloadName::Chain => run_and_print_report(Counters::Chain, *options, json),
         WorkloadName::Hub => run_and_print_report(Counters::Hub, *options, json),

@@ -1,0 +1,212 @@
+//! Set-up: the hub creates its members, their subscriptions and their permits.
+
+use anyhow::{Result, ensure};
+use futures::try_join;
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+use settlement::{
+    MemberId,
+    funds::{Asset, Funds},
+    hub::Role,
+    subscription::RetryPolicy,
+};
+use vatwork_abi::{ModuleHash, services::Placement};
+use vatwork_checker::{Event, Version};
+use vatwork_client::{Operator, Reference, SpawnOptions};
+use vatwork_types::{ComponentId, session::Capability};
+
+use super::{
+    SettlementOptions,
+    controller::{Controller, run_concurrently, wait_for_value},
+    layout::{HUB, Layout},
+    permits,
+};
+use crate::{
+    Interface,
+    workload::{Context, LoadOptions, SessionPlacement, map_concurrently},
+};
+
+/// Enough that only the trades that are meant to be refunded lack funds.
+const DEPOSIT: Funds = Funds { cash: 100_000_000_000, shares: 1_000_000_000 };
+const APPROVAL_CONCURRENCY: usize = 64;
+
+#[derive(Serialize, Deserialize)]
+pub struct Deployment {
+    /// Indexed by `MemberId`.
+    pub(super) components: Vec<ComponentId>,
+}
+
+/// One version of the four modules.
+pub struct Modules {
+    pub hub: ModuleHash,
+    registry: ModuleHash,
+    contract: ModuleHash,
+    escrow: ModuleHash,
+}
+
+impl Modules {
+    async fn upload_version(context: &Context, version: u32) -> Result<Self> {
+        let upload_module = async |component| {
+            context.upload_module(&format!("settlement_{component}_v{version}")).await
+        };
+        let (hub, registry, contract, escrow) = try_join!(
+            upload_module("hub"),
+            upload_module("registry"),
+            upload_module("contract"),
+            upload_module("escrow")
+        )?;
+        Ok(Self { hub, registry, contract, escrow })
+    }
+
+    pub fn get_module(&self, role: Role) -> ModuleHash {
+        match role {
+            Role::Registry => self.registry,
+            Role::Contract => self.contract,
+            Role::Escrow => self.escrow,
+        }
+    }
+}
+
+pub async fn deploy_components(
+    context: &Context,
+    options: SettlementOptions,
+) -> Result<(Deployment, Controller)> {
+    let LoadOptions { scale, interface, sessions, .. } = *context.options;
+    ensure!(
+        interface == Interface::Grpc && sessions == SessionPlacement::TargetShard,
+        "the settlement workload supports only --interface grpc and --sessions target-shard"
+    );
+    let layout = Layout::from_scale(scale)?;
+    let operator = Operator::new(&context.client);
+    let (v1_modules, v2_modules) =
+        try_join!(Modules::upload_version(context, 1), Modules::upload_version(context, 2))?;
+    let hub = spawn_hub(context, &operator, v1_modules.hub, options.retry.into()).await?;
+    let mut controller = Controller {
+        context: context.clone(),
+        options,
+        layout: layout.clone(),
+        operator,
+        v2_modules,
+        components: vec![hub],
+        permit_samples: Vec::new(),
+        hub_upgrade: None,
+    };
+
+    context.report_progress(format!("Creating {} components", layout.list_components().len()));
+    for members in [layout.registries.clone(), layout.contracts.start..layout.accounts.end] {
+        let components = create_members(&controller, &v1_modules, members).await?;
+        controller.components.extend(components);
+    }
+    context.report_progress(format!("Opening {} promises", 2 * layout.approval_count));
+    run_concurrently(layout.accounts.clone(), APPROVAL_CONCURRENCY, async |account| {
+        let contracts: Vec<_> = layout.list_approved_contracts(account).collect();
+        let arguments = json!({"account": account, "contracts": contracts});
+        controller.call_member::<()>(HUB, "approve_contracts", arguments).await
+    })
+    .await?;
+    context.report_progress(format!("Exporting {} references", layout.permit_count));
+    controller.permit_samples = permits::issue_permits(&controller).await?;
+
+    context.report_progress("Verifying the kernel's table sizes");
+    wait_for_subscriptions(&controller).await?;
+    permits::verify_permit_tables(&controller).await?;
+    permits::probe_permits(&controller, &controller.permit_samples, 1).await?;
+    controller.wait_until_idle().await?;
+    record_initial_state(&controller);
+    Ok((Deployment { components: controller.components.clone() }, controller))
+}
+
+async fn spawn_hub(
+    context: &Context,
+    operator: &Operator,
+    module: ModuleHash,
+    retry_policy: RetryPolicy,
+) -> Result<ComponentId> {
+    #[derive(Serialize)]
+    struct HubArguments {
+        spawner: Reference,
+        retry_policy: RetryPolicy,
+    }
+
+    let shard = operator.add_shard("settlement-hub", true).await?;
+    context.client.refresh_topology().await?;
+    let session = operator.get_pool().get_session(shard).await?;
+    let spawner = session.import(Capability::Spawner).await?;
+    let options = SpawnOptions {
+        labels: [("role".to_owned(), "hub".to_owned())].into(),
+        placement: Placement::Shard(shard.0),
+        session: Some(session),
+    };
+    Ok(operator.spawn(module, &HubArguments { spawner, retry_policy }, options).await?.component)
+}
+
+/// The hub numbers its members in the order of these calls, which must agree with the layout.
+async fn create_members(
+    controller: &Controller,
+    modules: &Modules,
+    members: impl Iterator<Item = MemberId>,
+) -> Result<Vec<ComponentId>> {
+    #[derive(Deserialize)]
+    struct CreatedMember {
+        id: MemberId,
+        root: Reference,
+    }
+
+    let hub = controller.get_root(HUB).await?;
+    map_concurrently(members, |member| {
+        let role = controller.layout.get_role(member);
+        let module = modules.get_module(role);
+        let registry = controller.layout.get_market_member(member, Role::Registry, 0);
+        let (method, arguments) = match role {
+            Role::Registry => ("create_registry", json!({"module": module})),
+            Role::Contract => ("create_contract", json!({"module": module, "registry": registry})),
+            Role::Escrow => (
+                "create_account",
+                json!({"module": module, "registry": registry, "deposit": DEPOSIT}),
+            ),
+        };
+        let reply = hub.call(method, &arguments);
+        async move {
+            let CreatedMember { id, root } = reply.await?;
+            ensure!(id == member, "the hub gave id={id} to the call for member={member}");
+            Ok(root.identify().await?)
+        }
+    })
+    .await
+}
+
+/// Waits until the kernel's tables show every subscription as open.
+pub async fn wait_for_subscriptions(controller: &Controller) -> Result<()> {
+    let Layout { contracts, approval_count, .. } = &controller.layout;
+    // The hub, too, awaits each contract's closing price.
+    let expected_counts = [
+        ("decided_promise_count of the hub", HUB..HUB + 1, *approval_count),
+        (
+            "decided_promise_count of the contracts",
+            contracts.clone(),
+            approval_count + contracts.len() as u64,
+        ),
+    ];
+    for (name, deciders, expected) in expected_counts {
+        wait_for_value(name, expected, async || {
+            controller
+                .sum_counts(deciders.clone(), |details| details.tables.decided_promise_count)
+                .await
+        })
+        .await?;
+    }
+    Ok(())
+}
+
+fn record_initial_state(controller: &Controller) {
+    for component in controller.layout.list_components() {
+        let version = Version { incarnation: 1, module: 1 };
+        controller.record_event(Event::Started { component, version });
+    }
+    for account in controller.layout.accounts.clone() {
+        for asset in Asset::ALL {
+            let amount = DEPOSIT[asset];
+            controller.record_event(Event::Deposited { account, asset: asset as u32, amount });
+        }
+    }
+}

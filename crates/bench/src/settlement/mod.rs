@@ -1,0 +1,133 @@
+//! The `settlement` workload: trades and single calls on the components of `examples/settlement`,
+//! while the admin hub and other components are upgraded and some contracts are terminated.
+//!
+//! A component's number in the history is its `MemberId`; the hub's is [`layout::HUB`].
+
+mod audit;
+mod controller;
+mod deployment;
+mod hub_upgrade;
+mod layout;
+mod lifecycle;
+mod permits;
+mod single_call;
+mod subscriptions;
+mod trade;
+mod traffic;
+
+use ::settlement::subscription::RetryPolicy;
+use anyhow::Result;
+
+use self::{controller::Controller, deployment::Deployment, traffic::TrafficWorker};
+use crate::workload::{Context, Figures, Timeline, Workload};
+
+/// The part of `--duration` before the hub upgrade, which gives the figures for no upgrade.
+const BASELINE_FRACTION: f64 = 0.3;
+
+#[derive(clap::Args, Clone, Copy, Debug, Default)]
+pub struct SettlementOptions {
+    /// The durability of the objects that the hub exports
+    #[arg(long, value_enum, default_value_t)]
+    pub hub_references: HubReferences,
+    /// How waiters keep their subscriptions across an upgrade
+    #[arg(long, value_enum, default_value_t)]
+    pub retry: RetryMode,
+}
+
+#[derive(clap::ValueEnum, Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum HubReferences {
+    /// The hub upgrade abandons and frees all of them
+    #[default]
+    Transient,
+    /// The hub upgrade keeps all of them
+    Durable,
+}
+
+#[derive(clap::ValueEnum, Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum RetryMode {
+    /// Each waiter calls again at once, with no back-off of its own
+    #[default]
+    Naive,
+    /// Each waiter uses the SDK's retry_on_upgrade
+    OnUpgrade,
+    /// The resolvers are durable, so no promise is rejected
+    DurableResolver,
+}
+
+impl From<RetryMode> for RetryPolicy {
+    fn from(mode: RetryMode) -> Self {
+        match mode {
+            RetryMode::Naive => Self::Naive,
+            RetryMode::OnUpgrade => Self::OnUpgrade,
+            RetryMode::DurableResolver => Self::DurableResolver,
+        }
+    }
+}
+
+pub struct Settlement {
+    options: SettlementOptions,
+}
+
+impl Settlement {
+    pub fn new(options: SettlementOptions) -> Self {
+        Self { options }
+    }
+}
+
+impl Workload for Settlement {
+    type Deployment = Deployment;
+    type Controller = Controller;
+    type Worker = TrafficWorker;
+
+    fn get_name(&self) -> &'static str {
+        "settlement"
+    }
+
+    fn get_class_names(&self) -> &'static [&'static str] {
+        &traffic::CLASS_NAMES
+    }
+
+    fn get_messages_per_operation(&self) -> f64 {
+        traffic::MESSAGES_PER_OPERATION
+    }
+
+    fn get_default_rate(&self, scale: f64) -> f64 {
+        25_000.0 * scale
+    }
+
+    async fn deploy(&self, context: &Context) -> Result<(Deployment, Controller)> {
+        deployment::deploy_components(context, self.options).await
+    }
+
+    async fn create_worker(
+        &self,
+        context: &Context,
+        deployment: &Deployment,
+    ) -> Result<TrafficWorker> {
+        TrafficWorker::connect(context, deployment).await
+    }
+
+    async fn run_scenario(
+        &self,
+        context: &Context,
+        _: &Deployment,
+        controller: &mut Controller,
+    ) -> Result<()> {
+        tokio::time::sleep(context.options.duration.mul_f64(BASELINE_FRACTION)).await;
+        controller.hub_upgrade = Some(hub_upgrade::upgrade_hub(controller).await?);
+        lifecycle::upgrade_members(controller).await?;
+        lifecycle::terminate_contracts(controller).await
+    }
+
+    async fn audit(
+        &self,
+        _: &Context,
+        _: &Deployment,
+        controller: Controller,
+        timeline: &Timeline,
+    ) -> Result<Figures> {
+        audit::audit_run(&controller, timeline).await
+    }
+}

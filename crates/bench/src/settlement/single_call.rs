@@ -1,0 +1,98 @@
+//! Single calls to an escrow or the hub. Each reply has a receipt, which becomes a history event.
+
+use std::{cell::Cell, rc::Rc};
+
+use anyhow::{Result, ensure};
+use serde::{Deserialize, Serialize};
+use settlement::{
+    MemberId,
+    audit::{CodeVersion, Receipt},
+};
+use vatwork_checker::{Actor, Event, MessageId, Version};
+use vatwork_client::Reference;
+
+use super::layout::HUB;
+use crate::workload::Recorder;
+
+/// The numbered calls from one session to one component.
+pub struct CallStream {
+    recorder: Recorder,
+    sender: Actor,
+    target: MemberId,
+    pub root: Reference,
+    submitted_count: Cell<u32>,
+    /// A session admits commands in order, so a reply acknowledges every earlier call too.
+    acknowledged_count: Cell<u32>,
+}
+
+#[derive(Serialize)]
+struct CallArguments<'a> {
+    #[serde(skip_serializing_if = "Option::is_none")]
+    member: Option<MemberId>,
+    memo: &'a str,
+}
+
+#[derive(Deserialize)]
+struct CallResult {
+    receipt: Receipt,
+}
+
+impl CallStream {
+    pub fn new(recorder: &Recorder, sender: Actor, target: MemberId, root: Reference) -> Rc<Self> {
+        Rc::new(Self {
+            recorder: recorder.clone(),
+            sender,
+            target,
+            root,
+            submitted_count: Cell::new(0),
+            acknowledged_count: Cell::new(0),
+        })
+    }
+
+    /// Asks the target, which is the hub or the escrow of `account`, about `account`.
+    pub fn start_call(
+        self: &Rc<Self>,
+        account: MemberId,
+        memo: &str,
+    ) -> impl Future<Output = Result<()>> + use<> {
+        let is_hub = self.target == HUB;
+        let method = if is_hub { "get_member_status" } else { "get_statement" };
+        let reply =
+            self.root.call(method, &CallArguments { member: is_hub.then_some(account), memo });
+        self.submitted_count.update(|count| count + 1);
+        let sequence = self.submitted_count.get();
+        let (stream, sent_length) = (self.clone(), memo.len() as u64);
+        async move {
+            let CallResult { receipt: Receipt { position, version, memo_length, .. } } =
+                reply.await?;
+            stream.acknowledged_count.update(|count| count.max(sequence));
+            stream.recorder.record(Event::Delivered {
+                message: MessageId { sender: stream.sender, target: stream.target, sequence },
+                position: position.try_into()?,
+                version: convert_version(version),
+            });
+            ensure!(
+                memo_length == sent_length,
+                "memo_length={memo_length}: expected {sent_length}"
+            );
+            Ok(())
+        }
+    }
+
+    /// Call once, after the last reply.
+    pub fn record_sent_count(&self) {
+        let (count, submitted_count) = (self.acknowledged_count.get(), self.submitted_count.get());
+        if submitted_count > 0 {
+            self.recorder.record(Event::StreamSent {
+                sender: self.sender,
+                target: self.target,
+                count,
+                unacknowledged_count: submitted_count - count,
+            });
+        }
+    }
+}
+
+pub fn convert_version(CodeVersion { incarnation, module }: CodeVersion) -> Version {
+    Version { incarnation, module }
+}

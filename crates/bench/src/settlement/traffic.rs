@@ -1,0 +1,166 @@
+//! The load. Of all messages, 10% are single calls to the hub, 45% are single calls to escrows and
+//! 45% belong to trades.
+
+use std::{cell::RefCell, collections::BTreeSet, rc::Rc};
+
+use anyhow::Result;
+use futures::future::Either;
+use rand::Rng;
+use settlement::{MemberId, hub::Role};
+use vatwork_client::SessionPool;
+use vatwork_types::ComponentId;
+
+use super::{
+    deployment::Deployment,
+    layout::{HUB, Layout},
+    single_call::CallStream,
+    trade::{
+        Parties, REFUND_FRACTION, REFUNDED_MESSAGE_COUNT, SETTLED_MESSAGE_COUNT, TradeOutcome,
+        Trader,
+    },
+};
+use crate::{
+    payload::create_payload,
+    workload::{Completion, Context, KeySampler, Random, Worker, map_concurrently},
+};
+
+pub const CLASS_NAMES: [&str; 4] =
+    ["trade", "other_node_bystander", "hub_node_bystander", "hub_caller"];
+pub const TRADE_CLASS: usize = 0;
+pub const OTHER_NODE_BYSTANDER_CLASS: usize = 1;
+pub const HUB_NODE_BYSTANDER_CLASS: usize = 2;
+pub const HUB_CALLER_CLASS: usize = 3;
+
+// The number of operations of each kind for one message.
+const HUB_CALL_WEIGHT: f64 = 0.10;
+const ESCROW_CALL_WEIGHT: f64 = 0.45;
+const TRADE_WEIGHT: f64 = 0.45 / MESSAGES_PER_TRADE;
+const MESSAGES_PER_TRADE: f64 = SETTLED_MESSAGE_COUNT as f64 * (1.0 - REFUND_FRACTION)
+    + REFUNDED_MESSAGE_COUNT as f64 * REFUND_FRACTION;
+pub const MESSAGES_PER_OPERATION: f64 = 1.0 / (HUB_CALL_WEIGHT + ESCROW_CALL_WEIGHT + TRADE_WEIGHT);
+
+pub struct TrafficWorker {
+    context: Rc<Context>,
+    layout: Layout,
+    /// `components` and `streams` are indexed by `MemberId`.
+    components: Vec<ComponentId>,
+    streams: Vec<Rc<CallStream>>,
+    account_sampler: KeySampler,
+    /// Chooses among the accounts of one market.
+    counterparty_sampler: KeySampler,
+    trader: Trader,
+    /// The contracts that have rejected one of this worker's trades with `Terminated`.
+    terminated_contracts: Rc<RefCell<BTreeSet<MemberId>>>,
+}
+
+impl TrafficWorker {
+    pub async fn connect(context: &Context, deployment: &Deployment) -> Result<Self> {
+        let layout = Layout::from_scale(context.options.scale)?;
+        let pool = SessionPool::new(&context.client);
+        let sender = context.allocate_session_actor();
+        let streams = map_concurrently(layout.list_components(), async |member| {
+            let root = pool.get_root(deployment.components[member as usize]).await?;
+            Ok(CallStream::new(&context.recorder, sender, member, root))
+        })
+        .await?;
+        let market_size = layout.accounts.len().div_ceil(layout.registries.len());
+        Ok(Self {
+            context: Rc::new(context.clone()),
+            components: deployment.components.clone(),
+            streams,
+            account_sampler: context.create_key_sampler(layout.accounts.len()),
+            counterparty_sampler: context.create_key_sampler(market_size),
+            trader: Trader::new(context),
+            terminated_contracts: Rc::default(),
+            layout,
+        })
+    }
+
+    fn start_single_call(
+        &self,
+        target: MemberId,
+        account: MemberId,
+        random: &mut Random,
+    ) -> impl Future<Output = Result<Completion>> + use<> {
+        let class = self.classify_target(target);
+        let reply = self.streams[target as usize].start_call(account, &create_payload(random));
+        async move { reply.await.map(|()| Completion { class, message_count: 1 }) }
+    }
+
+    /// A bystander shares the hub's node if the same node leads both of their shards.
+    fn classify_target(&self, target: MemberId) -> usize {
+        if target == HUB {
+            return HUB_CALLER_CLASS;
+        }
+        let topology = self.context.client.get_topology();
+        let find_leader =
+            |member: MemberId| topology.shards.get(&self.components[member as usize].shard)?.leader;
+        match (find_leader(target), find_leader(HUB)) {
+            (Some(leader), Some(hub_leader)) if leader == hub_leader => HUB_NODE_BYSTANDER_CLASS,
+            _ => OTHER_NODE_BYSTANDER_CLASS,
+        }
+    }
+
+    fn start_trade(
+        &mut self,
+        account: MemberId,
+        random: &mut Random,
+    ) -> impl Future<Output = Result<Completion>> + use<> {
+        let parties = self.choose_parties(account, random);
+        let contract_root = &self.streams[parties.contract as usize].root;
+        let trade = self.trader.start_trade(&self.layout, parties, contract_root, random);
+        let context = self.context.clone();
+        let terminated_contracts = self.terminated_contracts.clone();
+        async move {
+            let message_count = match trade.record_outcome(&context).await? {
+                TradeOutcome::Settled => SETTLED_MESSAGE_COUNT,
+                TradeOutcome::Refunded => REFUNDED_MESSAGE_COUNT,
+                TradeOutcome::ContractTerminated => {
+                    terminated_contracts.borrow_mut().insert(parties.contract);
+                    0
+                }
+            };
+            Ok(Completion { class: TRADE_CLASS, message_count })
+        }
+    }
+
+    fn choose_parties(&self, account: MemberId, random: &mut Random) -> Parties {
+        let get_member = |role, index| self.layout.get_market_member(account, role, index);
+        let index = self.counterparty_sampler.sample_index(random);
+        let mut counterparty = get_member(Role::Escrow, index);
+        if counterparty == account {
+            counterparty = get_member(Role::Escrow, index + 1);
+        }
+        let (buyer, seller) =
+            if random.random() { (account, counterparty) } else { (counterparty, account) };
+
+        let contract_count = self.layout.list_market_members(account, Role::Contract).len();
+        let mut contract = get_member(Role::Contract, random.random_range(0..contract_count));
+        if self.terminated_contracts.borrow().contains(&contract) {
+            // The scenario never terminates a market's last contract.
+            contract = get_member(Role::Contract, contract_count - 1);
+        }
+        Parties { buyer, seller, contract }
+    }
+}
+
+impl Worker for TrafficWorker {
+    fn start_operation(
+        &mut self,
+        random: &mut Random,
+    ) -> impl Future<Output = Result<Completion>> + use<> {
+        let account =
+            self.layout.accounts.start + self.account_sampler.sample_index(random) as MemberId;
+        let weight = random.random::<f64>() / MESSAGES_PER_OPERATION;
+        if weight < TRADE_WEIGHT {
+            return Either::Left(self.start_trade(account, random));
+        }
+        let target = if weight < TRADE_WEIGHT + HUB_CALL_WEIGHT { HUB } else { account };
+        Either::Right(self.start_single_call(target, account, random))
+    }
+
+    async fn finish(self) -> Result<()> {
+        self.streams.iter().for_each(|stream| stream.record_sent_count());
+        Ok(())
+    }
+}
