@@ -1,6 +1,6 @@
 //! Takes a message to its target's queue, or disposes of one that cannot be delivered.
 
-use vatwork_abi::{Reason, Rejection, Value, codec::encode_value, limits::MAX_CAUSE_COUNT};
+use vatwork_abi::{Reason, Rejection, Value, codec::encode_value, truncate_causes};
 use vatwork_types::{ComponentId, ShardId};
 
 use crate::{
@@ -28,9 +28,10 @@ pub fn create_unknown_component_failure(component: ComponentId) -> Rejection<Ide
     create_failure(&format!("component={component} does not exist"))
 }
 
-/// Demotes `cause` to a cause. Innermost causes can be dropped, so count the slots afterwards.
+/// Demotes `cause` to a cause. Excess causes can be dropped, so count the slots afterwards.
 pub fn wrap_rejection(text: &str, cause: Rejection<Identity>) -> Rejection<Identity> {
-    let causes = std::iter::once(cause.reason).chain(cause.causes).take(MAX_CAUSE_COUNT).collect();
+    let mut causes = std::iter::once(cause.reason).chain(cause.causes).collect();
+    truncate_causes(&mut causes);
     Rejection { causes, ..create_failure(text) }
 }
 

@@ -1,0 +1,89 @@
+//! Traffic between shards.
+
+use std::time::Duration;
+
+use vatwork_types::{ShardId, inspect::*};
+
+use crate::support::*;
+
+pub fn read_log(client: &mut Client, root: vatwork_abi::codec::Slot) -> Vec<String> {
+    match client.query_owner(root, |component| Query::Logs { component, after: None, limit: 5000 })
+    {
+        Report::Logs(records) => records.into_iter().map(|record| record.message).collect(),
+        report => panic!("expected logs, not {report:?}"),
+    }
+}
+
+#[test]
+fn acknowledgements_share_the_frames_and_commits_of_calls() {
+    let mut client = Client::new(2);
+    let counter = client.spawn_service(2).root;
+    client.run_until_idle();
+    client.traffic = Traffic::default();
+    for total in 1..=20 {
+        assert_eq!(client.call_method::<u64>(counter, "add", 1), total);
+    }
+    assert_eq!((client.traffic.frame_count, client.traffic.commit_count), (2 * 20, 3 * 20));
+}
+
+#[test]
+fn backlog_larger_than_the_window_arrives_once_after_a_partition_and_crashes() {
+    let mut client = Client::new(3);
+    let (sender, receiver) = (client.spawn_service(2).root, client.spawn_service(3).root);
+    client.broken_links.insert((2, 3));
+    client.call_method::<()>(sender, "flood", (receiver, 60_000));
+    client.run_for(Duration::from_secs(1));
+    client.broken_links.clear();
+    client.restart_leader(2);
+    client.run_for(Duration::from_millis(6));
+    client.restart_leader(3);
+    client.run_until_idle();
+    assert_eq!(client.call_method::<u64>(receiver, "add", 0), 60_000);
+}
+
+#[test]
+fn route_reset_retransmits_before_the_timeout() {
+    let mut client = Client::new(2);
+    let counter = client.spawn_service(2).root;
+    client.broken_links.insert((1, 2));
+    let request_id = client.submit_command(create_call(counter, "add", 1));
+    client.run_for(Duration::from_millis(10));
+    client.broken_links.clear();
+    let now = client.now;
+    client.get_shard(1).kernel.handle_route_reset(now, ShardId(2));
+    assert_eq!(client.run_until(|cluster| cluster.find_final_response(request_id).is_some()), 3);
+}
+
+#[test]
+fn truncated_frames_are_treated_as_lost() {
+    let mut client = Client::new(2);
+    let counter = client.spawn_service(2).root;
+    client.submit_command(create_call(counter, "add", 1));
+    client.run_round();
+    let (source, destination, payload) = client.frames.pop_back().unwrap();
+    (0..payload.len())
+        .for_each(|length| client.deliver_frame((source, destination, payload.slice(..length))));
+    assert_eq!(client.call_method::<u64>(counter, "add", 1), 2);
+}
+
+#[test]
+fn proof_waits_for_final_messages_but_not_for_unrelated_ones() {
+    let mut client = Client::new(4);
+    let [observer, sender, neighbor, receiver, unreachable] =
+        [1, 2, 2, 3, 4].map(|shard| client.spawn_service(shard).root);
+    client.call_method::<()>(observer, "monitor", sender);
+    client.call_method::<()>(receiver, "monitor", sender);
+    client.run_until_idle();
+    client.broken_links.extend([(2, 3), (2, 4)]);
+    client.call_method::<()>(neighbor, "flood", (unreachable, 20_000));
+    client.call_method::<()>(sender, "flood_and_exit", (receiver, 3000));
+    client.run_for(Duration::from_secs(1));
+    client.restart_leader(2);
+    client.run_for(Duration::from_secs(1));
+    assert_eq!(read_log(&mut client, observer), Vec::<String>::new());
+
+    client.broken_links.remove(&(2, 3));
+    client.run_for(Duration::from_secs(1));
+    assert_eq!(read_log(&mut client, observer), ["0"]);
+    assert_eq!(read_log(&mut client, receiver), ["3000"]);
+}

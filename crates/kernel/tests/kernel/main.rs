@@ -1,0 +1,11 @@
+//! Tests of several kernels connected in memory, running native guests.
+
+mod channels;
+mod garbage_collection;
+mod random_faults;
+mod random_guest;
+mod scheduling;
+mod sessions;
+mod support;
+mod transactions;
+mod upgrades;

@@ -1,0 +1,212 @@
+//! Random programs on three shards, with upgrades, terminations, leader crashes and a network that
+//! loses, repeats and reorders frames. `KERNEL_TEST_SEEDS=START..END` selects other seeds.
+
+use std::{
+    cell::RefCell,
+    collections::{BTreeMap, BTreeSet},
+    rc::Rc,
+    time::Duration,
+};
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use vatwork_abi::{ModuleHash, services::*};
+use vatwork_kernel::KernelConfig;
+use vatwork_types::{TraceId, request::*, session::*};
+
+use crate::{random_guest::*, support::*};
+
+const SHARD_COUNT: u32 = 3;
+
+struct Simulation {
+    client: Client,
+    random: ChaCha8Rng,
+    observations: Rc<RefCell<Observations>>,
+    modules: [ModuleHash; 3],
+    components: Vec<Spawned>,
+    /// Each command without a final response, and its latest request, by sequence number.
+    unanswered: BTreeMap<u64, (Command, u64)>,
+}
+
+impl Simulation {
+    fn new(seed: u64) -> Self {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let sweep_rate = if random.random() { 500 } else { 100_000 };
+        let config = KernelConfig {
+            table_cache_bytes: if random.random() { 0 } else { 1 << 20 },
+            max_slice_event_count: random.random_range(1..8),
+            max_yielded_execution_count: random.random_range(1..3),
+            lazy_commit_delay: Duration::from_millis(if random.random() { 0 } else { 50 }),
+            sender_queue_quota: 4,
+            min_rejection_rate: sweep_rate,
+            max_rejection_rate: sweep_rate,
+            min_cleanup_rate: sweep_rate,
+            max_cleanup_rate: sweep_rate,
+            ..KernelConfig::default()
+        };
+        let mut client = Client::with_config(SHARD_COUNT, config);
+        let observations = Rc::<RefCell<Observations>>::default();
+        let modules = [1, 2, 2].map(|version| {
+            let observations = observations.clone();
+            client.engine.register_module(create_random_manifest(version), move |guest, event| {
+                run_random_guest(&observations, guest, event).inspect_err(|interrupt| {
+                    if let Interrupt::Trap(message) = interrupt {
+                        assert_eq!(message, "random", "a valid syscall trapped");
+                    }
+                })
+            })
+        });
+        let spawn_component = |index| {
+            from_value(&client.try_spawn(index % SHARD_COUNT + 1, modules[0], index).unwrap())
+        };
+        let components: Vec<Spawned> = (0..COMPONENT_COUNT as u32).map(spawn_component).collect();
+        let roots: Vec<_> = components.iter().map(|component| component.root).collect();
+        roots.iter().for_each(|root| client.call_method(*root, "introduce", &roots));
+        Self { client, random, observations, modules, components, unanswered: BTreeMap::new() }
+    }
+
+    fn submit_random_command(&mut self) {
+        let index = self.random.random_range(0..COMPONENT_COUNT);
+        let Spawned { root, admin } = self.components[index];
+        let step = Step { seed: self.random.random(), depth: 3, names: Vec::new() };
+        let sequence = self.random.random_range(1..6);
+        let command = match self.random.random_range(0..40) {
+            0 => {
+                self.observations.borrow_mut().terminated.insert(index);
+                create_call(admin, TERMINATE, TerminateArguments { reason: "random".into() })
+            }
+            1..=10 => {
+                let mut upgrade =
+                    create_upgrade(self.modules[self.random.random_range(0..3)], step);
+                upgrade.options.dry_run = self.random.random_bool(0.2);
+                create_call(admin, UPGRADE, upgrade)
+            }
+            11 | 12 => create_call(admin, MIGRATE, ()),
+            13 => create_call(admin, SUSPEND, ()),
+            14..=17 => create_call(admin, RESUME, ()),
+            18..=20 => create_call(admin, REDELIVER_DEAD_LETTER, DeadLetterArguments { sequence }),
+            _ => create_call(root, "step", step),
+        };
+        let sequence = self.client.next_sequence;
+        self.unanswered.insert(sequence, (command.clone(), self.client.submit_command(command)));
+    }
+
+    fn resend_commands(&mut self) {
+        self.unanswered.retain(|sequence, (command, request_id)| {
+            if let Some(response) = self.client.find_final_response(*request_id) {
+                assert!(
+                    matches!(response, Response::Settled(_)),
+                    "sequence={sequence} got {response:?}"
+                );
+                return false;
+            }
+            let (id, trace, command) =
+                (CommandId::Sequence(*sequence), TraceId(0), command.clone());
+            *request_id =
+                self.client.send_operation(SessionOperation::Submit { id, trace, command });
+            true
+        });
+    }
+
+    fn transfer_random_frame(&mut self) {
+        let index = if self.random.random_bool(0.1) { self.random.random_range(0..4) } else { 0 };
+        let Some(frame) = self.client.frames.remove(index) else { return };
+        if self.random.random_bool(0.05) {
+            self.client.frames.push_back(frame.clone());
+        }
+        if self.random.random_bool(0.9) {
+            self.client.deliver_frame(frame);
+        }
+    }
+
+    fn run_random_step(&mut self) {
+        let shard = self.random.random_range(1..=SHARD_COUNT);
+        match self.random.random_range(0..400) {
+            0 => {
+                self.client.restart_leader(shard);
+                self.resend_commands();
+            }
+            1..=4 => drop(self.client.audit_state()),
+            5..=7 => self.submit_random_command(),
+            8..=60 => {
+                self.client.advance_time(Duration::from_micros(self.random.random_range(0..10_000)))
+            }
+            61..=160 => self.transfer_random_frame(),
+            161..=280 => self.client.run_slice(shard),
+            _ => drop(self.client.commit_batch(shard)),
+        }
+    }
+
+    fn check_progress(&mut self) {
+        self.client.run_until_idle();
+        let terminated = self.observations.borrow().terminated.clone();
+        let live_indexes: Vec<_> =
+            (0..COMPONENT_COUNT).filter(|index| !terminated.contains(index)).collect();
+        live_indexes
+            .iter()
+            .for_each(|index| self.client.call_method(self.components[*index].admin, RESUME, ()));
+        self.client.run_until_idle();
+        self.client.audit_state();
+        for shard in 1..=SHARD_COUNT {
+            let statistics = self.client.get_statistics(shard);
+            assert_eq!(
+                (
+                    statistics.queued_event_count,
+                    statistics.outbox_row_count,
+                    statistics.pending_sweep_count
+                ),
+                (0, 0, 0)
+            );
+        }
+        let get_report = |index: usize| {
+            (index, self.client.call_method(self.components[index].root, "report", ()))
+        };
+        let reports: BTreeMap<usize, Root> = live_indexes.into_iter().map(get_report).collect();
+        for (sender, sender_report) in &reports {
+            for (receiver, receiver_report) in &reports {
+                assert_eq!(sender_report.sent[*receiver], receiver_report.received[*sender]);
+            }
+        }
+    }
+
+    fn check_teardown(&mut self) {
+        self.observations.borrow_mut().terminated.extend(0..COMPONENT_COUNT);
+        for component in &self.components {
+            self.client.submit_command(create_call(
+                component.admin,
+                TERMINATE,
+                TerminateArguments { reason: "end".into() },
+            ));
+        }
+        self.client.run_until_idle();
+        for component in &self.components {
+            for letter in self.client.list_dead_letters(component.root) {
+                let arguments = DeadLetterArguments { sequence: letter.sequence };
+                self.client.call_method::<()>(component.admin, DISCARD_DEAD_LETTER, arguments);
+            }
+        }
+        self.client.run_operation(SessionOperation::Close);
+        self.client.run_until_idle();
+        // Termination breaks every cycle except one of promises alone.
+        let cycles = self.client.audit_state().cycles;
+        assert!(cycles.iter().all(|node| node.starts_with('p')), "cycles={cycles:?}");
+    }
+}
+
+#[test]
+fn random_programs_keep_every_guarantee_under_faults() {
+    let seeds = std::env::var("KERNEL_TEST_SEEDS").unwrap_or("0..40".into());
+    let (start, end) = seeds.split_once("..").expect("KERNEL_TEST_SEEDS is START..END");
+    let mut rejection_kinds = BTreeSet::new();
+    for seed in start.parse().unwrap()..end.parse().unwrap() {
+        println!("seed={seed}");
+        let mut simulation = Simulation::new(seed);
+        (0..8000).for_each(|_| simulation.run_random_step());
+        simulation.check_progress();
+        simulation.check_teardown();
+        rejection_kinds.append(&mut simulation.observations.borrow_mut().rejection_kinds);
+    }
+    let expected =
+        ["abandoned", "failed", "resolver_dropped", "revoked", "terminated", "trapped", "upgraded"];
+    assert_eq!(rejection_kinds, expected.into());
+}

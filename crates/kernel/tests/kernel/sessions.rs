@@ -1,0 +1,166 @@
+//! Deduplication, expiry, access control and the cost of a call.
+
+use std::time::Duration;
+
+use vatwork_abi::{LocalName, NameKind, codec::Slot, services::*};
+use vatwork_kernel::KernelConfig;
+use vatwork_types::{TokenId, TraceId, request::*, session::*};
+
+use crate::support::*;
+
+fn submit_with_id(client: &mut Client, id: CommandId, command: Command) -> Response {
+    client.run_operation(SessionOperation::Submit { id, trace: TraceId(0), command })
+}
+
+#[test]
+fn local_call_takes_one_commit_of_three_writes_and_no_read() {
+    let mut client = Client::new(1);
+    let counter = client.spawn_service(1).root;
+    client.call_method::<u64>(counter, "add", 1);
+    client.run_until_idle();
+    client.traffic = Traffic::default();
+    client.get_shard(1).state.read_count.set(0);
+
+    let request_id = client.submit_command(create_call(counter, "add", 2));
+    client.run_until_idle();
+    assert_eq!(client.responses[&request_id], [Response::Settled(Ok(to_value(3)))]);
+    assert_eq!((client.traffic.commit_count, client.traffic.write_count), (1, 3));
+    // A debug assertion of the overlay checks that the result's key is absent.
+    assert_eq!(client.get_shard(1).state.read_count.get(), u64::from(cfg!(debug_assertions)));
+}
+
+#[test]
+fn resend_after_a_crash_gets_the_stored_result() {
+    let mut client = Client::new(1);
+    let counter = client.spawn_service(1).root;
+    for (id, total) in
+        [(CommandId::Key("key".into()), 5), (CommandId::Sequence(client.next_sequence), 10)]
+    {
+        for _ in 0..2 {
+            let response = submit_with_id(&mut client, id.clone(), create_call(counter, "add", 5));
+            assert_eq!(response, Response::Settled(Ok(to_value(total))));
+            client.restart_leader(1);
+        }
+        let response = submit_with_id(&mut client, id, create_call(counter, "add", 6));
+        assert!(
+            matches!(response, Response::Refused(RequestError::Conflict { .. })),
+            "{response:?}"
+        );
+    }
+}
+
+#[test]
+fn only_the_next_sequence_number_is_admitted() {
+    let mut client = Client::new(1);
+    let (counter, expected) = (client.spawn_service(1).root, client.next_sequence);
+    let response = submit_with_id(
+        &mut client,
+        CommandId::Sequence(expected + 1),
+        create_call(counter, "add", 1),
+    );
+    assert_eq!(response, Response::Refused(RequestError::OutOfSequence { expected }));
+
+    assert_eq!(client.call_method::<u64>(counter, "add", 1), 1);
+    client.discard_all_results();
+    let response =
+        submit_with_id(&mut client, CommandId::Sequence(expected), create_call(counter, "add", 1));
+    assert_eq!(response, Response::Refused(RequestError::NoStoredResult));
+}
+
+#[test]
+fn forged_name_is_refused_and_consumes_its_sequence_number() {
+    let mut client = Client::new(1);
+    let counter = client.spawn_service(1).root;
+    let forged = Slot(LocalName { kind: NameKind::Object, epoch: 1, counter: 999 });
+    let message = "name=object:1.999 is not in the caller's reference table".into();
+    assert_eq!(
+        client.run_command(create_call(forged, "add", 1)),
+        Response::Refused(RequestError::Invalid { message })
+    );
+    assert_eq!(client.call_method::<u64>(counter, "add", 1), 1);
+}
+
+#[test]
+fn other_tokens_get_neither_the_session_nor_the_spawner() {
+    let mut client = Client::new(1);
+    let cases = [
+        (Principal { token: TokenId(2), ..OPERATOR }, SessionOperation::KeepAlive),
+        (
+            Principal { is_operator: false, ..OPERATOR },
+            SessionOperation::Import(Capability::Spawner),
+        ),
+    ];
+    for (principal, operation) in cases {
+        let request = ShardRequest::Session { session: client.session, operation };
+        let request_id = client.send_request(1, principal, request);
+        let response = client.wait_for_response(request_id);
+        assert!(
+            matches!(response, Response::Refused(RequestError::PermissionDenied { .. })),
+            "{response:?}"
+        );
+    }
+}
+
+#[test]
+fn idle_session_expires_and_releases_what_it_held() {
+    let mut client = Client::new(2);
+    let hub = client.spawn_service(2).root;
+    client.run_until_idle();
+    let initial_row_count = client.audit_state().row_count;
+    client.call_method::<Vec<Slot>>(hub, "create", ("durable", 50, ()));
+
+    for _ in 0..3 {
+        client.advance_time(Duration::from_secs(3000));
+        client.run_until_idle();
+        assert!(matches!(
+            client.run_operation(SessionOperation::KeepAlive),
+            Response::SessionOpened { .. }
+        ));
+    }
+    client.advance_time(Duration::from_secs(3601));
+    client.run_until_idle();
+    let error = RequestError::UnknownSession { session: client.session };
+    assert_eq!(client.run_operation(SessionOperation::KeepAlive), Response::Refused(error));
+    assert!(client.audit_state().row_count < initial_row_count);
+}
+
+#[test]
+fn released_name_of_a_keyed_result_lasts_until_the_result_expires() {
+    let mut client = Client::new(1);
+    let hub = client.spawn_service(1).root;
+    let command = create_call(hub, "create", ("durable", 1, ()));
+    let Response::Settled(Ok(objects)) =
+        submit_with_id(&mut client, CommandId::Key("key".into()), command)
+    else {
+        panic!("the call failed");
+    };
+    client.run_command(Command::Release { names: objects.slots.clone() });
+    assert_eq!(client.call_method::<u64>(Slot(objects.slots[0]), "add", 1), 1);
+
+    for expected_object_count in [2, 1] {
+        client.advance_time(Duration::from_secs(3000));
+        client.run_until_idle();
+        assert_eq!(client.inspect_owner(hub).tables.durable_object_count, expected_object_count);
+        client.audit_state();
+    }
+}
+
+#[test]
+fn full_queue_refuses_its_callers_but_not_others_or_its_admin() {
+    let mut client = Client::with_config(
+        1,
+        KernelConfig { max_component_queue_length: 10, ..Default::default() },
+    );
+    let (stuck, bystander) = (client.spawn_service(1), client.spawn_service(1).root);
+    client.call_method::<()>(stuck.admin, SUSPEND, ());
+    for _ in 0..10 {
+        client.submit_command(create_call(stuck.root, "add", 1));
+    }
+    let response = client.run_command(create_call(stuck.root, "add", 1));
+    assert!(matches!(response, Response::Refused(RequestError::Overloaded { .. })), "{response:?}");
+    client.next_sequence -= 1;
+
+    assert_eq!(client.call_method::<u64>(bystander, "add", 1), 1);
+    client.call_method::<()>(stuck.admin, RESUME, ());
+    assert_eq!(client.call_method::<u64>(stuck.root, "add", 0), 10);
+}

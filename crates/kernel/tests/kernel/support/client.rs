@@ -1,0 +1,191 @@
+//! A cluster together with one operator session in shard 1.
+
+use std::ops::{Deref, DerefMut};
+
+use serde::{Serialize, de::DeserializeOwned};
+use vatwork_abi::{codec::Slot, services::*, *};
+use vatwork_kernel::KernelConfig;
+use vatwork_types::{inspect::*, request::*, session::*, *};
+
+use super::*;
+
+pub struct Client {
+    cluster: Cluster,
+    pub session: SessionId,
+    pub next_sequence: u64,
+    /// The module of [`run_service`].
+    pub service_module: ModuleHash,
+}
+
+impl Deref for Client {
+    type Target = Cluster;
+
+    fn deref(&self) -> &Cluster {
+        &self.cluster
+    }
+}
+
+impl DerefMut for Client {
+    fn deref_mut(&mut self) -> &mut Cluster {
+        &mut self.cluster
+    }
+}
+
+impl Cluster {
+    pub fn find_final_response(&self, request_id: u64) -> Option<&Response> {
+        self.responses
+            .get(&request_id)?
+            .iter()
+            .find(|response| !matches!(response, Response::Accepted { .. }))
+    }
+
+    pub fn wait_for_response(&mut self, request_id: u64) -> Response {
+        if self.find_final_response(request_id).is_none() {
+            self.run_until(|cluster| cluster.find_final_response(request_id).is_some());
+        }
+        self.find_final_response(request_id).unwrap().clone()
+    }
+
+    pub fn run_request(&mut self, shard: u32, request: ShardRequest) -> Response {
+        let request_id = self.send_request(shard, OPERATOR, request);
+        self.wait_for_response(request_id)
+    }
+}
+
+pub fn create_call(target: Slot, method: &str, arguments: impl Serialize) -> Command {
+    Command::Call {
+        target: target.0,
+        method: method.into(),
+        arguments: to_value(arguments),
+        names_promise: false,
+    }
+}
+
+pub fn create_upgrade(module: ModuleHash, arguments: impl Serialize) -> UpgradeArguments {
+    UpgradeArguments {
+        module: Some(module),
+        arguments: to_value(arguments),
+        options: Default::default(),
+    }
+}
+
+impl Client {
+    pub fn new(shard_count: u32) -> Self {
+        Self::with_config(shard_count, KernelConfig::default())
+    }
+
+    pub fn with_config(shard_count: u32, config: KernelConfig) -> Self {
+        let mut cluster = Cluster::new(shard_count, config);
+        let service_module =
+            cluster.engine.register_module(create_service_manifest(1), run_service);
+        let request = ShardRequest::OpenSession { key: "test".into(), idle_timeout_s: 3600 };
+        let Response::SessionOpened { session, next_sequence } = cluster.run_request(1, request)
+        else {
+            panic!("the session did not open");
+        };
+        Self { cluster, session, next_sequence, service_module }
+    }
+
+    pub fn send_operation(&mut self, operation: SessionOperation) -> u64 {
+        self.cluster.send_request(
+            1,
+            OPERATOR,
+            ShardRequest::Session { session: self.session, operation },
+        )
+    }
+
+    pub fn run_operation(&mut self, operation: SessionOperation) -> Response {
+        let request_id = self.send_operation(operation);
+        self.wait_for_response(request_id)
+    }
+
+    pub fn submit_command(&mut self, command: Command) -> u64 {
+        let (id, trace) = (CommandId::Sequence(self.next_sequence), TraceId(self.next_sequence));
+        self.next_sequence += 1;
+        self.send_operation(SessionOperation::Submit { id, trace, command })
+    }
+
+    pub fn run_command(&mut self, command: Command) -> Response {
+        let request_id = self.submit_command(command);
+        self.wait_for_response(request_id)
+    }
+
+    pub fn try_call(&mut self, target: Slot, method: &str, arguments: impl Serialize) -> Outcome {
+        match self.run_command(create_call(target, method, arguments)) {
+            Response::Settled(outcome) => outcome,
+            response => panic!("method={method} got {response:?}"),
+        }
+    }
+
+    pub fn call_method<T: DeserializeOwned>(
+        &mut self,
+        target: Slot,
+        method: &str,
+        arguments: impl Serialize,
+    ) -> T {
+        from_value(&self.try_call(target, method, arguments).unwrap())
+    }
+
+    pub fn try_spawn(
+        &mut self,
+        shard: u32,
+        module: ModuleHash,
+        arguments: impl Serialize,
+    ) -> Outcome {
+        let Response::Imported(spawner) =
+            self.run_operation(SessionOperation::Import(Capability::Spawner))
+        else {
+            panic!("the Spawner was not imported");
+        };
+        let (arguments, placement) = (to_value(arguments), Placement::Shard(shard));
+        self.try_call(
+            Slot(spawner),
+            SPAWN,
+            SpawnArguments { module, arguments, labels: Default::default(), placement },
+        )
+    }
+
+    pub fn spawn_service(&mut self, shard: u32) -> Spawned {
+        from_value(&self.try_spawn(shard, self.service_module, ()).unwrap())
+    }
+
+    pub fn discard_all_results(&mut self) {
+        let ranges = std::iter::once(0..self.next_sequence).collect();
+        assert_eq!(self.run_operation(SessionOperation::DiscardResults(ranges)), Response::Done);
+    }
+
+    /// Sends the query that `create_query` builds for the owner of `object` to that owner's shard.
+    pub fn query_owner(
+        &mut self,
+        object: Slot,
+        create_query: impl FnOnce(ComponentId) -> Query,
+    ) -> Report {
+        let Response::Identified(component) =
+            self.run_operation(SessionOperation::Identify(object.0))
+        else {
+            panic!("object={object:?} has no owner");
+        };
+        match self.run_request(component.shard.0, ShardRequest::Inspect(create_query(component))) {
+            Response::Report(report) => *report,
+            response => panic!("expected a report, not {response:?}"),
+        }
+    }
+
+    pub fn inspect_owner(&mut self, object: Slot) -> ComponentDetails {
+        match self.query_owner(object, |component| Query::Component { component }) {
+            Report::Component(details) => *details,
+            report => panic!("expected a component, not {report:?}"),
+        }
+    }
+
+    pub fn list_dead_letters(&mut self, object: Slot) -> Vec<DeadLetter> {
+        match self.query_owner(object, |component| Query::DeadLetters {
+            component,
+            after: None,
+            limit: 1000,
+        }) {
+            Report::DeadLetters(letters) => letters,
+            report => panic!("expected dead letters, not {report:?}"),
+        }
+    }
+}

@@ -1,0 +1,232 @@
+//! Kernels with in-memory state, explicit commits and an explicit network.
+
+use std::{
+    cell::{Cell, RefCell},
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    ops::Bound,
+    rc::Rc,
+    time::Duration,
+};
+
+use bytes::Bytes;
+use vatwork_kernel::{AuditReport, Kernel, KernelConfig, audit_shards};
+use vatwork_types::{request::*, state::*, state_machine::*, *};
+
+use super::NativeEngine;
+
+pub const OPERATOR: Principal = Principal { token: TokenId(1), is_operator: true };
+/// The simulated time of one round of slices, commits and frames.
+pub const ROUND_TIME: Duration = Duration::from_millis(1);
+
+#[derive(Default)]
+pub struct ShardState {
+    rows: RefCell<BTreeMap<Vec<u8>, Vec<u8>>>,
+    /// Point reads, seeks and scanned rows.
+    pub read_count: Cell<u64>,
+}
+
+struct StateHandle(Rc<ShardState>);
+
+impl StateReader for StateHandle {
+    fn get(&self, key: &[u8]) -> Option<Vec<u8>> {
+        self.0.read_count.update(|count| count + 1);
+        self.0.rows.borrow().get(key).cloned()
+    }
+
+    fn scan(&self, start: &[u8], end: &[u8], visit: &mut RowVisitor<'_>) {
+        self.0.read_count.update(|count| count + 1);
+        let bounds = (Bound::Included(start), Bound::Excluded(end));
+        let _ = self.0.rows.borrow().range::<[u8], _>(bounds).try_for_each(|(key, value)| {
+            self.0.read_count.update(|count| count + 1);
+            visit(key, value)
+        });
+    }
+}
+
+pub struct Shard {
+    pub kernel: Kernel,
+    pub state: Rc<ShardState>,
+    uncommitted: VecDeque<Batch>,
+}
+
+/// What all shards have committed and sent.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Traffic {
+    pub commit_count: u64,
+    pub write_count: u64,
+    pub write_bytes: u64,
+    pub frame_count: u64,
+}
+
+pub struct Cluster {
+    pub now: Now,
+    pub engine: Rc<NativeEngine>,
+    pub shards: BTreeMap<u32, Shard>,
+    /// Source, destination and payload of each frame in transit.
+    pub frames: VecDeque<(u32, u32, Bytes)>,
+    /// Frames from each source to each destination here are lost.
+    pub broken_links: BTreeSet<(u32, u32)>,
+    pub responses: BTreeMap<u64, Vec<Response>>,
+    pub traffic: Traffic,
+    config: KernelConfig,
+    shard_count: u32,
+    request_count: u64,
+}
+
+impl Cluster {
+    /// Shards are numbered from 1.
+    pub fn new(shard_count: u32, config: KernelConfig) -> Self {
+        let (engine, shards, frames, broken_links, responses, traffic) = Default::default();
+        let now = Now { monotonic: MonotonicTime(0), unix_us: 1_800_000_000_000_000 };
+        let mut cluster = Self {
+            now,
+            engine,
+            shards,
+            frames,
+            broken_links,
+            responses,
+            traffic,
+            config,
+            shard_count,
+            request_count: 0,
+        };
+        (1..=shard_count).for_each(|shard| cluster.restart_leader(shard));
+        cluster
+    }
+
+    pub fn get_shard(&mut self, shard: u32) -> &mut Shard {
+        self.shards.get_mut(&shard).unwrap()
+    }
+
+    /// Loses the kernel's memory and its uncommitted batches.
+    pub fn restart_leader(&mut self, shard: u32) {
+        let state = self.shards.remove(&shard).map(|shard| shard.state).unwrap_or_default();
+        self.engine.clear_cache();
+        let (reader, engine) = (Box::new(StateHandle(state.clone())), self.engine.clone());
+        let mut kernel =
+            Kernel::new(ShardId(shard), 0, self.config.clone(), reader, engine, 0, self.now);
+        kernel.set_shards((1..=self.shard_count).map(|shard| (ShardId(shard), false)));
+        self.shards.insert(shard, Shard { kernel, state, uncommitted: VecDeque::new() });
+    }
+
+    pub fn advance_time(&mut self, duration: Duration) {
+        self.now.monotonic = self.now.monotonic + duration;
+        self.now.unix_us += duration.as_micros() as u64;
+    }
+
+    /// Returns the request's ID.
+    pub fn send_request(&mut self, shard: u32, principal: Principal, request: ShardRequest) -> u64 {
+        self.request_count += 1;
+        let (now, request_id) = (self.now, self.request_count);
+        let reply_to = ReplyAddress { node: NodeId(1), connection_id: 1, request_id };
+        self.get_shard(shard).kernel.handle_request(now, reply_to, principal, request);
+        request_id
+    }
+
+    /// Runs one slice if one is due, and seals a batch.
+    pub fn run_slice(&mut self, shard: u32) {
+        let now = self.now;
+        let shard = self.get_shard(shard);
+        if shard.kernel.get_next_deadline().is_some_and(|deadline| deadline <= now.monotonic) {
+            shard.kernel.run_slice(now);
+        }
+        shard.uncommitted.extend(shard.kernel.take_batch(now));
+    }
+
+    /// Returns whether there was a batch.
+    pub fn commit_batch(&mut self, source: u32) -> bool {
+        let shard = self.shards.get_mut(&source).unwrap();
+        let Some(batch) = shard.uncommitted.pop_front() else { return false };
+        apply_writes(&shard.state, &batch.write_set, &mut self.traffic);
+        shard.kernel.handle_applied(self.now, batch.number);
+        for output in batch.outputs {
+            match output {
+                Output::Response { reply_to, response } => {
+                    self.responses.entry(reply_to.request_id).or_default().push(response);
+                }
+                Output::Frame { destination, payload, .. } => {
+                    self.traffic.frame_count += 1;
+                    self.frames.push_back((source, destination.0, payload));
+                }
+                Output::FetchModule(module) => {
+                    shard.kernel.handle_module(self.now, module, self.engine.find_bytes(module));
+                }
+            }
+        }
+        true
+    }
+
+    pub fn deliver_frame(&mut self, (source, destination, payload): (u32, u32, Bytes)) {
+        if !self.broken_links.contains(&(source, destination)) {
+            let now = self.now;
+            self.get_shard(destination).kernel.handle_frame(now, ShardId(source), payload);
+        }
+    }
+
+    pub fn run_round(&mut self) {
+        std::mem::take(&mut self.frames).into_iter().for_each(|frame| self.deliver_frame(frame));
+        for shard in 1..=self.shard_count {
+            self.run_slice(shard);
+            while self.commit_batch(shard) {}
+        }
+        self.advance_time(ROUND_TIME);
+    }
+
+    pub fn run_for(&mut self, duration: Duration) {
+        (0..duration.as_micros() / ROUND_TIME.as_micros()).for_each(|_| self.run_round());
+    }
+
+    /// Returns the number of rounds that it took.
+    pub fn run_until(&mut self, mut condition: impl FnMut(&mut Self) -> bool) -> u64 {
+        let round_count = (1..600_000).find(|_| {
+            self.run_round();
+            condition(self)
+        });
+        round_count.expect("the condition holds within 600 simulated seconds")
+    }
+
+    /// Runs until nothing is due within 5 seconds.
+    pub fn run_until_idle(&mut self) {
+        self.run_until(|cluster| {
+            let horizon = cluster.now.monotonic + Duration::from_secs(5);
+            let mut deadlines =
+                cluster.shards.values().filter_map(|shard| shard.kernel.get_next_deadline());
+            cluster.frames.is_empty() && deadlines.all(|deadline| deadline > horizon)
+        });
+    }
+
+    pub fn get_statistics(&self, shard: u32) -> inspect::ShardStatistics {
+        self.shards[&shard].kernel.get_statistics()
+    }
+
+    /// Panics on any mismatch.
+    pub fn audit_state(&self) -> AuditReport {
+        let handles: Vec<_> = self
+            .shards
+            .iter()
+            .map(|(id, shard)| (ShardId(*id), StateHandle(shard.state.clone())))
+            .collect();
+        let readers: Vec<_> =
+            handles.iter().map(|(id, handle)| (*id, handle as &dyn StateReader)).collect();
+        let report = audit_shards(&readers);
+        assert_eq!(report.mismatches, Vec::<String>::new());
+        report
+    }
+}
+
+fn apply_writes(state: &ShardState, write_set: &WriteSet, traffic: &mut Traffic) {
+    traffic.commit_count += u64::from(!write_set.is_empty());
+    traffic.write_bytes += write_set.as_bytes().len() as u64;
+    let mut rows = state.rows.borrow_mut();
+    let result = WriteSet::visit_writes(write_set.as_bytes(), |write| {
+        traffic.write_count += 1;
+        match write {
+            Write::Put { key, value } => drop(rows.insert(key.to_vec(), value.to_vec())),
+            Write::Delete { key } => drop(rows.remove(key)),
+            Write::DeleteRange { start, end } => {
+                rows.extract_if(start.to_vec()..end.to_vec(), |_, _| true).for_each(drop)
+            }
+        }
+    });
+    result.unwrap();
+}

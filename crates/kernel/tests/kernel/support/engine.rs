@@ -1,0 +1,196 @@
+//! An engine whose guests are deterministic Rust closures. A guest that has yielded is resumed by
+//! running it again with its recorded syscall results.
+
+use std::{cell::RefCell, collections::BTreeMap, rc::Rc, sync::Arc};
+
+use bytes::Bytes;
+use serde::{Serialize, de::DeserializeOwned};
+use vatwork_abi::{codec::*, *};
+use vatwork_types::{engine::*, hash_module};
+
+pub enum Interrupt {
+    Trap(String),
+    Yield,
+}
+
+pub type GuestResult<T = Completion> = Result<T, Interrupt>;
+type Program = dyn Fn(&mut Guest, Event) -> GuestResult;
+
+pub struct Guest<'a> {
+    pub root: LocalName,
+    pub incarnation: Incarnation,
+    handler: &'a mut dyn SyscallHandler,
+    results: &'a mut Vec<SyscallResult>,
+    position: usize,
+}
+
+impl Guest<'_> {
+    /// Whether the next operation already ran before a yield.
+    pub fn is_replaying(&self) -> bool {
+        self.position < self.results.len()
+    }
+
+    pub fn run_syscall(&mut self, syscall: Syscall) -> GuestResult<SyscallResult> {
+        if !self.is_replaying() {
+            let mut response = Vec::with_capacity(256);
+            let request = postcard::to_extend(&syscall, Vec::with_capacity(256)).unwrap();
+            if let SyscallFlow::Trap { message } =
+                self.handler.handle_syscall(&request, &mut response)
+            {
+                return Err(Interrupt::Trap(message));
+            }
+            self.results.push(postcard::from_bytes(&response).unwrap());
+        }
+        self.position += 1;
+        Ok(self.results[self.position - 1].clone())
+    }
+
+    pub fn obtain_name(&mut self, syscall: Syscall) -> GuestResult<LocalName> {
+        match self.run_syscall(syscall)? {
+            SyscallResult::Name(name) => Ok(name),
+            result => panic!("expected a name, not {result:?}"),
+        }
+    }
+
+    pub fn yield_thread(&mut self) -> GuestResult<()> {
+        if self.is_replaying() {
+            self.position += 1;
+            return Ok(());
+        }
+        self.results.push(SyscallResult::Done);
+        Err(Interrupt::Yield)
+    }
+}
+
+#[derive(Clone)]
+struct NativeModule {
+    manifest: Arc<Manifest>,
+    program: Rc<Program>,
+}
+
+impl GuestModule for NativeModule {
+    fn get_manifest(&self) -> &Arc<Manifest> {
+        &self.manifest
+    }
+
+    fn begin_execution(&self, delivery: Vec<u8>, _: ExecutionLimits) -> Box<dyn Execution> {
+        Box::new(NativeExecution { program: self.program.clone(), delivery, results: Vec::new() })
+    }
+}
+
+struct NativeExecution {
+    program: Rc<Program>,
+    delivery: Vec<u8>,
+    results: Vec<SyscallResult>,
+}
+
+impl Execution for NativeExecution {
+    fn resume(&mut self, handler: &mut dyn SyscallHandler) -> ExecutionStatus {
+        let Delivery { incarnation, root, event, .. } =
+            postcard::from_bytes(&self.delivery).unwrap();
+        let mut guest =
+            Guest { root, incarnation, handler, results: &mut self.results, position: 0 };
+        match (self.program)(&mut guest, event) {
+            Ok(completion) => ExecutionStatus::Finished {
+                output: postcard::to_stdvec(&completion).unwrap(),
+                fuel_used: 20_000,
+            },
+            Err(Interrupt::Trap(message)) => ExecutionStatus::Trapped { message },
+            Err(Interrupt::Yield) => ExecutionStatus::Yielded,
+        }
+    }
+}
+
+/// Also the module registry.
+#[derive(Default)]
+pub struct NativeEngine {
+    registered: RefCell<BTreeMap<ModuleHash, (Bytes, NativeModule)>>,
+    /// How many more polls each prepared module takes to compile.
+    remaining_polls: RefCell<BTreeMap<ModuleHash, u32>>,
+}
+
+impl NativeEngine {
+    pub fn register_module(
+        &self,
+        manifest: Manifest,
+        program: impl Fn(&mut Guest, Event) -> GuestResult + 'static,
+    ) -> ModuleHash {
+        let mut registered = self.registered.borrow_mut();
+        let wasm = Bytes::from(format!("module {}", registered.len()));
+        let hash = hash_module(&wasm);
+        registered.insert(
+            hash,
+            (wasm, NativeModule { manifest: manifest.into(), program: Rc::new(program) }),
+        );
+        hash
+    }
+
+    pub fn find_bytes(&self, module: ModuleHash) -> Option<Bytes> {
+        self.registered.borrow().get(&module).map(|(wasm, _)| wasm.clone())
+    }
+
+    pub fn clear_cache(&self) {
+        self.remaining_polls.borrow_mut().clear();
+    }
+}
+
+impl Engine for NativeEngine {
+    fn prepare_module(&self, module: ModuleHash, wasm: Bytes) {
+        assert_eq!(hash_module(&wasm), module);
+        self.remaining_polls.borrow_mut().entry(module).or_insert(2);
+    }
+
+    fn get_module_status(&self, module: ModuleHash) -> ModuleStatus {
+        match self.remaining_polls.borrow_mut().get_mut(&module) {
+            None => ModuleStatus::Unknown,
+            Some(0) => ModuleStatus::Ready(Rc::new(self.registered.borrow()[&module].1.clone())),
+            Some(poll_count) => {
+                *poll_count -= 1;
+                ModuleStatus::Compiling
+            }
+        }
+    }
+}
+
+pub fn to_value(data: impl Serialize) -> Value {
+    encode_value(&data).unwrap()
+}
+
+pub fn from_value<T: DeserializeOwned>(value: &Value) -> T {
+    decode_value(value).unwrap()
+}
+
+pub fn to_record(data: impl Serialize) -> Record {
+    Record { schema_version: 1, value: to_value(data) }
+}
+
+/// The kinds `root`, `durable` and `transient` with the same `methods`, and the entry schema `entry`.
+pub fn create_manifest(methods: &[&str], handlers: &[&str], version: u32) -> Manifest {
+    let create_schema =
+        |name: &str| Schema { name: name.into(), version, oldest_version: 1, fields: Vec::new() };
+    let create_method = |name: &&str| MethodSpec {
+        name: name.to_string(),
+        parameters: Vec::new(),
+        result_type: "any".into(),
+        is_idempotent: false,
+    };
+    let create_kind = |(name, durability)| KindSpec {
+        schema: create_schema(name),
+        durability,
+        methods: methods.iter().map(create_method).collect(),
+    };
+    let kinds = [
+        ("root", Durability::Durable),
+        ("durable", Durability::Durable),
+        ("transient", Durability::Transient),
+    ];
+    Manifest {
+        name: "native".into(),
+        version: version.to_string(),
+        root_kind: "root".into(),
+        on_trap: TrapPolicy::Reject,
+        kinds: kinds.map(create_kind).into(),
+        handlers: handlers.iter().copied().map(create_schema).collect(),
+        entry_schemas: vec![create_schema("entry")],
+    }
+}
