@@ -43,3 +43,4 @@ pub use audit::{AuditReport, audit_shards};
 pub use config::KernelConfig;
 pub use kernel::Kernel;
 pub use lifecycle::modules::{parse_module_write, visit_stored_modules};
+pub use storage::Overlay;

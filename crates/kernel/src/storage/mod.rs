@@ -13,7 +13,7 @@ use std::{fmt::Debug, hash::Hash, ops::ControlFlow};
 
 use cache::{Access, Backend, TableCache};
 pub use key::{KeyPart, KeyRange};
-use overlay::Overlay;
+pub use overlay::Overlay;
 use rows::{Component, Promise, ShardHeader, Status, Usage};
 use schema::{Caches, ComponentKey, HeaderKey, PromiseKey, SessionKey, UsageKey};
 use serde::{Serialize, de::DeserializeOwned};
