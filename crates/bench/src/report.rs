@@ -34,6 +34,13 @@ pub struct Report {
     pub failure: Option<String>,
 }
 
+impl Report {
+    /// Removes every figure of the workload other than `keys`.
+    pub fn retain_figures(&mut self, keys: &[&str]) {
+        self.figures.retain(|key, _| keys.contains(&key.as_str()));
+    }
+}
+
 #[derive(Debug, Serialize)]
 pub(crate) struct Settings {
     workload: &'static str,

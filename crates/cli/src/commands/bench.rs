@@ -1,13 +1,14 @@
 //! `vatwork bench`
 
-use anyhow::{Result, anyhow};
+use anyhow::{Result, anyhow, ensure};
 use vatwork_bench::{
-    RunOptions,
+    Interface, Report, RunOptions,
     counters::Counters,
     run_workload,
     settlement::{Settlement, SettlementOptions},
-    workload::Workload,
 };
+
+use crate::output::OutputOptions;
 
 #[derive(Clone, Copy, clap::ValueEnum)]
 enum WorkloadName {
@@ -24,37 +25,35 @@ enum WorkloadName {
 #[derive(clap::Args)]
 pub struct Arguments {
     workload: WorkloadName,
-    /// Print the report as one JSON object
-    #[arg(long)]
-    json: bool,
+    #[command(flatten)]
+    output: OutputOptions,
     #[command(flatten)]
     options: Box<RunOptions>,
     #[command(flatten, next_help_heading = "Settlement workload")]
     settlement: SettlementOptions,
 }
 
-pub fn run(Arguments { workload, json, options, settlement }: Arguments) -> Result<()> {
-    match workload {
+pub fn run(Arguments { workload, output, options, settlement }: Arguments) -> Result<()> {
+    let report = match workload {
         WorkloadName::Settlement => {
-            run_and_print_report(Settlement::new(settlement), *options, json)
+            ensure!(
+                options.load.interface == Interface::Grpc,
+                "workload=settlement requires --interface grpc"
+            );
+            run_workload(Settlement::new(settlement), *options)
         }
-        WorkloadName::Call => run_and_print_report(Counters::Call, *options, json),
-        WorkloadName::Chain => run_and_print_report(Counters::Chain, *options, json),
-        WorkloadName::Hub => run_and_print_report(Counters::Hub, *options, json),
-    }
+        WorkloadName::Call => run_workload(Counters::Call, *options),
+        WorkloadName::Chain => run_workload(Counters::Chain, *options),
+        WorkloadName::Hub => run_workload(Counters::Hub, *options),
+    };
+    print_run_report(report?, &output)
 }
 
 /// Prints the report of a failed run too, before returning its failure.
-pub fn run_and_print_report(
-    workload: impl Workload,
-    options: RunOptions,
-    json: bool,
-) -> Result<()> {
-    let Some(report) = run_workload(workload, options)? else { return Ok(()) };
-    if json {
-        println!("{}", serde_json::to_string(&report)?);
-    } else {
-        print!("\n{report}");
-    }
+pub fn print_run_report(report: Option<Report>, output: &OutputOptions) -> Result<()> {
+    let Some(report) = report else { return Ok(()) };
+    output.print_report(&report, |text| {
+        format!("\n{report}").lines().for_each(|line| text.add_line(line))
+    })?;
     report.failure.map_or(Ok(()), |failure| Err(anyhow!(failure)))
 }

@@ -7,6 +7,7 @@ mod check;
 mod cluster;
 mod completions;
 mod dead_letters;
+mod demo;
 mod deploy;
 mod inspect;
 mod lifecycle;
@@ -52,6 +53,8 @@ pub enum Command {
     /// Start, stop, inspect and change a cluster
     #[command(subcommand)]
     Cluster(cluster::Command),
+    /// Upgrade a hub and kill a node under load, on a temporary local cluster
+    Demo(demo::Arguments),
     /// Run a workload, measure it and check its history
     Bench(bench::Arguments),
     /// Check a saved history against the guarantees
@@ -78,6 +81,7 @@ pub fn run(command: Command) -> anyhow::Result<()> {
         Command::Token(arguments) => token::run(arguments),
         Command::Audit(arguments) => audit::run(arguments),
         Command::Cluster(command) => cluster::run(command),
+        Command::Demo(arguments) => demo::run(arguments),
         Command::Bench(arguments) => bench::run(arguments),
         Command::Check(arguments) => check::run(arguments),
         Command::Completions(arguments) => completions::run(arguments),
