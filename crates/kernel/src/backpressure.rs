@@ -23,9 +23,9 @@ const MIN_PRUNED_BACKOFF_COUNT: usize = 1024;
 
 #[derive(Default)]
 struct Throttle {
-    /// To be served after the next delivery.
-    pending_delay: Duration,
     pause_end: MonotonicTime,
+    /// The end of the pause that follows the next delivery.
+    next_pause_end: MonotonicTime,
 }
 
 #[derive(Default)]
@@ -39,7 +39,7 @@ pub struct Backpressure {
 
 impl Backpressure {
     /// Returns the end of the component's pause if it must not run at `now`. Otherwise it gets one
-    /// delivery, and any pending delay starts.
+    /// delivery, and any next pause starts.
     pub fn check_pause(
         &mut self,
         component: HolderId,
@@ -49,8 +49,8 @@ impl Backpressure {
         if throttle.pause_end > now {
             return Some(throttle.pause_end);
         }
-        throttle.pause_end = now + std::mem::take(&mut throttle.pending_delay);
-        if throttle.pause_end == now {
+        throttle.pause_end = throttle.next_pause_end;
+        if throttle.pause_end <= now {
             self.throttles.remove(&component);
         }
         None
@@ -117,8 +117,9 @@ impl Kernel {
 
     pub(crate) fn add_throttle_delay(&mut self, holder: HolderId) {
         if self.store.get_live_incarnation(holder).is_some() {
-            let delay = &mut self.backpressure.throttles.entry(holder).or_default().pending_delay;
-            *delay = (*delay + self.config.throttle_delay).min(MAX_THROTTLE_PAUSE);
+            let now = self.now.monotonic;
+            let end = &mut self.backpressure.throttles.entry(holder).or_default().next_pause_end;
+            *end = (now.max(*end) + self.config.throttle_delay).min(now + MAX_THROTTLE_PAUSE);
         }
     }
 

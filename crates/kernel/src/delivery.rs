@@ -1,6 +1,6 @@
 //! Runs the event at the head of a lane as one transaction, and acts on how it ends.
 
-use std::{rc::Rc, task::Poll, time::Duration};
+use std::{rc::Rc, task::Poll};
 
 use vatwork_abi::{self as abi, LocalName, Reason, Rejection, TrapPolicy};
 use vatwork_types::engine::{Execution, ExecutionStatus, GuestModule};
@@ -21,8 +21,6 @@ use crate::{
 const DELIVERY_COST_NS: u64 = 3000;
 const FUEL_PER_NS: u64 = 2;
 pub const SETTLEMENT_BUDGET_NS: u64 = 200_000;
-/// When a delivery that found no room to yield starts again.
-const RESTART_DELAY: Duration = Duration::from_millis(20);
 
 /// What a delivery's result is used for.
 pub enum Purpose {
@@ -36,7 +34,7 @@ pub enum Purpose {
 pub struct ActiveDelivery {
     execution: Box<dyn Execution>,
     transaction: Transaction,
-    lane: Lane,
+    pub lane: Lane,
     pub purpose: Purpose,
 }
 
@@ -49,17 +47,19 @@ impl Kernel {
             && self.unmeasured_pause.is_none()
             && let Some(component) = self.scheduler.select_component()
         {
-            if let Some(delivery) = self.executions.remove(&component) {
-                self.scheduler.update_holds(component, |holds| holds.is_executing = false);
+            let reserved_lane = self.claim_execution_slot(component);
+            if let Some(delivery) = self.unpark_delivery(component) {
+                self.resume_delivery(component, delivery);
                 // The slice ends, so that postponed garbage is freed before the next delivery.
-                return self.resume_delivery(component, delivery);
+                return self.reserve_execution_slots();
             }
             let initial_cost = self.store.get_cost_ns();
             self.store.add_cost(DELIVERY_COST_NS);
-            match self.scheduler.select_lane(component) {
+            match reserved_lane.unwrap_or_else(|| self.scheduler.select_lane(component)) {
                 Lane::Admin => self.run_admin_request(component),
                 lane => self.dispatch_event(component, lane),
             }
+            self.reserve_execution_slots();
             self.sweeper.record_delivery_cost(self.store.get_cost_ns() - initial_cost);
             self.run_settlements(SETTLEMENT_BUDGET_NS);
         }
@@ -149,7 +149,10 @@ impl Kernel {
     fn resume_delivery(&mut self, component: HolderId, mut delivery: ActiveDelivery) {
         let mut scope = self.open_scope(&mut delivery.transaction);
         let (result, fuel_used) = match delivery.execution.resume(&mut scope) {
-            ExecutionStatus::Yielded => return self.park_delivery(component, delivery),
+            ExecutionStatus::Yielded => {
+                self.store.add_cost(self.config.execution_limits.slice_fuel / FUEL_PER_NS);
+                return self.park_delivery(component, delivery);
+            }
             ExecutionStatus::Trapped { message } => (Err(message), 0),
             ExecutionStatus::Finished { output, fuel_used } => {
                 (scope.stage_completion(&output, &delivery.purpose), fuel_used)
@@ -167,17 +170,6 @@ impl Kernel {
             Purpose::Event => self.finish_event(component, lane, trap_policy, result),
             Purpose::Start(plan) => self.finish_start(component, *plan, result),
             Purpose::Migration(_) => self.finish_migration_step(component, result),
-        }
-    }
-
-    fn park_delivery(&mut self, component: HolderId, delivery: ActiveDelivery) {
-        self.store.add_cost(self.config.execution_limits.slice_fuel / FUEL_PER_NS);
-        if self.executions.len() < self.config.max_yielded_execution_count.max(1) {
-            self.scheduler.update_holds(component, |holds| holds.is_executing = true);
-            self.executions.insert(component, delivery);
-        } else {
-            self.scheduler.block_lane(component, delivery.lane);
-            self.scheduler.schedule_wake(component, self.now.monotonic + RESTART_DELAY);
         }
     }
 

@@ -40,7 +40,9 @@ impl Kernel {
             self.store.add_cost(STEP_COST_NS);
             match garbage.expect("garbage queue is dense") {
                 // A transaction in progress may have validated this name.
-                garbage @ Garbage::Entry(holder, _) if self.executions.contains_key(&holder) => {
+                garbage @ Garbage::Entry(holder, _)
+                    if self.executions.yielded.contains_key(&holder) =>
+                {
                     self.queue_garbage(garbage);
                     postponed_count += 1;
                 }

@@ -9,7 +9,7 @@
 //! | `routing`, `channels`, `frame`, `dead_letters` | Moving messages, exactly once. |
 //! | `promises`, `watchers`, `alarms` | Settlement, continuations and timers. |
 //! | `inbox`, `scheduler`, `backpressure` | What runs next. |
-//! | `delivery`, `transaction` | Running guest code atomically. |
+//! | `delivery`, `executions`, `transaction` | Running guest code atomically. |
 //! | `lifecycle` | Modules, spawn, upgrade, migration, termination and the sweeper. |
 //! | `session` | Durable client sessions. |
 //! | `inspect`, `audit` | Read-only reports. |
@@ -21,6 +21,7 @@ mod channels;
 mod config;
 mod dead_letters;
 mod delivery;
+mod executions;
 mod frame;
 mod garbage;
 mod identity;

@@ -211,7 +211,7 @@ impl Kernel {
         for hash in self.modules.unused.clone() {
             let is_awaited =
                 self.modules.tracked.get(&hash).is_some_and(|tracked| !tracked.waiters.is_empty());
-            let is_starting = self.executions.values().any(
+            let is_starting = self.executions.yielded.values().any(
                 |delivery| matches!(&delivery.purpose, Purpose::Start(plan) if plan.module == hash),
             );
             if !is_awaited && !is_starting {

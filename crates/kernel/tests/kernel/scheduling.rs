@@ -83,6 +83,17 @@ fn long_deliveries_delay_only_their_own_components() {
 }
 
 #[test]
+fn long_delivery_is_not_starved_by_a_component_that_always_has_another() {
+    let config = KernelConfig { max_yielded_execution_count: 1, ..Default::default() };
+    let mut client = Client::with_config(1, config);
+    let [busy, other] = [1, 1].map(|shard| client.spawn_service(shard).root);
+    let request_ids = [0; 20].map(|_| client.submit_command(create_call(busy, "spin", 30)));
+    client.run_round();
+    client.call_method::<()>(other, "spin", 5);
+    assert!(client.find_final_response(request_ids[1]).is_none());
+}
+
+#[test]
 fn endless_and_multiplying_retries_slow_to_one_for_each_maximum_backoff() {
     for retry_count in [1, 2] {
         let mut client = Client::with_config(
@@ -111,7 +122,7 @@ fn sender_above_its_quota_is_slowed_but_not_stopped() {
     let (sender, target) = (client.spawn_service(1).root, client.spawn_service(2));
     client.call_method::<()>(target.admin, SUSPEND, ());
     client.call_method::<()>(sender, "flood", (target.root, 300));
-    client.run_until_idle();
+    client.run_round();
     assert_eq!(client.get_statistics(2).throttled_message_count, 200);
     assert_eq!([0; 3].map(|_| count_call_rounds(&mut client, sender)), [1, 100, 1]);
 }

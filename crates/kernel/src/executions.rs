@@ -1,0 +1,63 @@
+//! Deliveries that have yielded. Each holds a guest instance, so their number is bounded: one that
+//! yields without a free slot is discarded, and starts again when a slot is reserved for it.
+
+use std::collections::VecDeque;
+
+use rustc_hash::FxHashMap;
+
+use crate::{
+    Kernel,
+    delivery::ActiveDelivery,
+    identity::HolderId,
+    storage::{rows::Lane, schema::LaneKey},
+};
+
+#[derive(Default)]
+pub struct Executions {
+    pub yielded: FxHashMap<HolderId, ActiveDelivery>,
+    /// Discarded deliveries, in the order in which they get slots.
+    discarded: VecDeque<(HolderId, Lane)>,
+    /// Slots held until each component's next turn.
+    reserved: FxHashMap<HolderId, Lane>,
+}
+
+impl Kernel {
+    fn has_free_execution_slot(&self) -> bool {
+        let Executions { yielded, reserved, .. } = &self.executions;
+        yielded.len() + reserved.len() < self.config.max_yielded_execution_count.max(1)
+    }
+
+    pub(crate) fn park_delivery(&mut self, component: HolderId, delivery: ActiveDelivery) {
+        if self.has_free_execution_slot() {
+            self.scheduler.update_holds(component, |holds| holds.is_executing = true);
+            self.executions.yielded.insert(component, delivery);
+        } else {
+            self.scheduler.block_lane(component, delivery.lane);
+            self.executions.discarded.push_back((component, delivery.lane));
+        }
+    }
+
+    pub(crate) fn unpark_delivery(&mut self, component: HolderId) -> Option<ActiveDelivery> {
+        let delivery = self.executions.yielded.remove(&component)?;
+        self.scheduler.update_holds(component, |holds| holds.is_executing = false);
+        Some(delivery)
+    }
+
+    /// Frees the component's reserved slot for this turn, and returns the lane to serve in it.
+    pub(crate) fn claim_execution_slot(&mut self, component: HolderId) -> Option<Lane> {
+        let lane = self.executions.reserved.remove(&component)?;
+        self.store.get(LaneKey(component, lane)).map(|_| lane)
+    }
+
+    /// Call it between turns, so that no new delivery takes a slot ahead of a discarded one.
+    pub(crate) fn reserve_execution_slots(&mut self) {
+        while self.has_free_execution_slot()
+            && let Some((component, lane)) = self.executions.discarded.pop_front()
+        {
+            if self.scheduler.get_queue_length(component) > 0 {
+                self.executions.reserved.insert(component, lane);
+                self.scheduler.wake_component(component);
+            }
+        }
+    }
+}
