@@ -9,7 +9,10 @@ use std::{
     time::Duration,
 };
 
-use tokio::{sync::oneshot, time::sleep};
+use tokio::{
+    sync::oneshot,
+    time::{sleep, timeout},
+};
 use vatwork_abi::limits::MAX_SLOT_COUNT;
 use vatwork_types::{SessionId, session::SessionOperation};
 
@@ -20,8 +23,8 @@ use crate::{
     session::SessionState,
 };
 
-/// How long garbage accumulates before a round of cleanup.
-const CLEANUP_INTERVAL: Duration = Duration::from_millis(50);
+/// How long less than a batch of garbage waits for a round of cleanup.
+const CLEANUP_DELAY: Duration = Duration::from_secs(2);
 /// Bounds how long a dropped session keeps its client's connections open.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -44,7 +47,7 @@ impl Maintenance {
             _ = drop_signal => if self.cleanup == Cleanup::Automatic {
                 let close = self.perform_operation(SessionOperation::Close, Timing::AfterAcks);
                 // On failure, the session expires after its idle timeout.
-                let _ = tokio::time::timeout(CLOSE_TIMEOUT, close).await;
+                let _ = timeout(CLOSE_TIMEOUT, close).await;
             }
         }
     }
@@ -52,15 +55,16 @@ impl Maintenance {
     async fn maintain_session(&self) -> Result<()> {
         loop {
             tokio::select! {
-                () = self.names.garbage_signal.notified() => {
-                    sleep(CLEANUP_INTERVAL).await;
-                    let garbage = self.names.take_garbage();
-                    if self.cleanup == Cleanup::Automatic && self.free_garbage(garbage).await? {
-                        continue;
-                    }
-                }
-                () = sleep(self.keep_alive_interval) => {}
-            }
+                            () = self.names.garbage_signal.notified() => {
+                                let delay = CLEANUP_DELAY.min(self.keep_alive_interval);
+            let _ = timeout(delay, self.names.batch_signal.notified()).await;
+                                let garbage = self.names.take_garbage();
+                                if self.cleanup == Cleanup::Automatic && self.free_garbage(garbage).await? {
+                                    continue;
+                                }
+                            }
+                            () = sleep(self.keep_alive_interval) => {}
+                        }
             self.perform_operation(SessionOperation::KeepAlive, self.get_piggyback_timing())
                 .await?;
         }

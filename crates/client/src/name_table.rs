@@ -7,11 +7,15 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::Notify;
 use vatwork_abi::LocalName;
 
+const DISCARD_BATCH_LENGTH: usize = 256;
+
 #[derive(Default)]
 pub(crate) struct NameTable {
     state: Mutex<TableState>,
     /// Signalled when there is something to discard or release.
     pub garbage_signal: Notify,
+    /// Signalled when [`DISCARD_BATCH_LENGTH`] results can be discarded.
+    pub batch_signal: Notify,
 }
 
 #[derive(Default)]
@@ -63,8 +67,10 @@ impl NameTable {
         let mut state = self.state.lock();
         state.dropped_names.extend(names);
         state.finished_sequences.push(sequence);
-        if state.finished_sequences.len() == 1 {
-            self.garbage_signal.notify_one();
+        match state.finished_sequences.len() {
+            1 => self.garbage_signal.notify_one(),
+            DISCARD_BATCH_LENGTH => self.batch_signal.notify_one(),
+            _ => {}
         }
     }
 

@@ -25,7 +25,7 @@ use vatwork_types::{
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-const RUN_DURATION: Duration = Duration::from_secs(2);
+const RUN_DURATION: Duration = Duration::from_secs(5);
 
 #[derive(Serialize, Deserialize)]
 struct Payload {

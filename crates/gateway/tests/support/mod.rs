@@ -35,6 +35,7 @@ impl Backend for ChannelBackend {
 /// Starts a gateway with shards 0 to 2 and one token, which has `grant`.
 pub async fn start_gateway(grant: Grant) -> TestGateway {
     let identity = rcgen::generate_simple_self_signed([TLS_SERVER_NAME.to_owned()]).unwrap();
+    #[allow(deprecated, reason = "ring is the only provider that is built")]
     let tls = ServerConfig::builder()
         .with_no_client_auth()
         .with_single_cert(vec![identity.cert.der().clone()], identity.signing_key.into())
