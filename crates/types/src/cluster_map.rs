@@ -29,6 +29,13 @@ pub struct ClusterMap {
 }
 
 impl ClusterMap {
+    /// Whether a majority of the last reported membership of `placement` is up.
+    pub fn has_quorum(&self, placement: &ShardPlacement) -> bool {
+        let members =
+            if placement.is_moving() { &placement.previous_replicas } else { &placement.replicas };
+        2 * members.difference(&self.down_nodes).count() > members.len()
+    }
+
     /// The shards that have a replica on `node`, including those that are moving to or from it.
     pub fn iter_node_shards(&self, node: NodeId) -> impl Iterator<Item = ShardId> {
         self.shards

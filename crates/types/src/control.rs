@@ -9,6 +9,7 @@ use vatwork_abi::ModuleHash;
 use crate::{
     ComponentId, NodeId, ShardId, TokenId,
     cluster_map::{ClusterMap, TokenRecord},
+    request::{Principal, RequestError, Response},
 };
 
 /// Each variant names its [`ControlResponse`]; the default is `Response::Done`. All but
@@ -84,6 +85,24 @@ pub enum ControlRequest {
         node: NodeId,
         boot_id: u64,
     },
+    /// For a `shard` that has lost its majority permanently: makes the replica in the process
+    /// `boot_id` of `node` its only member. Committed entries that this replica lacks are lost. Has
+    /// no effect if the replica knows a leader. Performed by `node`, without the control group.
+    ForceSoleVoter {
+        node: NodeId,
+        boot_id: u64,
+        shard: ShardId,
+    },
+}
+
+impl ControlRequest {
+    pub fn check_permission(&self, principal: Principal) -> Result<(), RequestError> {
+        if principal.is_operator || matches!(self, Self::ResolveName { .. }) {
+            return Ok(());
+        }
+        let message = format!("token={} is not an operator token", principal.token);
+        Err(RequestError::PermissionDenied { message })
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -97,6 +116,12 @@ pub enum ControlResponse {
     ClusterMap(Box<ClusterMap>),
     /// The shards whose replicas were waiting.
     VouchedShards(Vec<ShardId>),
+}
+
+impl From<ControlResponse> for Response {
+    fn from(response: ControlResponse) -> Self {
+        Self::Control(Box::new(response))
+    }
 }
 
 /// One action of an operator.

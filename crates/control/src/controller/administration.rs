@@ -1,0 +1,236 @@
+//! Operator requests that change the cluster map.
+
+use vatwork_types::{
+    NodeId, ShardId, TokenId,
+    abi::limits::{MAX_IDENTIFIER_BYTES, MAX_KEY_BYTES},
+    cluster_map::{Grant, ShardPlacement, TokenRecord},
+    control::ControlResponse,
+    request::{RequestError, Response},
+    state_machine::Output,
+};
+
+use super::{Controller, RequestContext, check_length};
+use crate::{MAX_SHARD_COUNT, placement::ClusterLoad, schema::Table};
+
+/// Every node holds every token, so their total size is limited.
+const MAX_TOKEN_COUNT: usize = 1024;
+const MAX_GRANTED_NAME_COUNT: usize = 64;
+const MAX_SHARD_WAITER_COUNT: usize = 4096;
+
+impl Controller {
+    /// Records the `action` that changes the map.
+    fn record_map_change(&mut self, context: RequestContext, action: String) {
+        self.is_map_dirty = true;
+        self.append_audit_record(context, action);
+    }
+
+    /// On success, the response is sent once the shard has a leader.
+    pub(super) fn add_shard(
+        &mut self,
+        context: RequestContext,
+        key: &str,
+        is_dedicated: bool,
+    ) -> Result<(), RequestError> {
+        check_length("key", key, MAX_KEY_BYTES)?;
+        let shard = match Table::ShardKeys.get_row(&self.state, key.as_bytes()) {
+            Some(shard) if self.map.shards.contains_key(&shard) => shard,
+            _ => self.create_shard(context, key, is_dedicated)?,
+        };
+        if self.map.shards[&shard].is_dedicated != is_dedicated {
+            let message =
+                format!("key={key:?} created shard={shard} with is_dedicated={}", !is_dedicated);
+            return Err(RequestError::Conflict { message });
+        }
+        if self.shard_waiters.len() == MAX_SHARD_WAITER_COUNT {
+            // The evicted client, if it is still connected, resends its request.
+            self.shard_waiters.pop_first();
+        }
+        self.shard_waiters.insert(context.reply_to, shard);
+        self.answer_shard_waiters();
+        Ok(())
+    }
+
+    fn create_shard(
+        &mut self,
+        context: RequestContext,
+        key: &str,
+        is_dedicated: bool,
+    ) -> Result<ShardId, RequestError> {
+        if self.map.shards.len() > MAX_SHARD_COUNT as usize {
+            let message = format!("the cluster has the maximum shard_count={MAX_SHARD_COUNT}");
+            return Err(RequestError::Conflict { message });
+        }
+        let mut load = ClusterLoad::from_map(&self.map, &self.rates);
+        // A group needs all of its founders, so avoid the nodes that may be down.
+        for node in self.health.iter_probed_nodes() {
+            load.nodes.entry(node).and_modify(|node_load| node_load.is_eligible = false);
+        }
+        let leader = load
+            .choose_leader(self.map.nodes.keys())
+            .ok_or(RequestError::Overloaded { retry_after_ms: 1000 })?;
+        let placement =
+            ShardPlacement { is_dedicated, ..load.place_shard(leader, self.map.replica_count) };
+        let last_shard =
+            Table::LastShard.get_row(&self.state, &[]).unwrap_or(self.last_initial_shard);
+        let shard = ShardId(last_shard.0 + 1);
+        self.map.shards.insert(shard, placement);
+        Table::LastShard.put_row(&mut self.state, &[], &shard);
+        Table::ShardKeys.put_row(&mut self.state, key.as_bytes(), &shard);
+        self.record_map_change(
+            context,
+            format!("add shard={shard} key={key:?} is_dedicated={is_dedicated}"),
+        );
+        Ok(shard)
+    }
+
+    /// Abandons each added shard that cannot form because a founder is down. It holds no state,
+    /// because hosts start its kernel only once the map says that it has formed.
+    pub(super) fn abandon_blocked_shards(&mut self) {
+        self.map.shards.retain(|&shard, placement| {
+            shard <= self.last_initial_shard || placement.founders.is_disjoint(&self.map.down_nodes)
+        });
+    }
+
+    /// The requester of an abandoned shard is told to retry, which creates another one.
+    pub(super) fn answer_shard_waiters(&mut self) {
+        self.shard_waiters.retain(|&reply_to, &mut shard| {
+            let response = match self.map.shards.get(&shard) {
+                Some(placement) if placement.is_forming() => return true,
+                Some(_) => ControlResponse::Shard(shard).into(),
+                None => Response::Refused(RequestError::Overloaded { retry_after_ms: 100 }),
+            };
+            self.outputs.push(Output::Response { reply_to, response });
+            false
+        });
+    }
+
+    pub(super) fn put_token(
+        &mut self,
+        context: RequestContext,
+        token: TokenId,
+        record: TokenRecord,
+    ) -> Result<(), RequestError> {
+        check_token_record(&record)?;
+        if self.map.tokens.get(&token) == Some(&record) {
+            return Ok(());
+        }
+        let message = if self.map.revoked_tokens.contains(&token) {
+            format!("token={token} has been revoked")
+        } else if self.map.tokens.contains_key(&token) {
+            format!("token={token} exists with another record")
+        } else if self.map.tokens.values().any(|other| other.secret_hash == record.secret_hash) {
+            format!("token={token} has the secret of another token")
+        } else if self.map.tokens.len() >= MAX_TOKEN_COUNT {
+            format!("the cluster has the maximum token_count={MAX_TOKEN_COUNT}")
+        } else {
+            let action =
+                format!("create token={token} label={:?} grant={:?}", record.label, record.grant);
+            self.record_map_change(context, action);
+            self.map.tokens.insert(token, record);
+            return Ok(());
+        };
+        Err(RequestError::Conflict { message })
+    }
+
+    pub(super) fn revoke_token(
+        &mut self,
+        context: RequestContext,
+        token: TokenId,
+    ) -> Result<(), RequestError> {
+        if self.map.revoked_tokens.contains(&token) {
+            return Ok(());
+        }
+        if !self.map.tokens.contains_key(&token) {
+            return Err(RequestError::NotFound {
+                message: format!("token={token} does not exist"),
+            });
+        }
+        if !self
+            .map
+            .tokens
+            .iter()
+            .any(|(&id, record)| id != token && record.grant == Grant::Operator)
+        {
+            let message =
+                format!("token={token} is the last operator token: create another one first");
+            return Err(RequestError::Conflict { message });
+        }
+        self.record_map_change(context, format!("revoke token={token}"));
+        self.map.tokens.remove(&token);
+        self.map.revoked_tokens.insert(token);
+        Ok(())
+    }
+
+    pub(super) fn set_draining(
+        &mut self,
+        context: RequestContext,
+        node: NodeId,
+        is_draining: bool,
+    ) -> Result<(), RequestError> {
+        self.check_node_exists(node)?;
+        if self.map.draining_nodes.contains(&node) == is_draining {
+            return Ok(());
+        }
+        if is_draining {
+            let remaining_count = self.map.nodes.len() - self.map.draining_nodes.len() - 1;
+            let replica_count = self.map.replica_count;
+            if remaining_count < replica_count as usize {
+                let message = format!(
+                    "draining node={node} would leave node_count={remaining_count} for \
+                     replica_count={replica_count}: add a node first"
+                );
+                return Err(RequestError::Conflict { message });
+            }
+            self.map.draining_nodes.insert(node);
+        } else {
+            self.map.draining_nodes.remove(&node);
+        }
+        self.record_map_change(context, format!("set node={node} is_draining={is_draining}"));
+        Ok(())
+    }
+
+    pub(super) fn remove_node(
+        &mut self,
+        context: RequestContext,
+        node: NodeId,
+    ) -> Result<(), RequestError> {
+        if self.map.removed_nodes.contains(&node) {
+            return Ok(());
+        }
+        self.check_node_exists(node)?;
+        let replica_count = self.map.iter_node_shards(node).count();
+        if replica_count > 0 {
+            let message =
+                format!("node={node} still holds replica_count={replica_count}: drain it first");
+            return Err(RequestError::Conflict { message });
+        }
+        self.map.nodes.remove(&node);
+        self.map.down_nodes.remove(&node);
+        self.map.draining_nodes.remove(&node);
+        self.map.removed_nodes.insert(node);
+        self.reports.remove(&node);
+        self.health.reset_node(node);
+        self.record_map_change(context, format!("remove node={node}"));
+        Ok(())
+    }
+
+    fn check_node_exists(&self, node: NodeId) -> Result<(), RequestError> {
+        if self.map.nodes.contains_key(&node) {
+            return Ok(());
+        }
+        Err(RequestError::NotFound { message: format!("node={node} is not in the cluster") })
+    }
+}
+
+fn check_token_record(record: &TokenRecord) -> Result<(), RequestError> {
+    check_length("label", &record.label, MAX_IDENTIFIER_BYTES)?;
+    let Grant::Roots(names) = &record.grant else { return Ok(()) };
+    if names.len() > MAX_GRANTED_NAME_COUNT {
+        let message = format!(
+            "grant has name_count={}, expected at most {MAX_GRANTED_NAME_COUNT}",
+            names.len()
+        );
+        return Err(RequestError::Invalid { message });
+    }
+    names.iter().try_for_each(|name| check_length("name", name, MAX_IDENTIFIER_BYTES))
+}

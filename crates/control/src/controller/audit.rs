@@ -1,0 +1,47 @@
+//! The append-only log of operator actions. A record commits with the action that it describes.
+
+use vatwork_types::{
+    abi::limits::MAX_TEXT_BYTES,
+    control::{AuditRecord, ControlResponse},
+    request::RequestError,
+};
+
+use super::{Controller, RequestContext, check_length, get_page_size};
+use crate::schema::Table;
+
+impl Controller {
+    /// Returns the record's sequence number.
+    pub(super) fn append_audit_record(&mut self, context: RequestContext, action: String) -> u64 {
+        let sequence = Table::LastAuditSequence.get_row(&self.state, &[]).unwrap_or(0_u64) + 1;
+        let token = context.principal.token;
+        let token_label =
+            self.map.tokens.get(&token).map(|record| record.label.clone()).unwrap_or_default();
+        let record =
+            AuditRecord { sequence, unix_time_us: context.now.unix_us, token, token_label, action };
+        Table::AuditRecords.put_row(&mut self.state, &sequence.to_be_bytes(), &record);
+        Table::LastAuditSequence.put_row(&mut self.state, &[], &sequence);
+        sequence
+    }
+
+    pub(super) fn record_action(
+        &mut self,
+        context: RequestContext,
+        key: &str,
+        action: String,
+    ) -> Result<(), RequestError> {
+        check_length("key", key, MAX_TEXT_BYTES)?;
+        check_length("action", &action, MAX_TEXT_BYTES)?;
+        let suffix = [&context.principal.token.0.to_be_bytes(), key.as_bytes()].concat();
+        if Table::ActionKeys.get_row::<u64>(&self.state, &suffix).is_none() {
+            let sequence = self.append_audit_record(context, action);
+            Table::ActionKeys.put_row(&mut self.state, &suffix, &sequence);
+        }
+        Ok(())
+    }
+
+    pub(super) fn list_audit_records(&self, after: Option<u64>, limit: u32) -> ControlResponse {
+        let after = after.unwrap_or(0).to_be_bytes();
+        let rows = Table::AuditRecords.list_rows(&self.state, &after, get_page_size(limit));
+        ControlResponse::AuditRecords(rows.into_iter().map(|(_, record)| record).collect())
+    }
+}

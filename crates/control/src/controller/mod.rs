@@ -1,0 +1,320 @@
+//! The state machine of the control group's leader.
+
+mod administration;
+mod audit;
+mod registry;
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    mem,
+    sync::Arc,
+    time::Duration,
+};
+
+use vatwork_kernel::Overlay;
+use vatwork_types::{
+    MonotonicTime, NodeId, Now, ShardId,
+    cluster_map::ClusterMap,
+    control::ControlRequest,
+    request::{Principal, ReplyAddress, RequestError, Response},
+    state::StateReader,
+    state_machine::{Batch, LeaderStateMachine, Output},
+};
+
+use crate::{
+    BootstrapConfig, ControlConfig, MapDelta, NodeReport, node_health::NodeHealth,
+    placement::DeliveryRates, planner::Planner, schema,
+};
+
+/// The least time between planning steps, which limits the rate of new map versions.
+const PLANNING_INTERVAL: Duration = Duration::from_millis(100);
+/// Rates are collected for this long and then take effect together. Otherwise the first node to
+/// report would appear to be the only busy one.
+const RATE_COLLECTION_DURATION: Duration = Duration::from_secs(30);
+const MAX_CHANGES_PER_STEP: usize = 4;
+
+pub struct Controller {
+    config: ControlConfig,
+    last_initial_shard: ShardId,
+    state: Overlay,
+    /// Runs ahead of commit.
+    map: ClusterMap,
+    /// Whether `map` may differ from `sealed_map`.
+    is_map_dirty: bool,
+    /// The map as of the last batch.
+    sealed_map: Arc<ClusterMap>,
+    /// Maps by the number of the batch that stores them.
+    uncommitted_maps: VecDeque<(u64, Arc<ClusterMap>)>,
+    sealed_batch_number: u64,
+    applied_batch_number: u64,
+    outputs: Vec<Output>,
+    /// The latest report of each node since the last planning step.
+    reports: BTreeMap<NodeId, NodeReport>,
+    /// `AddShard` requests whose shard has no leader yet.
+    shard_waiters: BTreeMap<ReplyAddress, ShardId>,
+    health: NodeHealth,
+    rates: DeliveryRates,
+    /// They replace `rates` at `rate_deadline`.
+    collected_rates: DeliveryRates,
+    rate_deadline: Option<MonotonicTime>,
+    needs_planning: bool,
+    earliest_planning_time: MonotonicTime,
+    /// When the modules served so far will have been sent at the permitted rate.
+    module_transfer_end: MonotonicTime,
+}
+
+/// The circumstances of the request being handled.
+#[derive(Clone, Copy)]
+struct RequestContext {
+    now: Now,
+    reply_to: ReplyAddress,
+    principal: Principal,
+}
+
+impl Controller {
+    /// `node` runs the controller. `bootstrap` is used only by the group's first leader.
+    pub fn new(
+        node: NodeId,
+        config: ControlConfig,
+        bootstrap: &BootstrapConfig,
+        reader: Box<dyn StateReader>,
+    ) -> Self {
+        let state = Overlay::new(reader);
+        let stored_map = schema::load_map(&state).map(Arc::new);
+        let mut health = NodeHealth::default();
+        health.set_reachability(node, true);
+        Self {
+            config,
+            last_initial_shard: ShardId(bootstrap.shard_count),
+            state,
+            map: stored_map.as_deref().cloned().unwrap_or_else(|| bootstrap.create_initial_map()),
+            is_map_dirty: true,
+            sealed_map: stored_map.clone().unwrap_or_default(),
+            uncommitted_maps: stored_map.map(|map| (0, map)).into_iter().collect(),
+            sealed_batch_number: 0,
+            applied_batch_number: 0,
+            outputs: Vec::new(),
+            reports: BTreeMap::new(),
+            shard_waiters: BTreeMap::new(),
+            health,
+            rates: DeliveryRates::new(),
+            collected_rates: DeliveryRates::new(),
+            rate_deadline: None,
+            needs_planning: true,
+            earliest_planning_time: MonotonicTime::default(),
+            module_transfer_end: MonotonicTime::default(),
+        }
+    }
+
+    pub fn handle_request(
+        &mut self,
+        now: Now,
+        reply_to: ReplyAddress,
+        principal: Principal,
+        request: ControlRequest,
+    ) {
+        let result = self.execute_request(RequestContext { now, reply_to, principal }, request);
+        if let Some(response) = result.unwrap_or_else(|error| Some(Response::Refused(error))) {
+            self.outputs.push(Output::Response { reply_to, response });
+        }
+    }
+
+    /// Refuses the request of `reply_to` if `shard` does not exist. A node cannot decide that from
+    /// its own map, which may be out of date.
+    pub fn handle_unknown_shard(&mut self, reply_to: ReplyAddress, shard: ShardId) {
+        if !self.map.shards.contains_key(&shard) {
+            let error = RequestError::NotFound { message: format!("shard={shard} does not exist") };
+            self.outputs.push(Output::Response { reply_to, response: Response::Refused(error) });
+        }
+    }
+
+    pub fn handle_report(&mut self, now: MonotonicTime, mut report: NodeReport) {
+        if !self.map.removed_nodes.contains(&report.node) {
+            if !report.delivery_rates.is_empty() {
+                self.collected_rates.extend(mem::take(&mut report.delivery_rates));
+                self.rate_deadline.get_or_insert(now + RATE_COLLECTION_DURATION);
+            }
+            self.reports.insert(report.node, report);
+            self.needs_planning = true;
+        }
+    }
+
+    /// The nodes whose liveness the host must monitor for the controller.
+    pub fn iter_probed_nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.health.iter_probed_nodes()
+    }
+
+    /// A peer counts as unreachable until this says otherwise.
+    pub fn set_peer_reachability(&mut self, peer: NodeId, is_reachable: bool) {
+        self.health.set_reachability(peer, is_reachable);
+    }
+
+    /// Returns the next committed version of the map.
+    pub fn poll_committed_map(&mut self) -> Option<Arc<ClusterMap>> {
+        let committed =
+            self.uncommitted_maps.pop_front_if(|(number, _)| *number <= self.applied_batch_number);
+        committed.map(|(_, map)| map)
+    }
+
+    /// `None` means that the response comes later.
+    fn execute_request(
+        &mut self,
+        context: RequestContext,
+        request: ControlRequest,
+    ) -> Result<Option<Response>, RequestError> {
+        request.check_permission(context.principal)?;
+        let mut result = None;
+        match request {
+            ControlRequest::PutModule { wasm } => self.put_module(context, wasm)?,
+            ControlRequest::GetModule { module } => {
+                result = Some(self.get_module(context, module)?)
+            }
+            ControlRequest::BindName { name, component } => {
+                self.bind_name(context, &name, component)?
+            }
+            ControlRequest::UnbindName { name, component } => {
+                self.unbind_name(context, &name, component)?
+            }
+            ControlRequest::ResolveName { name } => result = Some(self.resolve_name(&name)?),
+            ControlRequest::ListNames { after, limit } => {
+                result = Some(self.list_names(after, limit))
+            }
+            ControlRequest::AddShard { key, is_dedicated } => {
+                return self.add_shard(context, &key, is_dedicated).map(|()| None);
+            }
+            ControlRequest::PutToken { token, record } => self.put_token(context, token, record)?,
+            ControlRequest::RevokeToken { token } => self.revoke_token(context, token)?,
+            ControlRequest::SetDraining { node, is_draining } => {
+                self.set_draining(context, node, is_draining)?
+            }
+            ControlRequest::RemoveNode { node } => self.remove_node(context, node)?,
+            ControlRequest::RecordAction { key, action } => {
+                self.record_action(context, &key, action)?
+            }
+            ControlRequest::ListAuditRecords { after, limit } => {
+                result = Some(self.list_audit_records(after, limit))
+            }
+            ControlRequest::GetClusterMap
+            | ControlRequest::VouchForDisk { .. }
+            | ControlRequest::ForceSoleVoter { .. } => {
+                let message =
+                    "this request is served by a node, not by the control group".to_owned();
+                return Err(RequestError::Invalid { message });
+            }
+        }
+        Ok(Some(result.map_or(Response::Done, Response::from)))
+    }
+
+    fn apply_report(&mut self, now: MonotonicTime, report: NodeReport) {
+        let node = report.node;
+        if self.map.nodes.insert(node, report.descriptor).is_none() {
+            tracing::info!(%node, "node joined");
+        }
+        if self.map.down_nodes.remove(&node) {
+            tracing::info!(%node, "node is up");
+        }
+        self.health.reset_node(node);
+        for peer in report.unreachable_peers {
+            if self.map.nodes.contains_key(&peer) && !self.map.down_nodes.contains(&peer) {
+                self.health.start_probe(now, peer);
+            }
+        }
+        for (shard, voters) in report.memberships {
+            let Some(mut placement) = self.map.shards.get(&shard).cloned() else { continue };
+            placement.founders.clear();
+            if placement.replicas == voters {
+                placement.previous_replicas.clear();
+            } else if !self.map.has_quorum(&placement) {
+                // The group has a leader after all, so it can be repaired from its actual voters.
+                placement.previous_replicas = voters;
+            }
+            self.map.shards.insert(shard, placement);
+        }
+    }
+
+    /// Returns whether more changes may remain.
+    fn update_placements(&mut self, now: MonotonicTime) -> bool {
+        if self.rate_deadline.is_some_and(|deadline| deadline <= now) {
+            self.rates = mem::take(&mut self.collected_rates);
+            self.rate_deadline = (!self.rates.is_empty()).then(|| now + RATE_COLLECTION_DURATION);
+        }
+        let ControlConfig { replacement_timeout, max_concurrent_moves } = self.config;
+        let failed_nodes =
+            self.health.update_down_nodes(now, replacement_timeout, &mut self.map.down_nodes);
+        for _ in 0..MAX_CHANGES_PER_STEP {
+            let planner = Planner::new(&self.map, &self.rates, failed_nodes, max_concurrent_moves);
+            let Some((shard, placement)) = planner.find_next_change() else { return false };
+            tracing::info!(%shard, ?placement, "placement changed");
+            self.map.shards.insert(shard, placement);
+        }
+        true
+    }
+}
+
+impl LeaderStateMachine for Controller {
+    fn run_slice(&mut self, now: Now) {
+        let now = now.monotonic;
+        if self.get_next_deadline().is_none_or(|deadline| deadline > now) {
+            return;
+        }
+        for report in mem::take(&mut self.reports).into_values() {
+            self.apply_report(now, report);
+        }
+        self.needs_planning = self.update_placements(now);
+        self.abandon_blocked_shards();
+        self.answer_shard_waiters();
+        self.is_map_dirty = true;
+        self.earliest_planning_time = now + PLANNING_INTERVAL;
+    }
+
+    fn get_next_deadline(&self) -> Option<MonotonicTime> {
+        if self.needs_planning {
+            return Some(self.earliest_planning_time);
+        }
+        let deadline =
+            self.health.get_next_deadline().into_iter().chain(self.rate_deadline).min()?;
+        Some(deadline.max(self.earliest_planning_time))
+    }
+
+    fn take_batch(&mut self, _now: Now) -> Option<Batch> {
+        let number = self.sealed_batch_number + 1;
+        if mem::take(&mut self.is_map_dirty) && self.map != *self.sealed_map {
+            self.map.version += 1;
+            schema::store_map_delta(
+                &mut self.state,
+                &MapDelta::from_maps(&self.sealed_map, &self.map),
+            );
+            self.sealed_map = Arc::new(self.map.clone());
+            self.uncommitted_maps.push_back((number, self.sealed_map.clone()));
+            self.needs_planning = true;
+        }
+        if self.outputs.is_empty() && self.state.get_unsealed_bytes() == 0 {
+            return None;
+        }
+        self.sealed_batch_number = number;
+        Some(Batch {
+            number,
+            write_set: self.state.seal_batch(number),
+            outputs: mem::take(&mut self.outputs),
+        })
+    }
+
+    fn handle_applied(&mut self, _now: Now, batch_number: u64) {
+        self.applied_batch_number = batch_number;
+        self.state.handle_applied(batch_number);
+    }
+}
+
+/// Checks that the value `text` of `parameter` is 1 to `max_bytes` long.
+fn check_length(parameter: &str, text: &str, max_bytes: usize) -> Result<(), RequestError> {
+    if (1..=max_bytes).contains(&text.len()) {
+        return Ok(());
+    }
+    let message = format!("{parameter} has length={} bytes, expected 1 to {max_bytes}", text.len());
+    Err(RequestError::Invalid { message })
+}
+
+/// Caps the `limit` of a list request.
+fn get_page_size(limit: u32) -> usize {
+    limit.min(500) as usize
+}

@@ -1,0 +1,23 @@
+//! Leader logic of the control group, sans-IO: nodes, placement, the module registry, names,
+//! tokens and the audit log. Nothing here is on the message path.
+
+mod bootstrap;
+mod config;
+mod controller;
+mod map_delta;
+mod node_health;
+mod placement;
+mod planner;
+mod report;
+mod schema;
+
+pub use bootstrap::{
+    BootstrapConfig, BootstrapError, INITIAL_MAP_VERSION, get_default_shard_count,
+};
+pub use config::ControlConfig;
+pub use controller::Controller;
+pub use map_delta::MapDelta;
+pub use report::NodeReport;
+
+/// Most kernel shards in one cluster.
+pub const MAX_SHARD_COUNT: u32 = 16_384;

@@ -1,0 +1,124 @@
+//! Differences between cluster maps: the unit of both storage and distribution.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use vatwork_types::{
+    NodeId, ShardId, TokenId,
+    cluster_map::{ClusterMap, NodeDescriptor, ShardPlacement, TokenRecord},
+};
+
+/// The new value of one element of the map. `None` and `false` mean that it is absent.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum MapChange {
+    Header { version: u64, generation: u32, replica_count: u32 },
+    Node(NodeId, Option<NodeDescriptor>),
+    DownNode(NodeId, bool),
+    DrainingNode(NodeId, bool),
+    RemovedNode(NodeId, bool),
+    Shard(ShardId, Option<ShardPlacement>),
+    Token(TokenId, Option<TokenRecord>),
+    RevokedToken(TokenId, bool),
+}
+
+impl MapChange {
+    pub fn apply_to(self, map: &mut ClusterMap) {
+        match self {
+            Self::Header { version, generation, replica_count } => {
+                map.version = version;
+                map.generation = generation;
+                map.replica_count = replica_count;
+            }
+            Self::Node(node, descriptor) => set_entry(&mut map.nodes, node, descriptor),
+            Self::DownNode(node, is_member) => set_member(&mut map.down_nodes, node, is_member),
+            Self::DrainingNode(node, is_member) => {
+                set_member(&mut map.draining_nodes, node, is_member)
+            }
+            Self::RemovedNode(node, is_member) => {
+                set_member(&mut map.removed_nodes, node, is_member)
+            }
+            Self::Shard(shard, placement) => set_entry(&mut map.shards, shard, placement),
+            Self::Token(token, record) => set_entry(&mut map.tokens, token, record),
+            Self::RevokedToken(token, is_member) => {
+                set_member(&mut map.revoked_tokens, token, is_member)
+            }
+        }
+    }
+}
+
+/// Transforms the map of exactly one version into a later one.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MapDelta {
+    pub base_version: u64,
+    pub(crate) changes: Vec<MapChange>,
+}
+
+impl MapDelta {
+    pub fn from_maps(base: &ClusterMap, next: &ClusterMap) -> Self {
+        let ClusterMap { version, generation, replica_count, .. } = *next;
+        let changes = [MapChange::Header { version, generation, replica_count }]
+            .into_iter()
+            .chain(diff_entries(&base.nodes, &next.nodes, MapChange::Node))
+            .chain(diff_members(&base.down_nodes, &next.down_nodes, MapChange::DownNode))
+            .chain(diff_members(
+                &base.draining_nodes,
+                &next.draining_nodes,
+                MapChange::DrainingNode,
+            ))
+            .chain(diff_members(&base.removed_nodes, &next.removed_nodes, MapChange::RemovedNode))
+            .chain(diff_entries(&base.shards, &next.shards, MapChange::Shard))
+            .chain(diff_entries(&base.tokens, &next.tokens, MapChange::Token))
+            .chain(diff_members(
+                &base.revoked_tokens,
+                &next.revoked_tokens,
+                MapChange::RevokedToken,
+            ))
+            .collect();
+        Self { base_version: base.version, changes }
+    }
+
+    /// Returns `false`, and changes nothing, unless `map` has the base version.
+    pub fn apply_to(&self, map: &mut ClusterMap) -> bool {
+        if map.version != self.base_version {
+            return false;
+        }
+        self.changes.iter().cloned().for_each(|change| change.apply_to(map));
+        true
+    }
+}
+
+fn set_entry<K: Ord, V>(entries: &mut BTreeMap<K, V>, key: K, value: Option<V>) {
+    match value {
+        Some(value) => entries.insert(key, value),
+        None => entries.remove(&key),
+    };
+}
+
+fn set_member<K: Ord>(members: &mut BTreeSet<K>, key: K, is_member: bool) {
+    if is_member {
+        members.insert(key);
+    } else {
+        members.remove(&key);
+    }
+}
+
+fn diff_entries<K: Ord + Copy, V: Clone + PartialEq>(
+    base: &BTreeMap<K, V>,
+    next: &BTreeMap<K, V>,
+    create_change: fn(K, Option<V>) -> MapChange,
+) -> Vec<MapChange> {
+    let removed_keys = base.keys().filter(|key| !next.contains_key(key));
+    let changed_keys = next.keys().filter(|key| base.get(key) != next.get(key));
+    removed_keys
+        .chain(changed_keys)
+        .map(|key| create_change(*key, next.get(key).cloned()))
+        .collect()
+}
+
+fn diff_members<K: Ord + Copy>(
+    base: &BTreeSet<K>,
+    next: &BTreeSet<K>,
+    create_change: fn(K, bool) -> MapChange,
+) -> Vec<MapChange> {
+    base.symmetric_difference(next).map(|key| create_change(*key, next.contains(key))).collect()
+}

@@ -1,0 +1,139 @@
+//! The load that a placement puts on each node, and the choice of nodes that follows from it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use vatwork_types::{
+    NodeId, ShardId,
+    cluster_map::{ClusterMap, ShardPlacement},
+};
+
+/// Sustained deliveries per second. An absent shard is idle.
+pub type DeliveryRates = BTreeMap<ShardId, u32>;
+
+/// The weight of an idle shard, in deliveries per second.
+const BASE_WEIGHT: u64 = 5_000;
+/// A replica applies write sets but runs no guest code, so only this fraction of a rate counts.
+const REPLICA_RATE_DIVISOR: u64 = 4;
+
+/// What one shard, or all the shards of a node, cost.
+#[derive(Clone, Copy, Default)]
+pub struct Weight {
+    pub leader: u64,
+    pub replica: u64,
+}
+
+pub fn get_shard_weight(shard: ShardId, rates: &DeliveryRates) -> Weight {
+    if shard == ShardId::CONTROL {
+        return Weight::default();
+    }
+    let rate = rates.get(&shard).copied().map_or(0, u64::from);
+    Weight { leader: BASE_WEIGHT + rate, replica: BASE_WEIGHT + rate / REPLICA_RATE_DIVISOR }
+}
+
+#[derive(Default)]
+pub struct NodeLoad {
+    pub weight: Weight,
+    pub incoming_move_count: usize,
+    /// Neither down nor draining.
+    pub is_eligible: bool,
+    domain_index: usize,
+    dedicated_leader_count: usize,
+    peers: BTreeSet<NodeId>,
+}
+
+pub struct ClusterLoad {
+    pub nodes: BTreeMap<NodeId, NodeLoad>,
+    /// The failure domains that have an eligible node.
+    eligible_domain_count: usize,
+}
+
+impl ClusterLoad {
+    pub fn from_map(map: &ClusterMap, rates: &DeliveryRates) -> Self {
+        let mut domain_indexes = BTreeMap::new();
+        let mut eligible_domains = BTreeSet::new();
+        let mut nodes = BTreeMap::new();
+        for (index, (node, descriptor)) in map.nodes.iter().enumerate() {
+            let domain_index = *domain_indexes.entry(&descriptor.failure_domain).or_insert(index);
+            let is_eligible = !map.down_nodes.contains(node) && !map.draining_nodes.contains(node);
+            eligible_domains.extend(is_eligible.then_some(domain_index));
+            nodes.insert(*node, NodeLoad { is_eligible, domain_index, ..NodeLoad::default() });
+        }
+        let mut load = Self { nodes, eligible_domain_count: eligible_domains.len() };
+        for (&shard, placement) in &map.shards {
+            load.add_placement(placement, get_shard_weight(shard, rates));
+        }
+        load
+    }
+
+    pub fn add_placement(&mut self, placement: &ShardPlacement, weight: Weight) {
+        for node in &placement.replicas {
+            let load = self.nodes.get_mut(node).expect("a node that holds a replica is in the map");
+            load.weight.replica += weight.replica;
+            load.peers.extend(&placement.replicas);
+            if placement.is_moving() && !placement.previous_replicas.contains(node) {
+                load.incoming_move_count += 1;
+            }
+            if *node == placement.preferred_leader {
+                load.weight.leader += weight.leader;
+                load.dedicated_leader_count += usize::from(placement.is_dedicated);
+            }
+        }
+    }
+
+    /// How many of `members` share the failure domain of `node`.
+    pub fn count_domain_conflicts(&self, node: NodeId, members: &BTreeSet<NodeId>) -> usize {
+        let domain_index = self.nodes[&node].domain_index;
+        members.iter().filter(|member| self.nodes[member].domain_index == domain_index).count()
+    }
+
+    /// Whether `members` span as many failure domains as the cluster allows.
+    pub fn is_spread(&self, members: &BTreeSet<NodeId>) -> bool {
+        let domains: BTreeSet<_> =
+            members.iter().map(|node| self.nodes[node].domain_index).collect();
+        domains.len() >= members.len().min(self.eligible_domain_count)
+    }
+
+    /// Chooses a node to add to `members`: by failure domain, then by load, then by the fewest
+    /// new peer connections.
+    pub fn choose_replica(&self, members: &BTreeSet<NodeId>) -> Option<NodeId> {
+        self.nodes
+            .iter()
+            .filter(|(node, load)| load.is_eligible && !members.contains(node))
+            .min_by_key(|(node, load)| {
+                (
+                    self.count_domain_conflicts(**node, members),
+                    load.weight.replica / BASE_WEIGHT,
+                    members.difference(&load.peers).count(),
+                )
+            })
+            .map(|(&node, _)| node)
+    }
+
+    /// Chooses the eligible candidate with the least leader load.
+    pub fn choose_leader<'a>(
+        &self,
+        candidates: impl IntoIterator<Item = &'a NodeId>,
+    ) -> Option<NodeId> {
+        let eligible_nodes =
+            candidates.into_iter().copied().filter(|node| self.nodes[node].is_eligible);
+        eligible_nodes.min_by_key(|node| {
+            let load = &self.nodes[node];
+            // Ties go to the highest ID, because the control group starts on the lowest.
+            (
+                load.dedicated_leader_count,
+                load.weight.leader,
+                load.weight.replica,
+                std::cmp::Reverse(*node),
+            )
+        })
+    }
+
+    /// Places a new shard that `leader` leads, on up to `replica_count` nodes.
+    pub fn place_shard(&self, leader: NodeId, replica_count: u32) -> ShardPlacement {
+        let mut replicas = BTreeSet::from([leader]);
+        for _ in 1..replica_count {
+            replicas.extend(self.choose_replica(&replicas));
+        }
+        ShardPlacement::new(replicas, leader)
+    }
+}

@@ -1,0 +1,189 @@
+//! Decides which replicas and leaders move. Repairs come before balancing.
+
+use std::{cmp::Reverse, collections::BTreeSet};
+
+use vatwork_types::{
+    NodeId, ShardId,
+    cluster_map::{ClusterMap, ShardPlacement},
+};
+
+use crate::placement::{ClusterLoad, DeliveryRates, get_shard_weight};
+
+/// Most snapshots that one node receives at a time.
+const MAX_INCOMING_MOVE_COUNT: usize = 2;
+/// Bounds the work of one search for a balancing move.
+const MAX_BALANCING_CANDIDATE_COUNT: usize = 32;
+
+pub struct Planner<'a> {
+    map: &'a ClusterMap,
+    rates: &'a DeliveryRates,
+    /// Nodes that have been down for longer than the replacement timeout.
+    failed_nodes: &'a BTreeSet<NodeId>,
+    load: ClusterLoad,
+    can_start_move: bool,
+}
+
+type Change = (ShardId, ShardPlacement);
+
+impl<'a> Planner<'a> {
+    pub fn new(
+        map: &'a ClusterMap,
+        rates: &'a DeliveryRates,
+        failed_nodes: &'a BTreeSet<NodeId>,
+        max_concurrent_moves: usize,
+    ) -> Self {
+        // A move without a quorum makes no progress, and must not block the others.
+        let moves = map
+            .shards
+            .values()
+            .filter(|placement| placement.is_moving() && map.has_quorum(placement));
+        let can_start_move = moves.count() < max_concurrent_moves;
+        Self { map, rates, failed_nodes, load: ClusterLoad::from_map(map, rates), can_start_move }
+    }
+
+    /// Returns the most urgent change of one shard's placement.
+    pub fn find_next_change(&self) -> Option<Change> {
+        self.find_change(Self::repair_shard)
+            .or_else(|| self.find_change(Self::spread_shard))
+            .or_else(|| self.balance_replicas())
+            .or_else(|| self.balance_leaders())
+    }
+
+    fn find_change(
+        &self,
+        plan_shard: fn(&Self, &ShardPlacement) -> Option<ShardPlacement>,
+    ) -> Option<Change> {
+        self.map
+            .shards
+            .iter()
+            .find_map(|(&shard, placement)| Some((shard, plan_shard(self, placement)?)))
+    }
+
+    /// Replaces a failed or draining member, or adds a missing one.
+    fn repair_shard(&self, placement: &ShardPlacement) -> Option<ShardPlacement> {
+        let find_member = |nodes| placement.replicas.intersection(nodes).next().copied();
+        let outgoing =
+            find_member(self.failed_nodes).or_else(|| find_member(&self.map.draining_nodes));
+        let needs_repair =
+            outgoing.is_some() || placement.replicas.len() < self.map.replica_count as usize;
+        if !needs_repair || placement.is_forming() || !self.map.has_quorum(placement) {
+            return None;
+        }
+        let members = exclude_node(&placement.replicas, outgoing);
+        let incoming = self.load.choose_replica(&members)?;
+        self.create_move(placement, members, incoming)
+    }
+
+    /// Moves a replica to a failure domain that the shard does not use.
+    fn spread_shard(&self, placement: &ShardPlacement) -> Option<ShardPlacement> {
+        if self.load.is_spread(&placement.replicas) || !self.is_stable(placement) {
+            return None;
+        }
+        placement.replicas.iter().find_map(|&outgoing| {
+            let members = exclude_node(&placement.replicas, Some(outgoing));
+            let incoming = self.load.choose_replica(&members)?;
+            let count_conflicts = |node| self.load.count_domain_conflicts(node, &members);
+            if count_conflicts(incoming) >= count_conflicts(outgoing) {
+                return None;
+            }
+            self.create_move(placement, members, incoming)
+        })
+    }
+
+    fn balance_replicas(&self) -> Option<Change> {
+        let get_node_weight = |node| self.load.nodes[&node].weight.replica;
+        let eligible_nodes = self.load.nodes.values().filter(|load| load.is_eligible);
+        let least_weight = eligible_nodes.map(|load| load.weight.replica).min()?;
+        let mut candidates = Vec::new();
+        for (shard, placement) in self.iter_balanceable_shards() {
+            let weight = get_shard_weight(shard, self.rates).replica;
+            for &node in &placement.replicas {
+                if is_imbalanced(get_node_weight(node), least_weight, weight) {
+                    let is_leader = node == placement.preferred_leader;
+                    candidates.push((
+                        Reverse(get_node_weight(node)),
+                        is_leader,
+                        weight,
+                        shard,
+                        node,
+                    ));
+                }
+            }
+        }
+        candidates.sort_unstable();
+        candidates.truncate(MAX_BALANCING_CANDIDATE_COUNT);
+        candidates.into_iter().find_map(|(_, _, weight, shard, outgoing)| {
+            let placement = &self.map.shards[&shard];
+            let members = exclude_node(&placement.replicas, Some(outgoing));
+            let incoming = self.load.choose_replica(&members)?;
+            let count_conflicts = |node| self.load.count_domain_conflicts(node, &members);
+            if count_conflicts(incoming) > count_conflicts(outgoing)
+                || !is_imbalanced(get_node_weight(outgoing), get_node_weight(incoming), weight)
+            {
+                return None;
+            }
+            Some((shard, self.create_move(placement, members, incoming)?))
+        })
+    }
+
+    fn balance_leaders(&self) -> Option<Change> {
+        let get_node_weight = |node| self.load.nodes[&node].weight.leader;
+        self.iter_balanceable_shards().find_map(|(shard, placement)| {
+            let preferred_leader = self.load.choose_leader(&placement.replicas)?;
+            let source_weight = get_node_weight(placement.preferred_leader);
+            let weight = get_shard_weight(shard, self.rates).leader;
+            is_imbalanced(source_weight, get_node_weight(preferred_leader), weight)
+                .then(|| (shard, ShardPlacement { preferred_leader, ..placement.clone() }))
+        })
+    }
+
+    /// A dedicated shard stays where it is: balancing moves other shards away from it instead.
+    fn iter_balanceable_shards(&self) -> impl Iterator<Item = (ShardId, &ShardPlacement)> {
+        self.map.shards.iter().map(|(&shard, placement)| (shard, placement)).filter(
+            |(shard, placement)| {
+                *shard != ShardId::CONTROL && !placement.is_dedicated && self.is_stable(placement)
+            },
+        )
+    }
+
+    fn is_stable(&self, placement: &ShardPlacement) -> bool {
+        !placement.is_forming()
+            && !placement.is_moving()
+            && placement.replicas.is_disjoint(&self.map.down_nodes)
+    }
+
+    /// Returns the placement on `members` and `incoming`, unless that exceeds a limit on moves.
+    fn create_move(
+        &self,
+        placement: &ShardPlacement,
+        mut members: BTreeSet<NodeId>,
+        incoming: NodeId,
+    ) -> Option<ShardPlacement> {
+        let mut next = placement.clone();
+        // Redirecting a move is always allowed, so moves cannot wait for each other in a cycle.
+        if !placement.is_moving() {
+            if !self.can_start_move
+                || self.load.nodes[&incoming].incoming_move_count >= MAX_INCOMING_MOVE_COUNT
+            {
+                return None;
+            }
+            next.previous_replicas = placement.replicas.clone();
+        }
+        members.insert(incoming);
+        if !members.contains(&next.preferred_leader) {
+            next.preferred_leader = self.load.choose_leader(&members)?;
+        }
+        next.replicas = members;
+        Some(next)
+    }
+}
+
+/// Whether moving `weight` narrows the difference between two nodes by a clear margin. The margin
+/// prevents a fluctuating rate from moving a shard back and forth.
+fn is_imbalanced(source_weight: u64, target_weight: u64, weight: u64) -> bool {
+    2 * source_weight.saturating_sub(target_weight) > 3 * weight
+}
+
+fn exclude_node(nodes: &BTreeSet<NodeId>, excluded: Option<NodeId>) -> BTreeSet<NodeId> {
+    nodes.iter().copied().filter(|&node| Some(node) != excluded).collect()
+}

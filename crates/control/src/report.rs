@@ -1,0 +1,35 @@
+//! What nodes tell the controller.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use vatwork_types::{NodeId, ShardId, cluster_map::NodeDescriptor};
+
+/// The observations of one node that differ from its cluster map.
+///
+/// A report has no response: the node repeats it until the map agrees. A cluster in a steady state
+/// therefore sends none.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeReport {
+    pub node: NodeId,
+    pub descriptor: NodeDescriptor,
+    pub unreachable_peers: BTreeSet<NodeId>,
+    /// The voters of each shard that `node` leads and that, according to the map, is forming, is
+    /// moving or has no quorum.
+    pub memberships: BTreeMap<ShardId, BTreeSet<NodeId>>,
+    /// Sustained deliveries per second of shards that `node` leads.
+    pub delivery_rates: BTreeMap<ShardId, u32>,
+}
+
+impl NodeReport {
+    /// A report that says only that `node` is running at the addresses of `descriptor`.
+    pub fn new(node: NodeId, descriptor: NodeDescriptor) -> Self {
+        Self {
+            node,
+            descriptor,
+            unreachable_peers: BTreeSet::new(),
+            memberships: BTreeMap::new(),
+            delivery_rates: BTreeMap::new(),
+        }
+    }
+}

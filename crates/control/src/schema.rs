@@ -1,0 +1,108 @@
+//! The rows of the control group's state. Integers in keys are big-endian; values are postcard.
+//!
+//! | Key | Value |
+//! |---|---|
+//! | `v` | [`SCHEMA_VERSION`] |
+//! | `c`, element kind, ID | the latest `MapChange` of that element of the cluster map |
+//! | `m`, module hash | the module's size |
+//! | `w`, module hash | the module's bytes, unencoded |
+//! | `n`, name | `ComponentId` |
+//! | `s`, key of `AddShard` | `ShardId` |
+//! | `i` | the last added `ShardId` |
+//! | `a`, sequence | `AuditRecord` |
+//! | `l` | the last audit sequence |
+//! | `k`, token, key of `RecordAction` | the audit sequence |
+
+use std::ops::ControlFlow;
+
+use serde::{Serialize, de::DeserializeOwned};
+use vatwork_kernel::Overlay;
+use vatwork_types::cluster_map::ClusterMap;
+
+use crate::map_delta::{MapChange, MapDelta};
+
+const SCHEMA_VERSION: u8 = 1;
+
+#[derive(Clone, Copy)]
+#[repr(u8)]
+pub enum Table {
+    SchemaVersion = b'v',
+    MapElements = b'c',
+    ModuleSizes = b'm',
+    ModuleBytes = b'w',
+    Names = b'n',
+    ShardKeys = b's',
+    LastShard = b'i',
+    AuditRecords = b'a',
+    LastAuditSequence = b'l',
+    ActionKeys = b'k',
+}
+
+impl Table {
+    pub fn encode_key(self, suffix: &[u8]) -> Vec<u8> {
+        [&[self as u8], suffix].concat()
+    }
+
+    pub fn get_row<T: DeserializeOwned>(self, state: &Overlay, suffix: &[u8]) -> Option<T> {
+        state.get(&self.encode_key(suffix)).map(|value| decode_row(&value))
+    }
+
+    pub fn put_row(self, state: &mut Overlay, suffix: &[u8], row: &impl Serialize) {
+        let value = postcard::to_stdvec(row).expect("control rows are serializable");
+        state.put(&self.encode_key(suffix), value);
+    }
+
+    /// Returns up to `limit` rows with their key suffixes, starting above the suffix `after`.
+    pub fn list_rows<T: DeserializeOwned>(
+        self,
+        state: &Overlay,
+        after: &[u8],
+        limit: usize,
+    ) -> Vec<(Vec<u8>, T)> {
+        let mut start = self.encode_key(after);
+        start.push(0);
+        let mut rows = Vec::new();
+        state.scan(&start, &[self as u8 + 1], &mut |key, value| {
+            if rows.len() == limit {
+                return ControlFlow::Break(());
+            }
+            rows.push((key[1..].to_vec(), decode_row(value)));
+            ControlFlow::Continue(())
+        });
+        rows
+    }
+}
+
+fn decode_row<T: DeserializeOwned>(value: &[u8]) -> T {
+    postcard::from_bytes(value).expect("a control row does not match its table's type")
+}
+
+/// `None` before the first leader has stored a map.
+pub fn load_map(state: &Overlay) -> Option<ClusterMap> {
+    let version: u8 = Table::SchemaVersion.get_row(state, &[])?;
+    assert_eq!(version, SCHEMA_VERSION, "the control state has an unsupported schema version");
+    let mut map = ClusterMap::default();
+    for (_, change) in Table::MapElements.list_rows::<MapChange>(state, &[], usize::MAX) {
+        change.apply_to(&mut map);
+    }
+    Some(map)
+}
+
+pub fn store_map_delta(state: &mut Overlay, delta: &MapDelta) {
+    if delta.base_version == 0 {
+        Table::SchemaVersion.put_row(state, &[], &SCHEMA_VERSION);
+    }
+    for change in &delta.changes {
+        let (kind, id): (u8, u64) = match change {
+            MapChange::Header { .. } => (0, 0),
+            MapChange::Node(node, _) => (1, node.0.into()),
+            MapChange::DownNode(node, _) => (2, node.0.into()),
+            MapChange::DrainingNode(node, _) => (3, node.0.into()),
+            MapChange::RemovedNode(node, _) => (4, node.0.into()),
+            MapChange::Shard(shard, _) => (5, shard.0.into()),
+            MapChange::Token(token, _) => (6, token.0),
+            MapChange::RevokedToken(token, _) => (7, token.0),
+        };
+        Table::MapElements.put_row(state, &[&[kind][..], &id.to_be_bytes()].concat(), change);
+    }
+}

@@ -1,0 +1,148 @@
+//! Plays the part of the hosts.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use vatwork_control::{BootstrapConfig, ControlConfig, Controller, MapDelta, NodeReport};
+use vatwork_storage::{AppliedState, MemoryState, StateStore};
+use vatwork_types::{
+    NodeId, Now, ShardId, TokenId,
+    cluster_map::{ClusterMap, Grant, NodeDescriptor, TokenRecord},
+    control::ControlRequest,
+    request::{Principal, ReplyAddress, Response},
+    state_machine::{LeaderStateMachine, Output},
+};
+
+pub const OPERATOR: Principal = Principal { token: TokenId(1), is_operator: true };
+const STEP_DURATION: Duration = Duration::from_millis(100);
+
+pub fn create_descriptor(domain: u32) -> NodeDescriptor {
+    NodeDescriptor {
+        peer_address: "peer".into(),
+        client_address: "client".into(),
+        failure_domain: domain.to_string(),
+    }
+}
+
+/// Node `n` is in the failure domain `domains[n - 1]`.
+pub fn create_bootstrap(
+    domains: impl IntoIterator<Item = u32>,
+    shard_count: u32,
+) -> BootstrapConfig {
+    let token = TokenRecord { label: "root".into(), secret_hash: [0; 32], grant: Grant::Operator };
+    BootstrapConfig {
+        nodes: (1..).map(NodeId).zip(domains.into_iter().map(create_descriptor)).collect(),
+        shard_count,
+        replica_count: 3,
+        tokens: BTreeMap::from([(OPERATOR.token, token)]),
+    }
+}
+
+pub struct Fixture {
+    pub map: Arc<ClusterMap>,
+    controller: Controller,
+    bootstrap: BootstrapConfig,
+    state: MemoryState,
+    now: Now,
+}
+
+fn create_controller(bootstrap: &BootstrapConfig, state: &MemoryState) -> Controller {
+    Controller::new(
+        NodeId(1),
+        ControlConfig::default(),
+        bootstrap,
+        state.create_reader(ShardId::CONTROL),
+    )
+}
+
+impl Fixture {
+    pub fn new(bootstrap: BootstrapConfig) -> Self {
+        let state = MemoryState::default();
+        let controller = create_controller(&bootstrap, &state);
+        let mut fixture =
+            Self { map: Arc::default(), controller, bootstrap, state, now: Now::default() };
+        fixture.commit_batch();
+        fixture.complete_moves();
+        fixture
+    }
+
+    pub fn replace_leader(&mut self) {
+        self.controller = create_controller(&self.bootstrap, &self.state);
+        assert_eq!(self.controller.poll_committed_map().as_ref(), Some(&self.map));
+    }
+
+    pub fn execute_request_as(
+        &mut self,
+        principal: Principal,
+        request: ControlRequest,
+    ) -> Option<Response> {
+        let reply_to = ReplyAddress { node: NodeId(1), connection_id: 1, request_id: 1 };
+        self.controller.handle_request(self.now, reply_to, principal, request);
+        self.commit_batch()
+    }
+
+    pub fn execute_request(&mut self, request: ControlRequest) -> Response {
+        self.execute_request_as(OPERATOR, request).expect("the request has a response")
+    }
+
+    pub fn send_report(&mut self, node: NodeId, fill_report: impl FnOnce(&mut NodeReport)) {
+        let descriptor =
+            self.map.nodes.get(&node).cloned().unwrap_or_else(|| create_descriptor(node.0));
+        let mut report = NodeReport::new(node, descriptor);
+        fill_report(&mut report);
+        self.controller.handle_report(self.now.monotonic, report);
+    }
+
+    pub fn report_unreachable(&mut self, node: NodeId, is_reachable_from_leader: bool) {
+        self.controller.set_peer_reachability(node, is_reachable_from_leader);
+        self.send_report(NodeId(1), |report| report.unreachable_peers.extend([node]));
+        self.run_for(STEP_DURATION);
+    }
+
+    pub fn run_for(&mut self, duration: Duration) {
+        let end_time = self.now.monotonic + duration;
+        while self.now.monotonic < end_time {
+            self.now.monotonic = self.now.monotonic + STEP_DURATION;
+            self.controller.run_slice(self.now);
+            self.commit_batch();
+        }
+    }
+
+    /// Reports each move as complete until none is left. Returns the moves in each round.
+    pub fn complete_moves(&mut self) -> Vec<usize> {
+        let mut move_counts = Vec::new();
+        loop {
+            self.run_for(Duration::from_secs(1));
+            let changing_shards = self
+                .map
+                .shards
+                .iter()
+                .filter(|(_, placement)| placement.is_moving() || placement.is_forming());
+            let memberships: BTreeMap<_, _> = changing_shards
+                .map(|(&shard, placement)| (shard, placement.replicas.clone()))
+                .collect();
+            if memberships.is_empty() {
+                return move_counts;
+            }
+            move_counts.push(memberships.len());
+            assert!(move_counts.len() < 200, "the placement does not converge");
+            self.send_report(NodeId(1), |report| report.memberships = memberships);
+        }
+    }
+
+    /// Returns the last response of the batch.
+    fn commit_batch(&mut self) -> Option<Response> {
+        let mut batch = self.controller.take_batch(self.now)?;
+        assert_eq!(self.controller.poll_committed_map(), None, "a map is visible before commit");
+        let applied = AppliedState { index: 1, metadata: Default::default() };
+        self.state.apply_write_sets(ShardId::CONTROL, &[batch.write_set.into_bytes()], &applied);
+        self.controller.handle_applied(self.now, batch.number);
+        if let Some(map) = self.controller.poll_committed_map() {
+            assert!(MapDelta::from_maps(&self.map, &map).apply_to(Arc::make_mut(&mut self.map)));
+            assert_eq!(self.map, map);
+        }
+        match batch.outputs.pop()? {
+            Output::Response { response, .. } => Some(response),
+            output => panic!("unexpected output={output:?}"),
+        }
+    }
+}

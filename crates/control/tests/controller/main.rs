@@ -1,0 +1,5 @@
+//! The controller over an in-memory store that commits every batch at once.
+
+mod fixture;
+mod placement;
+mod requests;

@@ -1,0 +1,177 @@
+//! Initial placement, repair and balancing.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use vatwork_control::BootstrapError;
+use vatwork_types::{
+    NodeId, ShardId,
+    cluster_map::{ClusterMap, ShardPlacement},
+    control::ControlRequest,
+};
+
+use crate::fixture::{Fixture, OPERATOR, create_bootstrap};
+
+/// For each node, the kernel shards for which `is_counted` holds.
+fn count_shards(map: &ClusterMap, is_counted: fn(&ShardPlacement, NodeId) -> bool) -> Vec<usize> {
+    let count_node_shards =
+        |&node| map.shards.values().skip(1).filter(|placement| is_counted(placement, node)).count();
+    map.nodes.keys().map(count_node_shards).collect()
+}
+
+fn count_replicas(map: &ClusterMap) -> Vec<usize> {
+    count_shards(map, |placement, node| placement.replicas.contains(&node))
+}
+
+fn count_leaders(map: &ClusterMap) -> Vec<usize> {
+    count_shards(map, |placement, node| placement.preferred_leader == node)
+}
+
+fn assert_domain_count(map: &ClusterMap, expected: usize) {
+    for placement in map.shards.values() {
+        let domains: BTreeSet<_> =
+            placement.replicas.iter().map(|node| &map.nodes[node].failure_domain).collect();
+        assert_eq!((placement.replicas.len(), domains.len()), (3, expected), "{placement:?}");
+        assert!(placement.replicas.contains(&placement.preferred_leader));
+    }
+}
+
+#[test]
+fn the_initial_placement_is_even_and_has_narrow_copysets() {
+    for node_count in (3..=20).chain([80, 1000]) {
+        let map = create_bootstrap(0..node_count, 2 * node_count).create_initial_map();
+        assert_eq!(count_replicas(&map), vec![6; node_count as usize]);
+        assert_eq!(count_leaders(&map), vec![2; node_count as usize]);
+        let count_peers = |&node| {
+            map.iter_node_shards(node)
+                .flat_map(|shard| &map.shards[&shard].replicas)
+                .collect::<BTreeSet<_>>()
+                .len()
+                - 1
+        };
+        let wide_counts: Vec<_> =
+            map.nodes.keys().map(count_peers).filter(|&count| count > 2).collect();
+        assert!(wide_counts.len() <= 5 && wide_counts.iter().all(|&count| count <= 4));
+    }
+}
+
+#[test]
+fn shards_span_as_many_failure_domains_as_exist() {
+    for (domains, expected) in [
+        ([0, 0, 0, 0, 0, 0], 1),
+        ([0, 0, 0, 0, 0, 1], 2),
+        ([0, 0, 1, 1, 2, 2], 3),
+        ([0, 0, 0, 0, 1, 2], 3),
+    ] {
+        let bootstrap = create_bootstrap(domains, 12);
+        assert_domain_count(&bootstrap.create_initial_map(), expected);
+        assert_domain_count(&Fixture::new(bootstrap).map, expected);
+    }
+}
+
+#[test]
+fn more_replicas_than_founders_are_refused() {
+    let expected = BootstrapError::InvalidReplicaCount { replica_count: 3, maximum: 1 };
+    assert_eq!(create_bootstrap([0], 1).validate(), Err(expected));
+}
+
+#[test]
+fn replicas_spread_to_failure_domains_that_join() {
+    let mut fixture = Fixture::new(create_bootstrap([0; 3], 3));
+    fixture.send_report(NodeId(4), |_| {});
+    fixture.send_report(NodeId(5), |_| {});
+    fixture.complete_moves();
+    assert_domain_count(&fixture.map, 3);
+}
+
+#[test]
+fn a_doubled_cluster_is_balanced_with_bounded_concurrent_moves() {
+    let mut fixture = Fixture::new(create_bootstrap(1..=12, 48));
+    (13..=24).for_each(|node| fixture.send_report(NodeId(node), |_| {}));
+    let move_counts = fixture.complete_moves();
+    assert_eq!(move_counts.iter().max(), Some(&8));
+    assert_eq!(move_counts.iter().sum::<usize>(), 72, "no replica moves needlessly");
+    assert_eq!(count_replicas(&fixture.map), [6; 24]);
+    assert!(count_leaders(&fixture.map).iter().all(|count| (1..=3).contains(count)));
+}
+
+#[test]
+fn replicas_move_only_after_the_replacement_timeout() {
+    let mut fixture = Fixture::new(create_bootstrap(1..=6, 6));
+    let initial_shards = fixture.map.shards.clone();
+    for _ in 0..2 {
+        fixture.report_unreachable(NodeId(2), false);
+        fixture.run_for(Duration::from_secs(15));
+        assert_eq!(fixture.map.down_nodes, [NodeId(2)].into());
+        fixture.send_report(NodeId(2), |_| {});
+        fixture.run_for(Duration::from_secs(1));
+        assert_eq!(fixture.map.shards, initial_shards);
+    }
+    fixture.report_unreachable(NodeId(2), false);
+    fixture.run_for(Duration::from_secs(5));
+    fixture.replace_leader();
+    fixture.run_for(Duration::from_secs(21));
+    fixture.complete_moves();
+    assert_eq!(fixture.map.iter_node_shards(NodeId(2)).count(), 0);
+    assert_domain_count(&fixture.map, 3);
+}
+
+#[test]
+fn a_node_that_the_control_leader_reaches_is_not_down() {
+    let mut fixture = Fixture::new(create_bootstrap(1..=6, 6));
+    fixture.report_unreachable(NodeId(2), true);
+    fixture.run_for(Duration::from_secs(60));
+    assert!(fixture.map.down_nodes.is_empty());
+}
+
+#[test]
+fn a_shard_without_a_quorum_keeps_its_placement() {
+    let mut fixture = Fixture::new(create_bootstrap(1..=6, 6));
+    let initial_shards = fixture.map.shards.clone();
+    fixture.report_unreachable(NodeId(5), false);
+    fixture.report_unreachable(NodeId(6), false);
+    fixture.run_for(Duration::from_secs(60));
+    assert_eq!(fixture.map.shards, initial_shards);
+}
+
+#[test]
+fn a_move_to_a_node_that_dies_is_redirected() {
+    let mut fixture = Fixture::new(create_bootstrap(1..=3, 6));
+    fixture.send_report(NodeId(4), |_| {});
+    fixture.run_for(Duration::from_secs(1));
+    assert_eq!(fixture.map.iter_node_shards(NodeId(4)).count(), 2);
+    fixture.report_unreachable(NodeId(4), false);
+    fixture.run_for(Duration::from_secs(30));
+    assert_eq!(count_replicas(&fixture.map), [6, 6, 6, 0]);
+}
+
+#[test]
+fn other_leaders_leave_the_node_of_a_busy_shard() {
+    let mut fixture = Fixture::new(create_bootstrap(1..=3, 6));
+    fixture.send_report(NodeId(1), |report| report.delivery_rates.extend([(ShardId(1), 40_000)]));
+    fixture.run_for(Duration::from_secs(31));
+    assert_eq!(fixture.map.shards[&ShardId(1)].preferred_leader, NodeId(1));
+    assert_eq!(count_leaders(&fixture.map)[0], 1);
+}
+
+#[test]
+fn even_load_that_is_reported_at_different_times_moves_nothing() {
+    let mut fixture = Fixture::new(create_bootstrap(1..=3, 6));
+    let version = fixture.map.version;
+    for node in (1..=3).cycle().take(60) {
+        fixture.send_report(NodeId(node), |report| {
+            report.delivery_rates.extend([node, node + 3].map(|shard| (ShardId(shard), 40_000)))
+        });
+        fixture.run_for(Duration::from_secs(2));
+    }
+    assert_eq!(fixture.map.version, version);
+}
+
+#[test]
+fn dedicated_shards_get_idle_nodes_as_leaders() {
+    let mut fixture = Fixture::new(create_bootstrap(1..=6, 4));
+    for key in ["first", "second"] {
+        let request = ControlRequest::AddShard { key: key.into(), is_dedicated: true };
+        assert_eq!(fixture.execute_request_as(OPERATOR, request), None);
+    }
+    assert_eq!(count_leaders(&fixture.map), [1; 6]);
+}

@@ -1,0 +1,152 @@
+//! Modules, names, tokens and the audit log.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use vatwork_types::{
+    ComponentId, NodeId, TokenId,
+    abi::limits::MAX_MODULE_BYTES,
+    cluster_map::{Grant, TokenRecord},
+    control::{ControlRequest, ControlResponse},
+    hash_module,
+    request::{Principal, Response},
+};
+
+use crate::fixture::{Fixture, OPERATOR, create_bootstrap};
+
+fn create_fixture() -> Fixture {
+    Fixture::new(create_bootstrap(1..=3, 3))
+}
+
+#[track_caller]
+fn assert_refused(response: Response, expected_text: &str) {
+    let Response::Refused(error) = response else { panic!("unexpected response={response:?}") };
+    assert!(error.to_string().contains(expected_text), "error={error}");
+}
+
+#[test]
+fn names_and_modules_survive_a_leader_change() {
+    let mut fixture = create_fixture();
+    let component: ComponentId = "c1.1.1".parse().unwrap();
+    let wasm = Bytes::from_static(b"\0asm");
+    fixture.execute_request(ControlRequest::PutModule { wasm: wasm.clone() });
+    for name in ["a", "ab", "b", "c"] {
+        fixture.execute_request(ControlRequest::BindName { name: name.into(), component });
+    }
+    fixture.replace_leader();
+    let response =
+        fixture.execute_request(ControlRequest::GetModule { module: hash_module(&wasm) });
+    assert_eq!(response, ControlResponse::Module(wasm).into());
+    let response =
+        fixture.execute_request(ControlRequest::ListNames { after: Some("a".into()), limit: 2 });
+    assert_eq!(
+        response,
+        ControlResponse::Names([("ab".into(), component), ("b".into(), component)].into()).into()
+    );
+}
+
+#[test]
+fn a_name_changes_only_through_its_current_component() {
+    let mut fixture = create_fixture();
+    let [first, second]: [ComponentId; 2] = ["c1.1.1", "c1.1.2"].map(|text| text.parse().unwrap());
+    let create_bind = |component| ControlRequest::BindName { name: "hub".into(), component };
+    let create_unbind = |component| ControlRequest::UnbindName { name: "hub".into(), component };
+    assert_eq!(fixture.execute_request(create_bind(first)), Response::Done);
+    fixture.execute_request(create_unbind(second));
+    assert_refused(fixture.execute_request(create_bind(second)), "component=c1.1.1");
+    fixture.execute_request(create_unbind(first));
+    assert_eq!(fixture.execute_request(create_bind(second)), Response::Done);
+}
+
+#[test]
+fn a_client_token_can_only_resolve_names() {
+    let mut fixture = create_fixture();
+    let mut execute_request = |request| {
+        fixture
+            .execute_request_as(Principal { token: TokenId(2), is_operator: false }, request)
+            .unwrap()
+    };
+    assert_refused(
+        execute_request(ControlRequest::ListNames { after: None, limit: 1 }),
+        "permission denied",
+    );
+    assert_refused(
+        execute_request(ControlRequest::ResolveName { name: "hub".into() }),
+        "not found",
+    );
+}
+
+#[test]
+fn an_operator_token_always_remains_and_a_revoked_token_never_returns() {
+    let mut fixture = create_fixture();
+    assert_refused(
+        fixture.execute_request(ControlRequest::RevokeToken { token: OPERATOR.token }),
+        "last operator token",
+    );
+    let token = TokenId(2);
+    let record =
+        TokenRecord { label: "second".into(), secret_hash: [2; 32], grant: Grant::Operator };
+    let put_request = ControlRequest::PutToken { token, record };
+    assert_eq!(fixture.execute_request(put_request.clone()), Response::Done);
+    assert_eq!(fixture.execute_request(ControlRequest::RevokeToken { token }), Response::Done);
+    fixture.replace_leader();
+    assert_refused(fixture.execute_request(put_request), "has been revoked");
+}
+
+#[test]
+fn a_repeated_request_is_audited_once() {
+    let mut fixture = create_fixture();
+    for _ in 0..2 {
+        fixture.execute_request(ControlRequest::RecordAction {
+            key: "k".into(),
+            action: "upgrade hub".into(),
+        });
+        fixture.execute_request_as(
+            OPERATOR,
+            ControlRequest::AddShard { key: "k".into(), is_dedicated: false },
+        );
+        fixture.replace_leader();
+    }
+    let Response::Control(response) =
+        fixture.execute_request(ControlRequest::ListAuditRecords { after: None, limit: 10 })
+    else {
+        panic!("expected a control response")
+    };
+    let ControlResponse::AuditRecords(records) = *response else {
+        panic!("expected audit records")
+    };
+    let rows: Vec<_> = records
+        .iter()
+        .map(|record| (record.sequence, &*record.token_label, &*record.action))
+        .collect();
+    assert_eq!(
+        rows,
+        [(1, "root", "upgrade hub"), (2, "root", "add shard=4 key=\"k\" is_dedicated=false")]
+    );
+}
+
+#[test]
+fn invalid_requests_name_their_cause() {
+    let mut fixture = create_fixture();
+    for (request, expected_text) in [
+        (ControlRequest::PutModule { wasm: vec![0; MAX_MODULE_BYTES + 1].into() }, "size=8388609"),
+        (ControlRequest::ResolveName { name: "n".repeat(129) }, "name has length=129"),
+        (ControlRequest::RemoveNode { node: NodeId(9) }, "node=9 is not in the cluster"),
+        (ControlRequest::RemoveNode { node: NodeId(1) }, "drain it first"),
+        (ControlRequest::SetDraining { node: NodeId(1), is_draining: true }, "add a node first"),
+    ] {
+        assert_refused(fixture.execute_request(request), expected_text);
+    }
+}
+
+#[test]
+fn module_downloads_are_rate_limited() {
+    let mut fixture = create_fixture();
+    let wasm = Bytes::from(vec![0; MAX_MODULE_BYTES]);
+    let request = ControlRequest::GetModule { module: hash_module(&wasm) };
+    fixture.execute_request(ControlRequest::PutModule { wasm });
+    assert!(matches!(fixture.execute_request(request.clone()), Response::Control(_)));
+    assert_refused(fixture.execute_request(request.clone()), "overloaded");
+    fixture.run_for(Duration::from_millis(200));
+    assert!(matches!(fixture.execute_request(request), Response::Control(_)));
+}
