@@ -1,0 +1,75 @@
+//! What a host is created from.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use vatwork_control::{BootstrapConfig, BootstrapError, ControlConfig};
+use vatwork_kernel::KernelConfig;
+use vatwork_replication::ReplicationConfig;
+use vatwork_storage::{LogStore, StateStore};
+use vatwork_types::{NodeId, ShardId, cluster_map::NodeDescriptor};
+
+#[derive(Clone)]
+pub struct HostConfig {
+    pub node: NodeId,
+    pub descriptor: NodeDescriptor,
+    /// Random, and different at each process start. It also seeds every random choice.
+    pub boot_id: u64,
+    /// A node that is not among the founders joins the cluster through them or through `seeds`.
+    pub bootstrap: BootstrapConfig,
+    /// Peer addresses of nodes other than the founders, for a node with an empty disk.
+    pub seeds: BTreeMap<NodeId, String>,
+    /// Set once the node has discarded a damaged store. It then founds none of the initial groups,
+    /// which would otherwise restart empty if all of their founders lost their stores together.
+    pub has_lost_store: bool,
+    /// Worker 0 is part of the host. If there are others, they share the kernel shards.
+    pub worker_count: usize,
+    /// While a group has this many uncommitted entries, new work accumulates into a larger one.
+    /// See `journal/adaptive-batching.md`.
+    pub pipeline_depth: usize,
+    pub kernel: KernelConfig,
+    pub replication: ReplicationConfig,
+    pub control: ControlConfig,
+}
+
+impl HostConfig {
+    pub fn new(
+        node: NodeId,
+        descriptor: NodeDescriptor,
+        boot_id: u64,
+        bootstrap: BootstrapConfig,
+    ) -> Self {
+        Self {
+            node,
+            descriptor,
+            boot_id,
+            bootstrap,
+            seeds: BTreeMap::new(),
+            has_lost_store: false,
+            worker_count: 1,
+            pipeline_depth: 2,
+            kernel: KernelConfig::default(),
+            replication: ReplicationConfig::default(),
+            control: ControlConfig::default(),
+        }
+    }
+}
+
+#[derive(Clone)]
+pub struct Stores {
+    pub log: Arc<dyn LogStore>,
+    pub state: Arc<dyn StateStore>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    #[error("invalid bootstrap configuration: {0}")]
+    InvalidBootstrap(#[from] BootstrapError),
+    #[error("the disk belongs to node={stored}, but this is node={configured}")]
+    WrongNode { stored: NodeId, configured: NodeId },
+    #[error("the stored cluster map has the unsupported format version={0}")]
+    UnsupportedMapVersion(u8),
+    #[error("the stored cluster map is malformed: {0}")]
+    MalformedMap(#[from] postcard::Error),
+    #[error("cannot open the replica of shard={shard}: {source}")]
+    DamagedReplica { shard: ShardId, source: vatwork_replication::OpenError },
+}

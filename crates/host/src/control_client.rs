@@ -1,0 +1,122 @@
+//! The host's own requests to the control group, which it repeats until they are answered.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use bytes::Bytes;
+use vatwork_types::{
+    MonotonicTime, NodeId, ShardId, TokenId,
+    abi::ModuleHash,
+    control::{ControlRequest, ControlResponse},
+    request::{Principal, ReplyAddress, Request, RequestBody, RequestError, Response},
+};
+
+/// The connection ID in the reply address of these requests. No client connection has it.
+pub const HOST_CONNECTION_ID: u64 = u64::MAX;
+const HOST_PRINCIPAL: Principal = Principal { token: TokenId(0), is_operator: true };
+/// A fallback: a loss normally causes a route reset.
+const RESEND_TIMEOUT: Duration = Duration::from_secs(5);
+
+struct PendingRequest {
+    request: ControlRequest,
+    principal: Principal,
+    /// The shard whose kernel waits for the response.
+    shard: Option<ShardId>,
+    send_time: MonotonicTime,
+}
+
+/// The registry's answer for one kernel.
+pub struct FetchedModule {
+    pub shard: ShardId,
+    pub module: ModuleHash,
+    pub wasm: Option<Bytes>,
+}
+
+pub struct ControlClient {
+    node: NodeId,
+    last_request_id: u64,
+    requests: BTreeMap<u64, PendingRequest>,
+}
+
+impl ControlClient {
+    /// Request IDs depend on `boot_id`, so a response to an earlier process matches no request.
+    pub fn new(node: NodeId, boot_id: u64) -> Self {
+        Self { node, last_request_id: boot_id.rotate_left(32), requests: BTreeMap::new() }
+    }
+
+    pub fn fetch_module(&mut self, shard: ShardId, module: ModuleHash) {
+        self.add_request(ControlRequest::GetModule { module }, HOST_PRINCIPAL, Some(shard));
+    }
+
+    pub fn cancel_fetches(&mut self, shard: ShardId) {
+        self.requests.retain(|_, pending| pending.shard != Some(shard));
+    }
+
+    pub fn record_action(&mut self, principal: Principal, action: String) {
+        let request = ControlRequest::RecordAction { key: action.clone(), action };
+        if self.requests.values().all(|pending| pending.request != request) {
+            self.add_request(request, principal, None);
+        }
+    }
+
+    fn add_request(
+        &mut self,
+        request: ControlRequest,
+        principal: Principal,
+        shard: Option<ShardId>,
+    ) {
+        self.last_request_id = self.last_request_id.wrapping_add(1);
+        let pending =
+            PendingRequest { request, principal, shard, send_time: MonotonicTime::default() };
+        self.requests.insert(self.last_request_id, pending);
+    }
+
+    pub fn handle_route_reset(&mut self, now: MonotonicTime) {
+        self.requests.values_mut().for_each(|pending| pending.send_time = now);
+    }
+
+    pub fn handle_response(
+        &mut self,
+        now: MonotonicTime,
+        request_id: u64,
+        response: Response,
+    ) -> Option<FetchedModule> {
+        if let Response::Refused(RequestError::Overloaded { retry_after_ms }) = response {
+            self.requests.get_mut(&request_id)?.send_time =
+                now + Duration::from_millis(retry_after_ms.into());
+            return None;
+        }
+        let pending = self.requests.remove(&request_id)?;
+        let ControlRequest::GetModule { module } = pending.request else { return None };
+        let wasm = if let Response::Control(response) = response
+            && let ControlResponse::Module(wasm) = *response
+        {
+            Some(wasm)
+        } else {
+            None
+        };
+        Some(FetchedModule { shard: pending.shard?, module, wasm })
+    }
+
+    pub fn get_next_deadline(&self) -> Option<MonotonicTime> {
+        self.requests.values().map(|pending| pending.send_time).min()
+    }
+
+    pub fn take_due_requests(&mut self, now: MonotonicTime) -> Vec<Request> {
+        let mut requests = Vec::new();
+        for (&request_id, pending) in &mut self.requests {
+            if pending.send_time <= now {
+                pending.send_time = now + RESEND_TIMEOUT;
+                requests.push(Request {
+                    reply_to: ReplyAddress {
+                        node: self.node,
+                        connection_id: HOST_CONNECTION_ID,
+                        request_id,
+                    },
+                    principal: pending.principal,
+                    body: RequestBody::Control(pending.request.clone()),
+                });
+            }
+        }
+        requests
+    }
+}

@@ -1,0 +1,200 @@
+//! Keeps the node and the cluster map in agreement: receives the map and acts on it, joins the
+//! cluster, and reports to the controller whatever the map does not reflect.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use vatwork_control::{INITIAL_MAP_VERSION, NodeReport};
+use vatwork_types::{
+    NodeId, Now, ShardId,
+    cluster_map::{ClusterMap, NodeDescriptor},
+    status::ReplicaRole,
+};
+
+use super::Host;
+use crate::{
+    count_ticks,
+    delivery_rates::SAMPLE_TICK_COUNT,
+    map_cache::MapCache,
+    wire::{LeaderInput, PeerMessage},
+    worker::Command,
+};
+
+/// The period of probes to gossip neighbours, and of storing a changed map.
+const GOSSIP_TICK_COUNT: u32 = count_ticks(Duration::from_secs(2));
+const REPORT_TICK_COUNT: u32 = 3;
+const MAP_REQUEST_TIMEOUT: Duration = Duration::from_millis(300);
+
+impl Host {
+    /// The address to which packets for `peer` go. Without one, the driver drops them.
+    pub fn get_peer_address(&self, peer: NodeId) -> Option<&str> {
+        let map = self.map_cache.get_map();
+        let descriptor = map.nodes.get(&peer).or_else(|| self.config.bootstrap.nodes.get(&peer));
+        let address = descriptor.map(|descriptor| &descriptor.peer_address);
+        address
+            .or_else(|| self.config.seeds.get(&peer))
+            .or_else(|| self.removed_node_addresses.get(&peer))
+            .map(String::as_str)
+    }
+
+    pub(super) fn start_membership(&mut self, now: Now) {
+        let is_only_node =
+            self.map_cache.get_map().nodes.len() == 1 && self.config.seeds.is_empty();
+        if self.map_cache.has_stored_map() || is_only_node {
+            self.apply_map(now);
+        }
+        self.update_neighbours();
+    }
+
+    /// Every packet carries the sender's map version.
+    pub(super) fn handle_peer_map_version(&mut self, now: Now, from: NodeId, peer_version: u64) {
+        let version = self.map_cache.get_map().version;
+        if peer_version > version && now.monotonic >= self.map_request_deadline {
+            self.map_request_deadline = now.monotonic + MAP_REQUEST_TIMEOUT;
+            self.peers.send_message(from, &PeerMessage::MapRequest { version });
+        } else if version == INITIAL_MAP_VERSION
+            && peer_version == version
+            && !self.map_cache.has_stored_map()
+        {
+            self.apply_map(now);
+        }
+    }
+
+    /// `update_cache` returns the previous map if it changed.
+    pub(super) fn update_map(
+        &mut self,
+        now: Now,
+        update_cache: impl FnOnce(&mut MapCache) -> Option<Arc<ClusterMap>>,
+    ) {
+        let Some(previous_map) = update_cache(&mut self.map_cache) else { return };
+        self.map_request_deadline = now.monotonic;
+        let map = self.map_cache.get_map();
+        // Requests for a shard that this node did not know have been dropped.
+        for shard in map.shards.keys().filter(|shard| !previous_map.shards.contains_key(shard)) {
+            self.routes.reset_route(*shard);
+        }
+        for &node in map.removed_nodes.difference(&previous_map.removed_nodes) {
+            let address =
+                previous_map.nodes.get(&node).map(|descriptor| descriptor.peer_address.clone());
+            self.removed_node_addresses.extend(address.map(|address| (node, address)));
+        }
+        self.apply_map(now);
+        self.update_neighbours();
+    }
+
+    fn apply_map(&mut self, now: Now) {
+        if !self.map_cache.has_stored_map() {
+            self.map_cache.store_map();
+        }
+        let map = self.map_cache.get_map();
+        self.outputs.cluster_map = Some(map.clone());
+        self.workers.set_map(now, map);
+        for (&shard, placement) in &map.shards {
+            let may_found =
+                !(self.config.has_lost_store && self.config.bootstrap.is_initial_shard(shard));
+            if may_found && placement.founders.contains(&self.config.node) {
+                self.workers.send_command(now, shard, Command::BootstrapGroup(shard));
+            }
+        }
+    }
+
+    /// Recomputes the peers that follow from the map, and tells the neighbours its version.
+    fn update_neighbours(&mut self) {
+        self.gossip_neighbours = self.map_cache.list_gossip_neighbours();
+        self.gossip_neighbours.iter().for_each(|&node| self.peers.send_heartbeat(node));
+        self.update_monitored_peers();
+    }
+
+    pub(super) fn update_monitored_peers(&mut self) {
+        let map = self.map_cache.get_map();
+        let placements = map.iter_node_shards(self.config.node).map(|shard| &map.shards[&shard]);
+        let mut nodes: BTreeSet<_> =
+            placements.flat_map(|placement| placement.iter_nodes()).collect();
+        nodes.extend(self.workers.get_summary().monitored_peers);
+        nodes.remove(&self.config.node);
+        self.peers.set_monitored_peers(&nodes);
+    }
+
+    pub(super) fn handle_membership_tick(&mut self, now: Now) {
+        self.send_join();
+        if self.tick_count.is_multiple_of(GOSSIP_TICK_COUNT) {
+            self.gossip_neighbours.iter().for_each(|&node| self.peers.expect_reply(node));
+            if self.map_cache.has_stored_map() {
+                self.map_cache.store_map();
+            }
+        }
+        if self.tick_count.is_multiple_of(SAMPLE_TICK_COUNT) {
+            let rates =
+                self.rate_meter.sample_rates(now.monotonic, &self.workers.get_summary().replicas);
+            self.send_report(now, rates);
+        } else {
+            self.is_report_due |= self.tick_count.is_multiple_of(REPORT_TICK_COUNT);
+        }
+    }
+
+    /// Until the node has a map that lists its addresses, contacts another known node at each tick.
+    fn send_join(&mut self) {
+        let (config, map) = (&self.config, self.map_cache.get_map());
+        let is_listed = self.map_cache.has_stored_map()
+            && map.nodes.get(&config.node) == Some(&config.descriptor);
+        if is_listed || map.removed_nodes.contains(&config.node) {
+            return;
+        }
+        let known_nodes =
+            config.seeds.keys().chain(map.nodes.keys()).chain(config.bootstrap.nodes.keys());
+        let seeds: Vec<_> = known_nodes.filter(|&&node| node != config.node).collect();
+        let index = (config.node.0 as usize + self.tick_count as usize).checked_rem(seeds.len());
+        if let Some(index) = index {
+            self.peers.send_message(*seeds[index], &PeerMessage::Join(config.descriptor.clone()));
+        }
+    }
+
+    pub(super) fn handle_join(&mut self, now: Now, from: NodeId, descriptor: NodeDescriptor) {
+        self.peers.send_heartbeat(from);
+        if self.map_cache.get_map().nodes.get(&from) != Some(&descriptor) {
+            let report = Box::new(NodeReport::new(from, descriptor));
+            self.route_input(now, ShardId::CONTROL, LeaderInput::Report(report));
+        }
+    }
+
+    /// Sends nothing if the map agrees with every observation and `delivery_rates` is empty.
+    pub(super) fn send_report(&mut self, now: Now, delivery_rates: BTreeMap<ShardId, u32>) {
+        let (node, map) = (self.config.node, self.map_cache.get_map());
+        if !self.map_cache.has_stored_map() || !map.nodes.contains_key(&node) {
+            return;
+        }
+        let observed_peers =
+            self.peers.iter_monitored_peers().chain(self.gossip_neighbours.iter().copied());
+        let unreachable_peers: BTreeSet<_> = observed_peers
+            .filter(|peer| {
+                self.peers.is_down(*peer)
+                    && map.nodes.contains_key(peer)
+                    && !map.down_nodes.contains(peer)
+            })
+            .collect();
+        let is_changing = |shard| {
+            map.shards.get(&shard).is_some_and(|placement| {
+                placement.is_forming() || placement.is_moving() || !map.has_quorum(placement)
+            })
+        };
+        let replicas = self.workers.get_summary().replicas.into_iter();
+        let memberships: BTreeMap<_, _> = replicas
+            .filter(|replica| replica.role == ReplicaRole::Leader && is_changing(replica.shard))
+            .map(|replica| (replica.shard, replica.voters))
+            .collect();
+        if unreachable_peers.is_empty()
+            && memberships.is_empty()
+            && delivery_rates.is_empty()
+            && !map.down_nodes.contains(&node)
+        {
+            return;
+        }
+        let descriptor = self.config.descriptor.clone();
+        let report =
+            NodeReport { node, descriptor, unreachable_peers, memberships, delivery_rates };
+        self.route_input(now, ShardId::CONTROL, LeaderInput::Report(Box::new(report)));
+    }
+}

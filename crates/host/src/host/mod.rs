@@ -1,0 +1,308 @@
+//! The part of a node that faces peers and clients, and the turn that drives everything else.
+
+mod membership;
+mod routing;
+mod status;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+    rc::Rc,
+    sync::Arc,
+};
+
+use bytes::Bytes;
+use vatwork_replication::Replicator;
+use vatwork_types::{
+    MonotonicTime, NodeId, Now, ShardId,
+    cluster_map::ClusterMap,
+    engine::Engine,
+    request::{ReplyAddress, Response},
+    status::NodeCounters,
+};
+
+use crate::{
+    HostConfig, PacketError, StartError, Stores, TICK_INTERVAL,
+    control_client::ControlClient,
+    delivery_rates::RateMeter,
+    map_cache::MapCache,
+    peers::{Liveness, PeerEvent, Peers},
+    routes::Routes,
+    wire::{HEADER_BYTES, PeerMessage, decode_packet},
+    worker::{Command, Event, Worker, WorkerInput, WorkerOutput},
+    worker_pool::WorkerPool,
+};
+
+/// What the driver must do after a turn, in the order of the fields.
+#[derive(Default)]
+pub struct Outputs {
+    /// Present once the node has a map that it may act on, and after each change.
+    pub cluster_map: Option<Arc<ClusterMap>>,
+    /// Packets may be lost. Reordering is safe, but counts as loss.
+    pub packets: Vec<(NodeId, Bytes)>,
+    pub responses: Vec<(ReplyAddress, Response)>,
+    /// Clients must resend their unanswered requests for each shard, whose leader is given.
+    pub route_resets: Vec<(ShardId, Option<NodeId>)>,
+    /// Peers whose connections can be closed.
+    pub idle_peers: Vec<NodeId>,
+    /// For each worker thread, by index. They must arrive, and in order.
+    pub worker_inputs: Vec<(usize, Vec<WorkerInput>)>,
+}
+
+pub struct Host {
+    config: HostConfig,
+    workers: WorkerPool,
+    peers: Peers,
+    routes: Routes,
+    map_cache: MapCache,
+    control_client: ControlClient,
+    rate_meter: RateMeter,
+    /// The leader and term of each local replica that knows a leader.
+    replica_leaders: BTreeMap<ShardId, (NodeId, u64)>,
+    /// For each node whose latest request came through a relay, that relay.
+    response_relays: BTreeMap<NodeId, NodeId>,
+    /// Peers whose inputs for a shard were dropped in this turn.
+    misrouted_inputs: BTreeSet<(NodeId, ShardId)>,
+    gossip_neighbours: BTreeSet<NodeId>,
+    /// Lets a removed node that is still running learn of its removal.
+    removed_node_addresses: BTreeMap<NodeId, String>,
+    /// No other map is requested before this time, unless the requested one arrives.
+    map_request_deadline: MonotonicTime,
+    is_report_due: bool,
+    shutdown: Option<status::Shutdown>,
+    start_time: MonotonicTime,
+    next_tick_time: MonotonicTime,
+    tick_count: u32,
+    counters: NodeCounters,
+    outputs: Outputs,
+}
+
+impl Host {
+    pub fn new(
+        config: HostConfig,
+        stores: Stores,
+        engine: Rc<dyn Engine>,
+        now: Now,
+    ) -> Result<Self, StartError> {
+        config.bootstrap.validate()?;
+        let map_cache = MapCache::open(&config, stores.log.clone())?;
+        let stored_shards = check_stored_replicas(&config, &stores, now)?;
+        let worker = Worker::new(&config, stores, engine);
+        let mut host = Self {
+            workers: WorkerPool::new(
+                config.node,
+                worker,
+                config.worker_count,
+                map_cache.get_map().clone(),
+            ),
+            peers: Peers::default(),
+            routes: Routes::default(),
+            map_cache,
+            control_client: ControlClient::new(config.node, config.boot_id),
+            rate_meter: RateMeter::default(),
+            replica_leaders: BTreeMap::new(),
+            response_relays: BTreeMap::new(),
+            misrouted_inputs: BTreeSet::new(),
+            gossip_neighbours: BTreeSet::new(),
+            removed_node_addresses: BTreeMap::new(),
+            map_request_deadline: now.monotonic,
+            is_report_due: false,
+            shutdown: None,
+            start_time: now.monotonic,
+            next_tick_time: now.monotonic,
+            tick_count: 0,
+            counters: NodeCounters::default(),
+            outputs: Outputs::default(),
+            config,
+        };
+        for shard in stored_shards {
+            host.workers.send_command(now, shard, Command::OpenReplica(shard));
+        }
+        host.start_membership(now);
+        Ok(host)
+    }
+
+    /// An `Err` has no effect on the host. The driver should close the connection.
+    pub fn handle_packet(
+        &mut self,
+        now: Now,
+        from: NodeId,
+        packet: Bytes,
+    ) -> Result<(), PacketError> {
+        if from == self.config.node {
+            return Err(PacketError::DuplicateNode(from));
+        }
+        let (header, messages) = decode_packet(&packet)?;
+        self.counters.received_packet_count += 1;
+        self.counters.received_bytes += packet.len() as u64;
+        self.peers.handle_header(from, &header);
+        self.handle_peer_events(now);
+        for message in messages {
+            self.handle_peer_message(now, from, message);
+        }
+        self.handle_peer_map_version(now, from, header.map_version);
+        Ok(())
+    }
+
+    /// Nothing listens at the address of `peer`, so it is down without any timeout.
+    pub fn handle_connection_refused(&mut self, now: Now, peer: NodeId) {
+        self.peers.expire_timeout(peer);
+        self.handle_peer_events(now);
+    }
+
+    pub fn handle_worker_outputs(&mut self, now: Now, outputs: Vec<WorkerOutput>) {
+        for WorkerOutput(event) in outputs {
+            self.handle_worker_event(now, event);
+        }
+    }
+
+    /// Does a few milliseconds of work at most. Call this after passing in all the inputs that are
+    /// ready, when the log's durable sequence has advanced, and at the deadline.
+    pub fn run_turn(&mut self, now: Now) -> Outputs {
+        if now.monotonic >= self.next_tick_time {
+            self.handle_tick(now);
+        }
+        let outputs = self.workers.run_inline_turn(now);
+        self.handle_worker_outputs(now, outputs);
+        self.send_route_resets(now);
+        if mem::take(&mut self.is_report_due) {
+            self.send_report(now, BTreeMap::new());
+        }
+        self.send_control_requests(now);
+        self.send_routing_messages();
+        self.update_shutdown(now);
+
+        let map_version = self.map_cache.get_map().version;
+        self.outputs.packets =
+            self.peers.take_packets(now.monotonic, self.config.boot_id, map_version);
+        self.outputs.worker_inputs = self.workers.take_thread_inputs();
+        self.counters.turn_count += 1;
+        for (_, packet) in &self.outputs.packets {
+            self.counters.sent_packet_count += 1;
+            self.counters.sent_heartbeat_count += u64::from(packet.len() == HEADER_BYTES);
+            self.counters.sent_bytes += packet.len() as u64;
+        }
+        mem::take(&mut self.outputs)
+    }
+
+    /// When the next turn is due, if no input arrives. A time in the past means at once.
+    pub fn get_next_deadline(&self) -> MonotonicTime {
+        let deadlines = [self.workers.get_next_deadline(), self.control_client.get_next_deadline()];
+        deadlines.into_iter().flatten().fold(self.next_tick_time, Ord::min)
+    }
+
+    fn handle_tick(&mut self, now: Now) {
+        self.next_tick_time = now.monotonic + TICK_INTERVAL;
+        self.routes.handle_tick(&mut self.peers);
+        self.peers.handle_tick(now.monotonic);
+        self.handle_peer_events(now);
+        self.workers.broadcast_command(now, || Command::Tick);
+        self.handle_membership_tick(now);
+        self.tick_count = self.tick_count.wrapping_add(1);
+    }
+
+    fn handle_peer_message(&mut self, now: Now, from: NodeId, message: PeerMessage) {
+        match message {
+            PeerMessage::Replication(message) => {
+                let shard = message.get_shard();
+                if !self.workers.is_overloaded(shard) {
+                    self.workers.send_command(now, shard, Command::Replicate { from, message });
+                }
+            }
+            PeerMessage::Input { shard, input, may_relay } => {
+                self.handle_peer_input(now, from, shard, input, may_relay)
+            }
+            PeerMessage::Response { reply_to, response } if reply_to.node == self.config.node => {
+                self.send_response(now, reply_to, response);
+            }
+            PeerMessage::Response { reply_to, .. } => {
+                self.peers.send_message(reply_to.node, &message)
+            }
+            PeerMessage::LeaderQuery { shard } => self.answer_leader_query(from, shard),
+            PeerMessage::Leader { shard, leader, term } => {
+                self.handle_leader_answer(from, shard, leader, term)
+            }
+            PeerMessage::NotLeader { shard } => self.routes.handle_not_leader(shard, from),
+            PeerMessage::PacketsLost => self.routes.reset_peer_routes(from),
+            PeerMessage::MapRequest { version } => {
+                if let Some(update) = self.map_cache.create_update(version) {
+                    self.peers.send_message(from, &update);
+                }
+            }
+            PeerMessage::MapDeltas(deltas) => {
+                self.update_map(now, |cache| cache.apply_deltas(deltas))
+            }
+            PeerMessage::Map(map) => self.update_map(now, |cache| cache.replace_map(map)),
+            PeerMessage::Join(descriptor) => self.handle_join(now, from, descriptor),
+            PeerMessage::NodeRequest(request) => self.dispatch_request(now, request),
+        }
+    }
+
+    fn handle_peer_events(&mut self, now: Now) {
+        while let Some((peer, event)) = self.peers.poll_event() {
+            match event {
+                PeerEvent::LivenessChanged(liveness) => {
+                    tracing::debug!(%peer, ?liveness, "peer liveness changed");
+                    let boot_id = match liveness {
+                        Liveness::Up { boot_id } => Some(boot_id),
+                        Liveness::Down | Liveness::Unknown => None,
+                    };
+                    if boot_id.is_none() {
+                        self.routes.invalidate_peer_routes(peer);
+                    }
+                    self.workers.broadcast_command(now, || Command::SetLiveness { peer, boot_id });
+                }
+                PeerEvent::Restarted => self.routes.invalidate_peer_routes(peer),
+                PeerEvent::PacketsLost => self.routes.reset_peer_routes(peer),
+                PeerEvent::BecameIdle => self.outputs.idle_peers.push(peer),
+            }
+        }
+    }
+
+    fn handle_worker_event(&mut self, now: Now, event: Event) {
+        match event {
+            Event::Replicate { to, message } => {
+                self.peers.send_message(to, &PeerMessage::Replication(message))
+            }
+            Event::Released { shard, outputs } => {
+                outputs.into_iter().for_each(|output| self.send_output(now, shard, output));
+            }
+            Event::MapCommitted(map) => self.update_map(now, |cache| cache.replace_map(map)),
+            Event::LeaderReady { shard, term } => self.handle_leader_ready(shard, term),
+            Event::LeadershipLost { shard } => self.handle_leadership_lost(shard),
+            Event::LeaderChanged { shard, leader, term } => {
+                self.is_report_due |= leader == Some(self.config.node);
+                match leader {
+                    Some(leader) => self.replica_leaders.insert(shard, (leader, term)),
+                    None => self.replica_leaders.remove(&shard),
+                };
+            }
+            Event::Summary { worker_index, summary } => {
+                self.workers.set_summary(worker_index, summary)
+            }
+            Event::MonitoredPeersChanged => self.update_monitored_peers(),
+            Event::ConsumedBytes { worker_index, byte_count } => {
+                self.workers.handle_consumed_bytes(worker_index, byte_count)
+            }
+        }
+    }
+}
+
+/// Returns the shards on disk, after checking that each replica opens. A worker thread could not
+/// report that failure to the caller of [`Host::new`].
+fn check_stored_replicas(
+    config: &HostConfig,
+    stores: &Stores,
+    now: Now,
+) -> Result<Vec<ShardId>, StartError> {
+    let Stores { log, state } = stores.clone();
+    let shards = log.list_shards();
+    let mut replicator =
+        Replicator::new(config.replication.clone(), config.node, config.boot_id, log, state);
+    for &shard in &shards {
+        replicator
+            .open_replica(now.monotonic, shard)
+            .map_err(|source| StartError::DamagedReplica { shard, source })?;
+    }
+    Ok(shards)
+}

@@ -1,0 +1,253 @@
+//! Carries requests and frames to leaders, and responses back.
+
+use std::mem;
+
+use vatwork_types::{
+    NodeId, Now, ShardId,
+    control::{ControlRequest, ControlResponse},
+    request::{ReplyAddress, Request, RequestBody, RequestError, Response},
+    state_machine::Output,
+};
+
+use super::Host;
+use crate::{
+    control_client::HOST_CONNECTION_ID,
+    routes::{ResetScope, Target},
+    wire::{LeaderInput, PeerMessage},
+    worker::{Command, refuse_overload},
+};
+
+impl Host {
+    /// Takes a request from one of this node's client connections.
+    pub fn handle_request(&mut self, now: Now, request: Request) {
+        self.counters.request_count += 1;
+        self.dispatch_request(now, request);
+    }
+
+    pub(super) fn dispatch_request(&mut self, now: Now, request: Request) {
+        let reply_to = request.reply_to;
+        if let Err(error) = self.check_permission(&request) {
+            return self.send_response(now, reply_to, Response::Refused(error));
+        }
+        let map = self.map_cache.get_map();
+        match request.body {
+            RequestBody::Control(ControlRequest::GetClusterMap) => {
+                let response = ControlResponse::ClusterMap(Box::new((**map).clone()));
+                self.send_response(now, reply_to, response.into());
+            }
+            RequestBody::Control(
+                ControlRequest::VouchForDisk { node, boot_id }
+                | ControlRequest::ForceSoleVoter { node, boot_id, .. },
+            ) => {
+                self.handle_recovery_request(now, node, boot_id, request);
+            }
+            RequestBody::Shard(shard, _) if !map.shards.contains_key(&shard) => {
+                self.route_input(
+                    now,
+                    ShardId::CONTROL,
+                    LeaderInput::UnknownShard { reply_to, shard },
+                );
+            }
+            _ => self.route_input(now, request.body.get_shard(), LeaderInput::Request(request)),
+        }
+    }
+
+    /// Both the accepting node and the leader check this, because either map may be the newer.
+    fn check_permission(&self, request: &Request) -> Result<(), RequestError> {
+        let token = request.principal.token;
+        if self.map_cache.get_map().revoked_tokens.contains(&token)
+            && request.reply_to.connection_id != HOST_CONNECTION_ID
+        {
+            return Err(RequestError::PermissionDenied {
+                message: format!("token={token} has been revoked"),
+            });
+        }
+        match &request.body {
+            RequestBody::Control(body) => body.check_permission(request.principal),
+            RequestBody::Shard(..) => Ok(()),
+        }
+    }
+
+    /// Sends an input that originates on this node to the leader of `shard`.
+    pub(super) fn route_input(&mut self, now: Now, shard: ShardId, input: LeaderInput) {
+        let is_client_request = matches!(&input, LeaderInput::Request(request) if request.reply_to.connection_id != HOST_CONNECTION_ID);
+        let target = self.routes.use_route(shard, is_client_request, || {
+            let map = self.map_cache.get_map();
+            let leader = match self.replica_leaders.get(&shard) {
+                Some(&(leader, _)) => leader,
+                None => map.shards.get(&shard)?.preferred_leader,
+            };
+            let is_down = self.peers.is_down(leader) || map.down_nodes.contains(&leader);
+            (leader != self.config.node && !is_down).then_some(leader)
+        });
+        match target {
+            Target::Local => self.deliver_input(now, shard, input),
+            Target::Direct(node) | Target::Relay(node) => {
+                self.counters.forwarded_request_count += u64::from(is_client_request);
+                if !matches!(input, LeaderInput::Frame { expects_reply: false, .. }) {
+                    self.peers.expect_reply(node);
+                }
+                let may_relay = target == Target::Relay(node);
+                self.peers.send_message(node, &PeerMessage::Input { shard, input, may_relay });
+            }
+            Target::Unresolved => {}
+        }
+    }
+
+    fn deliver_input(&mut self, now: Now, shard: ShardId, input: LeaderInput) {
+        if !self.workers.is_overloaded(shard) {
+            self.workers.send_command(now, shard, Command::Deliver { shard, input });
+        } else if let Some(refusal) = refuse_overload(input) {
+            self.send_output(now, shard, refusal);
+        }
+    }
+
+    pub(super) fn handle_peer_input(
+        &mut self,
+        now: Now,
+        from: NodeId,
+        shard: ShardId,
+        input: LeaderInput,
+        may_relay: bool,
+    ) {
+        if let LeaderInput::Request(request) = &input {
+            if request.reply_to.node != from {
+                self.response_relays.insert(request.reply_to.node, from);
+            } else {
+                self.response_relays.remove(&from);
+            }
+            if let Err(error) = self.check_permission(request) {
+                return self.send_response(now, request.reply_to, Response::Refused(error));
+            }
+        }
+        if self.routes.get_target(shard) == Target::Local {
+            self.deliver_input(now, shard, input);
+        } else if may_relay && let Some((leader, _)) = self.find_live_leader(shard) {
+            self.peers.send_message(leader, &PeerMessage::Input { shard, input, may_relay: false });
+        } else {
+            self.misrouted_inputs.insert((from, shard));
+        }
+    }
+
+    pub(super) fn send_output(&mut self, now: Now, source: ShardId, output: Output) {
+        match output {
+            Output::Response { reply_to, response } => self.send_response(now, reply_to, response),
+            Output::Frame { destination, payload, expects_reply } => {
+                self.route_input(
+                    now,
+                    destination,
+                    LeaderInput::Frame { source, payload, expects_reply },
+                );
+            }
+            Output::FetchModule(module) => self.control_client.fetch_module(source, module),
+        }
+    }
+
+    pub(super) fn send_response(&mut self, now: Now, reply_to: ReplyAddress, response: Response) {
+        if reply_to.node != self.config.node {
+            let next_hop =
+                self.response_relays.get(&reply_to.node).copied().unwrap_or(reply_to.node);
+            self.peers.send_message(next_hop, &PeerMessage::Response { reply_to, response });
+        } else if reply_to.connection_id != HOST_CONNECTION_ID {
+            self.outputs.responses.push((reply_to, response));
+        } else if let Some(fetched) =
+            self.control_client.handle_response(now.monotonic, reply_to.request_id, response)
+        {
+            self.workers.send_command(now, fetched.shard, Command::DeliverModule(fetched));
+        }
+    }
+
+    /// The remote leader of a local replica and its term, if that node is up.
+    fn find_live_leader(&self, shard: ShardId) -> Option<(NodeId, u64)> {
+        self.replica_leaders.get(&shard).copied().filter(|&(leader, _)| self.peers.is_up(leader))
+    }
+
+    /// A node that knows no leader stays silent. If it becomes the leader, it announces that.
+    pub(super) fn answer_leader_query(&mut self, from: NodeId, shard: ShardId) {
+        let leadership = match self.routes.get_target(shard) {
+            Target::Local => self.replica_leaders.get(&shard).copied(),
+            _ => self.find_live_leader(shard),
+        };
+        if let Some((leader, term)) = leadership {
+            self.peers.send_message(from, &PeerMessage::Leader { shard, leader, term });
+        }
+    }
+
+    pub(super) fn handle_leader_answer(
+        &mut self,
+        from: NodeId,
+        shard: ShardId,
+        leader: NodeId,
+        term: u64,
+    ) {
+        if leader == self.config.node || !self.peers.is_up(from) {
+            return;
+        }
+        if leader == from {
+            self.routes.resolve_route(shard, Target::Direct(leader), term);
+        } else if self.routes.get_target(shard) == Target::Unresolved {
+            if self.peers.is_down(leader) {
+                self.routes.resolve_route(shard, Target::Relay(from), term);
+            } else {
+                // The leader may be absent from this node's copy of the placement.
+                self.peers.send_message(leader, &PeerMessage::LeaderQuery { shard });
+                self.peers.expect_reply(leader);
+            }
+        }
+    }
+
+    pub(super) fn handle_leader_ready(&mut self, shard: ShardId, term: u64) {
+        tracing::info!(%shard, term, "became the leader");
+        let leader = self.config.node;
+        self.replica_leaders.insert(shard, (leader, term));
+        self.routes.resolve_route(shard, Target::Local, term);
+        self.peers.broadcast_message(&PeerMessage::Leader { shard, leader, term });
+    }
+
+    pub(super) fn handle_leadership_lost(&mut self, shard: ShardId) {
+        tracing::info!(%shard, "lost the leadership");
+        self.routes.handle_leadership_lost(shard);
+        self.control_client.cancel_fetches(shard);
+        self.peers.broadcast_message(&PeerMessage::NotLeader { shard });
+    }
+
+    pub(super) fn send_route_resets(&mut self, now: Now) {
+        for (shard, scope) in self.routes.take_resets() {
+            let leader = match self.routes.get_target(shard) {
+                Target::Local => Some(self.config.node),
+                Target::Direct(node) => Some(node),
+                Target::Relay(_) | Target::Unresolved => None,
+            };
+            self.outputs.route_resets.push((shard, leader));
+            self.counters.route_reset_count += 1;
+            if scope == ResetScope::Clients {
+                continue;
+            }
+            if shard == ShardId::CONTROL {
+                self.control_client.handle_route_reset(now.monotonic);
+                self.is_report_due = true;
+            } else {
+                self.workers.broadcast_command(now, || Command::ResetRoute(shard));
+            }
+        }
+    }
+
+    pub(super) fn send_control_requests(&mut self, now: Now) {
+        for request in self.control_client.take_due_requests(now.monotonic) {
+            self.route_input(now, ShardId::CONTROL, LeaderInput::Request(request));
+        }
+    }
+
+    /// Sends this turn's leader queries and redirects, each of them once.
+    pub(super) fn send_routing_messages(&mut self) {
+        for shard in self.routes.take_queries() {
+            let Some(placement) = self.map_cache.get_map().shards.get(&shard) else { continue };
+            for node in placement.iter_nodes().filter(|&node| node != self.config.node) {
+                self.peers.send_message(node, &PeerMessage::LeaderQuery { shard });
+            }
+        }
+        for (node, shard) in mem::take(&mut self.misrouted_inputs) {
+            self.peers.send_message(node, &PeerMessage::NotLeader { shard });
+        }
+    }
+}

@@ -1,0 +1,153 @@
+//! What an operator asks of one node: its status, a graceful shutdown, and recovery overrides.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use vatwork_types::{
+    MonotonicTime, NodeId, Now, ShardId,
+    control::{ControlRequest, ControlResponse},
+    request::{Request, RequestBody, RequestError, Response},
+    status::{NodeCounters, NodeStatus, ReplicaRole, ReplicaSummary},
+};
+
+use super::Host;
+use crate::{routes::Target, wire::PeerMessage, worker::Command};
+
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(3);
+
+pub struct Shutdown {
+    deadline: MonotonicTime,
+    /// The shards that the node has led since the shutdown began.
+    shards: BTreeSet<ShardId>,
+    is_handed_over: bool,
+}
+
+impl Host {
+    pub fn get_status(&self, now: Now) -> NodeStatus {
+        let summary = self.workers.get_summary();
+        NodeStatus {
+            node: self.config.node,
+            boot_id: self.config.boot_id,
+            uptime_ms: now.monotonic.duration_since(self.start_time).as_millis() as u64,
+            is_ready: self.is_ready_with(&summary.replicas),
+            is_shutting_down: self.shutdown.is_some(),
+            map_version: self.map_cache.get_map().version,
+            replicas: summary.replicas,
+            peers: self.peers.iter_active_peers().collect(),
+            counters: NodeCounters {
+                proposed_entry_count: summary.proposed_entry_count,
+                proposed_bytes: summary.proposed_bytes,
+                ..self.counters.clone()
+            },
+        }
+    }
+
+    /// Whether the node is in the map, and every replica placed on it is a voter that has caught up
+    /// and knows a leader. A rolling restart can then proceed to the next node.
+    pub fn is_ready(&self) -> bool {
+        self.is_ready_with(&self.workers.get_summary().replicas)
+    }
+
+    fn is_ready_with(&self, replicas: &[ReplicaSummary]) -> bool {
+        let (node, map) = (self.config.node, self.map_cache.get_map());
+        let is_serving = |replica: &ReplicaSummary| {
+            matches!(replica.role, ReplicaRole::Leader | ReplicaRole::Follower)
+                && replica.leader.is_some()
+                && replica.waiting_for.is_none()
+        };
+        let mut placed_shards =
+            map.shards.iter().filter(|(_, placement)| placement.replicas.contains(&node));
+        self.shutdown.is_none()
+            && self.map_cache.has_stored_map()
+            && map.nodes.contains_key(&node)
+            && placed_shards.all(|(&shard, _)| {
+                replicas.iter().any(|replica| replica.shard == shard && is_serving(replica))
+            })
+    }
+
+    /// Starts transferring every leadership. The driver runs turns until [`Self::is_handed_over`].
+    pub fn begin_shutdown(&mut self, now: Now) {
+        let deadline = now.monotonic + SHUTDOWN_TIMEOUT;
+        self.shutdown.get_or_insert(Shutdown {
+            deadline,
+            shards: BTreeSet::new(),
+            is_handed_over: false,
+        });
+        self.update_shutdown(now);
+        self.workers.broadcast_command(now, || Command::BeginShutdown);
+    }
+
+    /// Whether clients have been told a new leader for each shard that can have one, or the
+    /// shutdown has timed out.
+    pub fn is_handed_over(&self) -> bool {
+        self.shutdown.as_ref().is_some_and(|shutdown| shutdown.is_handed_over)
+    }
+
+    pub(super) fn update_shutdown(&mut self, now: Now) {
+        let Some(shutdown) = &mut self.shutdown else { return };
+        let local_shards = self.replica_leaders.keys();
+        shutdown
+            .shards
+            .extend(local_shards.filter(|&&shard| self.routes.get_target(shard) == Target::Local));
+        let is_pending = |shard: &ShardId| {
+            let placement = self.map_cache.get_map().shards.get(shard);
+            let has_successor = placement
+                .is_some_and(|placement| placement.iter_nodes().any(|node| self.peers.is_up(node)));
+            has_successor
+                && matches!(self.routes.get_target(*shard), Target::Local | Target::Unresolved)
+        };
+        shutdown.shards.retain(is_pending);
+        shutdown.is_handed_over |= shutdown.shards.is_empty() || now.monotonic >= shutdown.deadline;
+    }
+
+    /// Performs or forwards a request to the process `boot_id` of `node`. Naming the process keeps
+    /// a repeated request from applying to a disk that the operator has not seen.
+    pub(super) fn handle_recovery_request(
+        &mut self,
+        now: Now,
+        node: NodeId,
+        boot_id: u64,
+        request: Request,
+    ) {
+        let response = if node == self.config.node && boot_id == self.config.boot_id {
+            self.override_recovery(now, &request)
+        } else if node == self.config.node {
+            let message = format!("node={node} has restarted since boot_id={boot_id}");
+            Response::Refused(RequestError::Conflict { message })
+        } else if self.map_cache.get_map().nodes.contains_key(&node) {
+            return self.peers.send_message(node, &PeerMessage::NodeRequest(request));
+        } else {
+            let message = format!("node={node} is not in the cluster");
+            Response::Refused(RequestError::NotFound { message })
+        };
+        self.send_response(now, request.reply_to, response);
+    }
+
+    /// The audit record is written once the control group is available.
+    fn override_recovery(&mut self, now: Now, request: &Request) -> Response {
+        let (action, response) = if let RequestBody::Control(ControlRequest::ForceSoleVoter {
+            shard,
+            ..
+        }) = request.body
+        {
+            if !self.workers.get_summary().replicas.iter().any(|replica| replica.shard == shard) {
+                let message = format!("node={} has no replica of shard={shard}", self.config.node);
+                return Response::Refused(RequestError::NotFound { message });
+            }
+            self.workers.send_command(now, shard, Command::ForceSoleVoter(shard));
+            (format!("force the sole voter of shard={shard}"), Response::Done)
+        } else {
+            let replicas = self.workers.get_summary().replicas.into_iter();
+            let shards = replicas
+                .filter(|replica| replica.waiting_for.is_some())
+                .map(|replica| replica.shard)
+                .collect();
+            self.workers.broadcast_command(now, || Command::VouchForDisk);
+            ("vouch for the disk".to_owned(), ControlResponse::VouchedShards(shards).into())
+        };
+        let action =
+            format!("{action} on node={} boot_id={}", self.config.node, self.config.boot_id);
+        tracing::warn!(token = %request.principal.token, action, "an operator overrode recovery");
+        self.control_client.record_action(request.principal, action);
+        response
+    }
+}

@@ -1,0 +1,34 @@
+//! A whole node without its I/O: replicas, the kernel or controller of each group that it leads,
+//! routing, liveness and the cached cluster map.
+//!
+//! A driver passes inputs to [`Host`], calls [`Host::run_turn`] and performs the [`Outputs`]. The
+//! same inputs always give the same outputs, so a simulator can drive the production code.
+
+mod config;
+mod control_client;
+mod delivery_rates;
+mod host;
+mod map_cache;
+mod peers;
+mod routes;
+mod wire;
+mod worker;
+mod worker_pool;
+
+use std::time::Duration;
+
+pub use config::{HostConfig, StartError, Stores};
+pub use host::{Host, Outputs};
+pub use vatwork_control::{
+    BootstrapConfig, BootstrapError, ControlConfig, get_default_shard_count,
+};
+pub use wire::{MAX_PACKET_BYTES, PacketError};
+pub use worker::{Worker, WorkerInput, WorkerOutput};
+
+/// The period of heartbeats and of all other periodic work, so that an idle node wakes once for all
+/// of it. Timeouts count ticks, and a pause of this process counts as one tick however long it is.
+const TICK_INTERVAL: Duration = Duration::from_millis(150);
+
+const fn count_ticks(duration: Duration) -> u32 {
+    duration.as_millis().div_ceil(TICK_INTERVAL.as_millis()) as u32
+}

@@ -1,0 +1,132 @@
+//! This node's copy of the cluster map, on disk and in memory, and the recent deltas that it serves
+//! to peers.
+
+use std::{
+    collections::{BTreeSet, VecDeque},
+    sync::Arc,
+};
+
+use vatwork_control::{INITIAL_MAP_VERSION, MapDelta};
+use vatwork_storage::{LogRecord, LogStore};
+use vatwork_types::{NodeId, cluster_map::ClusterMap};
+
+use crate::{HostConfig, StartError, wire::PeerMessage};
+
+/// The value is [`FORMAT_VERSION`], the node's ID and the map, in postcard.
+const METADATA_KEY: &str = "cluster_map";
+const FORMAT_VERSION: u8 = 1;
+const MAX_DELTA_COUNT: usize = 64;
+
+pub struct MapCache {
+    node: NodeId,
+    log: Arc<dyn LogStore>,
+    map: Arc<ClusterMap>,
+    /// Consecutive, and ending at `map`.
+    deltas: VecDeque<MapDelta>,
+    /// `None` until a map has been stored.
+    stored_version: Option<u64>,
+}
+
+impl MapCache {
+    /// Without a stored map, a founder starts from the initial map and any other node from an
+    /// empty one.
+    pub fn open(config: &HostConfig, log: Arc<dyn LogStore>) -> Result<Self, StartError> {
+        let node = config.node;
+        let stored_map =
+            log.get_metadata(METADATA_KEY).map(|value| decode_map(node, &value)).transpose()?;
+        let stored_version = stored_map.as_ref().map(|map| map.version);
+        let is_founder = config.bootstrap.nodes.contains_key(&node);
+        let map = stored_map.or_else(|| is_founder.then(|| config.bootstrap.create_initial_map()));
+        Ok(Self {
+            node,
+            log,
+            map: Arc::new(map.unwrap_or_default()),
+            deltas: VecDeque::new(),
+            stored_version,
+        })
+    }
+
+    pub fn get_map(&self) -> &Arc<ClusterMap> {
+        &self.map
+    }
+
+    /// A node stores a map before it acts on it. Until then its disk may have been wiped, and the
+    /// map may name revoked tokens, or founders of groups that exist already.
+    pub fn has_stored_map(&self) -> bool {
+        self.stored_version.is_some()
+    }
+
+    pub fn store_map(&mut self) {
+        if self.stored_version.replace(self.map.version) != Some(self.map.version) {
+            let value = postcard::to_stdvec(&(FORMAT_VERSION, self.node, &*self.map));
+            let value = value.expect("the map is serializable").into();
+            self.log
+                .submit_batch(vec![LogRecord::SetMetadata { key: METADATA_KEY.to_owned(), value }]);
+        }
+    }
+
+    /// Adopts `map` if it is newer, and then returns the previous one.
+    pub fn replace_map(&mut self, map: Arc<ClusterMap>) -> Option<Arc<ClusterMap>> {
+        if map.version <= self.map.version {
+            return None;
+        }
+        // A computed map depends on local configuration, so it is never the base of a delta.
+        if self.map.version > INITIAL_MAP_VERSION {
+            self.push_delta(MapDelta::from_maps(&self.map, &map));
+        }
+        Some(std::mem::replace(&mut self.map, map))
+    }
+
+    /// Returns the previous map if any of `deltas` applied.
+    pub fn apply_deltas(&mut self, deltas: Vec<MapDelta>) -> Option<Arc<ClusterMap>> {
+        let previous_map = self.map.clone();
+        for delta in deltas {
+            if delta.apply_to(Arc::make_mut(&mut self.map)) {
+                self.push_delta(delta);
+            }
+        }
+        (self.map.version > previous_map.version).then_some(previous_map)
+    }
+
+    fn push_delta(&mut self, delta: MapDelta) {
+        if self.deltas.len() == MAX_DELTA_COUNT {
+            self.deltas.pop_front();
+        }
+        self.deltas.push_back(delta);
+    }
+
+    /// The message that updates a peer whose map has `version`.
+    pub fn create_update(&self, version: u64) -> Option<PeerMessage> {
+        match self.deltas.iter().position(|delta| delta.base_version == version) {
+            Some(index) => {
+                Some(PeerMessage::MapDeltas(self.deltas.range(index..).cloned().collect()))
+            }
+            None => (version < self.map.version).then(|| PeerMessage::Map(self.map.clone())),
+        }
+    }
+
+    /// The nodes that this node notifies of a new version, and probes occasionally.
+    ///
+    /// The node at index `i` among the live ones has the neighbours `i + 1`, `2i` and `2i + 1`: a
+    /// ring and a de Bruijn graph. The degree is constant and the diameter logarithmic.
+    pub fn list_gossip_neighbours(&self) -> BTreeSet<NodeId> {
+        let is_included = |node: &NodeId| *node == self.node || !self.map.down_nodes.contains(node);
+        let nodes: Vec<_> = self.map.nodes.keys().copied().filter(is_included).collect();
+        let Ok(index) = nodes.binary_search(&self.node) else { return BTreeSet::new() };
+        let neighbours =
+            [index + 1, 2 * index, 2 * index + 1].map(|index| nodes[index % nodes.len()]);
+        neighbours.into_iter().filter(|&node| node != self.node).collect()
+    }
+}
+
+fn decode_map(configured: NodeId, value: &[u8]) -> Result<ClusterMap, StartError> {
+    let (version, remainder) = postcard::take_from_bytes(value)?;
+    if version != FORMAT_VERSION {
+        return Err(StartError::UnsupportedMapVersion(version));
+    }
+    let (stored, map) = postcard::from_bytes(remainder)?;
+    if stored != configured {
+        return Err(StartError::WrongNode { stored, configured });
+    }
+    Ok(map)
+}

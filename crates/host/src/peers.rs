@@ -1,0 +1,273 @@
+//! Liveness of peers, and the coalescing of messages into packets.
+//!
+//! Only *monitored* peers, which share a group with this node, get periodic heartbeats. Any other
+//! peer is probed only while it owes a reply, so the cost follows the traffic and not the size of
+//! the cluster. Every packet counts as a heartbeat.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    mem,
+    time::Duration,
+};
+
+use bytes::Bytes;
+use vatwork_types::{MonotonicTime, NodeId};
+
+use crate::{
+    TICK_INTERVAL, count_ticks,
+    wire::{HEADER_BYTES, Header, PeerMessage},
+};
+
+/// A peer is probed after 300 to 450 ms of silence, which is longer than a kernel delays an
+/// acknowledgement.
+const PROBE_TICK_COUNT: u32 = 3;
+/// A peer is down after 600 to 750 ms of silence.
+const TIMEOUT_TICK_COUNT: u32 = 5;
+const IDLE_TICK_COUNT: u32 = count_ticks(Duration::from_secs(60));
+const TARGET_PACKET_BYTES: usize = 1 << 20;
+const INITIAL_PACKET_CAPACITY: usize = 1024;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Liveness {
+    /// There has been no recent traffic.
+    #[default]
+    Unknown,
+    /// Packets pass in both directions.
+    Up {
+        boot_id: u64,
+    },
+    Down,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum PeerEvent {
+    LivenessChanged(Liveness),
+    /// The peer has a new boot ID, so it leads nothing that it led before.
+    Restarted,
+    /// The connection can be closed.
+    BecameIdle,
+    /// Packets from the peer were lost.
+    PacketsLost,
+}
+
+#[derive(Default)]
+struct Peer {
+    liveness: Liveness,
+    last_boot_id: Option<u64>,
+    is_monitored: bool,
+    owes_reply: bool,
+    /// Ticks since the last packet from the peer, while it is monitored or owes a reply.
+    silent_tick_count: u32,
+    /// Ticks since the last packet in either direction.
+    idle_tick_count: u32,
+    received_sequence: u64,
+    sent_sequence: u64,
+    last_send_time: MonotonicTime,
+    requests_reply: bool,
+    /// Packets of this turn, with space for their headers.
+    packets: Vec<Vec<u8>>,
+}
+
+impl Peer {
+    fn is_timed_out(&self) -> bool {
+        self.silent_tick_count >= TIMEOUT_TICK_COUNT
+    }
+}
+
+#[derive(Default)]
+pub struct Peers {
+    peers: BTreeMap<NodeId, Peer>,
+    /// The peers whose `packets` is not empty.
+    pending_peers: Vec<NodeId>,
+    events: VecDeque<(NodeId, PeerEvent)>,
+}
+
+impl Peers {
+    pub fn get_liveness(&self, node: NodeId) -> Liveness {
+        self.peers.get(&node).map_or(Liveness::Unknown, |peer| peer.liveness)
+    }
+
+    pub fn is_up(&self, node: NodeId) -> bool {
+        matches!(self.get_liveness(node), Liveness::Up { .. })
+    }
+
+    pub fn is_down(&self, node: NodeId) -> bool {
+        self.get_liveness(node) == Liveness::Down
+    }
+
+    /// The peers with recent traffic, and whether each is up.
+    pub fn iter_active_peers(&self) -> impl Iterator<Item = (NodeId, bool)> {
+        let active_peers = self.peers.iter().filter(|(_, peer)| peer.liveness != Liveness::Unknown);
+        active_peers.map(|(&node, peer)| (node, peer.liveness != Liveness::Down))
+    }
+
+    pub fn iter_monitored_peers(&self) -> impl Iterator<Item = NodeId> {
+        self.peers.iter().filter(|(_, peer)| peer.is_monitored).map(|(&node, _)| node)
+    }
+
+    pub fn set_monitored_peers(&mut self, nodes: &BTreeSet<NodeId>) {
+        for (node, peer) in &mut self.peers {
+            peer.is_monitored &= nodes.contains(node);
+        }
+        for &node in nodes {
+            if !mem::replace(&mut self.get_peer(node).is_monitored, true) {
+                self.send_probe(node);
+            }
+        }
+    }
+
+    /// Makes `node` time out unless it sends a packet, spontaneously or after a probe.
+    pub fn expect_reply(&mut self, node: NodeId) {
+        self.get_peer(node).owes_reply = true;
+    }
+
+    pub fn send_probe(&mut self, node: NodeId) {
+        self.expect_reply(node);
+        self.get_peer(node).requests_reply = true;
+        self.send_heartbeat(node);
+    }
+
+    /// Ensures that `node` gets a packet in this turn.
+    pub fn send_heartbeat(&mut self, node: NodeId) {
+        self.get_open_packet(node);
+    }
+
+    pub fn send_message(&mut self, node: NodeId, message: &PeerMessage) {
+        postcard::to_io(message, self.get_open_packet(node))
+            .expect("peer messages are serializable");
+    }
+
+    /// Sends `message` to every peer that is up.
+    pub fn broadcast_message(&mut self, message: &PeerMessage) {
+        let live_peers: Vec<_> = self.iter_active_peers().filter(|&(_, is_up)| is_up).collect();
+        for (node, _) in live_peers {
+            self.send_message(node, message);
+        }
+    }
+
+    pub fn handle_header(&mut self, node: NodeId, header: &Header) {
+        let peer = self.get_peer(node);
+        let was_timed_out = peer.is_timed_out();
+        let has_restarted =
+            peer.last_boot_id.replace(header.boot_id).is_some_and(|id| id != header.boot_id);
+        if has_restarted {
+            peer.received_sequence = 0;
+        }
+        let has_gap = header.sequence.saturating_sub(peer.received_sequence) > 1;
+        peer.received_sequence = peer.received_sequence.max(header.sequence);
+        peer.owes_reply = false;
+        peer.silent_tick_count = 0;
+        peer.idle_tick_count = 0;
+
+        if has_restarted {
+            self.events.push_back((node, PeerEvent::Restarted));
+        }
+        if has_gap {
+            self.events.push_back((node, PeerEvent::PacketsLost));
+            self.send_message(node, &PeerMessage::PacketsLost);
+        }
+        if header.requests_reply || header.is_receiver_timed_out || was_timed_out {
+            self.send_heartbeat(node);
+        }
+        let up = Liveness::Up { boot_id: header.boot_id };
+        self.set_liveness(node, if header.is_receiver_timed_out { Liveness::Down } else { up });
+    }
+
+    /// Marks `node` as down without waiting for the rest of its timeout.
+    pub fn expire_timeout(&mut self, node: NodeId) {
+        let peer = self.get_peer(node);
+        peer.silent_tick_count = TIMEOUT_TICK_COUNT;
+        peer.owes_reply = false;
+        self.set_liveness(node, Liveness::Down);
+    }
+
+    pub fn handle_tick(&mut self, now: MonotonicTime) {
+        let active_peers = self
+            .peers
+            .iter()
+            .filter(|(_, peer)| peer.idle_tick_count < IDLE_TICK_COUNT || peer.owes_reply);
+        for node in active_peers.map(|(&node, _)| node).collect::<Vec<_>>() {
+            self.advance_timers(now, node);
+        }
+    }
+
+    fn advance_timers(&mut self, now: MonotonicTime, node: NodeId) {
+        let peer = self.get_peer(node);
+        if !peer.is_monitored && !peer.owes_reply {
+            peer.idle_tick_count += 1;
+            if peer.idle_tick_count == IDLE_TICK_COUNT {
+                peer.silent_tick_count = 0;
+                self.set_liveness(node, Liveness::Unknown);
+                self.events.push_back((node, PeerEvent::BecameIdle));
+            }
+            return;
+        }
+        peer.silent_tick_count += 1;
+        let is_timed_out = peer.is_timed_out();
+        if peer.silent_tick_count >= PROBE_TICK_COUNT {
+            self.send_probe(node);
+        } else if peer.is_monitored && now.duration_since(peer.last_send_time) >= TICK_INTERVAL / 2
+        {
+            self.send_heartbeat(node);
+        }
+        if is_timed_out {
+            self.expire_timeout(node);
+        }
+    }
+
+    pub fn poll_event(&mut self) -> Option<(NodeId, PeerEvent)> {
+        self.events.pop_front()
+    }
+
+    /// Completes and returns the packets of this turn.
+    pub fn take_packets(
+        &mut self,
+        now: MonotonicTime,
+        boot_id: u64,
+        map_version: u64,
+    ) -> Vec<(NodeId, Bytes)> {
+        let mut packets = Vec::with_capacity(self.pending_peers.len());
+        for node in self.pending_peers.drain(..) {
+            let peer = self.peers.get_mut(&node).expect("peers are never removed");
+            let mut header = Header {
+                boot_id,
+                sequence: peer.sent_sequence,
+                map_version,
+                requests_reply: mem::take(&mut peer.requests_reply),
+                is_receiver_timed_out: peer.is_timed_out(),
+            };
+            for mut packet in peer.packets.drain(..) {
+                header.sequence += 1;
+                header.write_to(&mut packet);
+                packets.push((node, packet.into()));
+            }
+            peer.sent_sequence = header.sequence;
+            peer.last_send_time = now;
+            peer.idle_tick_count = 0;
+        }
+        packets
+    }
+
+    fn get_peer(&mut self, node: NodeId) -> &mut Peer {
+        self.peers.entry(node).or_default()
+    }
+
+    fn get_open_packet(&mut self, node: NodeId) -> &mut Vec<u8> {
+        let packets = &mut self.peers.entry(node).or_default().packets;
+        if packets.is_empty() {
+            self.pending_peers.push(node);
+        }
+        if packets.last().is_none_or(|packet| packet.len() >= TARGET_PACKET_BYTES) {
+            let mut packet = Vec::with_capacity(INITIAL_PACKET_CAPACITY);
+            packet.resize(HEADER_BYTES, 0);
+            packets.push(packet);
+        }
+        packets.last_mut().expect("a packet is open")
+    }
+
+    fn set_liveness(&mut self, node: NodeId, liveness: Liveness) {
+        if mem::replace(&mut self.get_peer(node).liveness, liveness) != liveness {
+            self.events.push_back((node, PeerEvent::LivenessChanged(liveness)));
+        }
+    }
+}

@@ -1,0 +1,158 @@
+//! The packets that nodes exchange: a fixed-size [`Header`], then any number of [`PeerMessage`]s,
+//! all in postcard. A packet without messages is a heartbeat.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use vatwork_control::{MapDelta, NodeReport};
+use vatwork_types::{
+    NodeId, ShardId,
+    cluster_map::{ClusterMap, NodeDescriptor},
+    control::ControlRequest,
+    request::{ReplyAddress, Request, RequestBody, Response, ShardRequest},
+    session::{Command, SessionOperation},
+};
+
+/// No packet is larger. One exceeds 1 MiB only by its last message.
+pub const MAX_PACKET_BYTES: usize = 256 << 20;
+pub const HEADER_BYTES: usize = 28;
+/// The versions of this format and of the replication messages in it.
+const VERSIONS: [u8; 2] = [1, vatwork_replication::PROTOCOL_VERSION];
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum PacketError {
+    #[error("packet has versions={0:?}, but this build reads versions={VERSIONS:?}")]
+    UnsupportedVersion([u8; 2]),
+    #[error("malformed packet: {0}")]
+    Malformed(#[from] postcard::Error),
+    #[error("packet is from another process with the ID of this node={0}")]
+    DuplicateNode(NodeId),
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Header {
+    #[serde(with = "postcard::fixint::le")]
+    pub boot_id: u64,
+    /// Counts from 1 the packets from this process to the receiving node. A gap reveals a loss.
+    #[serde(with = "postcard::fixint::le")]
+    pub sequence: u64,
+    #[serde(with = "postcard::fixint::le")]
+    pub map_version: u64,
+    /// The receiver must send a packet at once.
+    pub requests_reply: bool,
+    /// The sender's timeout for the receiver has expired. This reveals a one-way partition.
+    pub is_receiver_timed_out: bool,
+}
+
+impl Header {
+    /// Overwrites the first [`HEADER_BYTES`] of `packet`.
+    pub fn write_to(&self, packet: &mut [u8]) {
+        let written = postcard::to_slice(&(VERSIONS, self), &mut packet[..HEADER_BYTES]);
+        assert_eq!(written.map(|bytes| bytes.len()), Ok(HEADER_BYTES));
+    }
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum PeerMessage {
+    Replication(vatwork_replication::Message),
+    /// For the leader of `shard`. With `may_relay`, a follower forwards it to its leader.
+    Input {
+        shard: ShardId,
+        input: LeaderInput,
+        may_relay: bool,
+    },
+    Response {
+        reply_to: ReplyAddress,
+        response: Response,
+    },
+    /// Answered with `Leader` by a replica that knows a live one.
+    LeaderQuery {
+        shard: ShardId,
+    },
+    /// From `leader` itself, this means that it accepts inputs. From a follower, it offers a relay.
+    Leader {
+        shard: ShardId,
+        leader: NodeId,
+        term: u64,
+    },
+    /// The sender does not lead `shard`, and may have dropped inputs for it.
+    NotLeader {
+        shard: ShardId,
+    },
+    /// The sender found a gap in the receiver's sequence numbers.
+    PacketsLost,
+    /// The sender's map has `version`. Answered with `MapDeltas` or `Map`.
+    MapRequest {
+        version: u64,
+    },
+    MapDeltas(Vec<MapDelta>),
+    Map(Arc<ClusterMap>),
+    /// The map lacks the sender's addresses, so it cannot receive an answer to a `LeaderQuery`.
+    /// The receiver reports to the controller on its behalf.
+    Join(NodeDescriptor),
+    /// A request that is addressed to the receiving node itself.
+    NodeRequest(Request),
+}
+
+/// What is routed to a group's leader.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum LeaderInput {
+    Request(Request),
+    Frame {
+        source: ShardId,
+        payload: Bytes,
+        expects_reply: bool,
+    },
+    Report(Box<NodeReport>),
+    /// A request named a shard that is not in the accepting node's map.
+    UnknownShard {
+        reply_to: ReplyAddress,
+        shard: ShardId,
+    },
+}
+
+impl LeaderInput {
+    /// Approximates the memory that the input occupies.
+    pub fn get_size_hint(&self) -> usize {
+        let payload_bytes = match self {
+            Self::Request(request) => get_payload_size(&request.body),
+            Self::Frame { payload, .. } => payload.len(),
+            Self::Report(_) | Self::UnknownShard { .. } => 0,
+        };
+        size_of::<Self>() + payload_bytes
+    }
+}
+
+fn get_payload_size(body: &RequestBody) -> usize {
+    match body {
+        RequestBody::Control(ControlRequest::PutModule { wasm }) => wasm.len(),
+        RequestBody::Shard(
+            _,
+            ShardRequest::Session {
+                operation:
+                    SessionOperation::Submit {
+                        command: Command::Call { arguments, .. } | Command::Send { arguments, .. },
+                        ..
+                    },
+                ..
+            },
+        ) => arguments.body.len() + size_of_val(&arguments.slots[..]),
+        _ => 0,
+    }
+}
+
+pub fn decode_packet(packet: &[u8]) -> Result<(Header, Vec<PeerMessage>), PacketError> {
+    let (versions, remainder) = postcard::take_from_bytes(packet)?;
+    if versions != VERSIONS {
+        return Err(PacketError::UnsupportedVersion(versions));
+    }
+    let (header, mut remainder) = postcard::take_from_bytes(remainder)?;
+    let mut messages = Vec::new();
+    while !remainder.is_empty() {
+        let message;
+        (message, remainder) = postcard::take_from_bytes(remainder)?;
+        messages.push(message);
+    }
+    Ok((header, messages))
+}

@@ -1,0 +1,53 @@
+//! Paces the return of leadership to each shard's preferred leader.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use vatwork_types::{NodeId, ShardId};
+
+use crate::count_ticks;
+
+/// Longer than a shutdown takes, so that a leadership that was handed over is not handed back.
+const INITIAL_DELAY_TICK_COUNT: u32 = count_ticks(Duration::from_secs(4));
+const MAX_DELAY_TICK_COUNT: u32 = count_ticks(Duration::from_secs(120));
+
+/// One process of a node.
+pub type Process = (NodeId, u64);
+
+struct Backoff {
+    target: Process,
+    delay_tick_count: u32,
+    elapsed_tick_count: u32,
+}
+
+/// The delay doubles with each transfer to the same process, so a node that repeatedly fails to
+/// keep a leadership does not repeatedly interrupt the shard.
+#[derive(Default)]
+pub struct Failback {
+    shards: BTreeMap<ShardId, Backoff>,
+}
+
+impl Failback {
+    /// Counts a tick in which this node leads `shard` although `target` is preferred and up. Once
+    /// the delay has passed, calls `start_transfer`, which returns whether a transfer began.
+    pub fn handle_tick(
+        &mut self,
+        shard: ShardId,
+        target: Process,
+        start_transfer: impl FnOnce() -> bool,
+    ) {
+        let create_backoff = || Backoff {
+            target,
+            delay_tick_count: INITIAL_DELAY_TICK_COUNT,
+            elapsed_tick_count: 0,
+        };
+        let backoff = self.shards.entry(shard).or_insert_with(create_backoff);
+        if backoff.target != target {
+            *backoff = create_backoff();
+        }
+        backoff.elapsed_tick_count = backoff.elapsed_tick_count.saturating_add(1);
+        if backoff.elapsed_tick_count >= backoff.delay_tick_count && start_transfer() {
+            backoff.elapsed_tick_count = 0;
+            backoff.delay_tick_count = (2 * backoff.delay_tick_count).min(MAX_DELAY_TICK_COUNT);
+        }
+    }
+}

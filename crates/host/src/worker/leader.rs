@@ -1,0 +1,239 @@
+//! One leadership period of a group: the state machine, the batching of its work into log entries,
+//! and the outputs that wait for those entries to commit.
+
+use std::collections::VecDeque;
+
+use vatwork_control::Controller;
+use vatwork_kernel::Kernel;
+use vatwork_replication::Replicator;
+use vatwork_types::{
+    MonotonicTime, Now, ShardId,
+    request::{Request, RequestBody, RequestError, Response},
+    state_machine::{LeaderStateMachine, Output},
+};
+
+use super::Event;
+use crate::wire::LeaderInput;
+
+/// This many full slices amortize an entry's packets and syncs, so they are proposed even beyond
+/// the pipeline depth.
+const FULL_BATCH_SLICE_COUNT: u32 = 2;
+/// With [`FULL_BATCH_SLICE_COUNT`], this bounds how far a state machine runs ahead of commit.
+const MAX_UNCOMMITTED_ENTRY_COUNT: usize = 32;
+/// Inputs are refused beyond this size, if no batch can be proposed.
+const MAX_UNSEALED_INPUT_BYTES: usize = 16 << 20;
+const OVERLOAD_RETRY_MS: u32 = 100;
+
+pub enum Machine {
+    Kernel(Box<Kernel>),
+    Controller(Box<Controller>),
+}
+
+impl Machine {
+    fn as_dyn(&self) -> &dyn LeaderStateMachine {
+        match self {
+            Self::Kernel(kernel) => &**kernel,
+            Self::Controller(controller) => &**controller,
+        }
+    }
+
+    fn as_dyn_mut(&mut self) -> &mut dyn LeaderStateMachine {
+        match self {
+            Self::Kernel(kernel) => &mut **kernel,
+            Self::Controller(controller) => &mut **controller,
+        }
+    }
+}
+
+struct UncommittedEntry {
+    index: u64,
+    /// The last batch that waits for the entry. Batches without an entry share the preceding one.
+    batch_number: u64,
+    outputs: Vec<Output>,
+}
+
+pub struct Leader {
+    shard: ShardId,
+    machine: Machine,
+    pipeline_depth: usize,
+    uncommitted_entries: VecDeque<UncommittedEntry>,
+    /// Whether the machine has been called since its last batch.
+    may_have_batch: bool,
+    /// Slices since the last batch that ended with work remaining.
+    full_slice_count: u32,
+    unsealed_input_bytes: usize,
+}
+
+impl Leader {
+    pub fn new(shard: ShardId, machine: Machine, pipeline_depth: usize) -> Self {
+        Self {
+            shard,
+            machine,
+            pipeline_depth: pipeline_depth.clamp(1, MAX_UNCOMMITTED_ENTRY_COUNT),
+            uncommitted_entries: VecDeque::new(),
+            may_have_batch: true,
+            full_slice_count: 0,
+            unsealed_input_bytes: 0,
+        }
+    }
+
+    pub fn get_machine(&self) -> &Machine {
+        &self.machine
+    }
+
+    pub fn get_machine_mut(&mut self) -> &mut Machine {
+        self.may_have_batch = true;
+        &mut self.machine
+    }
+
+    /// Returns a refusal if the input is a request that the machine cannot be given.
+    pub fn handle_input(&mut self, now: Now, input: LeaderInput) -> Option<Output> {
+        if self.unsealed_input_bytes > MAX_UNSEALED_INPUT_BYTES {
+            return refuse_overload(input);
+        }
+        self.unsealed_input_bytes += input.get_size_hint();
+        match (self.get_machine_mut(), input) {
+            (_, LeaderInput::Request(request)) => return self.handle_request(now, request),
+            (Machine::Kernel(kernel), LeaderInput::Frame { source, payload, .. }) => {
+                kernel.handle_frame(now, source, payload)
+            }
+            (Machine::Controller(controller), LeaderInput::Report(report)) => {
+                controller.handle_report(now.monotonic, *report)
+            }
+            (Machine::Controller(controller), LeaderInput::UnknownShard { reply_to, shard }) => {
+                controller.handle_unknown_shard(reply_to, shard);
+            }
+            _ => tracing::warn!(shard = %self.shard, "dropped an input for another kind of group"),
+        }
+        None
+    }
+
+    fn handle_request(&mut self, now: Now, request: Request) -> Option<Output> {
+        let Request { reply_to, principal, body } = request;
+        match (&mut self.machine, body) {
+            (Machine::Kernel(kernel), RequestBody::Shard(_, request)) => {
+                kernel.handle_request(now, reply_to, principal, request)
+            }
+            (Machine::Controller(controller), RequestBody::Control(request)) => {
+                controller.handle_request(now, reply_to, principal, request)
+            }
+            _ => {
+                let message = format!("shard={} does not serve this kind of request", self.shard);
+                let response = Response::Refused(RequestError::NotFound { message });
+                return Some(Output::Response { reply_to, response });
+            }
+        }
+        None
+    }
+
+    /// When a slice is due, unless the machine is as far ahead of commit as it may be.
+    fn get_slice_deadline(&self) -> Option<MonotonicTime> {
+        if self.full_slice_count >= FULL_BATCH_SLICE_COUNT {
+            return None;
+        }
+        self.machine.as_dyn().get_next_deadline()
+    }
+
+    /// Runs a slice if one is due. Returns whether it was full: it ended with work remaining.
+    pub fn run_slice(&mut self, now: Now) -> bool {
+        let is_due = |deadline| deadline <= now.monotonic;
+        if !self.get_slice_deadline().is_some_and(is_due) {
+            return false;
+        }
+        let machine = self.get_machine_mut().as_dyn_mut();
+        machine.run_slice(now);
+        let is_full = machine.get_next_deadline().is_some_and(is_due);
+        self.full_slice_count += u32::from(is_full);
+        is_full
+    }
+
+    fn should_propose(&self, replicator: &Replicator) -> bool {
+        let is_full = self.full_slice_count >= FULL_BATCH_SLICE_COUNT;
+        let max_entry_count =
+            if is_full { MAX_UNCOMMITTED_ENTRY_COUNT } else { self.pipeline_depth };
+        self.may_have_batch
+            && self.uncommitted_entries.len() < max_entry_count
+            && !replicator.is_congested(self.shard)
+    }
+
+    /// Seals a batch if one is due. Returns the size of the log entry, if it took one.
+    pub fn propose_batch(
+        &mut self,
+        now: Now,
+        replicator: &mut Replicator,
+        events: &mut Vec<Event>,
+    ) -> Option<usize> {
+        if !self.should_propose(replicator) {
+            return None;
+        }
+        self.may_have_batch = false;
+        self.full_slice_count = 0;
+        self.unsealed_input_bytes = 0;
+        let batch = self.machine.as_dyn_mut().take_batch(now)?;
+        let entry_bytes = batch.write_set.as_bytes().len();
+        if entry_bytes > 0
+            || batch.outputs.iter().any(|output| matches!(output, Output::Response { .. }))
+        {
+            // A refused proposal never commits, and so withholds every later output too.
+            let index =
+                replicator.propose(self.shard, batch.write_set.into_bytes()).unwrap_or(u64::MAX);
+            let entry =
+                UncommittedEntry { index, batch_number: batch.number, outputs: batch.outputs };
+            self.uncommitted_entries.push_back(entry);
+            return Some(entry_bytes);
+        }
+        match self.uncommitted_entries.back_mut() {
+            Some(entry) => {
+                entry.batch_number = batch.number;
+                entry.outputs.extend(batch.outputs);
+            }
+            None => self.release_batch(now, batch.number, batch.outputs, events),
+        }
+        None
+    }
+
+    pub fn handle_applied(&mut self, now: Now, index: u64, events: &mut Vec<Event>) {
+        while let Some(entry) = self.uncommitted_entries.pop_front_if(|entry| entry.index <= index)
+        {
+            self.release_batch(now, entry.batch_number, entry.outputs, events);
+        }
+    }
+
+    fn release_batch(
+        &mut self,
+        now: Now,
+        batch_number: u64,
+        outputs: Vec<Output>,
+        events: &mut Vec<Event>,
+    ) {
+        self.get_machine_mut().as_dyn_mut().handle_applied(now, batch_number);
+        // The map goes first, so that no response refers to a map that this node lacks.
+        self.release_maps(events);
+        if !outputs.is_empty() {
+            events.push(Event::Released { shard: self.shard, outputs });
+        }
+    }
+
+    pub fn release_maps(&mut self, events: &mut Vec<Event>) {
+        if let Machine::Controller(controller) = &mut self.machine {
+            events.extend(
+                std::iter::from_fn(|| controller.poll_committed_map()).map(Event::MapCommitted),
+            );
+        }
+    }
+
+    pub fn get_next_deadline(&self, replicator: &Replicator) -> Option<MonotonicTime> {
+        if self.should_propose(replicator) {
+            return Some(MonotonicTime::default());
+        }
+        self.get_slice_deadline()
+    }
+}
+
+/// Drops `input` for lack of capacity. A request gets a refusal; senders repeat any other input.
+pub fn refuse_overload(input: LeaderInput) -> Option<Output> {
+    let LeaderInput::Request(request) = input else { return None };
+    let response =
+        Response::Refused(RequestError::Overloaded { retry_after_ms: OVERLOAD_RETRY_MS });
+    Some(Output::Response { reply_to: request.reply_to, response })
+}

@@ -1,0 +1,388 @@
+//! The replicas of some of a node's shards, and the state machine of each one that leads.
+
+mod failback;
+mod leader;
+mod module_observer;
+mod protocol;
+mod summary;
+
+use std::{
+    collections::BTreeMap,
+    mem,
+    ops::Bound,
+    rc::Rc,
+    sync::{Arc, mpsc},
+};
+
+use bytes::Bytes;
+use failback::Failback;
+pub(crate) use leader::refuse_overload;
+use leader::{Leader, Machine};
+use module_observer::ModuleObserver;
+pub(crate) use protocol::{Command, Event, WorkerSummary};
+pub use protocol::{WorkerInput, WorkerOutput};
+use vatwork_control::Controller;
+use vatwork_kernel::{Kernel, visit_stored_modules};
+use vatwork_replication::{Event as ReplicationEvent, Replicator};
+use vatwork_storage::StateStore;
+use vatwork_types::{
+    MonotonicTime, NodeId, Now, ShardId, abi::ModuleHash, cluster_map::ClusterMap, engine::Engine,
+};
+
+use crate::{HostConfig, Stores, control_client::FetchedModule};
+
+/// Bounds a turn to a few milliseconds, however many busy shards the worker leads.
+const MAX_FULL_SLICES_PER_TURN: u32 = 2;
+/// A worker thread reports its progress through its queue in steps of this size.
+const CONSUMPTION_REPORT_BYTES: usize = 1 << 20;
+
+pub struct Worker {
+    index: usize,
+    config: HostConfig,
+    state: Arc<dyn StateStore>,
+    engine: Rc<dyn Engine>,
+    replicator: Replicator,
+    written_modules: mpsc::Receiver<(ModuleHash, Bytes)>,
+    map: Arc<ClusterMap>,
+    /// The boot ID of each peer that is up.
+    live_peers: BTreeMap<NodeId, u64>,
+    leaders: BTreeMap<ShardId, Leader>,
+    /// The term of each leadership whose state machine has not been created yet.
+    pending_terms: BTreeMap<ShardId, u64>,
+    /// The next turn starts with the leader after this one.
+    last_scheduled_shard: ShardId,
+    failback: Failback,
+    is_shutting_down: bool,
+    events: Vec<Event>,
+    /// The last summary that the host was sent.
+    sent_summary: WorkerSummary,
+    is_summary_stale: bool,
+    /// Input bytes not yet reported as consumed.
+    consumed_bytes: usize,
+    proposed_entry_count: u64,
+    proposed_bytes: u64,
+}
+
+impl Worker {
+    pub fn new(config: &HostConfig, stores: Stores, engine: Rc<dyn Engine>) -> Self {
+        let (modules, written_modules) = mpsc::channel();
+        let observer = Arc::new(ModuleObserver { store: stores.state.clone(), modules });
+        let replicator = Replicator::new(
+            config.replication.clone(),
+            config.node,
+            config.boot_id,
+            stores.log,
+            observer,
+        );
+        Self {
+            index: 0,
+            config: config.clone(),
+            state: stores.state,
+            engine,
+            replicator,
+            written_modules,
+            map: Arc::default(),
+            live_peers: BTreeMap::new(),
+            leaders: BTreeMap::new(),
+            pending_terms: BTreeMap::new(),
+            last_scheduled_shard: ShardId::default(),
+            failback: Failback::default(),
+            is_shutting_down: false,
+            events: Vec::new(),
+            sent_summary: WorkerSummary::default(),
+            is_summary_stale: false,
+            consumed_bytes: 0,
+            proposed_entry_count: 0,
+            proposed_bytes: 0,
+        }
+    }
+
+    pub fn handle_inputs(&mut self, now: Now, inputs: Vec<WorkerInput>) {
+        for WorkerInput(command) in inputs {
+            self.consumed_bytes += command.get_size_hint();
+            self.handle_command(now, command);
+        }
+        if self.consumed_bytes >= CONSUMPTION_REPORT_BYTES {
+            let byte_count = mem::take(&mut self.consumed_bytes);
+            self.events.push(Event::ConsumedBytes { worker_index: self.index, byte_count });
+        }
+    }
+
+    /// Call this after inputs, when the log's durable sequence has advanced, and at the deadline.
+    pub fn run_turn(&mut self, now: Now) -> Vec<WorkerOutput> {
+        self.run_replication_step(now);
+        self.run_slices(now);
+        if self.propose_batches(now) {
+            self.run_replication_step(now);
+        }
+        while let Some((to, message)) = self.replicator.poll_message() {
+            self.events.push(Event::Replicate { to, message });
+        }
+        for (module, wasm) in self.written_modules.try_iter() {
+            self.engine.prepare_module(module, wasm);
+        }
+        if mem::take(&mut self.is_summary_stale) {
+            self.send_summary();
+        }
+        mem::take(&mut self.events).into_iter().map(WorkerOutput).collect()
+    }
+
+    /// A time in the past means at once; `None` means that the worker waits for an input.
+    pub fn get_next_deadline(&self) -> Option<MonotonicTime> {
+        if !self.events.is_empty() {
+            return Some(MonotonicTime::default());
+        }
+        let deadlines =
+            self.leaders.values().filter_map(|leader| leader.get_next_deadline(&self.replicator));
+        deadlines.chain(self.replicator.get_next_deadline()).min()
+    }
+
+    pub(crate) fn handle_command(&mut self, now: Now, command: Command) {
+        match command {
+            Command::Deliver { shard, input } => {
+                let refusal =
+                    self.leaders.get_mut(&shard).and_then(|leader| leader.handle_input(now, input));
+                self.events
+                    .extend(refusal.map(|output| Event::Released { shard, outputs: vec![output] }));
+            }
+            Command::Replicate { from, message } => {
+                self.replicator.handle_message(now.monotonic, from, message)
+            }
+            Command::SetIndex(index) => self.index = index,
+            Command::SetMap(map) => self.set_map(now, map),
+            Command::OpenReplica(shard) => {
+                self.replicator
+                    .open_replica(now.monotonic, shard)
+                    .expect("the host has checked the replica");
+            }
+            Command::BootstrapGroup(shard) => {
+                let placement = &self.map.shards[&shard];
+                self.replicator.bootstrap_group(
+                    now.monotonic,
+                    shard,
+                    &placement.founders,
+                    placement.preferred_leader,
+                );
+                self.is_summary_stale = true;
+            }
+            Command::SetLiveness { peer, boot_id } => self.set_liveness(now, peer, boot_id),
+            Command::DeliverModule(FetchedModule { shard, module, wasm }) => {
+                if let Some(Machine::Kernel(kernel)) = self.find_machine(shard) {
+                    kernel.handle_module(now, module, wasm);
+                }
+            }
+            Command::ResetRoute(shard) => iter_kernels(&mut self.leaders)
+                .for_each(|kernel| kernel.handle_route_reset(now, shard)),
+            Command::VouchForDisk => {
+                for shard in self.replicator.list_shards() {
+                    self.replicator.vouch_for_disk(now.monotonic, shard);
+                }
+            }
+            Command::ForceSoleVoter(shard) => {
+                if !self.replicator.force_sole_voter(now.monotonic, shard) {
+                    tracing::warn!(%shard, "replica knows a leader or has no state; not forced");
+                }
+            }
+            Command::BeginShutdown => {
+                self.is_shutting_down = true;
+                self.transfer_leaderships(now);
+            }
+            Command::Tick => {
+                self.transfer_leaderships(now);
+                self.is_summary_stale = true;
+            }
+        }
+        // A state machine must not run after its replica has lost the leadership.
+        self.handle_replication_events(now);
+    }
+
+    fn find_machine(&mut self, shard: ShardId) -> Option<&mut Machine> {
+        self.leaders.get_mut(&shard).map(Leader::get_machine_mut)
+    }
+
+    fn set_map(&mut self, now: Now, map: Arc<ClusterMap>) {
+        self.map = map;
+        for shard in self.replicator.list_shards() {
+            self.set_target_nodes(now, shard);
+        }
+        for kernel in iter_kernels(&mut self.leaders) {
+            set_kernel_shards(kernel, &self.map, &self.config);
+        }
+        self.start_leaders(now);
+    }
+
+    fn set_target_nodes(&mut self, now: Now, shard: ShardId) {
+        if let Some(placement) = self.map.shards.get(&shard) {
+            self.replicator.set_target_nodes(now.monotonic, shard, &placement.replicas);
+        }
+    }
+
+    fn set_liveness(&mut self, now: Now, peer: NodeId, boot_id: Option<u64>) {
+        match boot_id {
+            Some(boot_id) => self.live_peers.insert(peer, boot_id),
+            None => self.live_peers.remove(&peer),
+        };
+        if let Some(Machine::Controller(controller)) = self.find_machine(ShardId::CONTROL) {
+            controller.set_peer_reachability(peer, boot_id.is_some());
+        }
+        self.replicator.set_peer_liveness(now.monotonic, peer, boot_id);
+    }
+
+    /// Gives every leadership away during a shutdown, and otherwise to its preferred leader.
+    fn transfer_leaderships(&mut self, now: Now) {
+        for &shard in self.leaders.keys() {
+            let mut start_transfer =
+                |target| self.replicator.transfer_leadership(now.monotonic, shard, target);
+            if self.is_shutting_down {
+                start_transfer(None);
+            } else if let Some(placement) = self.map.shards.get(&shard)
+                && let Some((&node, &boot_id)) =
+                    self.live_peers.get_key_value(&placement.preferred_leader)
+            {
+                self.failback.handle_tick(shard, (node, boot_id), || start_transfer(Some(node)));
+            }
+        }
+    }
+
+    /// Runs at most one slice of each leader, round-robin across turns.
+    fn run_slices(&mut self, now: Now) {
+        let last_shard = self.last_scheduled_shard;
+        let mut full_slice_count = 0;
+        for range in [
+            (Bound::Excluded(last_shard), Bound::Unbounded),
+            (Bound::Unbounded, Bound::Included(last_shard)),
+        ] {
+            for (&shard, leader) in self.leaders.range_mut(range) {
+                full_slice_count += u32::from(leader.run_slice(now));
+                if full_slice_count == MAX_FULL_SLICES_PER_TURN {
+                    self.last_scheduled_shard = shard;
+                    return;
+                }
+            }
+        }
+    }
+
+    /// Returns whether any entry was proposed.
+    fn propose_batches(&mut self, now: Now) -> bool {
+        let previous_count = self.proposed_entry_count;
+        for leader in self.leaders.values_mut() {
+            if let Some(entry_bytes) =
+                leader.propose_batch(now, &mut self.replicator, &mut self.events)
+            {
+                self.proposed_entry_count += 1;
+                self.proposed_bytes += entry_bytes as u64;
+            }
+        }
+        self.proposed_entry_count > previous_count
+    }
+
+    fn run_replication_step(&mut self, now: Now) {
+        self.replicator.run_step(now.monotonic);
+        self.handle_replication_events(now);
+    }
+
+    fn handle_replication_events(&mut self, now: Now) {
+        while let Some(event) = self.replicator.poll_event() {
+            self.is_summary_stale |= !matches!(event, ReplicationEvent::Applied { .. });
+            self.handle_replication_event(now, event);
+        }
+    }
+
+    fn handle_replication_event(&mut self, now: Now, event: ReplicationEvent) {
+        match event {
+            ReplicationEvent::Applied { shard, index } => {
+                if let Some(leader) = self.leaders.get_mut(&shard) {
+                    leader.handle_applied(now, index, &mut self.events);
+                }
+            }
+            ReplicationEvent::LeaderReady { shard, term } => {
+                self.pending_terms.insert(shard, term);
+                self.start_leaders(now);
+            }
+            ReplicationEvent::LeadershipLost { shard } => {
+                self.pending_terms.remove(&shard);
+                self.leaders.remove(&shard);
+                self.events.push(Event::LeadershipLost { shard });
+            }
+            ReplicationEvent::LeaderChanged { shard, leader, term } => {
+                self.events.push(Event::LeaderChanged { shard, leader, term });
+            }
+            ReplicationEvent::ReplicaCreated { shard } => {
+                self.set_target_nodes(now, shard);
+                self.prepare_stored_modules(shard);
+            }
+            ReplicationEvent::ReplicaRemoved { shard } => {
+                self.events.push(Event::LeaderChanged { shard, leader: None, term: 0 });
+            }
+            ReplicationEvent::MembershipChanged { .. } => {}
+        }
+    }
+
+    fn start_leaders(&mut self, now: Now) {
+        let startable = self
+            .pending_terms
+            .extract_if(.., |&shard, _| is_permanent(shard, &self.map, &self.config));
+        for (shard, term) in startable.collect::<Vec<_>>() {
+            let mut leader = Leader::new(
+                shard,
+                self.create_machine(now, shard, term),
+                self.config.pipeline_depth,
+            );
+            leader.release_maps(&mut self.events);
+            self.leaders.insert(shard, leader);
+            self.events.push(Event::LeaderReady { shard, term });
+        }
+    }
+
+    fn create_machine(&self, now: Now, shard: ShardId, term: u64) -> Machine {
+        let config = &self.config;
+        let reader = self.state.create_reader(shard);
+        if shard == ShardId::CONTROL {
+            let mut controller =
+                Controller::new(config.node, config.control.clone(), &config.bootstrap, reader);
+            self.live_peers.keys().for_each(|&peer| controller.set_peer_reachability(peer, true));
+            return Machine::Controller(Box::new(controller));
+        }
+        let seed = config.boot_id ^ (u64::from(shard.0) << 32) ^ term;
+        let engine = self.engine.clone();
+        let mut kernel = Kernel::new(
+            shard,
+            self.map.generation,
+            config.kernel.clone(),
+            reader,
+            engine,
+            seed,
+            now,
+        );
+        set_kernel_shards(&mut kernel, &self.map, config);
+        Machine::Kernel(Box::new(kernel))
+    }
+
+    fn prepare_stored_modules(&self, shard: ShardId) {
+        if shard != ShardId::CONTROL {
+            visit_stored_modules(&*self.state.create_reader(shard), |module, wasm| {
+                self.engine.prepare_module(module, Bytes::copy_from_slice(wasm));
+            });
+        }
+    }
+}
+
+fn iter_kernels(leaders: &mut BTreeMap<ShardId, Leader>) -> impl Iterator<Item = &mut Kernel> {
+    leaders.values_mut().filter_map(|leader| match leader.get_machine_mut() {
+        Machine::Kernel(kernel) => Some(&mut **kernel),
+        Machine::Controller(_) => None,
+    })
+}
+
+fn set_kernel_shards(kernel: &mut Kernel, map: &ClusterMap, config: &HostConfig) {
+    kernel.set_shards(map.shards.iter().map(|(&shard, placement)| {
+        (shard, placement.is_dedicated || !is_permanent(shard, map, config))
+    }));
+}
+
+/// The controller may abandon an added shard that is still forming, so such a shard must hold no
+/// state.
+fn is_permanent(shard: ShardId, map: &ClusterMap, config: &HostConfig) -> bool {
+    config.bootstrap.is_initial_shard(shard)
+        || map.shards.get(&shard).is_some_and(|placement| !placement.is_forming())
+}

@@ -1,0 +1,100 @@
+//! What the host and a worker tell each other. Both directions are reliable and ordered.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use vatwork_replication::Message;
+use vatwork_types::{
+    NodeId, ShardId, cluster_map::ClusterMap, state_machine::Output, status::ReplicaSummary,
+};
+
+use crate::{control_client::FetchedModule, wire::LeaderInput};
+
+/// An opaque message from the host to a worker thread.
+pub struct WorkerInput(pub(crate) Command);
+
+/// An opaque message from a worker thread to the host.
+pub struct WorkerOutput(pub(crate) Event);
+
+pub enum Command {
+    /// The first command of a worker thread.
+    SetIndex(usize),
+    SetMap(Arc<ClusterMap>),
+    OpenReplica(ShardId),
+    BootstrapGroup(ShardId),
+    /// `boot_id` is `None` unless the peer is up.
+    SetLiveness {
+        peer: NodeId,
+        boot_id: Option<u64>,
+    },
+    Replicate {
+        from: NodeId,
+        message: Message,
+    },
+    /// Dropped if the worker has lost the leadership, which the host is about to learn.
+    Deliver {
+        shard: ShardId,
+        input: LeaderInput,
+    },
+    DeliverModule(FetchedModule),
+    ResetRoute(ShardId),
+    VouchForDisk,
+    ForceSoleVoter(ShardId),
+    BeginShutdown,
+    Tick,
+}
+
+impl Command {
+    /// What the command counts toward the limit of a worker thread's queue.
+    pub fn get_size_hint(&self) -> usize {
+        match self {
+            Self::Replicate { message, .. } => size_of::<Self>() + message.get_size_hint(),
+            Self::Deliver { input, .. } => input.get_size_hint(),
+            _ => 0,
+        }
+    }
+}
+
+pub enum Event {
+    Replicate {
+        to: NodeId,
+        message: Message,
+    },
+    /// Outputs of the leader of `shard` that no longer depend on an uncommitted entry.
+    Released {
+        shard: ShardId,
+        outputs: Vec<Output>,
+    },
+    MapCommitted(Arc<ClusterMap>),
+    LeaderReady {
+        shard: ShardId,
+        term: u64,
+    },
+    LeadershipLost {
+        shard: ShardId,
+    },
+    /// The leader that the local replica follows.
+    LeaderChanged {
+        shard: ShardId,
+        leader: Option<NodeId>,
+        term: u64,
+    },
+    /// Follows a change of a role or a membership at once, and any other change within a tick.
+    Summary {
+        worker_index: usize,
+        summary: WorkerSummary,
+    },
+    /// Follows the `Summary` that holds the new set.
+    MonitoredPeersChanged,
+    ConsumedBytes {
+        worker_index: usize,
+        byte_count: usize,
+    },
+}
+
+#[derive(Clone, Default, PartialEq, Eq)]
+pub struct WorkerSummary {
+    pub replicas: Vec<ReplicaSummary>,
+    pub monitored_peers: BTreeSet<NodeId>,
+    pub proposed_entry_count: u64,
+    pub proposed_bytes: u64,
+}

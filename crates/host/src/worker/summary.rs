@@ -1,0 +1,67 @@
+//! Describes a worker's replicas to the host.
+
+use vatwork_replication::Role;
+use vatwork_types::{
+    ShardId,
+    status::{ReplicaRole, ReplicaSummary},
+};
+
+use super::{Event, Leader, Machine, Worker, WorkerSummary};
+
+impl Worker {
+    pub(crate) fn get_summary(&self) -> WorkerSummary {
+        let mut monitored_peers = self.replicator.get_peer_nodes();
+        if let Some(Machine::Controller(controller)) =
+            self.leaders.get(&ShardId::CONTROL).map(Leader::get_machine)
+        {
+            monitored_peers.extend(controller.iter_probed_nodes());
+        }
+        let shards = self.replicator.list_shards().into_iter();
+        WorkerSummary {
+            replicas: shards.filter_map(|shard| self.summarize_replica(shard)).collect(),
+            monitored_peers,
+            proposed_entry_count: self.proposed_entry_count,
+            proposed_bytes: self.proposed_bytes,
+        }
+    }
+
+    /// Sends the summary to the host if it has changed.
+    pub(super) fn send_summary(&mut self) {
+        let summary = self.get_summary();
+        if summary != self.sent_summary {
+            let has_new_peers = summary.monitored_peers != self.sent_summary.monitored_peers;
+            self.sent_summary = summary.clone();
+            self.events.push(Event::Summary { worker_index: self.index, summary });
+            self.events.extend(has_new_peers.then_some(Event::MonitoredPeersChanged));
+        }
+    }
+
+    fn summarize_replica(&self, shard: ShardId) -> Option<ReplicaSummary> {
+        let status = self.replicator.get_status(shard)?;
+        let statistics = match self.leaders.get(&shard).map(Leader::get_machine) {
+            Some(Machine::Kernel(kernel)) => Some(kernel.get_statistics()),
+            _ => None,
+        };
+        Some(ReplicaSummary {
+            shard,
+            role: match status.role {
+                Role::Leader => ReplicaRole::Leader,
+                Role::Follower => ReplicaRole::Follower,
+                Role::Candidate => ReplicaRole::Candidate,
+                Role::Learner => ReplicaRole::Learner,
+                Role::Bootstrapping => ReplicaRole::Bootstrapping,
+            },
+            term: status.term,
+            leader: status.leader,
+            voters: status.voters,
+            learners: status.learners,
+            first_index: status.first_index,
+            last_index: status.last_index,
+            commit_index: status.commit_index,
+            applied_index: status.applied_index,
+            log_bytes: status.log_bytes,
+            waiting_for: status.waiting_for.map(|reason| reason.to_string()),
+            statistics,
+        })
+    }
+}

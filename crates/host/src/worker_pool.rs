@@ -1,0 +1,145 @@
+//! The host's side of its workers: which one owns each shard, and the queues to their threads.
+
+use std::{collections::BTreeMap, mem, sync::Arc};
+
+use vatwork_types::{MonotonicTime, NodeId, Now, ShardId, cluster_map::ClusterMap};
+
+use crate::worker::{Command, Worker, WorkerInput, WorkerOutput, WorkerSummary};
+
+/// Above this backlog, a worker thread gets no more requests, frames or replication messages.
+const MAX_QUEUED_BYTES: usize = 32 << 20;
+/// A dedicated shard counts as this many leaders, which keeps others off its worker.
+const DEDICATED_LEADER_WEIGHT: usize = 4;
+
+#[derive(Default)]
+struct WorkerThread {
+    inputs: Vec<WorkerInput>,
+    /// Bytes sent to the thread that it has not reported as consumed.
+    queued_bytes: usize,
+    leader_weight: usize,
+    shard_count: usize,
+    summary: WorkerSummary,
+}
+
+pub struct WorkerPool {
+    node: NodeId,
+    map: Arc<ClusterMap>,
+    /// Worker 0, which is called directly.
+    inline_worker: Worker,
+    /// Workers 1 and up.
+    threads: Vec<WorkerThread>,
+    /// Indexes into `threads`. An assignment lasts as long as the process.
+    assignments: BTreeMap<ShardId, usize>,
+}
+
+impl WorkerPool {
+    pub fn new(
+        node: NodeId,
+        inline_worker: Worker,
+        worker_count: usize,
+        map: Arc<ClusterMap>,
+    ) -> Self {
+        let create_thread = |index| WorkerThread {
+            inputs: vec![WorkerInput(Command::SetIndex(index))],
+            ..WorkerThread::default()
+        };
+        let threads = (1..worker_count).map(create_thread).collect();
+        Self { node, map, inline_worker, threads, assignments: BTreeMap::new() }
+    }
+
+    pub fn set_map(&mut self, now: Now, map: &Arc<ClusterMap>) {
+        self.map = map.clone();
+        self.broadcast_command(now, || Command::SetMap(map.clone()));
+    }
+
+    /// Whether the worker of `shard` is too far behind to be given more work.
+    pub fn is_overloaded(&mut self, shard: ShardId) -> bool {
+        self.find_thread(shard).is_some_and(|thread| thread.queued_bytes > MAX_QUEUED_BYTES)
+    }
+
+    /// Sends `command` to the worker of `shard`.
+    pub fn send_command(&mut self, now: Now, shard: ShardId, command: Command) {
+        match self.find_thread(shard) {
+            Some(thread) => {
+                thread.queued_bytes += command.get_size_hint();
+                thread.inputs.push(WorkerInput(command));
+            }
+            None => self.inline_worker.handle_command(now, command),
+        }
+    }
+
+    pub fn broadcast_command(&mut self, now: Now, create_command: impl Fn() -> Command) {
+        self.inline_worker.handle_command(now, create_command());
+        for thread in &mut self.threads {
+            thread.inputs.push(WorkerInput(create_command()));
+        }
+    }
+
+    /// `None` if the inline worker owns `shard`.
+    fn find_thread(&mut self, shard: ShardId) -> Option<&mut WorkerThread> {
+        if self.threads.is_empty() || shard == ShardId::CONTROL {
+            return None;
+        }
+        let index = self.assignments.get(&shard).copied().or_else(|| self.assign_shard(shard))?;
+        self.threads.get_mut(index)
+    }
+
+    /// Spreads the shards that this node should lead evenly, and then the others.
+    fn assign_shard(&mut self, shard: ShardId) -> Option<usize> {
+        let placement =
+            self.map.shards.get(&shard).filter(|placement| placement.preferred_leader == self.node);
+        let leader_weight =
+            placement.map_or(
+                0,
+                |placement| if placement.is_dedicated { DEDICATED_LEADER_WEIGHT } else { 1 },
+            );
+        let (index, thread) = self.threads.iter_mut().enumerate().min_by_key(|(_, thread)| {
+            (thread.leader_weight * leader_weight, thread.leader_weight + thread.shard_count)
+        })?;
+        thread.leader_weight += leader_weight;
+        thread.shard_count += 1;
+        self.assignments.insert(shard, index);
+        Some(index)
+    }
+
+    pub fn handle_consumed_bytes(&mut self, worker_index: usize, byte_count: usize) {
+        self.threads[worker_index - 1].queued_bytes -= byte_count;
+    }
+
+    pub fn set_summary(&mut self, worker_index: usize, summary: WorkerSummary) {
+        if let Some(index) = worker_index.checked_sub(1) {
+            self.threads[index].summary = summary;
+        }
+    }
+
+    /// Merges the workers' summaries. Counters of worker threads are up to one tick old.
+    pub fn get_summary(&self) -> WorkerSummary {
+        let mut summary = self.inline_worker.get_summary();
+        for thread in &self.threads {
+            summary.replicas.extend_from_slice(&thread.summary.replicas);
+            summary.monitored_peers.extend(&thread.summary.monitored_peers);
+            summary.proposed_entry_count += thread.summary.proposed_entry_count;
+            summary.proposed_bytes += thread.summary.proposed_bytes;
+        }
+        summary.replicas.sort_by_key(|replica| replica.shard);
+        summary
+    }
+
+    pub fn run_inline_turn(&mut self, now: Now) -> Vec<WorkerOutput> {
+        self.inline_worker.run_turn(now)
+    }
+
+    pub fn get_next_deadline(&self) -> Option<MonotonicTime> {
+        if self.threads.iter().any(|thread| !thread.inputs.is_empty()) {
+            return Some(MonotonicTime::default());
+        }
+        self.inline_worker.get_next_deadline()
+    }
+
+    pub fn take_thread_inputs(&mut self) -> Vec<(usize, Vec<WorkerInput>)> {
+        let threads = (1..).zip(&mut self.threads).filter(|(_, thread)| !thread.inputs.is_empty());
+        threads
+            .map(|(worker_index, thread)| (worker_index, mem::take(&mut thread.inputs)))
+            .collect()
+    }
+}

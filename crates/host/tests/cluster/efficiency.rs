@@ -1,0 +1,47 @@
+//! Counts of packets, connections and log entries. Run with `--nocapture` to see them.
+
+use std::time::Duration;
+
+use vatwork_types::{NodeId, ShardId};
+
+use crate::{client::Counter, network::Cluster};
+
+/// Returns the most packets per second that an idle node sends, and its most active peers.
+fn measure_idle_cost(node_count: u32) -> (u64, usize) {
+    const DURATION_S: u64 = 10;
+    let mut cluster = Cluster::start(node_count);
+    cluster.run_for(Duration::from_secs(65));
+    let earlier_statuses = cluster.get_statuses();
+    cluster.run_for(Duration::from_secs(DURATION_S));
+    let statuses = cluster.get_statuses();
+    let packet_counts = statuses.iter().map(|(node, status)| {
+        status.counters.sent_packet_count - earlier_statuses[node].counters.sent_packet_count
+    });
+    let peer_counts = statuses.values().map(|status| status.peers.len());
+    (packet_counts.max().unwrap() / DURATION_S, peer_counts.max().unwrap())
+}
+
+#[test]
+fn the_idle_cost_of_a_node_does_not_grow_with_the_cluster() {
+    for node_count in [12, 150] {
+        let (packet_rate, peer_count) = measure_idle_cost(node_count);
+        println!("node_count={node_count} packet_rate={packet_rate} peer_count={peer_count}");
+        assert!(packet_rate <= 18 && peer_count <= 8);
+    }
+}
+
+#[test]
+fn an_idle_shard_proposes_at_once_and_a_busy_one_in_batches() {
+    let mut cluster = Cluster::start(3);
+    let mut counter = Counter::deploy(&mut cluster, NodeId(2), ShardId(2), ShardId(2));
+    cluster.run_for(Duration::from_secs(1));
+    let one_commit = Duration::from_millis(2);
+    assert_eq!(counter.verify_increments(&mut cluster), [one_commit]);
+
+    let count_entries =
+        |cluster: &Cluster| cluster.get_statuses()[&NodeId(2)].counters.proposed_entry_count;
+    let earlier_count = count_entries(&cluster);
+    counter.submit_increments(&mut cluster, 2000, Duration::from_micros(20));
+    counter.verify_increments(&mut cluster);
+    assert!(count_entries(&cluster) - earlier_count <= 50);
+}

@@ -1,0 +1,8 @@
+//! Whole clusters in memory and in simulated time, with the production kernel and engine.
+
+mod client;
+mod efficiency;
+mod failures;
+mod membership;
+mod network;
+mod requests;

@@ -1,0 +1,125 @@
+//! Adding, replacing and removing nodes, and adding shards.
+
+use std::time::Duration;
+
+use vatwork_types::{
+    NodeId, ShardId,
+    control::{ControlRequest, ControlResponse},
+    request::RequestError,
+};
+
+use crate::{client::Counter, network::Cluster};
+
+#[test]
+fn the_replicas_of_dead_nodes_are_replaced() {
+    let mut cluster = Cluster::start(6);
+    let mut counter = Counter::deploy(&mut cluster, NodeId(6), ShardId(1), ShardId(3));
+    for node in (1..=3).map(NodeId) {
+        cluster.crash_node(node);
+        counter.submit_increments(&mut cluster, 300, Duration::from_millis(100));
+        cluster.wait_until_healthy();
+        assert_eq!(cluster.get_map().iter_node_shards(node).count(), 0);
+        counter.verify_increments(&mut cluster);
+    }
+}
+
+#[test]
+fn a_replaced_node_that_returns_gets_replicas_again() {
+    let mut cluster = Cluster::start(4);
+    let mut counter = Counter::deploy(&mut cluster, NodeId(4), ShardId(1), ShardId(2));
+    cluster.crash_node(NodeId(1));
+    cluster.wait_until_healthy();
+    cluster.start_node(NodeId(1));
+    counter.submit_increments(&mut cluster, 200, Duration::from_millis(100));
+    cluster.wait_until_healthy();
+    let placed_shards: Vec<_> = cluster.get_map().iter_node_shards(NodeId(1)).collect();
+    let held_shards: Vec<_> =
+        cluster.get_statuses()[&NodeId(1)].replicas.iter().map(|replica| replica.shard).collect();
+    assert_eq!(placed_shards.len(), 3);
+    assert_eq!(held_shards, placed_shards);
+    counter.verify_increments(&mut cluster);
+}
+
+#[test]
+fn joining_nodes_get_an_even_share_of_the_replicas() {
+    let mut cluster = Cluster::start(4);
+    let mut counter = Counter::deploy(&mut cluster, NodeId(1), ShardId(1), ShardId(2));
+    cluster.start_node(NodeId(5));
+    cluster.start_node(NodeId(6));
+    counter.submit_increments(&mut cluster, 1000, Duration::from_millis(15));
+    cluster.wait_until_healthy();
+    let map = cluster.get_map();
+    for node in (1..=6).map(NodeId) {
+        assert_eq!(
+            map.iter_node_shards(node).filter(|&shard| shard != ShardId::CONTROL).count(),
+            2
+        );
+    }
+    counter.verify_increments(&mut cluster);
+}
+
+#[test]
+fn every_founder_can_be_drained_and_removed() {
+    let mut cluster = Cluster::start(3);
+    (4..=6).for_each(|node| cluster.start_node(NodeId(node)));
+    cluster.wait_until_healthy();
+    let entry_node = NodeId(4);
+    let mut counter = Counter::deploy(&mut cluster, entry_node, ShardId(1), ShardId(2));
+    for node in (1..=3).map(NodeId) {
+        let result = cluster.execute_control(entry_node, ControlRequest::RemoveNode { node });
+        assert!(matches!(result, Err(RequestError::Conflict { .. })));
+        cluster
+            .execute_control(entry_node, ControlRequest::SetDraining { node, is_draining: true })
+            .unwrap();
+        counter.submit_increments(&mut cluster, 500, Duration::from_millis(5));
+        cluster.wait_until(|cluster| cluster.get_map().iter_node_shards(node).count() == 0);
+        cluster.wait_until(|cluster| cluster.get_statuses()[&node].replicas.is_empty());
+        cluster.execute_control(entry_node, ControlRequest::RemoveNode { node }).unwrap();
+        cluster.wait_until(|cluster| !cluster.get_statuses()[&node].is_ready);
+        cluster.crash_node(node);
+        counter.verify_increments(&mut cluster);
+    }
+
+    let mut config = cluster.create_config(NodeId(7));
+    config.seeds.insert(entry_node, "peer-4".into());
+    cluster.start_configured_node(config);
+    cluster.wait_until_healthy();
+    assert!(cluster.get_map().nodes.keys().copied().eq((4..=7).map(NodeId)));
+}
+
+#[test]
+fn a_node_can_restart_with_another_address() {
+    let mut cluster = Cluster::start(3);
+    cluster.crash_node(NodeId(1));
+    let mut config = cluster.create_config(NodeId(1));
+    config.descriptor.peer_address = "moved".into();
+    cluster.start_configured_node(config);
+    cluster.wait_until(|cluster| {
+        cluster.processes[&NodeId(2)].host.get_peer_address(NodeId(1)) == Some("moved")
+    });
+}
+
+#[test]
+fn an_added_shard_is_usable_from_any_node_once_it_is_returned() {
+    let mut cluster = Cluster::start(12);
+    let request = ControlRequest::AddShard { key: "hub".into(), is_dedicated: true };
+    let expected = Ok(Some(ControlResponse::Shard(ShardId(13))));
+    assert_eq!(cluster.execute_control(NodeId(1), request.clone()), expected);
+    Counter::deploy(&mut cluster, NodeId(7), ShardId(3), ShardId(13))
+        .verify_increments(&mut cluster);
+    assert_eq!(cluster.execute_control(NodeId(8), request), expected);
+}
+
+#[test]
+fn a_shard_whose_founder_is_dead_is_created_again_elsewhere() {
+    let mut cluster = Cluster::start(6);
+    cluster.crash_node(NodeId(6));
+    let request = ControlRequest::AddShard { key: "hub".into(), is_dedicated: true };
+    assert_eq!(
+        cluster.execute_control(NodeId(2), request),
+        Ok(Some(ControlResponse::Shard(ShardId(8))))
+    );
+    Counter::deploy(&mut cluster, NodeId(2), ShardId(8), ShardId(8))
+        .verify_increments(&mut cluster);
+    assert!(!cluster.get_map().shards.contains_key(&ShardId(7)));
+}

@@ -1,0 +1,166 @@
+//! Routing and refusal of requests in a healthy cluster.
+
+use std::{rc::Rc, time::Duration};
+
+use bytes::Bytes;
+use vatwork_host::{Host, PacketError, StartError};
+use vatwork_types::{
+    NodeId, ShardId, TokenId,
+    abi::{ModuleHash, Reason, codec::decode_value, services::ServiceError},
+    cluster_map::{Grant, TokenRecord},
+    control::ControlRequest,
+    engine::{Engine, ModuleStatus},
+    inspect::Query,
+    request::{Principal, RequestBody, RequestError, Response, ShardRequest},
+};
+
+use crate::{
+    client::{Counter, OPERATOR, Session},
+    network::Cluster,
+};
+
+#[test]
+fn a_single_node_serves_calls_and_keeps_them_across_a_restart() {
+    let mut cluster = Cluster::start(1);
+    let mut counter = Counter::deploy(&mut cluster, NodeId(1), ShardId(1), ShardId(1));
+    counter.verify_increments(&mut cluster);
+    cluster.crash_node(NodeId(1));
+    cluster.start_node(NodeId(1));
+    counter.verify_increments(&mut cluster);
+}
+
+#[test]
+fn calls_reach_every_shard_from_every_node_with_any_worker_count() {
+    for mut cluster in [Cluster::start(6), Cluster::start_with(6, |config| config.worker_count = 3)]
+    {
+        for index in 1..=6 {
+            let mut counter =
+                Counter::deploy(&mut cluster, NodeId(index), ShardId(index), ShardId(7 - index));
+            counter.submit_increments(&mut cluster, 20, Duration::from_micros(300));
+            counter.verify_increments(&mut cluster);
+        }
+    }
+}
+
+#[test]
+fn no_response_is_released_until_a_majority_has_synced() {
+    let mut cluster = Cluster::start(3);
+    let mut counter = Counter::deploy(&mut cluster, NodeId(1), ShardId(1), ShardId(1));
+    cluster.stalled_disks.extend([NodeId(2), NodeId(3)]);
+    let request_id = counter.submit_increment(&mut cluster);
+    cluster.run_for(Duration::from_secs(1));
+    assert!(!cluster.has_response(request_id));
+    cluster.stalled_disks.clear();
+    counter.verify_increments(&mut cluster);
+}
+
+#[test]
+fn an_isolated_leader_answers_no_read() {
+    let mut cluster = Cluster::start(3);
+    cluster.isolate_node(NodeId(1));
+    let read = RequestBody::Control(ControlRequest::ResolveName { name: "counter".into() });
+    let request_id = cluster.submit_request(NodeId(1), OPERATOR, read);
+    cluster.run_for(Duration::from_secs(5));
+    assert!(!cluster.has_response(request_id));
+    cluster.blocked_links.clear();
+    assert!(matches!(
+        cluster.wait_for_response(request_id).0,
+        Response::Refused(RequestError::NotFound { .. })
+    ));
+}
+
+#[test]
+fn followers_compile_stored_modules_also_after_a_restart() {
+    let mut cluster = Cluster::start(6);
+    Counter::deploy(&mut cluster, NodeId(1), ShardId(2), ShardId(2));
+    let module = cluster.upload_counter(NodeId(1));
+    let is_compiled = |cluster: &Cluster, node| {
+        matches!(
+            cluster.processes[&NodeId(node)].engine.get_module_status(module),
+            ModuleStatus::Ready(_)
+        )
+    };
+    cluster.wait_until(|cluster| is_compiled(cluster, 5) && is_compiled(cluster, 6));
+    assert!(!is_compiled(&cluster, 2));
+    cluster.disks[&NodeId(5)].create_stores().state.request_flush();
+    cluster.run_for(Duration::from_secs(1));
+    cluster.crash_node(NodeId(5));
+    cluster.start_node(NodeId(5));
+    assert!(is_compiled(&cluster, 5));
+}
+
+#[test]
+fn spawning_an_unregistered_module_is_refused() {
+    let mut cluster = Cluster::start(3);
+    let module = ModuleHash([9; 32]);
+    let outcome = Session::open(&mut cluster, NodeId(2), ShardId(2)).spawn_component(
+        &mut cluster,
+        module,
+        ShardId(3),
+    );
+    let Reason::Failed { error } = outcome.unwrap_err().reason else { panic!("expected Failed") };
+    assert_eq!(decode_value(&error), Ok(ServiceError::UnknownModule { module }));
+}
+
+#[test]
+fn a_request_for_a_shard_without_a_kernel_is_refused() {
+    let mut cluster = Cluster::start(3);
+    for shard in [ShardId(99), ShardId::CONTROL] {
+        let body = RequestBody::Shard(shard, ShardRequest::Inspect(Query::Statistics));
+        let response = cluster.execute_request(NodeId(2), OPERATOR, body);
+        assert!(
+            matches!(response, Response::Refused(RequestError::NotFound { .. })),
+            "{response:?}"
+        );
+    }
+}
+
+#[test]
+fn a_revoked_token_is_refused_by_every_node() {
+    let mut cluster = Cluster::start(9);
+    let token = TokenId(8);
+    let record =
+        TokenRecord { label: "second".into(), secret_hash: [1; 32], grant: Grant::Operator };
+    cluster.execute_control(NodeId(9), ControlRequest::PutToken { token, record }).unwrap();
+    let principal = Principal { token, is_operator: true };
+    let body = RequestBody::Shard(ShardId(2), ShardRequest::Inspect(Query::Statistics));
+    assert!(matches!(
+        cluster.execute_request(NodeId(9), principal, body.clone()),
+        Response::Report(_)
+    ));
+
+    cluster.execute_control(NodeId(9), ControlRequest::RevokeToken { token }).unwrap();
+    cluster.wait_until_healthy();
+    for node in (1..=9).map(NodeId) {
+        let response = cluster.execute_request(node, principal, body.clone());
+        assert!(matches!(response, Response::Refused(RequestError::PermissionDenied { .. })));
+    }
+}
+
+#[test]
+fn a_malformed_packet_is_refused_without_effect() {
+    let mut cluster = Cluster::start(3);
+    let now = cluster.get_now();
+    let host = cluster.get_host(NodeId(1));
+    let status = host.get_status(now);
+    let mut handle_packet =
+        |packet: Vec<u8>| host.handle_packet(now, NodeId(2), Bytes::from(packet));
+    assert_eq!(handle_packet(vec![9; 40]), Err(PacketError::UnsupportedVersion([9, 9])));
+    assert!(matches!(handle_packet(Vec::new()), Err(PacketError::Malformed(_))));
+    let bad_message =
+        [&[1, vatwork_replication::PROTOCOL_VERSION][..], &[0; 26], &[0xff; 8]].concat();
+    assert!(matches!(handle_packet(bad_message), Err(PacketError::Malformed(_))));
+    assert_eq!(host.get_status(now), status);
+}
+
+#[test]
+fn a_node_refuses_the_disk_of_another_node() {
+    let mut cluster = Cluster::start(3);
+    let engine: Rc<dyn Engine> = cluster.processes[&NodeId(1)].engine.clone();
+    let stores = cluster.disks[&NodeId(1)].clone_durable().create_stores();
+    let result = Host::new(cluster.create_config(NodeId(2)), stores, engine, cluster.get_now());
+    assert!(matches!(
+        result,
+        Err(StartError::WrongNode { stored: NodeId(1), configured: NodeId(2) })
+    ));
+}
