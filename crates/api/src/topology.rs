@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 
-use rand::seq::IteratorRandom;
 use serde::Serialize;
 use vatwork_types::{NodeId, ShardId, request::RequestError};
 
@@ -23,13 +22,16 @@ pub struct ShardRoute {
     /// The leader that `source_node` last heard of, or else the preferred leader.
     pub leader: Option<NodeId>,
     pub is_dedicated: bool,
+    /// The shard has yet to elect its first leader, and may be abandoned.
+    pub is_forming: bool,
 }
 
 impl Topology {
-    /// Returns a random kernel shard that is not dedicated.
+    /// Returns a random kernel shard that is not dedicated and, if possible, not forming.
     pub fn choose_shard(&self) -> Result<ShardId, RequestError> {
         let shards = self.iter_kernel_shards().filter(|shard| !self.shards[shard].is_dedicated);
-        let shard = shards.choose(&mut rand::rng());
+        let shard =
+            shards.min_by_key(|shard| (self.shards[shard].is_forming, rand::random::<u32>()));
         shard.ok_or_else(|| RequestError::NotFound { message: "every shard is dedicated".into() })
     }
 

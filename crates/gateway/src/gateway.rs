@@ -109,7 +109,15 @@ impl Gateway {
         let shards = map.shards.iter().map(|(&shard, placement)| {
             let replicas = placement.iter_nodes().collect();
             let leader = Some(*leaders.get(&shard).unwrap_or(&placement.preferred_leader));
-            (shard, ShardRoute { replicas, leader, is_dedicated: placement.is_dedicated })
+            (
+                shard,
+                ShardRoute {
+                    replicas,
+                    leader,
+                    is_dedicated: placement.is_dedicated,
+                    is_forming: placement.is_forming(),
+                },
+            )
         });
         let (version, source_node) = (map.version, self.0.node);
         Topology { version, source_node, nodes: nodes.collect(), shards: shards.collect() }

@@ -9,7 +9,15 @@ impl From<Topology> for proto::Topology {
         let shards = topology.shards.into_iter().map(|(shard, route)| {
             let replicas = route.replicas.iter().map(|node| node.0).collect();
             let leader = route.leader.map(|node| node.0);
-            (shard.0, proto::ShardRoute { replicas, leader, is_dedicated: route.is_dedicated })
+            (
+                shard.0,
+                proto::ShardRoute {
+                    replicas,
+                    leader,
+                    is_dedicated: route.is_dedicated,
+                    is_forming: route.is_forming,
+                },
+            )
         });
         Self {
             version: topology.version,
@@ -26,7 +34,15 @@ impl From<proto::Topology> for Topology {
         let shards = topology.shards.into_iter().map(|(shard, route)| {
             let replicas = route.replicas.into_iter().map(NodeId).collect();
             let leader = route.leader.map(NodeId);
-            (ShardId(shard), ShardRoute { replicas, leader, is_dedicated: route.is_dedicated })
+            (
+                ShardId(shard),
+                ShardRoute {
+                    replicas,
+                    leader,
+                    is_dedicated: route.is_dedicated,
+                    is_forming: route.is_forming,
+                },
+            )
         });
         Self {
             version: topology.version,

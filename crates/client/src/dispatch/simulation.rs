@@ -63,7 +63,7 @@ pub fn poll_reply(reply: &Reply) -> Poll<Result<Response>> {
 impl Simulation {
     pub fn new(seed: u64) -> Self {
         let route =
-            ShardRoute { replicas: NODES.into(), leader: Some(NODES[0]), is_dedicated: false };
+            ShardRoute { replicas: NODES.into(), leader: Some(NODES[0]), ..Default::default() };
         let topology = Topology {
             version: 1,
             source_node: NODES[0],

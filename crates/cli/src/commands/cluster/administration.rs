@@ -1,4 +1,4 @@
-//! `vatwork cluster drain`, `undrain`, `remove`, `add-shard` and `vouch`
+//! `vatwork cluster drain`, `undrain`, `remove`, `add-shard`, `vouch` and `force-recover`
 
 use std::time::Duration;
 
@@ -6,7 +6,7 @@ use anyhow::{Result, bail};
 use serde_json::json;
 use vatwork_client::{Operator, generate_key};
 use vatwork_types::{
-    NodeId,
+    NodeId, ShardId,
     control::{ControlRequest, ControlResponse},
 };
 
@@ -49,6 +49,17 @@ pub struct AddShardArguments {
     output: OutputOptions,
     #[command(flatten)]
     connection: ConnectionOptions,
+}
+
+#[derive(clap::Args)]
+pub struct ForceRecoverArguments {
+    /// The shard whose other replicas are permanently lost
+    shard: u32,
+    #[command(flatten)]
+    survivor: NodeArguments,
+    /// Confirm that saved messages which the node's replica lacks will be lost
+    #[arg(long, required = true)]
+    accept_data_loss: bool,
 }
 
 impl NodeArguments {
@@ -117,6 +128,17 @@ pub fn run_vouch(NodeArguments { node, output, connection }: NodeArguments) -> R
             false => format!("Node {node} resumed its replicas of shards {}", format_list(&shards)),
         };
         output.print_summary(&json!({"node": node, "shards": shards}), summary)
+    })
+}
+
+pub fn run_force_recover(arguments: ForceRecoverArguments) -> Result<()> {
+    let NodeArguments { node, output, connection } = arguments.survivor;
+    let (node, shard) = (NodeId(node), ShardId(arguments.shard));
+    connection.run_command(async |operator| {
+        let boot_id = fetch_node_status(operator, node).await?.boot_id;
+        operator.send_control(ControlRequest::ForceSoleVoter { node, boot_id, shard }).await?;
+        let summary = format!("Node {node} is now the only voter of shard {shard}");
+        output.print_summary(&json!({"node": node, "shard": shard}), summary)
     })
 }
 

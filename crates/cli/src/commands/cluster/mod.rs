@@ -17,6 +17,8 @@ pub enum Command {
     AddShard(administration::AddShardArguments),
     /// Assert that a restarted node has its latest disk. A false assertion can lose saved data
     Vouch(administration::NodeArguments),
+    /// Restart a shard that has lost its majority from one node's replica. This can lose saved data
+    ForceRecover(administration::ForceRecoverArguments),
 }
 
 pub fn run(command: Command) -> anyhow::Result<()> {
@@ -27,5 +29,6 @@ pub fn run(command: Command) -> anyhow::Result<()> {
         Command::Remove(arguments) => administration::run_remove(arguments),
         Command::AddShard(arguments) => administration::run_add_shard(arguments),
         Command::Vouch(arguments) => administration::run_vouch(arguments),
+        Command::ForceRecover(arguments) => administration::run_force_recover(arguments),
     }
 }
