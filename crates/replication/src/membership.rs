@@ -104,6 +104,10 @@ impl Membership {
         self.get_member(address).is_some_and(|member| member.role == MemberRole::Voter)
     }
 
+    pub fn is_demoted(&self, address: Address) -> bool {
+        self.get_member(address).is_some_and(|member| member.role == MemberRole::Demoted)
+    }
+
     /// Whether `address` was a member earlier and is not now. Final if `self` is committed.
     pub fn has_removed(&self, address: Address) -> bool {
         (Serial::INITIAL..=self.last_serial).contains(&address.serial)

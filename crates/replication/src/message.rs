@@ -79,15 +79,16 @@ pub(crate) enum Body {
     /// The addressed replica does not exist in the process with `boot_id`.
     Absent {
         boot_id: u64,
+        was_removed: bool,
     },
     /// Asks a node to create the learner that this committed membership assigns to it.
     Invitation(Membership),
     /// This committed membership proves that the receiver has been removed.
     Removal(Membership),
 
-    /// The sender has no state, and needs a snapshot at or after `min_index`.
+    /// The sender has no state, and needs a snapshot at or after `base`, which is committed.
     SnapshotRequest {
-        min_index: u64,
+        base: Position,
     },
     SnapshotChunk(SnapshotChunk),
     /// `next_number` is `None` if the transfer is complete, unnecessary or unknown.

@@ -43,7 +43,7 @@ pub(crate) struct Planner<'a> {
 
 impl Planner<'_> {
     pub fn plan_step(&self) -> Option<Step> {
-        if !self.has_available_majority(self.membership) {
+        if !self.membership.has_majority(|voter| (self.get_health)(voter).is_available()) {
             return None;
         }
         let next = self
@@ -53,19 +53,15 @@ impl Planner<'_> {
         next.map(Step::Propose).or_else(|| self.remove_surplus_voter())
     }
 
-    fn has_available_majority(&self, membership: &Membership) -> bool {
-        membership.has_majority(|voter| (self.get_health)(voter).is_available())
-    }
-
     fn is_target(&self, address: Address) -> bool {
         self.target_nodes.contains(&address.node)
     }
 
-    /// `None` if the result would be unable to commit.
+    /// `None` if the result could not commit at once.
     fn change_role(&self, address: Address, role: MemberRole) -> Option<Membership> {
         let mut next = self.membership.clone();
         next.members.get_mut(&address.node)?.role = role;
-        self.has_available_majority(&next).then_some(next)
+        next.has_majority(|voter| (self.get_health)(voter) == Health::Current).then_some(next)
     }
 
     /// Removes demoted and surplus non-voters, replaces lost ones, and adds missing learners.

@@ -118,14 +118,14 @@ impl Replicator {
     /// back. If it was, committed entries can be lost. Returns false if there was no such wait.
     pub fn vouch_for_disk(&mut self, now: MonotonicTime, shard: ShardId) -> bool {
         self.get_replica_mut(now, shard)
-            .is_some_and(|(replica, environment)| replica.finish_recovery_query(environment))
+            .is_some_and(|(replica, environment)| replica.vouch_for_disk(environment))
     }
 
     /// Makes the local replica the only member of a group that has lost its majority for good. It
     /// then grows back to its target nodes, and any other replica that returns deletes its data.
     ///
-    /// Committed entries that the local replica lacks are lost. Returns false if it knows a leader,
-    /// has no state, or has unsynced entries.
+    /// Committed entries that the local replica lacks are lost, so choose the one with the most
+    /// recent log. Returns false if it has a working leader, no state, or unsynced entries.
     pub fn force_sole_voter(&mut self, now: MonotonicTime, shard: ShardId) -> bool {
         self.get_replica_mut(now, shard)
             .is_some_and(|(replica, environment)| replica.force_sole_voter(environment))

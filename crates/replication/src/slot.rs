@@ -23,11 +23,9 @@ pub(crate) struct Slot {
 pub(crate) enum SlotState {
     Empty,
     Bootstrapping(Bootstrap),
-    /// Bootstrapping found that the group has a history. Only an invitation creates a replica now.
-    Refused,
     Active(Box<Replica>),
     /// A tombstone. It stops a late message from creating the replica again, and refers replicas
-    /// with an outdated membership to a newer one.
+    /// with an outdated membership to a newer one. A refused bootstrap leaves the default record.
     Removed(ReplicaRecord),
 }
 
@@ -42,7 +40,7 @@ impl Slot {
         };
         let record: ReplicaRecord = decode_value(shard, &stored.record)?;
         let address = Address { node: environment.node, serial: record.serial };
-        let state = if record.membership.has_removed(address) {
+        let state = if record.serial == Serial::NONE || record.membership.has_removed(address) {
             // The deletion may not have been flushed.
             environment.state.clear_shard(shard);
             SlotState::Removed(record)
@@ -130,7 +128,7 @@ impl Slot {
             Body::BootstrapRefusal => {
                 if let SlotState::Bootstrapping(_) = self.state {
                     tracing::info!(shard = %self.shard, "shard exists; waiting to be added to it");
-                    self.state = SlotState::Refused;
+                    self.write_tombstone(environment, ReplicaRecord::default());
                 }
             }
             Body::Invitation(membership) => self.handle_invitation(environment, sender, membership),
@@ -173,7 +171,8 @@ impl Slot {
             }
             (_, Body::Absent { .. }) => {}
             _ => {
-                let body = Body::Absent { boot_id: environment.boot_id };
+                let body =
+                    Body::Absent { boot_id: environment.boot_id, was_removed: receiver <= serial };
                 environment.send_message(shard, receiver, sender, body);
             }
         }
@@ -245,11 +244,15 @@ impl Slot {
         replica.step_down(environment);
         let (serial, term) = (replica.address.serial, replica.get_term());
         let tombstone = ReplicaRecord { serial, term, membership, ..ReplicaRecord::default() };
-        let record = encode_value(&tombstone);
+        self.write_tombstone(environment, tombstone);
+        environment.events.push_back(Event::ReplicaRemoved { shard });
+    }
+
+    fn write_tombstone(&mut self, environment: &mut Environment, tombstone: ReplicaRecord) {
+        let (shard, record) = (self.shard, encode_value(&tombstone));
         environment.log.push_record(LogRecord::ClearEntries { shard });
         environment.log.push_record(LogRecord::SetReplicaRecord { shard, record });
         environment.state.clear_shard(shard);
-        environment.events.push_back(Event::ReplicaRemoved { shard });
         self.state = SlotState::Removed(tombstone);
     }
 }

@@ -17,6 +17,8 @@ pub struct ReplicaStatus {
     pub learners: BTreeSet<NodeId>,
     pub first_index: u64,
     pub last_index: u64,
+    /// The term of the last entry. Logs are compared by it first, then by `last_index`.
+    pub last_term: u64,
     pub commit_index: u64,
     pub applied_index: u64,
     pub log_bytes: u64,

@@ -1,8 +1,8 @@
 //! Elections without ticks or heartbeats.
 //!
 //! A follower keeps its leader while the leader's process is reported alive. A replica without a
-//! leader keeps telling its peers so, by a pre-vote or a `FindLeader`; that is also how followers
-//! learn that their leader has stepped down.
+//! leader keeps telling its peers so with a `FindLeader`; that is also how followers learn
+//! that their leader has stepped down.
 
 use std::collections::BTreeSet;
 
@@ -35,8 +35,8 @@ pub(super) struct Election {
     /// The leader and term in the latest `LeaderChanged`.
     reported_leader: Option<(Address, u64)>,
     leaderless_term_count: u64,
-    /// The other initial voters that are known to be durable. Used in term 0 only.
-    created_voters: BTreeSet<Address>,
+    /// The other initial voters that are known to be durable or lost. Used in term 0 only.
+    settled_voters: BTreeSet<Address>,
 }
 
 impl Election {
@@ -133,18 +133,32 @@ impl Replica {
         }
         self.handle_leaderless_peer(environment, candidate);
         self.expire_leader(environment);
-        self.get_leader().is_none()
+        let Some(leader) = self.get_leader() else { return true };
+        // The leader's process is alive, but its replica may have been removed since.
+        if leader != self.address {
+            self.send_message(environment, leader, Body::FindLeader);
+        }
+        false
     }
 
     /// The first election waits until every initial voter has answered a pre-vote, which it does
     /// once its record is durable. One that crashed before that can then still bootstrap again.
     pub(super) fn admit_vote_response(&mut self, voter: Address) -> bool {
         if self.raft.term == 0 {
-            self.election.created_voters.insert(voter);
-            return self.election.created_voters.len() + 1 >= self.membership.members.len();
+            self.election.settled_voters.insert(voter);
+            return self.election.settled_voters.len() + 1 >= self.membership.members.len();
         }
         // raft-rs requires a new leader's log to be durable.
         self.is_log_durable()
+    }
+
+    pub(super) fn observe_absent_peer(&mut self, environment: &mut Environment, peer: Address) {
+        if self.get_leader() == Some(peer) {
+            self.step_down(environment);
+        }
+        if self.raft.term == 0 {
+            self.election.settled_voters.insert(peer);
+        }
     }
 
     pub(super) fn can_campaign(&self) -> bool {
@@ -196,10 +210,8 @@ impl Replica {
             });
             self.observe_role(environment);
         }
-        // A stalled disk withholds the pre-votes, but the peers must still hear of this replica.
-        if self.raft.state == raft::StateRole::Follower
-            || !self.persistence.is_durable(&environment.log)
-        {
+        // Pre-votes do not reach learners, and a stalled disk withholds them.
+        if !self.is_leader() {
             self.broadcast_find_leader(environment);
         }
     }

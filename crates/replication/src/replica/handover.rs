@@ -77,6 +77,7 @@ impl Replica {
             for write_set in handover.deferred_write_sets {
                 self.append_entry(EntryKind::WriteSet, write_set);
             }
+            self.schedule_immediate_step();
         }
         if !self.has_state || self.is_disk_stalled(environment) {
             self.start_automatic_handover(environment);

@@ -126,8 +126,10 @@ impl Replica {
             Body::Recovering { boot_id } => {
                 self.handle_recovering_follower(environment, sender, boot_id)
             }
-            Body::Absent { boot_id } => self.handle_absent_replica(environment, sender, boot_id),
-            Body::SnapshotRequest { min_index } => self.handle_snapshot_request(sender, min_index),
+            Body::Absent { boot_id, was_removed } => {
+                self.handle_absent_replica(environment, sender, boot_id, was_removed);
+            }
+            Body::SnapshotRequest { base } => self.handle_snapshot_request(sender, base),
             Body::SnapshotChunk(chunk) => self.handle_snapshot_chunk(environment, sender, chunk),
             Body::SnapshotAck { transfer, next_number } => {
                 self.handle_snapshot_ack(environment, sender, transfer, next_number);
@@ -169,8 +171,8 @@ impl Replica {
 
     fn admit_append(&mut self, environment: &mut Environment, leader: Address) -> bool {
         if !self.has_state {
-            let min_index = self.raft.store().get_base().index;
-            self.send_message(environment, leader, Body::SnapshotRequest { min_index });
+            let base = self.raft.store().get_base();
+            self.send_message(environment, leader, Body::SnapshotRequest { base });
         }
         self.has_state && self.get_unsynced_bytes() <= environment.config.max_unsynced_bytes
     }
@@ -196,6 +198,7 @@ impl Replica {
             learners: self.membership.get_non_voter_nodes(),
             first_index: log.first_index(),
             last_index: log.last_index(),
+            last_term: log.last_term(),
             commit_index: log.committed,
             applied_index: if self.has_state { log.applied } else { 0 },
             log_bytes: log.store.get_bytes_after(0),

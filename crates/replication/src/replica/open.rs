@@ -118,10 +118,12 @@ impl Replica {
 
     /// Replaces the membership without consensus. Returns false if this replica could not lead.
     pub fn force_sole_voter(&mut self, environment: &mut Environment) -> bool {
-        if self.get_leader().is_some() || !self.has_state || !self.is_log_durable() {
+        let has_working_leader = self.get_leader().is_some() && self.raft.commit_to_current_term();
+        if has_working_leader || !self.has_state || !self.is_log_durable() {
             return false;
         }
         tracing::warn!(shard = %self.shard, "forcing this replica to be the only voter");
+        self.step_down(environment);
         let mut record = self.create_replica_record();
         record.term += MAX_UNKNOWN_TERM_COUNT;
         // No entry has this position, and it supersedes every membership in any log.

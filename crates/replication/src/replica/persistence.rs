@@ -66,10 +66,6 @@ impl Persistence {
             || self.withheld_messages.front().is_some_and(|next| log.is_durable(next.batch))
     }
 
-    pub fn is_durable(&self, log: &LogWriter) -> bool {
-        log.is_durable(self.last_batch)
-    }
-
     /// How long the oldest unsynced entry has waited.
     pub fn get_sync_delay(&self, now: MonotonicTime) -> Duration {
         now.duration_since(self.unsynced_appends.front().map_or(now, |append| append.write_time))
@@ -162,10 +158,17 @@ impl Replica {
         let Persistence { vote_batch, last_batch: batch, .. } = self.persistence;
         let mut raft_messages = std::mem::take(&mut self.raft.msgs);
         for raft_message in raft_messages.drain(..) {
-            let Some(message) = RaftMessage::from_raft(&raft_message, environment.boot_id) else {
+            let Some(mut message) = RaftMessage::from_raft(&raft_message, environment.boot_id)
+            else {
                 continue;
             };
             let receiver = Address::from_raft_id(raft_message.to);
+            if self.is_demoted(receiver) {
+                if let RaftBody::Append { .. } = message.body {
+                    continue;
+                }
+                message.commit_index = 0;
+            }
             let can_precede_sync = self.membership.is_voter(receiver)
                 && matches!(message.body, RaftBody::Append { .. } | RaftBody::TimeoutNow);
             if environment.log.is_durable(if can_precede_sync { vote_batch } else { batch }) {

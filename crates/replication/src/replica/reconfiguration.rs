@@ -8,7 +8,7 @@ use vatwork_types::{MonotonicTime, NodeId};
 use super::Replica;
 use crate::{
     environment::Environment,
-    membership::{Address, Position},
+    membership::{Address, Membership, Position},
     message::Body,
     planner::{Health, Planner, Step},
     record::encode_value,
@@ -27,6 +27,21 @@ impl Replica {
             self.target_nodes = Some(nodes.clone());
             self.schedule_immediate_step();
         }
+    }
+
+    /// The newest membership that is applied, or in the log at or before `max_index`.
+    pub(super) fn find_newest_membership(&self, max_index: u64) -> &Membership {
+        let mut memberships = self.raft.store().get_memberships().iter();
+        let appended = memberships.rfind(|membership| membership.position.index <= max_index);
+        appended
+            .filter(|appended| appended.position > self.membership.position)
+            .unwrap_or(&self.membership)
+    }
+
+    /// Whether the demotion of `member` is committed. That is kept from it until it is removed: its
+    /// log can become the only electable one, so it must remain able to campaign.
+    pub(super) fn is_demoted(&self, member: Address) -> bool {
+        self.find_newest_membership(self.raft.raft_log.committed).is_demoted(member)
     }
 
     /// Every other member is unavailable unless this replica leads.
@@ -66,13 +81,12 @@ impl Replica {
         environment: &mut Environment,
         address: Address,
         boot_id: u64,
+        was_removed: bool,
     ) {
-        if self.get_leader() == Some(address) {
-            self.step_down(environment);
-        }
+        self.observe_absent_peer(environment, address);
         let Some(follower) = self.leadership.followers.get_mut(&address) else { return };
-        if self.membership.get_member(address).is_some_and(|member| member.boot_id == Some(boot_id))
-        {
+        let member = self.membership.get_member(address);
+        if !was_removed && member.is_some_and(|member| member.boot_id == Some(boot_id)) {
             self.send_message(environment, address, Body::Invitation(self.membership.clone()));
         } else {
             follower.fault = Some(Fault::Lost { boot_id });

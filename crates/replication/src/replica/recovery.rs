@@ -121,19 +121,26 @@ impl Replica {
     }
 
     fn create_log_report(&self) -> LogReport {
-        let mut report = LogReport {
+        let (commit_index, commit_term) = self.raft.raft_log.commit_info();
+        let committed = self.find_newest_membership(commit_index);
+        let newest = self.find_newest_membership(u64::MAX);
+        // A learner whose promotion is pending cannot lead, so a peer that waited for its
+        // uncommitted entries could wait for ever. They are redundant if the promotion makes the
+        // voter count even, because every new majority then contains an old one.
+        let is_tail_redundant = !committed.is_voter(self.address)
+            && newest.is_voter(self.address)
+            && newest.iter_voters().count().is_multiple_of(2);
+        let commit_position = Position { term: commit_term, index: commit_index };
+        LogReport {
             term: self.raft.term,
-            last_position: self.get_last_position(),
-            committed_membership: self.membership.clone(),
-            newest_membership: self.membership.clone(),
-        };
-        for membership in self.raft.store().get_memberships() {
-            report.newest_membership.replace_if_newer(membership);
-            if membership.position.index <= self.raft.raft_log.committed {
-                report.committed_membership.replace_if_newer(membership);
-            }
+            last_position: if is_tail_redundant {
+                commit_position
+            } else {
+                self.get_last_position()
+            },
+            committed_membership: committed.clone(),
+            newest_membership: newest.clone(),
         }
-        report
     }
 
     /// Reports unsynced entries too, since a leader may have counted acknowledgements of them.
@@ -143,9 +150,7 @@ impl Replica {
         sender: Address,
     ) -> LogReport {
         self.schedule_immediate_step();
-        if self.get_leader() == Some(sender) {
-            self.step_down(environment);
-        }
+        self.handle_leaderless_peer(environment, sender);
         self.persist_changes(environment);
         self.create_log_report()
     }
@@ -233,9 +238,25 @@ impl Replica {
         }
     }
 
-    /// Acts on the answers received so far. Returns false if no query is in progress.
-    pub fn finish_recovery_query(&mut self, environment: &mut Environment) -> bool {
-        let Some(query) = self.recovery.query.take() else { return false };
+    /// Ends the current wait on the operator's word: first for the missing answers, then for a log
+    /// that no electable replica has. Returns false if there is no such wait.
+    pub fn vouch_for_disk(&mut self, environment: &mut Environment) -> bool {
+        if self.get_leader().is_some() || self.recovery.get_wait_reason().is_none() {
+            return false;
+        }
+        tracing::warn!(shard = %self.shard, "an operator vouched for the disk");
+        if self.recovery.is_recovering {
+            self.finish_recovery_query(environment);
+        } else {
+            self.recovery = Recovery::default();
+        }
+        self.schedule_immediate_step();
+        true
+    }
+
+    /// Acts on the answers received so far.
+    fn finish_recovery_query(&mut self, environment: &mut Environment) {
+        let Some(query) = self.recovery.query.take() else { return };
         self.recovery.required_position = query.get_best_position();
         self.recovery.deadline =
             environment.now + environment.config.retransmit_interval * REPEAT_INTERVAL_FACTOR;
@@ -246,7 +267,5 @@ impl Replica {
             self.observe_role(environment);
             self.broadcast_find_leader(environment);
         }
-        self.schedule_immediate_step();
-        true
     }
 }

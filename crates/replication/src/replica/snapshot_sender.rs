@@ -19,7 +19,7 @@ const MAX_UNACKNOWLEDGED_CHUNKS: usize = 4;
 /// The timeout of a chunk, in multiples of `retransmit_interval`. It grows with each retry.
 const CHUNK_TIMEOUT_FACTOR: u32 = 3;
 /// A transfer is abandoned after this many consecutive timeouts.
-const MAX_TIMEOUT_COUNT: u32 = 16;
+const MAX_TIMEOUT_COUNT: u32 = 8;
 
 pub(super) struct OutgoingSnapshot {
     transfer: TransferId,
@@ -93,8 +93,10 @@ impl OutgoingSnapshot {
     }
 
     fn handle_ack(&mut self, now: MonotonicTime, next_number: u64) {
-        // Any answer shows that the follower is working, perhaps on the final flush.
-        self.timeout_count = 0;
+        // A repeated acknowledgement shows that the follower is working, perhaps on the final flush.
+        if next_number >= self.first_number {
+            self.timeout_count = 0;
+        }
         while self.first_number < next_number && self.unacknowledged_chunks.pop_front().is_some() {
             self.first_number += 1;
             self.progress_time = now;
@@ -104,10 +106,12 @@ impl OutgoingSnapshot {
 }
 
 impl Replica {
-    pub(super) fn handle_snapshot_request(&mut self, sender: Address, min_index: u64) {
+    pub(super) fn handle_snapshot_request(&mut self, sender: Address, base: Position) {
         let Some(follower) = self.leadership.followers.get_mut(&sender) else { return };
         follower.fault = None;
-        if self.raft.raft_log.applied >= min_index {
+        // A restarted leader may know less of the commit index, and need this follower to learn more.
+        self.raft.raft_log.maybe_commit(base.index, base.term);
+        if self.raft.raft_log.applied >= base.index {
             let progress = self.get_progress_mut(sender);
             progress.matched = 0;
             progress.become_snapshot(u64::MAX);
@@ -179,6 +183,7 @@ impl Replica {
         let followers = self.leadership.followers.keys().copied();
         let receivers: Vec<_> = followers
             .filter(|&follower| self.get_progress(follower).state == ProgressState::Snapshot)
+            .filter(|&follower| !self.is_demoted(follower))
             .collect();
         for receiver in receivers {
             self.open_outgoing_snapshot(environment, receiver);

@@ -5,6 +5,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::Range,
+    time::Duration,
 };
 
 use rand::{
@@ -23,6 +24,8 @@ const FAULTS_PER_ROUND: u32 = 40;
 struct Scenario {
     cluster: Cluster,
     replica_count: usize,
+    /// Five voters tolerate two unreliable disks, provided that no healthy voter is removed.
+    has_two_unreliable_disks: bool,
     /// Earlier contents of each node's disk, from any round.
     saved_disks: BTreeMap<NodeId, Vec<Disk>>,
     /// The nodes whose disks may be wiped or rolled back in this round: a minority of any group.
@@ -33,10 +36,13 @@ impl Scenario {
     fn new(seed: u64) -> Self {
         let replica_count = if seed % 4 == 3 { 5 } else { 3 };
         let mut config = create_small_config();
-        config.recovery_timeout /= 10;
+        let has_two_unreliable_disks = seed % 8 == 7;
+        config.recovery_timeout =
+            if has_two_unreliable_disks { Duration::MAX } else { Duration::from_secs(1) };
         let mut scenario = Self {
             cluster: Cluster::new(seed, replica_count + 2, config),
             replica_count: replica_count as usize,
+            has_two_unreliable_disks,
             saved_disks: BTreeMap::new(),
             unreliable_nodes: BTreeSet::new(),
         };
@@ -57,7 +63,8 @@ impl Scenario {
     }
 
     fn run_round(&mut self) {
-        self.unreliable_nodes = self.choose_nodes(1);
+        self.unreliable_nodes =
+            self.choose_nodes(if self.has_two_unreliable_disks { 2 } else { 1 });
         let Cluster { network, random, write_probability, .. } = &mut self.cluster;
         network.loss_probability = *[0.0, 0.02, 0.2].choose(random).unwrap();
         network.duplication_probability = *[0.0, 0.1].choose(random).unwrap();
@@ -108,6 +115,7 @@ impl Scenario {
             8 => cluster.get_node(node).is_disk_stalled = true,
             9 => cluster.get_node(node).extra_sync_delay_ms = cluster.random.random_range(0..60),
             10 => cluster.get_node(node).disk.state.flush_all(),
+            11 | 12 if self.has_two_unreliable_disks => self.damage_disk(),
             11 | 12 => cluster.set_target_nodes(shard, target_nodes),
             13 => {
                 for process in
@@ -161,15 +169,18 @@ fn force_sole_survivors(cluster: &mut Cluster, unreliable_nodes: &BTreeSet<NodeI
     cluster.run_for_ms(20_000);
     let now = cluster.get_time();
     for shard in (1..=SHARD_COUNT).map(ShardId) {
-        for node in (1..=cluster.nodes.len() as u32).map(NodeId) {
-            let Some(mut status) = cluster.find_status(node, shard) else { continue };
-            if status.voters.len() == 2
-                && status.voters.remove(&node)
-                && status.voters.is_subset(unreliable_nodes)
-            {
-                println!("FORCED");
-                assert!(cluster.get_replicator(node).force_sole_voter(now, shard));
-            }
+        let nodes = cluster.nodes.keys();
+        let statuses: Vec<_> =
+            nodes.filter_map(|&node| Some((node, cluster.find_status(node, shard)?))).collect();
+        let has_lost_majority = cluster.iter_ready_leaders(shard).next().is_none()
+            && statuses.iter().any(|(_, status)| {
+                status.voters.len() == 2 && !status.voters.is_disjoint(unreliable_nodes)
+            });
+        if has_lost_majority {
+            let best = statuses.iter().max_by_key(|(_, status)| {
+                (status.last_term, status.last_index, status.applied_index)
+            });
+            assert!(cluster.get_replicator(best.unwrap().0).force_sole_voter(now, shard));
         }
     }
 }

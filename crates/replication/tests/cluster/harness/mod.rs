@@ -126,12 +126,15 @@ impl Cluster {
         self.groups[&SHARD].oracle.get_leadership_count()
     }
 
+    pub fn iter_ready_leaders(&self, shard: ShardId) -> impl Iterator<Item = NodeId> {
+        self.nodes.iter().filter_map(move |(&id, node)| {
+            node.process.as_ref()?.writers.contains_key(&shard).then_some(id)
+        })
+    }
+
     /// The ready leader of [`SHARD`] with the highest term.
     pub fn find_leader(&self) -> Option<NodeId> {
-        let leaders = self.nodes.iter().filter(|(_, node)| {
-            node.process.as_ref().is_some_and(|process| process.writers.contains_key(&SHARD))
-        });
-        leaders.map(|(&id, _)| id).max_by_key(|&id| self.get_status(id).term)
+        self.iter_ready_leaders(SHARD).max_by_key(|&id| self.get_status(id).term)
     }
 
     /// Starts a process unless one exists. It always bootstraps every group, however old.

@@ -1,0 +1,172 @@
+//! Exhaustive checks of the recovery rule, and counterexamples for weaker rules.
+//!
+//! The ignored tests take minutes and gigabytes each:
+//! `cargo test --release -p vatwork-replication --test recovery_model -- --ignored --nocapture`
+
+mod consensus;
+mod model;
+mod recovery;
+mod state;
+
+use model::RecoveryModel;
+use recovery::Rule;
+use stateright::{Checker, Model};
+
+const THREAD_COUNT: usize = 2;
+
+const THREE_VOTERS: RecoveryModel = RecoveryModel {
+    rule: Rule::Complete,
+    replica_count: 3,
+    voter_count: 3,
+    max_term: 2,
+    max_log_length: 1,
+    max_membership_changes: 0,
+    max_restarts: 0,
+    max_rollbacks: 1,
+    max_concurrent_rollbacks: 1,
+};
+const FIVE_VOTERS: RecoveryModel =
+    RecoveryModel { replica_count: 5, voter_count: 5, max_log_length: 0, ..THREE_VOTERS };
+const TWO_OF_FIVE_ROLLED_BACK: RecoveryModel =
+    RecoveryModel { max_rollbacks: 2, max_concurrent_rollbacks: 2, ..FIVE_VOTERS };
+const CHANGING_MEMBERSHIP: RecoveryModel =
+    RecoveryModel { max_log_length: 2, max_membership_changes: 2, ..THREE_VOTERS };
+
+/// Prints the number of states explored, and any counterexample.
+fn is_safe(model: RecoveryModel) -> bool {
+    let checker = model.checker().threads(THREAD_COUNT).spawn_dfs().join();
+    let counterexample = checker.discovery("safety").map(|path| path.into_actions());
+    let state_count = checker.unique_state_count();
+    println!("{model:?}: state_count={state_count}, counterexample={counterexample:?}");
+    counterexample.is_none()
+}
+
+#[test]
+fn three_voters_tolerate_a_rollback_and_a_restart() {
+    assert!(is_safe(RecoveryModel { max_restarts: 1, ..THREE_VOTERS }));
+}
+
+#[test]
+fn three_voters_tolerate_successive_rollbacks() {
+    assert!(is_safe(RecoveryModel { max_rollbacks: 2, ..THREE_VOTERS }));
+}
+
+#[test]
+fn five_voters_elect_one_leader_per_term_after_a_rollback() {
+    assert!(is_safe(FIVE_VOTERS));
+}
+
+#[test]
+fn rollback_is_safe_while_a_voter_is_removed() {
+    assert!(is_safe(CHANGING_MEMBERSHIP));
+}
+
+#[test]
+fn rollback_is_safe_while_a_voter_is_added() {
+    assert!(is_safe(RecoveryModel { voter_count: 2, ..CHANGING_MEMBERSHIP }));
+}
+
+#[test]
+fn three_voters_do_not_tolerate_two_concurrent_rollbacks() {
+    let model = RecoveryModel { max_rollbacks: 2, max_concurrent_rollbacks: 2, ..THREE_VOTERS };
+    assert!(!is_safe(model));
+}
+
+#[test]
+fn plain_raft_is_unsafe() {
+    assert!(!is_safe(RecoveryModel { rule: Rule::PlainRaft, ..THREE_VOTERS }));
+}
+
+#[test]
+fn acknowledging_while_recovering_is_unsafe() {
+    let model = RecoveryModel { rule: Rule::AcknowledgeWhileRecovering, ..THREE_VOTERS };
+    assert!(!is_safe(model));
+}
+
+#[test]
+fn querying_the_stored_membership_is_unsafe() {
+    let model =
+        RecoveryModel { rule: Rule::QueryStoredMembership, voter_count: 2, ..CHANGING_MEMBERSHIP };
+    assert!(!is_safe(model));
+}
+
+#[test]
+fn querying_three_of_four_peers_is_unsafe() {
+    assert!(!is_safe(RecoveryModel { rule: Rule::QueryAllButOne, ..FIVE_VOTERS }));
+}
+
+#[test]
+fn skipping_the_demoted_voter_is_unsafe() {
+    let model = RecoveryModel { rule: Rule::SkipDemotedVoter, ..CHANGING_MEMBERSHIP };
+    assert!(!is_safe(model));
+}
+
+#[test]
+fn querying_only_an_uncommitted_membership_is_unsafe() {
+    let model = RecoveryModel { rule: Rule::SkipCommittedMembership, ..CHANGING_MEMBERSHIP };
+    assert!(!is_safe(model));
+}
+
+#[test]
+fn ignoring_restarts_of_responders_is_unsafe() {
+    let model = RecoveryModel { rule: Rule::QueryOnce, ..TWO_OF_FIVE_ROLLED_BACK };
+    assert!(!is_safe(model));
+}
+
+#[test]
+#[ignore = "large state space"]
+fn rule_is_safe_over_three_terms_with_a_restart() {
+    let model = RecoveryModel { max_term: 3, max_log_length: 2, max_restarts: 1, ..THREE_VOTERS };
+    assert!(is_safe(model));
+}
+
+#[test]
+#[ignore = "large state space"]
+fn rule_is_safe_over_three_terms_with_membership_changes() {
+    assert!(is_safe(RecoveryModel { max_term: 3, ..CHANGING_MEMBERSHIP }));
+}
+
+#[test]
+#[ignore = "large state space"]
+fn rule_is_safe_with_three_membership_changes() {
+    let model =
+        RecoveryModel { max_log_length: 3, max_membership_changes: 3, ..CHANGING_MEMBERSHIP };
+    assert!(is_safe(model));
+}
+
+#[test]
+#[ignore = "large state space"]
+fn rule_is_safe_with_a_restart_while_a_voter_is_removed() {
+    assert!(is_safe(RecoveryModel { max_restarts: 1, ..CHANGING_MEMBERSHIP }));
+}
+
+#[test]
+#[ignore = "large state space"]
+fn rule_is_safe_with_a_restart_while_a_voter_is_added() {
+    let model = RecoveryModel { max_restarts: 1, voter_count: 2, ..CHANGING_MEMBERSHIP };
+    assert!(is_safe(model));
+}
+
+#[test]
+#[ignore = "large state space"]
+fn rule_is_safe_with_successive_rollbacks_and_membership_changes() {
+    assert!(is_safe(RecoveryModel { max_rollbacks: 2, ..CHANGING_MEMBERSHIP }));
+}
+
+#[test]
+#[ignore = "large state space"]
+fn rule_is_safe_while_a_fourth_replica_replaces_a_voter() {
+    assert!(is_safe(RecoveryModel { replica_count: 4, ..CHANGING_MEMBERSHIP }));
+}
+
+#[test]
+#[ignore = "large state space"]
+fn five_voters_keep_commits_after_a_rollback() {
+    assert!(is_safe(RecoveryModel { max_log_length: 1, ..FIVE_VOTERS }));
+}
+
+#[test]
+#[ignore = "large state space"]
+fn five_voters_elect_one_leader_per_term_after_two_concurrent_rollbacks() {
+    assert!(is_safe(TWO_OF_FIVE_ROLLED_BACK));
+}
