@@ -1,0 +1,100 @@
+//! The test's client session.
+
+use std::collections::BTreeMap;
+
+use vatwork_types::{
+    NodeId, SessionId, TokenId, TraceId,
+    request::{Principal, ReplyAddress, RequestError, Response, ShardRequest},
+    session::{Command, CommandId, SessionOperation},
+};
+
+use crate::TestCluster;
+
+const OPERATOR: Principal = Principal { token: TokenId(1), is_operator: true };
+
+#[derive(Default)]
+pub(crate) struct Session {
+    id: Option<SessionId>,
+    request_count: u64,
+    command_count: u64,
+    /// The latest response to each request.
+    pub responses: BTreeMap<u64, Response>,
+}
+
+/// A command that the session's shard has saved.
+#[derive(Clone, Copy)]
+pub(crate) struct SavedCommand {
+    pub request_id: u64,
+    pub sequence: u64,
+}
+
+impl TestCluster {
+    pub(crate) fn open_session(&mut self) {
+        let request = ShardRequest::OpenSession { key: "testkit".into(), idle_timeout_s: u32::MAX };
+        let request_id = self.run_session_request(request);
+        match self.session.responses.remove(&request_id) {
+            Some(Response::SessionOpened { session, .. }) => self.session.id = Some(session),
+            response => report_unexpected_response(response),
+        }
+    }
+
+    /// Returns the request's ID.
+    pub(crate) fn send_request(&mut self, shard_index: usize, request: ShardRequest) -> u64 {
+        self.session.request_count += 1;
+        let (now, request_id) = (self.get_now(), self.session.request_count);
+        let reply_to = ReplyAddress { node: NodeId(1), connection_id: 1, request_id };
+        self.shards[shard_index].kernel.handle_request(now, reply_to, OPERATOR, request);
+        request_id
+    }
+
+    /// Runs the session's shard alone, so that no component advances.
+    fn run_session_request(&mut self, request: ShardRequest) -> u64 {
+        let (now, index) = (self.get_now(), self.shards.len() - 1);
+        let request_id = self.send_request(index, request);
+        while self.shards[index].run_slice(now) || !self.shards[index].uncommitted.is_empty() {
+            self.commit_batches(index);
+        }
+        request_id
+    }
+
+    fn start_operation(&mut self, operation: SessionOperation) -> u64 {
+        let session = self.session.id.expect("the session is open");
+        self.run_session_request(ShardRequest::Session { session, operation })
+    }
+
+    pub(crate) fn run_operation(&mut self, operation: SessionOperation) -> Option<Response> {
+        let request_id = self.start_operation(operation);
+        self.session.responses.remove(&request_id)
+    }
+
+    /// Saves `command`. Components run only if the kernel refuses it as overloaded.
+    #[track_caller]
+    pub(crate) fn submit_command(&mut self, command: Command) -> SavedCommand {
+        loop {
+            let sequence = self.session.command_count + 1;
+            let (id, trace) = (CommandId::Sequence(sequence), TraceId(sequence));
+            let operation = SessionOperation::Submit { id, trace, command: command.clone() };
+            let request_id = self.start_operation(operation);
+            match self.session.responses.get(&request_id) {
+                Some(Response::Refused(RequestError::Overloaded { .. })) => {
+                    assert!(self.run_step(), "the cluster is overloaded and cannot make progress");
+                }
+                response @ (None | Some(Response::Refused(_))) => {
+                    report_unexpected_response(response.cloned())
+                }
+                Some(_) => {
+                    self.session.command_count = sequence;
+                    return SavedCommand { request_id, sequence };
+                }
+            }
+        }
+    }
+}
+
+#[track_caller]
+pub(crate) fn report_unexpected_response(response: Option<Response>) -> ! {
+    match response {
+        Some(Response::Refused(error)) => panic!("the kernel refused the request: {error}"),
+        _ => panic!("unexpected response={response:?}"),
+    }
+}

@@ -1,0 +1,23 @@
+//! Real Wasm components on the production kernel. Run `scripts/build-components` first.
+
+mod support;
+mod testkit;
+
+/// Faults that similar runtimes have had.
+mod scenarios {
+    mod cleanup;
+    mod names;
+    mod promises;
+    mod schemas;
+    mod termination;
+    mod upgrades;
+}
+
+/// The SDK's features.
+mod sdk {
+    mod collections;
+    mod dispatch;
+    mod objects;
+    mod promises;
+    mod services;
+}
