@@ -4,21 +4,31 @@ use std::{collections::BTreeMap, mem, sync::Arc};
 
 use vatwork_types::{MonotonicTime, NodeId, Now, ShardId, cluster_map::ClusterMap};
 
-use crate::worker::{Command, Worker, WorkerInput, WorkerOutput, WorkerSummary};
+use crate::worker::{Backlog, Command, Worker, WorkerInput, WorkerOutput, WorkerSummary};
 
-/// Above this backlog, a worker thread gets no more requests, frames or replication messages.
-const MAX_QUEUED_BYTES: usize = 32 << 20;
 /// A dedicated shard counts as this many leaders, which keeps others off its worker.
 const DEDICATED_LEADER_WEIGHT: usize = 4;
 
 #[derive(Default)]
 struct WorkerThread {
     inputs: Vec<WorkerInput>,
-    /// Bytes sent to the thread that it has not reported as consumed.
-    queued_bytes: usize,
+    backlog: Arc<Backlog>,
     leader_weight: usize,
     shard_count: usize,
     summary: WorkerSummary,
+}
+
+impl WorkerThread {
+    fn new(index: usize) -> Self {
+        let mut thread = Self::default();
+        thread.push_command(Command::Initialize { index, backlog: thread.backlog.clone() });
+        thread
+    }
+
+    fn push_command(&mut self, command: Command) {
+        self.backlog.add_command(&command);
+        self.inputs.push(WorkerInput(command));
+    }
 }
 
 pub struct WorkerPool {
@@ -39,11 +49,7 @@ impl WorkerPool {
         worker_count: usize,
         map: Arc<ClusterMap>,
     ) -> Self {
-        let create_thread = |index| WorkerThread {
-            inputs: vec![WorkerInput(Command::SetIndex(index))],
-            ..WorkerThread::default()
-        };
-        let threads = (1..worker_count).map(create_thread).collect();
+        let threads = (1..worker_count).map(WorkerThread::new).collect();
         Self { node, map, inline_worker, threads, assignments: BTreeMap::new() }
     }
 
@@ -54,16 +60,17 @@ impl WorkerPool {
 
     /// Whether the worker of `shard` is too far behind to be given more work.
     pub fn is_overloaded(&mut self, shard: ShardId) -> bool {
-        self.find_thread(shard).is_some_and(|thread| thread.queued_bytes > MAX_QUEUED_BYTES)
+        self.find_thread(shard).is_some_and(|thread| thread.backlog.is_full())
+    }
+
+    pub fn has_stalled_thread(&self) -> bool {
+        self.threads.iter().any(|thread| thread.backlog.is_stalled())
     }
 
     /// Sends `command` to the worker of `shard`.
     pub fn send_command(&mut self, now: Now, shard: ShardId, command: Command) {
         match self.find_thread(shard) {
-            Some(thread) => {
-                thread.queued_bytes += command.get_size_hint();
-                thread.inputs.push(WorkerInput(command));
-            }
+            Some(thread) => thread.push_command(command),
             None => self.inline_worker.handle_command(now, command),
         }
     }
@@ -71,7 +78,7 @@ impl WorkerPool {
     pub fn broadcast_command(&mut self, now: Now, create_command: impl Fn() -> Command) {
         self.inline_worker.handle_command(now, create_command());
         for thread in &mut self.threads {
-            thread.inputs.push(WorkerInput(create_command()));
+            thread.push_command(create_command());
         }
     }
 
@@ -100,10 +107,6 @@ impl WorkerPool {
         thread.shard_count += 1;
         self.assignments.insert(shard, index);
         Some(index)
-    }
-
-    pub fn handle_consumed_bytes(&mut self, worker_index: usize, byte_count: usize) {
-        self.threads[worker_index - 1].queued_bytes -= byte_count;
     }
 
     pub fn set_summary(&mut self, worker_index: usize, summary: WorkerSummary) {

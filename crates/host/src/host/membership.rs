@@ -81,6 +81,10 @@ impl Host {
                 previous_map.nodes.get(&node).map(|descriptor| descriptor.peer_address.clone());
             self.removed_node_addresses.extend(address.map(|address| (node, address)));
         }
+        // Other changes are stored periodically, because losing them costs only time.
+        if map.revoked_tokens != previous_map.revoked_tokens {
+            self.map_cache.store_map();
+        }
         self.apply_map(now);
         self.update_neighbours();
     }

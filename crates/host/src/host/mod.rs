@@ -59,7 +59,7 @@ pub struct Host {
     rate_meter: RateMeter,
     /// The leader and term of each local replica that knows a leader.
     replica_leaders: BTreeMap<ShardId, (NodeId, u64)>,
-    /// For each node whose latest request came through a relay, that relay.
+    /// For each node that has sent a request through a relay, the latest such relay.
     response_relays: BTreeMap<NodeId, NodeId>,
     /// Peers whose inputs for a shard were dropped in this turn.
     misrouted_inputs: BTreeSet<(NodeId, ShardId)>,
@@ -175,6 +175,10 @@ impl Host {
         let map_version = self.map_cache.get_map().version;
         self.outputs.packets =
             self.peers.take_packets(now.monotonic, self.config.boot_id, map_version);
+        if self.workers.has_stalled_thread() {
+            // Liveness is per node, so only silence makes the stalled worker's groups fail over.
+            self.outputs.packets.clear();
+        }
         self.outputs.worker_inputs = self.workers.take_thread_inputs();
         self.counters.turn_count += 1;
         for (_, packet) in &self.outputs.packets {
@@ -281,9 +285,6 @@ impl Host {
                 self.workers.set_summary(worker_index, summary)
             }
             Event::MonitoredPeersChanged => self.update_monitored_peers(),
-            Event::ConsumedBytes { worker_index, byte_count } => {
-                self.workers.handle_consumed_bytes(worker_index, byte_count)
-            }
         }
     }
 }

@@ -113,8 +113,6 @@ impl Host {
         if let LeaderInput::Request(request) = &input {
             if request.reply_to.node != from {
                 self.response_relays.insert(request.reply_to.node, from);
-            } else {
-                self.response_relays.remove(&from);
             }
             if let Err(error) = self.check_permission(request) {
                 return self.send_response(now, request.reply_to, Response::Refused(error));
@@ -145,8 +143,10 @@ impl Host {
 
     pub(super) fn send_response(&mut self, now: Now, reply_to: ReplyAddress, response: Response) {
         if reply_to.node != self.config.node {
-            let next_hop =
-                self.response_relays.get(&reply_to.node).copied().unwrap_or(reply_to.node);
+            let relay = self.response_relays.get(&reply_to.node).copied();
+            let next_hop = relay
+                .filter(|&relay| !self.peers.is_up(reply_to.node) && self.peers.is_up(relay))
+                .unwrap_or(reply_to.node);
             self.peers.send_message(next_hop, &PeerMessage::Response { reply_to, response });
         } else if reply_to.connection_id != HOST_CONNECTION_ID {
             self.outputs.responses.push((reply_to, response));

@@ -57,6 +57,7 @@ impl Host {
         let mut placed_shards =
             map.shards.iter().filter(|(_, placement)| placement.replicas.contains(&node));
         self.shutdown.is_none()
+            && !self.workers.has_stalled_thread()
             && self.map_cache.has_stored_map()
             && map.nodes.contains_key(&node)
             && placed_shards.all(|(&shard, _)| {

@@ -1,5 +1,6 @@
 //! The replicas of some of a node's shards, and the state machine of each one that leads.
 
+mod backlog;
 mod failback;
 mod leader;
 mod module_observer;
@@ -14,6 +15,7 @@ use std::{
     sync::{Arc, mpsc},
 };
 
+pub(crate) use backlog::Backlog;
 use bytes::Bytes;
 use failback::Failback;
 pub(crate) use leader::refuse_overload;
@@ -33,8 +35,6 @@ use crate::{HostConfig, Stores, control_client::FetchedModule};
 
 /// Bounds a turn to a few milliseconds, however many busy shards the worker leads.
 const MAX_FULL_SLICES_PER_TURN: u32 = 2;
-/// A worker thread reports its progress through its queue in steps of this size.
-const CONSUMPTION_REPORT_BYTES: usize = 1 << 20;
 
 pub struct Worker {
     index: usize,
@@ -57,8 +57,7 @@ pub struct Worker {
     /// The last summary that the host was sent.
     sent_summary: WorkerSummary,
     is_summary_stale: bool,
-    /// Input bytes not yet reported as consumed.
-    consumed_bytes: usize,
+    backlog: Arc<Backlog>,
     proposed_entry_count: u64,
     proposed_bytes: u64,
 }
@@ -91,7 +90,7 @@ impl Worker {
             events: Vec::new(),
             sent_summary: WorkerSummary::default(),
             is_summary_stale: false,
-            consumed_bytes: 0,
+            backlog: Arc::default(),
             proposed_entry_count: 0,
             proposed_bytes: 0,
         }
@@ -99,12 +98,8 @@ impl Worker {
 
     pub fn handle_inputs(&mut self, now: Now, inputs: Vec<WorkerInput>) {
         for WorkerInput(command) in inputs {
-            self.consumed_bytes += command.get_size_hint();
+            self.backlog.remove_command(&command);
             self.handle_command(now, command);
-        }
-        if self.consumed_bytes >= CONSUMPTION_REPORT_BYTES {
-            let byte_count = mem::take(&mut self.consumed_bytes);
-            self.events.push(Event::ConsumedBytes { worker_index: self.index, byte_count });
         }
     }
 
@@ -148,7 +143,7 @@ impl Worker {
             Command::Replicate { from, message } => {
                 self.replicator.handle_message(now.monotonic, from, message)
             }
-            Command::SetIndex(index) => self.index = index,
+            Command::Initialize { index, backlog } => (self.index, self.backlog) = (index, backlog),
             Command::SetMap(map) => self.set_map(now, map),
             Command::OpenReplica(shard) => {
                 self.replicator

@@ -7,6 +7,7 @@ use vatwork_types::{
     NodeId, ShardId, cluster_map::ClusterMap, state_machine::Output, status::ReplicaSummary,
 };
 
+use super::Backlog;
 use crate::{control_client::FetchedModule, wire::LeaderInput};
 
 /// An opaque message from the host to a worker thread.
@@ -17,7 +18,10 @@ pub struct WorkerOutput(pub(crate) Event);
 
 pub enum Command {
     /// The first command of a worker thread.
-    SetIndex(usize),
+    Initialize {
+        index: usize,
+        backlog: Arc<Backlog>,
+    },
     SetMap(Arc<ClusterMap>),
     OpenReplica(ShardId),
     BootstrapGroup(ShardId),
@@ -85,10 +89,6 @@ pub enum Event {
     },
     /// Follows the `Summary` that holds the new set.
     MonitoredPeersChanged,
-    ConsumedBytes {
-        worker_index: usize,
-        byte_count: usize,
-    },
 }
 
 #[derive(Clone, Default, PartialEq, Eq)]

@@ -24,6 +24,7 @@ pub const OPERATOR: Principal = Principal { token: OPERATOR_TOKEN, is_operator: 
 
 #[derive(Default)]
 pub struct Client {
+    pub overload_refusal_count: u64,
     last_request_id: u64,
     pending_requests: BTreeMap<u64, (MonotonicTime, Request)>,
     resend_times: BTreeMap<u64, MonotonicTime>,
@@ -44,6 +45,7 @@ impl Client {
                 Response::Accepted { .. }
                 | Response::Refused(RequestError::OutOfSequence { .. }) => {}
                 Response::Refused(RequestError::Overloaded { retry_after_ms }) => {
+                    self.overload_refusal_count += 1;
                     self.resend_times
                         .insert(request_id, now + Duration::from_millis(retry_after_ms.into()));
                 }

@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use rand::Rng;
 use vatwork_types::{
     NodeId, ShardId,
     control::{ControlRequest, ControlResponse},
@@ -257,4 +258,59 @@ fn a_shard_grows_back_from_a_forced_sole_voter() {
     }
     cluster.wait_until_healthy();
     counter.verify_increments(&mut cluster);
+}
+
+#[test]
+fn a_busy_worker_keeps_its_leadership_and_a_blocked_one_loses_it() {
+    let mut cluster = Cluster::start_with(3, |config| config.worker_count = 2);
+    let mut counter = Counter::deploy(&mut cluster, NodeId(1), ShardId(2), ShardId(2));
+    cluster.processes.get_mut(&NodeId(2)).unwrap().are_workers_blocked = true;
+    counter.submit_increments(&mut cluster, 20, Duration::from_millis(100));
+    assert_eq!(cluster.get_leader(ShardId(2)), Some(NodeId(2)));
+    counter.verify_increments(&mut cluster);
+    assert_ne!(cluster.get_leader(ShardId(2)), Some(NodeId(2)));
+    cluster.processes.get_mut(&NodeId(2)).unwrap().are_workers_blocked = false;
+    cluster.wait_until_healthy();
+    counter.verify_increments(&mut cluster);
+}
+
+#[test]
+fn calls_survive_a_random_sequence_of_faults() {
+    let mut cluster = Cluster::start_with(5, |config| {
+        config.worker_count = 1 + config.node.0 as usize % 3;
+        config.control.replacement_timeout = Duration::from_secs(1);
+    });
+    let mut counters = [(1, 2), (3, 3), (4, 1)].map(|(session_shard, component_shard)| {
+        Counter::deploy(&mut cluster, NodeId(5), ShardId(session_shard), ShardId(component_shard))
+    });
+    cluster.loss_probability = 0.01;
+    for _ in 0..12 {
+        let node = NodeId(cluster.random.random_range(1..=4));
+        let old_disk = cluster.disks[&node].clone_durable();
+        counters
+            .iter_mut()
+            .for_each(|counter| counter.submit_increments(&mut cluster, 5, CALL_INTERVAL));
+        let fault_index = cluster.random.random_range(0..5);
+        match fault_index {
+            0 => cluster.isolate_node(node),
+            1 => cluster.blocked_links.extend([(node, NodeId(node.0 + 1))]),
+            _ => cluster.crash_node(node),
+        }
+        let interval = Duration::from_millis(cluster.random.random_range(1..200));
+        counters
+            .iter_mut()
+            .for_each(|counter| counter.submit_increments(&mut cluster, 10, interval));
+        match fault_index {
+            2 => _ = cluster.disks.remove(&node),
+            3 => _ = cluster.disks.insert(node, old_disk),
+            _ => cluster.blocked_links.clear(),
+        }
+        if !cluster.processes.contains_key(&node) {
+            cluster.start_node(node);
+        }
+        cluster.wait_until_healthy();
+        for counter in &mut counters {
+            counter.verify_increments(&mut cluster);
+        }
+    }
 }

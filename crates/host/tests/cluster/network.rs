@@ -11,7 +11,7 @@ use bytes::Bytes;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use vatwork_engine::{CompileMode, ModuleCache, WasmtimeEngine};
-use vatwork_host::{BootstrapConfig, Host, HostConfig, Stores, Worker};
+use vatwork_host::{BootstrapConfig, Host, HostConfig, Stores, Worker, WorkerInput};
 use vatwork_storage::{LogSequence, MemoryLog, MemoryState};
 use vatwork_types::{
     MonotonicTime, NodeId, Now, ShardId, TokenId,
@@ -46,10 +46,31 @@ pub struct Process {
     pub host: Host,
     pub engine: Rc<WasmtimeEngine>,
     pub map: Option<Arc<ClusterMap>>,
+    /// While set, the worker threads do not run.
+    pub are_workers_blocked: bool,
     workers: Vec<Worker>,
+    worker_inputs: Vec<(usize, Vec<WorkerInput>)>,
     deadline: MonotonicTime,
     /// The end of the sync in progress, and what it covers.
     sync: Option<(MonotonicTime, LogSequence)>,
+}
+
+impl Process {
+    fn run_workers(&mut self, now: Now) {
+        for (worker_index, inputs) in self.worker_inputs.drain(..) {
+            self.workers[worker_index - 1].handle_inputs(now, inputs);
+        }
+        for worker in &mut self.workers {
+            let worker_outputs = worker.run_turn(now);
+            let deadline = if worker_outputs.is_empty() {
+                worker.get_next_deadline()
+            } else {
+                Some(now.monotonic)
+            };
+            self.deadline = deadline.map_or(self.deadline, |deadline| deadline.min(self.deadline));
+            self.host.handle_worker_outputs(now, worker_outputs);
+        }
+    }
 }
 
 pub struct Cluster {
@@ -64,7 +85,7 @@ pub struct Cluster {
     bootstrap: BootstrapConfig,
     configure: fn(&mut HostConfig),
     packets: VecDeque<(MonotonicTime, NodeId, NodeId, Bytes)>,
-    random: ChaCha8Rng,
+    pub random: ChaCha8Rng,
 }
 
 fn create_descriptor(node: NodeId) -> NodeDescriptor {
@@ -138,7 +159,16 @@ impl Cluster {
         let host = Host::new(config, stores, engine.clone(), self.get_now()).unwrap();
         self.processes.insert(
             node,
-            Process { host, engine, map: None, workers, deadline: self.time, sync: None },
+            Process {
+                host,
+                engine,
+                map: None,
+                are_workers_blocked: false,
+                workers,
+                worker_inputs: Vec::new(),
+                deadline: self.time,
+                sync: None,
+            },
         );
     }
 
@@ -261,19 +291,9 @@ impl Cluster {
         }
         let outputs = process.host.run_turn(now);
         process.deadline = process.host.get_next_deadline();
-        for (worker_index, inputs) in outputs.worker_inputs {
-            process.workers[worker_index - 1].handle_inputs(now, inputs);
-        }
-        for worker in &mut process.workers {
-            let worker_outputs = worker.run_turn(now);
-            let deadline = if worker_outputs.is_empty() {
-                worker.get_next_deadline()
-            } else {
-                Some(self.time)
-            };
-            process.deadline =
-                deadline.map_or(process.deadline, |deadline| deadline.min(process.deadline));
-            process.host.handle_worker_outputs(now, worker_outputs);
+        process.worker_inputs.extend(outputs.worker_inputs);
+        if !process.are_workers_blocked {
+            process.run_workers(now);
         }
         if disk.state.is_flush_requested() {
             disk.state.flush_all();

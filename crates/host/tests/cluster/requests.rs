@@ -8,8 +8,9 @@ use vatwork_types::{
     NodeId, ShardId, TokenId,
     abi::{ModuleHash, Reason, codec::decode_value, services::ServiceError},
     cluster_map::{Grant, TokenRecord},
-    control::ControlRequest,
+    control::{ControlRequest, ControlResponse},
     engine::{Engine, ModuleStatus},
+    hash_module,
     inspect::Query,
     request::{Principal, RequestBody, RequestError, Response, ShardRequest},
 };
@@ -163,4 +164,23 @@ fn a_node_refuses_the_disk_of_another_node() {
         result,
         Err(StartError::WrongNode { stored: NodeId(1), configured: NodeId(2) })
     ));
+}
+
+#[test]
+fn a_burst_of_large_requests_is_refused_in_part_and_then_completes() {
+    let mut cluster = Cluster::start(3);
+    let modules: Vec<_> = (0..8).map(|byte| Bytes::from(vec![byte; 4 << 20])).collect();
+    let bodies = modules
+        .iter()
+        .map(|wasm| RequestBody::Control(ControlRequest::PutModule { wasm: wasm.clone() }));
+    let request_ids: Vec<_> =
+        bodies.map(|body| cluster.submit_request(NodeId(2), OPERATOR, body)).collect();
+    for (request_id, wasm) in request_ids.into_iter().zip(modules) {
+        assert_eq!(cluster.wait_for_response(request_id).0, Response::Done);
+        let request = ControlRequest::GetModule { module: hash_module(&wasm) };
+        assert!(
+            cluster.execute_control(NodeId(3), request) == Ok(Some(ControlResponse::Module(wasm)))
+        );
+    }
+    assert!(cluster.client.overload_refusal_count >= 4);
 }
