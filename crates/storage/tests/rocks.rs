@@ -150,6 +150,18 @@ fn state_and_its_snapshots_match_the_model() {
     }
 }
 
+#[test]
+fn only_retained_shards_keep_their_rows() {
+    let directory = tempdir().unwrap();
+    let state = RocksState::open(directory.path(), OpenMode::Create, STATE_OPTIONS).unwrap();
+    let mut chunk = WriteSet::default();
+    chunk.push(Write::Put { key: b"key", value: b"" });
+    SHARDS.iter().for_each(|&shard| state.write_snapshot_chunk(shard, chunk.as_bytes()));
+    state.retain_shards(&SHARDS[1..2]);
+    let has_row = |shard| state.create_reader(shard).get(b"key").is_some();
+    assert_eq!(SHARDS.map(has_row), [false, true, false]);
+}
+
 /// Copies an open database, which gives the files that a killed process leaves.
 fn copy_database(source: &Path) -> TempDir {
     let copy = tempdir().unwrap();

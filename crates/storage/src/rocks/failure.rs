@@ -32,10 +32,14 @@ pub(super) fn unwrap_or_exit<T>(database: &DB, result: Result<T, rocksdb::Error>
 }
 
 pub(super) fn exit_on_corruption(database: &DB, error: impl Display) -> ! {
-    if let Err(error) = fs::write(database.path().join(DAMAGE_MARKER_FILE), error.to_string()) {
+    if let Err(error) = mark_damaged(database, &error.to_string()) {
         tracing::error!(%error, "cannot mark the store as damaged");
     }
     exit_on_failure(database, error)
+}
+
+pub(super) fn mark_damaged(database: &DB, message: &str) -> std::io::Result<()> {
+    fs::write(database.path().join(DAMAGE_MARKER_FILE), message)
 }
 
 fn exit_on_failure(database: &DB, error: impl Display) -> ! {
@@ -45,5 +49,5 @@ fn exit_on_failure(database: &DB, error: impl Display) -> ! {
 
 /// The corruption that an earlier process found in the database at `directory`.
 pub(super) fn read_damage_marker(directory: &Path) -> Option<String> {
-    fs::read_to_string(directory.join(DAMAGE_MARKER_FILE)).ok()
+    Some(fs::read(directory.join(DAMAGE_MARKER_FILE)).ok()?.escape_ascii().to_string())
 }

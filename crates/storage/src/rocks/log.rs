@@ -13,7 +13,7 @@ use vatwork_types::ShardId;
 
 use super::{
     database::{OpenError, OpenMode, build_common_options, open_database, scan_rows},
-    failure::{exit_on_corruption, unwrap_or_exit},
+    failure::{exit_on_corruption, mark_damaged, unwrap_or_exit},
     log_keys::{
         decode_entry_index, decode_replica_shard, encode_entry_keys, encode_metadata_key,
         encode_replica_key, find_entry_indexes, get_replica_key_range,
@@ -51,6 +51,11 @@ impl RocksLog {
     /// batch of this handle.
     pub fn create_handle(&self, on_sync: impl Fn() + Send + Sync + 'static) -> RocksLogHandle {
         RocksLogHandle { shared: self.shared.clone(), on_sync: Arc::new(on_sync) }
+    }
+
+    /// Makes every later `open` fail with [`OpenError::Damaged`] and this `message`.
+    pub fn mark_damaged(&self, message: &str) -> std::io::Result<()> {
+        mark_damaged(&self.shared.database, message)
     }
 
     pub fn get_statistics(&self) -> LogStatistics {

@@ -64,6 +64,27 @@ impl RocksState {
         Ok(Self { flusher: Some(start_flusher(database.clone())), database, write_options })
     }
 
+    /// Clears every shard that is not in `retained_shards`.
+    pub fn retain_shards(&self, retained_shards: &[ShardId]) {
+        let mut start_key = Vec::new();
+        while let Some(shard) = self.find_next_shard(start_key) {
+            if !retained_shards.contains(&shard) {
+                self.clear_shard(shard);
+            }
+            start_key = encode_key(shard, END_TAG, &[]);
+        }
+    }
+
+    fn find_next_shard(&self, start_key: Vec<u8>) -> Option<ShardId> {
+        let keys = start_key..encode_key(ShardId(u32::MAX), END_TAG, &[]);
+        let mut shard = None;
+        scan_rows(&self.database, ReadOptions::default(), keys, |key, _| {
+            shard = key.first_chunk().map(|&prefix| ShardId(u32::from_be_bytes(prefix)));
+            ControlFlow::Break(())
+        });
+        shard
+    }
+
     fn encode_write_sets(&self, shard: ShardId, write_sets: &[impl AsRef<[u8]>]) -> WriteBatch {
         let byte_count: usize = write_sets.iter().map(|write_set| write_set.as_ref().len()).sum();
         let mut batch = WriteBatch::with_capacity_bytes(byte_count + byte_count / 4 + 128);
