@@ -35,7 +35,7 @@ pub struct ClusterOptions {
     pub node_count: u32,
     /// Kernel shards of a new cluster. `None` selects the default for `node_count`.
     pub shard_count: Option<u32>,
-    /// Replicas per shard of a new cluster: 1, 3 or 5, capped by the node count. `None` selects 3.
+    /// Replicas per shard of a new cluster. `None` selects 3, or `node_count` if that is lower.
     pub replica_count: Option<u32>,
     /// Routes peer traffic through proxy threads of this process, which partitions require.
     pub is_partitionable: bool,
@@ -230,8 +230,8 @@ impl LocalCluster {
         }
         let cluster = self.directory.load_cluster_file()?;
         for (key, requested, actual) in [
-            ("shard_count", shard_count, cluster.shard_count.get()),
-            ("replica_count", replica_count, cluster.replica_count.get()),
+            ("shard_count", shard_count, cluster.shard_count),
+            ("replica_count", replica_count, cluster.replica_count),
         ] {
             let requested = requested.unwrap_or(actual);
             ensure!(

@@ -20,6 +20,7 @@ use std::{
 
 use anyhow::{Context, Error, Result, ensure};
 use vatwork_api::{ClientConfig, token::generate_token};
+use vatwork_control::get_default_shard_count;
 use vatwork_node::{
     Address, ClusterFile, ClusterId, InitialToken, Member, NodeConfig, NodeSettings,
     check_distinct_members,
@@ -214,11 +215,8 @@ fn build_cluster_file(
     let node_count = u32::try_from(nodes.len())?;
     let cluster = ClusterFile {
         cluster_id: ClusterId(rand::random()),
-        shard_count: shape.shard_count.unwrap_or(2 * node_count).try_into()?,
-        replica_count: shape
-            .replica_count
-            .unwrap_or(DEFAULT_REPLICA_COUNT.min(node_count))
-            .try_into()?,
+        shard_count: shape.shard_count.unwrap_or_else(|| get_default_shard_count(node_count)),
+        replica_count: shape.replica_count.unwrap_or(DEFAULT_REPLICA_COUNT.min(node_count)),
         operator_token,
         nodes: nodes.iter().map(|node| node.member.clone()).collect(),
     };

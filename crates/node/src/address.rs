@@ -1,9 +1,10 @@
 //! Network addresses in configuration files.
 
-use std::{fmt, num::NonZeroU16, str::FromStr};
+use std::{collections::BTreeMap, fmt, num::NonZeroU16, str::FromStr};
 
 use rustls::pki_types::ServerName;
 use serde::{Deserialize, Serialize};
+use vatwork_types::NodeId;
 
 /// `HOST:PORT`, where `HOST` is a DNS name, an IPv4 address or a bracketed IPv6 address. A name is
 /// resolved at each use.
@@ -55,6 +56,42 @@ impl fmt::Display for Address {
     }
 }
 
+/// `ID=HOST:PORT,...`: nodes and their peer addresses.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub struct SeedList(pub BTreeMap<NodeId, String>);
+
+impl FromStr for SeedList {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let parse_seed = |seed: &str| {
+            let (id, address) = seed.split_once('=')?;
+            Some((NodeId(id.parse().ok()?), address.parse::<Address>().ok()?.0))
+        };
+        text.split_terminator(',')
+            .map(|seed| {
+                parse_seed(seed).ok_or_else(|| format!("seed={seed:?} is not ID=HOST:PORT"))
+            })
+            .collect::<Result<_, _>>()
+            .map(Self)
+    }
+}
+
+impl TryFrom<String> for SeedList {
+    type Error = String;
+
+    fn try_from(text: String) -> Result<Self, String> {
+        text.parse()
+    }
+}
+
+impl From<SeedList> for String {
+    fn from(seeds: SeedList) -> Self {
+        Vec::from_iter(seeds.0.iter().map(|(node, address)| format!("{node}={address}"))).join(",")
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -66,6 +103,13 @@ mod tests {
         {
             assert_eq!(text.parse::<Address>().unwrap().get_host(), expected);
         }
+    }
+
+    #[test]
+    fn seed_list_needs_an_id_and_an_address_for_each_node() {
+        let text = "4=alpha:7,5=[::1]:7";
+        assert_eq!(String::from(text.parse::<SeedList>().unwrap()), text);
+        assert!("4=alpha:7,beta:7".parse::<SeedList>().unwrap_err().contains("beta:7"));
     }
 
     #[test]

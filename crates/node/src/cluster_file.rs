@@ -3,17 +3,19 @@
 //! Every node has an identical copy, which never changes. Later changes to membership, shards and
 //! tokens are stored by the control group.
 
-use std::{collections::BTreeSet, fmt, num::NonZeroU32, path::Path};
+use std::{collections::BTreeSet, fmt, path::Path};
 
 use serde::{Deserialize, Serialize};
-use vatwork_types::NodeId;
+use vatwork_host::BootstrapConfig;
+use vatwork_types::{
+    NodeId, TokenId,
+    cluster_map::{Grant, NodeDescriptor, TokenRecord},
+};
 
 use crate::{
     Address,
     config::{ConfigError, read_toml},
 };
-
-const MAX_INITIAL_SHARD_COUNT: u32 = 16_384;
 
 /// Random, so that nodes and disks of different clusters never mix.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,8 +32,8 @@ impl fmt::Display for ClusterId {
 pub struct ClusterFile {
     pub cluster_id: ClusterId,
     /// Kernel shards; the control group is additional.
-    pub shard_count: NonZeroU32,
-    pub replica_count: NonZeroU32,
+    pub shard_count: u32,
+    pub replica_count: u32,
     pub operator_token: InitialToken,
     /// The initial members. A node that is not listed joins through them.
     pub nodes: Vec<Member>,
@@ -68,15 +70,30 @@ impl ClusterFile {
 
     /// Returns a message that names the first invalid key and its value.
     pub fn check_consistency(&self) -> Result<(), String> {
-        let Self { shard_count, replica_count, nodes, .. } = self;
-        if replica_count.get() as usize > nodes.len() {
-            let node_count = nodes.len();
-            return Err(format!("replica_count={replica_count} exceeds node_count={node_count}"));
+        self.to_bootstrap_config().validate().map_err(|error| error.to_string())?;
+        check_distinct_members(&self.nodes)
+    }
+
+    pub(crate) fn to_bootstrap_config(&self) -> BootstrapConfig {
+        let InitialToken { id, secret_hash } = self.operator_token;
+        let record =
+            TokenRecord { label: "operator".to_owned(), secret_hash, grant: Grant::Operator };
+        BootstrapConfig {
+            nodes: self.nodes.iter().map(|member| (member.id, member.to_descriptor())).collect(),
+            shard_count: self.shard_count,
+            replica_count: self.replica_count,
+            tokens: [(TokenId(u64::from_be_bytes(id)), record)].into(),
         }
-        if shard_count.get() > MAX_INITIAL_SHARD_COUNT {
-            return Err(format!("shard_count={shard_count} exceeds {MAX_INITIAL_SHARD_COUNT}"));
+    }
+}
+
+impl Member {
+    pub(crate) fn to_descriptor(&self) -> NodeDescriptor {
+        NodeDescriptor {
+            peer_address: self.peer_address.to_string(),
+            client_address: self.client_address.to_string(),
+            failure_domain: self.failure_domain.clone(),
         }
-        check_distinct_members(nodes)
     }
 }
 

@@ -3,14 +3,16 @@
 
 use std::{
     fs, io,
-    num::{NonZeroU16, NonZeroU32},
+    num::{NonZeroU8, NonZeroU16, NonZeroU32},
     path::{Path, PathBuf},
 };
 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use vatwork_types::NodeId;
 
-use crate::{Address, Member};
+use crate::{Address, Member, SeedList};
+
+const MAX_DEFAULT_WORKER_COUNT: u16 = 8;
 
 #[derive(Debug, thiserror::Error)]
 pub enum ConfigError {
@@ -85,14 +87,24 @@ define_settings! {
     client_listen_address: Address = client_address.clone(),
     /// Replicas of a shard are placed in different domains [default: host of peer_address]
     failure_domain: String = peer_address.get_host().to_owned(),
-    /// Cores that this node may use, which sizes its thread pools [default: all available]
+    /// ID=HOST:PORT,... of nodes to join through, besides the initial members [default: none]
+    seeds: SeedList = SeedList::default(),
+    /// This node's share of the machine's cores [default: all available]
     core_count: NonZeroU16 = count_available_cores(),
+    /// Threads that run shards, including the socket thread [default: core_count - 1, from 1 to 8]
+    worker_count: NonZeroU8 = choose_worker_count(core_count),
     /// Block cache of the state store, in MiB [default: 48]
     state_cache_mib: NonZeroU16 = const { NonZeroU16::new(48).unwrap() },
     /// Size of one memtable of the state store, in MiB [default: 16]
     state_memtable_mib: NonZeroU16 = const { NonZeroU16::new(16).unwrap() },
-    /// Longest wait for leadership transfers after SIGTERM, in milliseconds [default: 3000]
-    shutdown_timeout_ms: u32 = 3000,
+    /// Applied log per worker above which the state is flushed and the log truncated [default: 64]
+    log_truncation_mib: NonZeroU16 = const { NonZeroU16::new(64).unwrap() },
+    /// Log that a shard keeps for a lagging replica, to spare it a snapshot [default: 1024]
+    log_retention_mib: NonZeroU16 = const { NonZeroU16::new(1024).unwrap() },
+    /// Rate limit per worker for outgoing snapshots [default: 32]
+    snapshot_mib_per_s: NonZeroU16 = const { NonZeroU16::new(32).unwrap() },
+    /// Seconds that a node is down before its replicas move to other nodes [default: 20]
+    replacement_timeout_s: NonZeroU32 = const { NonZeroU32::new(20).unwrap() },
     /// Least severe level that is logged [default: info]
     log_level: LogLevel = LogLevel::Info,
     /// Format of the records on standard error [default: text]
@@ -120,6 +132,12 @@ pub enum LogFormat {
 pub fn count_available_cores() -> NonZeroU16 {
     std::thread::available_parallelism()
         .map_or(NonZeroU16::MIN, |count| count.try_into().unwrap_or(NonZeroU16::MAX))
+}
+
+/// Leaves one core for the log writer, compactions and the operating system's network processing.
+fn choose_worker_count(core_count: NonZeroU16) -> NonZeroU8 {
+    NonZeroU8::new((core_count.get() - 1).min(MAX_DEFAULT_WORKER_COUNT) as u8)
+        .unwrap_or(NonZeroU8::MIN)
 }
 
 impl NodeSettings {

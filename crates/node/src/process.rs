@@ -18,10 +18,10 @@ const PID_FILE_NAME: &str = "pid";
 
 /// Exclusive ownership of a data directory: a POSIX record lock on its pid file. The operating
 /// system releases the lock when the process ends, so it is never stale.
-pub struct DirectoryLock(File);
+pub(crate) struct DirectoryLock(File);
 
 impl DirectoryLock {
-    pub fn acquire(data_directory: &Path) -> anyhow::Result<Self> {
+    pub(crate) fn acquire(data_directory: &Path) -> anyhow::Result<Self> {
         let describe_failure = || format!("cannot lock data_dir={data_directory:?}");
         let mut file = open_pid_file(data_directory).with_context(describe_failure)?;
         match fcntl_lock(&file, FlockOperation::NonBlockingLockExclusive) {

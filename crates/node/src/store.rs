@@ -1,3 +1,195 @@
 //! The store in a data directory.
+//!
+//! ```text
+//! store/store.toml     format version, cluster ID and node ID
+//! store/log/           Raft logs of all shards
+//! store/state/         applied state of all shards
+//! store.new/           a store under construction; renamed once complete
+//! store.damaged-N/     a store that failed to open; only an operator deletes it
+//! ```
+
+use std::{
+    fs::{self, File},
+    io::{self, Write},
+    path::Path,
+    sync::Arc,
+};
+
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+use vatwork_host::Stores;
+use vatwork_storage::{
+    LogStore,
+    rocks::{OpenError, OpenMode, RocksLog, RocksState, StateOptions},
+};
+use vatwork_types::NodeId;
+
+use crate::ClusterId;
 
 pub const STORE_DIRECTORY_NAME: &str = "store";
+const STAGING_DIRECTORY_NAME: &str = "store.new";
+const HEADER_FILE_NAME: &str = "store.toml";
+const FORMAT_VERSION: u32 = 1;
+
+/// The part of the header that every format version has.
+#[derive(Deserialize)]
+struct StoreVersion {
+    format_version: u32,
+}
+
+#[derive(Serialize, Deserialize)]
+struct StoreHeader {
+    format_version: u32,
+    cluster_id: ClusterId,
+    node_id: NodeId,
+    replaces_damaged_store: bool,
+}
+
+pub(crate) struct Store {
+    pub log: RocksLog,
+    state: Arc<RocksState>,
+    /// The node once had data, so this store's emptiness does not show that the cluster is new.
+    pub replaces_damaged_store: bool,
+}
+
+impl Store {
+    /// Opens the store of `node_id`, creating an empty one if it is missing or damaged. The caller
+    /// holds the lock on `data_directory`.
+    pub(crate) fn open(
+        data_directory: &Path,
+        cluster_id: ClusterId,
+        node_id: NodeId,
+        options: StateOptions,
+    ) -> Result<Self> {
+        let directory = data_directory.join(STORE_DIRECTORY_NAME);
+        let get_damaged_path = |number: u32| data_directory.join(format!("store.damaged-{number}"));
+        let mut header = StoreHeader {
+            format_version: FORMAT_VERSION,
+            cluster_id,
+            node_id,
+            replaces_damaged_store: false,
+        };
+        if directory.try_exists()? {
+            let error = match Self::open_existing(&directory, &header, options) {
+                Err(error) if matches!(error.downcast_ref(), Some(OpenError::Damaged { .. })) => {
+                    error
+                }
+                result => return result,
+            };
+            let destination = (1..=u32::MAX).map(get_damaged_path).find(|path| !path.exists());
+            let destination = destination.context("every name for a damaged store is in use")?;
+            fs::rename(&directory, &destination)
+                .with_context(|| format!("{error}, and cannot be moved to {destination:?}"))?;
+            tracing::error!(%error, ?destination, "moved the damaged store; rejoining as empty");
+        }
+        header.replaces_damaged_store = get_damaged_path(1).exists();
+        create_store(data_directory, &header, options)
+            .with_context(|| format!("cannot create a store in data_dir={data_directory:?}"))?;
+        Self::open_existing(&directory, &header, options)
+    }
+
+    fn open_existing(
+        directory: &Path,
+        expected: &StoreHeader,
+        options: StateOptions,
+    ) -> Result<Self> {
+        let StoreHeader { cluster_id, node_id, replaces_damaged_store, .. } =
+            read_header(directory)?;
+        ensure!(
+            (cluster_id, node_id) == (expected.cluster_id, expected.node_id),
+            "store at directory={directory:?} belongs to node_id={node_id} of cluster_id={cluster_id}, \
+             but the configuration has node_id={} and cluster_id={}",
+            expected.node_id,
+            expected.cluster_id,
+        );
+        let (log, state) = open_databases(directory, OpenMode::Existing, options)?;
+        // A crash can preserve snapshot rows whose replica record was not synced yet.
+        state.retain_shards(&log.create_handle(|| ()).list_shards());
+        Ok(Self { log, state: Arc::new(state), replaces_damaged_store })
+    }
+
+    /// The stores for one thread, which `on_sync` wakes when one of its log batches is durable.
+    pub(crate) fn create_handles(&self, on_sync: impl Fn() + Send + Sync + 'static) -> Stores {
+        Stores { log: Arc::new(self.log.create_handle(on_sync)), state: self.state.clone() }
+    }
+}
+
+fn open_databases(
+    directory: &Path,
+    mode: OpenMode,
+    options: StateOptions,
+) -> Result<(RocksLog, RocksState), OpenError> {
+    let log = RocksLog::open(&directory.join("log"), mode)?;
+    Ok((log, RocksState::open(&directory.join("state"), mode, options)?))
+}
+
+fn read_header(directory: &Path) -> Result<StoreHeader> {
+    let path = directory.join(HEADER_FILE_NAME);
+    let describe_damage = |cause: &dyn std::error::Error| OpenError::Damaged {
+        directory: directory.to_owned(),
+        message: format!("{HEADER_FILE_NAME}: {}", cause.to_string().escape_debug()),
+    };
+    let contents = match fs::read(&path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Err(describe_damage(&error))?,
+        result => result.with_context(|| format!("cannot read file={path:?}"))?,
+    };
+    let StoreVersion { format_version } =
+        toml::from_slice(&contents).map_err(|error| describe_damage(&error))?;
+    ensure!(
+        format_version == FORMAT_VERSION,
+        "file={path:?} has format_version={format_version}, but this build reads {FORMAT_VERSION}"
+    );
+    Ok(toml::from_slice(&contents).map_err(|error| describe_damage(&error))?)
+}
+
+fn create_store(data_directory: &Path, header: &StoreHeader, options: StateOptions) -> Result<()> {
+    let staging_directory = data_directory.join(STAGING_DIRECTORY_NAME);
+    if staging_directory.exists() {
+        fs::remove_dir_all(&staging_directory)?;
+    }
+    fs::create_dir(&staging_directory)?;
+    open_databases(&staging_directory, OpenMode::Create, options)?;
+    let mut header_file = File::create(staging_directory.join(HEADER_FILE_NAME))?;
+    header_file.write_all(toml::to_string(header)?.as_bytes())?;
+    header_file.sync_all()?;
+    File::open(&staging_directory)?.sync_all()?;
+    fs::rename(staging_directory, data_directory.join(STORE_DIRECTORY_NAME))?;
+    Ok(File::open(data_directory)?.sync_all()?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const OPTIONS: StateOptions = StateOptions { cache_bytes: 1 << 20, memtable_bytes: 1 << 20 };
+
+    fn open_store(directory: &Path, cluster_byte: u8, node: u32) -> Result<Store> {
+        Store::open(directory, ClusterId([cluster_byte; 16]), NodeId(node), OPTIONS)
+    }
+
+    #[test]
+    fn store_of_another_node_cluster_or_format_is_refused_and_kept() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path();
+        open_store(path, 1, 1).unwrap();
+        let get_error = |cluster_byte, node| open_store(path, cluster_byte, node).err().unwrap();
+        assert!(get_error(1, 2).to_string().contains("belongs to node_id=1"));
+        assert!(get_error(2, 1).to_string().contains("of cluster_id=0101"));
+        fs::write(path.join("store/store.toml"), "format_version = 2").unwrap();
+        assert!(get_error(1, 1).to_string().contains("format_version=2"));
+        assert!(!path.join("store.damaged-1").exists());
+    }
+
+    #[test]
+    fn each_damaged_store_is_preserved_and_replaced() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path();
+        assert!(!open_store(path, 1, 1).unwrap().replaces_damaged_store);
+        for (number, file) in [(1, "store.toml"), (2, "log/CURRENT"), (3, "state/DAMAGED")] {
+            fs::write(path.join("store").join(file), b"\xFF").unwrap();
+            assert!(open_store(path, 1, 1).unwrap().replaces_damaged_store);
+            let preserved_file = path.join(format!("store.damaged-{number}/{file}"));
+            assert_eq!(fs::read(preserved_file).unwrap(), b"\xFF");
+        }
+    }
+}

@@ -1,15 +1,110 @@
-//! TLS identities of nodes.
+//! TLS 1.3 configurations. Peers authenticate each other by certificate; clients authenticate the
+//! node by certificate and themselves by token.
 
+use std::{path::Path, sync::Arc};
+
+use anyhow::{Context, Result, ensure};
+use rustls::{
+    ClientConfig, RootCertStore, ServerConfig,
+    client::{Resumption, WebPkiServerVerifier, danger::ServerCertVerifier},
+    pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime, pem::PemObject},
+    server::WebPkiClientVerifier,
+    version::TLS13,
+};
 use vatwork_types::NodeId;
+
+use crate::NodeConfig;
 
 /// The DNS name in a certificate that proves a node's ID to its peers. It is never resolved.
 pub fn format_node_tls_name(node: NodeId) -> String {
     format!("node-{node}.vatwork")
 }
 
+pub(crate) fn get_server_name(node: NodeId) -> ServerName<'static> {
+    format_node_tls_name(node).try_into().expect("the name is a valid DNS name")
+}
+
+pub(crate) struct TlsConfigs {
+    pub outbound_peer: Arc<ClientConfig>,
+    pub inbound_peer: Arc<ServerConfig>,
+    pub inbound_client: ServerConfig,
+}
+
+impl TlsConfigs {
+    pub(crate) fn load(config: &NodeConfig) -> Result<Self> {
+        let roots = Arc::new(read_roots(&config.ca_certificate_file)?);
+        let chain = read_certificates(&config.certificate_file)?;
+        verify_own_certificate(config, &chain, roots.clone())?;
+        let key_file = &config.private_key_file;
+        let key = PrivateKeyDer::from_pem_file(key_file)
+            .with_context(|| format!("cannot read private_key_file={key_file:?}"))?;
+
+        let provider = create_crypto_provider();
+        let mut outbound_peer = ClientConfig::builder_with_provider(provider.clone())
+            .with_protocol_versions(&[&TLS13])?
+            .with_root_certificates(roots.clone())
+            .with_client_auth_cert(chain.clone(), key.clone_key())
+            .with_context(|| format!("cannot use private_key_file={key_file:?}"))?;
+        outbound_peer.resumption = Resumption::disabled();
+        let mut inbound_peer = ServerConfig::builder_with_provider(provider.clone())
+            .with_protocol_versions(&[&TLS13])?
+            .with_client_cert_verifier(
+                WebPkiClientVerifier::builder_with_provider(roots, provider.clone()).build()?,
+            )
+            .with_single_cert(chain.clone(), key.clone_key())?;
+        inbound_peer.send_tls13_tickets = 0;
+        let inbound_client = ServerConfig::builder_with_provider(provider.clone())
+            .with_protocol_versions(&[&TLS13])?
+            .with_no_client_auth()
+            .with_single_cert(chain, key)?;
+        Ok(Self {
+            outbound_peer: Arc::new(outbound_peer),
+            inbound_peer: Arc::new(inbound_peer),
+            inbound_client,
+        })
+    }
+}
+
+/// Reports at start what every peer would otherwise report at each connection.
+fn verify_own_certificate(
+    config: &NodeConfig,
+    chain: &[CertificateDer<'_>],
+    roots: Arc<RootCertStore>,
+) -> Result<()> {
+    let NodeConfig { certificate_file, ca_certificate_file, node_id, .. } = config;
+    let name = get_server_name(config.get_node());
+    let verifier =
+        WebPkiServerVerifier::builder_with_provider(roots, create_crypto_provider()).build()?;
+    verifier.verify_server_cert(&chain[0], &chain[1..], &name, &[], UnixTime::now()).with_context(
+        || {
+            format!(
+                "certificate_file={certificate_file:?} is not valid for node_id={node_id} under \
+             ca_certificate_file={ca_certificate_file:?}"
+            )
+        },
+    )?;
+    Ok(())
+}
+
+fn read_roots(path: &Path) -> Result<RootCertStore> {
+    let mut roots = RootCertStore::empty();
+    for certificate in read_certificates(path)? {
+        roots.add(certificate).with_context(|| format!("invalid ca_certificate_file={path:?}"))?;
+    }
+    Ok(roots)
+}
+
+fn read_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>> {
+    let certificates: Vec<_> = CertificateDer::pem_file_iter(path)
+        .and_then(Iterator::collect)
+        .with_context(|| format!("cannot read certificates from file={path:?}"))?;
+    ensure!(!certificates.is_empty(), "file={path:?} holds no PEM certificate");
+    Ok(certificates)
+}
+
 /// Uses *ring*, which builds in seconds. rustls deprecates it only for lacking post-quantum
 /// key exchange.
 #[allow(deprecated)]
-pub fn create_crypto_provider() -> std::sync::Arc<rustls::crypto::CryptoProvider> {
+pub fn create_crypto_provider() -> Arc<rustls::crypto::CryptoProvider> {
     rustls::crypto::ring::default_provider().into()
 }

@@ -13,6 +13,7 @@ mod inspect;
 mod lifecycle;
 mod list;
 mod logs;
+mod node;
 mod token;
 mod upgrade;
 mod upgrade_impact;
@@ -53,6 +54,9 @@ pub enum Command {
     /// Start, stop, inspect and change a cluster
     #[command(subcommand)]
     Cluster(cluster::Command),
+    /// Run a node
+    #[command(subcommand)]
+    Node(node::Command),
     /// Upgrade a hub and kill a node under load, on a temporary local cluster
     Demo(demo::Arguments),
     /// Run a workload, measure it and check its history
@@ -81,6 +85,7 @@ pub fn run(command: Command) -> anyhow::Result<()> {
         Command::Token(arguments) => token::run(arguments),
         Command::Audit(arguments) => audit::run(arguments),
         Command::Cluster(command) => cluster::run(command),
+        Command::Node(command) => node::run(command),
         Command::Demo(arguments) => demo::run(arguments),
         Command::Bench(arguments) => bench::run(arguments),
         Command::Check(arguments) => check::run(arguments),

@@ -1,3 +1,11 @@
-//! Connections between nodes.
+//! Connections between nodes: at most one per pair, used in both directions so that TCP
+//! acknowledgements travel with replies. Packets may be dropped, which the host detects.
 
+mod authenticator;
+mod framing;
 pub(crate) mod handshake;
+mod links;
+
+pub(crate) use authenticator::Authenticator;
+pub(crate) use framing::QueuedPacket;
+pub(crate) use links::{LinkEvent, PeerLinks};

@@ -1,10 +1,19 @@
 //! `vatwork cluster`
 
 mod administration;
+mod down;
+mod init;
 mod status;
+mod up;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
+    /// Start a cluster on this machine, or restart its stopped nodes, and wait until it is ready
+    Up(up::Arguments),
+    /// Stop the cluster on this machine, keeping its data
+    Down(down::Arguments),
+    /// Generate credentials and configuration files for nodes on separate machines
+    Init(init::Arguments),
     /// Show each node and shard, and what an unhealthy shard waits for
     Status(status::Arguments),
     /// Move every replica away from a node
@@ -23,6 +32,9 @@ pub enum Command {
 
 pub fn run(command: Command) -> anyhow::Result<()> {
     match command {
+        Command::Up(arguments) => up::run(arguments),
+        Command::Down(arguments) => down::run(arguments),
+        Command::Init(arguments) => init::run(arguments),
         Command::Status(arguments) => status::run(arguments),
         Command::Drain(arguments) => administration::run_drain(arguments),
         Command::Undrain(arguments) => administration::run_undrain(arguments),

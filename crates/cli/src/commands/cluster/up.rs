@@ -1,0 +1,50 @@
+//! `vatwork cluster up`
+
+use std::path::PathBuf;
+
+use serde_json::json;
+use vatwork_launcher::{ClusterOptions, LocalCluster};
+
+use super::init::ShapeArguments;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// Directory for the cluster's configuration, credentials and data
+    #[arg(long, value_name = "DIRECTORY")]
+    data_dir: PathBuf,
+    /// Number of nodes; an existing cluster grows to it [default: 3, or the existing number]
+    #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u32).range(1..))]
+    nodes: Option<u32>,
+    #[command(flatten)]
+    shape: ShapeArguments,
+    /// Print the result as JSON
+    #[arg(long)]
+    json: bool,
+    /// Flags of `vatwork node run`, for every node that this command starts
+    #[arg(last = true, value_name = "NODE_FLAGS")]
+    node_arguments: Vec<String>,
+}
+
+const DEFAULT_NODE_COUNT: u32 = 3;
+
+pub fn run(arguments: Arguments) -> anyhow::Result<()> {
+    let binary = std::env::current_exe()?;
+    let is_new = LocalCluster::open(&binary, &arguments.data_dir).is_err();
+    let node_count = arguments.nodes.unwrap_or(if is_new { DEFAULT_NODE_COUNT } else { 1 });
+    let cluster = LocalCluster::start(ClusterOptions {
+        shard_count: arguments.shape.shards,
+        replica_count: arguments.shape.replicas,
+        node_arguments: arguments.node_arguments,
+        ..ClusterOptions::new(binary, arguments.data_dir, node_count)
+    })?;
+    let node_count = cluster.get_node_ids().len();
+    let client_config = cluster.get_client_config_path().display().to_string();
+    cluster.detach();
+    if arguments.json {
+        println!("{}", json!({ "node_count": node_count, "client_config": client_config }));
+    } else {
+        println!("The {node_count}-node cluster is ready. To use it:");
+        println!("  export VATWORK_CONFIG={}", shlex::try_quote(&client_config)?);
+    }
+    Ok(())
+}

@@ -1,0 +1,206 @@
+//! `cluster up`, `cluster down`, `cluster init` and `node run`, as an operator uses them.
+
+use std::{
+    fs,
+    io::{Read, Write},
+    net::TcpStream,
+    path::{Path, PathBuf},
+    process::{Command, Output},
+    sync::Arc,
+    time::Duration,
+};
+
+use rustls::{
+    ClientConnection, RootCertStore, StreamOwned,
+    pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
+};
+use tempfile::TempDir;
+use vatwork_client::ClientConfig;
+use vatwork_launcher::{ClusterDirectory, ClusterOptions, LocalCluster};
+use vatwork_node::{Address, Handshake, create_crypto_provider};
+use vatwork_types::NodeId;
+
+const BINARY: &str = env!("CARGO_BIN_EXE_vatwork");
+
+/// A working directory with a cluster in `data`, which is stopped on drop.
+struct Workspace(TempDir);
+
+impl Workspace {
+    fn new() -> Self {
+        Self(tempfile::tempdir().unwrap())
+    }
+
+    fn get_data_directory(&self) -> PathBuf {
+        self.0.path().join("data")
+    }
+
+    fn start_cluster(&self, node_count: u32) -> (LocalCluster, ClusterDirectory) {
+        let options = ClusterOptions::new(BINARY, self.get_data_directory(), node_count);
+        (LocalCluster::start(options).unwrap(), ClusterDirectory::new(self.get_data_directory()))
+    }
+
+    fn run_command(&self, arguments: &str) -> Output {
+        let mut command = Command::new(BINARY);
+        command.current_dir(&self.0).env("VATWORK_CONFIG", "data/client.toml");
+        command.args(arguments.split(' ')).output().unwrap()
+    }
+
+    fn expect_success(&self, arguments: &str) -> String {
+        let output = self.run_command(arguments);
+        assert!(output.status.success(), "{arguments}: {output:?}");
+        String::from_utf8(output.stdout).unwrap().trim().to_owned()
+    }
+
+    fn expect_error(&self, arguments: &str, expected: &str) {
+        let output = self.run_command(arguments);
+        assert!(!output.status.success(), "{arguments}: {output:?}");
+        assert!(String::from_utf8_lossy(&output.stderr).contains(expected), "{output:?}");
+    }
+}
+
+impl Drop for Workspace {
+    fn drop(&mut self) {
+        self.run_command("cluster down --data-dir data");
+    }
+}
+
+#[test]
+fn cluster_up_restarts_only_stopped_nodes_and_keeps_their_data() {
+    let workspace = Workspace::new();
+    let module = Path::new(BINARY).with_file_name("../components/counter_v1.wasm");
+    fs::copy(module, workspace.0.path().join("counter.wasm")).unwrap();
+    workspace.expect_success("cluster up --nodes 3 --data-dir data");
+    workspace.expect_success("deploy counter counter.wasm");
+    assert_eq!(workspace.expect_success(r#"call counter increment {"amount":2}"#), "2");
+
+    let cluster = LocalCluster::open(BINARY.as_ref(), &workspace.get_data_directory()).unwrap();
+    let read_pid =
+        |node| fs::read_to_string(cluster.get_node_directory(NodeId(node)).join("pid")).unwrap();
+    let original_pids = [1, 2].map(read_pid);
+    cluster.kill_node(NodeId(2)).unwrap();
+    workspace.expect_success("cluster up --data-dir data");
+    assert_eq!(read_pid(1), original_pids[0]);
+    assert_ne!(read_pid(2), original_pids[1]);
+
+    let report = workspace.expect_success("cluster down --data-dir data --json");
+    assert_eq!(report, r#"{"stopped_node_count":3}"#);
+    workspace.expect_success("cluster up --nodes 4 --data-dir data");
+    assert_eq!(workspace.expect_success("call counter get"), "2");
+    assert!(cluster.get_pid(NodeId(4)).is_some());
+}
+
+#[test]
+fn invalid_invocations_name_the_cause_and_leave_the_node_running() {
+    let workspace = Workspace::new();
+    workspace.expect_error("cluster down --data-dir data", "holds no cluster");
+    workspace.expect_error("cluster up --data-dir data --replicas 4", "replica_count=4");
+    workspace.expect_error("cluster init --output-dir data localhost localhost", "is repeated");
+    workspace.expect_error("cluster init --output-dir data a/b", "host=\"a/b\"");
+    let (cluster, _) = workspace.start_cluster(1);
+    workspace.expect_error("cluster up --data-dir data --shards 9", "shard_count=9");
+    workspace.expect_error("cluster init --output-dir data localhost", "already holds a cluster");
+    let run_node = "node run --config data/node-1/node.toml";
+    let pid = cluster.get_pid(NodeId(1)).unwrap();
+    workspace.expect_error(run_node, &format!("in use by pid={pid}"));
+    workspace.expect_error(&format!("{run_node} --node-id 2"), "not valid for node_id=2");
+    workspace.expect_error(&format!("{run_node} --data-dir other"), "bind peer_listen_address");
+    workspace.expect_error("node run", "--node-id");
+    assert_eq!(cluster.get_pid(NodeId(1)), Some(pid));
+}
+
+#[test]
+fn nodes_from_cluster_init_find_each_other_by_host_name() {
+    let workspace = Workspace::new();
+    let listeners = [(); 4].map(|()| std::net::TcpListener::bind("localhost:0").unwrap());
+    let ports = listeners.each_ref().map(|listener| listener.local_addr().unwrap().port());
+    for (ports, command) in ports.chunks(2).zip(["cluster init", "cluster init --add"]) {
+        let flags = format!("--peer-port {} --client-port {}", ports[0], ports[1]);
+        workspace.expect_success(&format!("{command} --output-dir data {flags} localhost@rack"));
+    }
+    drop(listeners);
+    // The added node is ready only once it has joined through the first.
+    let (cluster, _) = workspace.start_cluster(2);
+    assert_eq!(cluster.get_client_address(NodeId(2)).unwrap(), format!("localhost:{}", ports[3]));
+}
+
+fn connect_socket(address: &Address) -> TcpStream {
+    let socket = TcpStream::connect(address.as_str()).unwrap();
+    socket.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
+    socket
+}
+
+/// Presents the certificate in `node_directory`, if there is one.
+fn start_tls(
+    directory: &ClusterDirectory,
+    socket: TcpStream,
+    node_directory: Option<PathBuf>,
+) -> StreamOwned<ClientConnection, TcpStream> {
+    let mut roots = RootCertStore::empty();
+    roots.add(CertificateDer::from_pem_file(directory.get_path().join("ca.pem")).unwrap()).unwrap();
+    let builder = rustls::ClientConfig::builder_with_provider(create_crypto_provider());
+    let builder =
+        builder.with_safe_default_protocol_versions().unwrap().with_root_certificates(roots);
+    let config = match node_directory {
+        None => builder.with_no_client_auth(),
+        Some(path) => {
+            let certificate = CertificateDer::from_pem_file(path.join("node.pem")).unwrap();
+            let key = PrivateKeyDer::from_pem_file(path.join("node-key.pem")).unwrap();
+            builder.with_client_auth_cert(vec![certificate], key).unwrap()
+        }
+    };
+    let server_name = socket.peer_addr().unwrap().ip().into();
+    StreamOwned::new(ClientConnection::new(Arc::new(config), server_name).unwrap(), socket)
+}
+
+#[test]
+fn monitoring_endpoints_require_a_token() {
+    let workspace = Workspace::new();
+    let (cluster, directory) = workspace.start_cluster(1);
+    let address = directory.load_node_config(NodeId(1)).unwrap().client_address;
+    let token = ClientConfig::load(&cluster.get_client_config_path()).unwrap().token;
+    let fetch_path = |path: &str, token: &str| {
+        let mut stream = start_tls(&directory, connect_socket(&address), None);
+        let headers =
+            format!("Host: {address}\r\nConnection: close\r\nAuthorization: Bearer {token}");
+        write!(stream, "GET {path} HTTP/1.1\r\n{headers}\r\n\r\n").unwrap();
+        std::io::read_to_string(stream).unwrap()
+    };
+    for (path, expected) in [
+        ("/healthz", "\nok\n"),
+        ("/readyz", "\nready\n"),
+        ("/metrics", "\nvatwork_replica_is_leader{shard=\"1\"} 1\n"),
+    ] {
+        let response = fetch_path(path, &token);
+        assert!(response.starts_with("HTTP/1.1 200") && response.contains(expected), "{response}");
+        assert!(fetch_path(path, "invalid").starts_with("HTTP/1.1 401"), "{path}");
+    }
+}
+
+#[test]
+fn peer_port_accepts_only_the_certificate_of_the_claimed_node() {
+    let workspace = Workspace::new();
+    let (cluster, directory) = workspace.start_cluster(1);
+    workspace.expect_success("cluster init --add --output-dir data 127.0.0.2 127.0.0.3");
+    workspace.expect_success("cluster init --output-dir other 127.0.0.1 127.0.0.2");
+    let address = directory.load_node_config(NodeId(1)).unwrap().peer_address;
+    let cluster_id = directory.load_cluster_file().unwrap().cluster_id;
+    for (node_directory, expected) in [
+        (Some("data/node-2"), true),
+        (Some("data/node-3"), false),
+        (Some("other/node-2"), false),
+        (None, false),
+    ] {
+        let mut socket = connect_socket(&address);
+        socket.write_all(&Handshake { cluster_id, sender: NodeId(2) }.to_bytes()).unwrap();
+        socket.read_exact(&mut [0; Handshake::BYTE_COUNT]).unwrap();
+        let path = node_directory.map(|name| workspace.0.path().join(name));
+        let mut stream = start_tls(&directory, socket, path);
+        // Only an accepted connection answers an orderly close with one of its own.
+        let result = stream.flush().and_then(|()| {
+            stream.conn.send_close_notify();
+            stream.read_to_end(&mut Vec::new())
+        });
+        assert_eq!(result.is_ok(), expected, "{node_directory:?}: {result:?}");
+    }
+    cluster.wait_until_ready().unwrap();
+}

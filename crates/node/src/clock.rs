@@ -1,0 +1,30 @@
+//! The clock that all threads of a node share.
+
+use std::time::{Duration, Instant, SystemTime};
+
+use vatwork_types::{MonotonicTime, Now};
+
+#[derive(Clone, Copy)]
+pub(crate) struct Clock {
+    origin: Instant,
+}
+
+impl Clock {
+    pub(crate) fn start() -> Self {
+        Self { origin: Instant::now() }
+    }
+
+    pub(crate) fn read_time(self) -> Now {
+        let unix_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        Now { monotonic: self.read_monotonic_time(), unix_us: unix_time.as_micros() as u64 }
+    }
+
+    /// Zero if `deadline` has passed.
+    pub(crate) fn get_remaining_time(self, deadline: MonotonicTime) -> Duration {
+        deadline.duration_since(self.read_monotonic_time())
+    }
+
+    fn read_monotonic_time(self) -> MonotonicTime {
+        MonotonicTime::default() + self.origin.elapsed()
+    }
+}

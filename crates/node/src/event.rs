@@ -1,0 +1,49 @@
+//! The event loop's single input queue.
+//!
+//! The channel is unbounded, and each source bounds its own share: packets and requests hold
+//! permits, and the host limits the work that it gives to the log and the workers.
+
+use tokio::sync::{mpsc, oneshot};
+use vatwork_gateway::RequestBatch;
+use vatwork_host::WorkerOutput;
+use vatwork_types::NodeId;
+
+use crate::{
+    peer::{LinkEvent, QueuedPacket},
+    status::StatusReport,
+};
+
+pub(crate) enum Event {
+    Packet { peer: NodeId, packet: QueuedPacket },
+    Link(LinkEvent),
+    Requests(RequestBatch),
+    WorkerOutputs(Vec<WorkerOutput>),
+    LogSynced,
+    StatusRequested(oneshot::Sender<StatusReport>),
+    ShutdownRequested,
+}
+
+#[derive(Clone)]
+pub(crate) struct EventSender(mpsc::UnboundedSender<Event>);
+
+pub(crate) fn create_event_queue() -> (EventSender, mpsc::UnboundedReceiver<Event>) {
+    let (sender, receiver) = mpsc::unbounded_channel();
+    (EventSender(sender), receiver)
+}
+
+impl EventSender {
+    /// Drops `event` if the event loop has ended.
+    pub(crate) fn send(&self, event: Event) {
+        let _ = self.0.send(event);
+    }
+
+    /// Never completes once the event loop has ended; the connection that asked closes with it.
+    pub(crate) async fn fetch_status(&self) -> StatusReport {
+        let (sender, receiver) = oneshot::channel();
+        self.send(Event::StatusRequested(sender));
+        match receiver.await {
+            Ok(report) => report,
+            Err(_) => std::future::pending().await,
+        }
+    }
+}

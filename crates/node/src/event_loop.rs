@@ -1,0 +1,126 @@
+//! Drives the host on the thread that also runs every socket and the gateway.
+//!
+//! Each iteration gives the host all inputs that are ready, runs one turn, and queues the outputs.
+//! Batches therefore grow with load, and nothing waits for a batching timer.
+
+use std::time::Duration;
+
+use tokio::{sync::mpsc::UnboundedReceiver, task::yield_now, time};
+use vatwork_gateway::Gateway;
+use vatwork_host::{Host, Outputs};
+use vatwork_types::Now;
+
+use crate::{
+    clock::Clock,
+    event::Event,
+    peer::PeerLinks,
+    status::{ProcessStatus, StatusReport},
+    store::Store,
+    worker_thread::WorkerThread,
+};
+
+/// How long the last packets and responses may take to leave before the process exits.
+const FLUSH_TIMEOUT: Duration = Duration::from_millis(250);
+
+/// Fields are dropped in order: the store closes after all of its users.
+pub(crate) struct EventLoop {
+    pub host: Host,
+    pub workers: Vec<WorkerThread>,
+    pub store: Store,
+    pub links: PeerLinks,
+    pub gateway: Gateway,
+    pub events: UnboundedReceiver<Event>,
+    pub clock: Clock,
+}
+
+impl EventLoop {
+    /// Returns after a shutdown request, once leadership has been handed over.
+    pub(crate) async fn run_until_shutdown(&mut self) {
+        let mut ready_events = Vec::new();
+        while !self.host.is_handed_over() {
+            self.receive_events(&mut ready_events).await;
+            let now = self.clock.read_time();
+            ready_events.drain(..).for_each(|event| self.handle_event(now, event));
+            let outputs = self.host.run_turn(self.clock.read_time());
+            self.dispatch_outputs(outputs);
+        }
+        if time::timeout(FLUSH_TIMEOUT, self.links.close_all_links()).await.is_err() {
+            tracing::debug!(timeout = ?FLUSH_TIMEOUT, "some packets were not sent before the exit");
+        }
+        yield_now().await;
+    }
+
+    /// Lets the socket tasks run, and returns with every ready event, at the host's deadline at
+    /// the latest.
+    async fn receive_events(&mut self, ready_events: &mut Vec<Event>) {
+        let timeout = self.clock.get_remaining_time(self.host.get_next_deadline());
+        if timeout.is_zero() || !self.events.is_empty() {
+            // The first yield writes the last turn's outputs and polls the sockets. The second
+            // runs the readers that this poll woke.
+            yield_now().await;
+            yield_now().await;
+        } else {
+            ready_events.extend(time::timeout(timeout, self.events.recv()).await.ok().flatten());
+        }
+        ready_events.extend(std::iter::from_fn(|| self.events.try_recv().ok()));
+    }
+
+    fn handle_event(&mut self, now: Now, event: Event) {
+        match event {
+            Event::Packet { peer, packet } => {
+                if let Err(error) = self.host.handle_packet(now, peer, packet.bytes) {
+                    tracing::warn!(%peer, %error, "closing the connection after an invalid packet");
+                    self.links.close_link(peer);
+                }
+            }
+            Event::Link(event) => {
+                if let Some(peer) =
+                    self.links.handle_event(event, |peer| self.host.get_peer_address(peer))
+                {
+                    self.host.handle_connection_refused(now, peer);
+                }
+            }
+            Event::Requests(batch) => {
+                batch
+                    .requests
+                    .into_iter()
+                    .for_each(|request| self.host.handle_request(now, request));
+            }
+            Event::WorkerOutputs(outputs) => self.host.handle_worker_outputs(now, outputs),
+            Event::LogSynced => {}
+            Event::StatusRequested(sender) => {
+                let process = ProcessStatus::collect(self.store.log.get_statistics(), &self.links);
+                // This fails only if the client has disconnected.
+                let _ = sender.send(StatusReport { node: self.host.get_status(now), process });
+            }
+            Event::ShutdownRequested => {
+                tracing::info!("handing leadership over before the exit");
+                self.host.begin_shutdown(now);
+            }
+        }
+    }
+
+    fn dispatch_outputs(&mut self, outputs: Outputs) {
+        let Outputs { cluster_map, packets, responses, route_resets, idle_peers, worker_inputs } =
+            outputs;
+        if let Some(cluster_map) = cluster_map {
+            self.gateway.set_cluster_map(cluster_map);
+        }
+        for (peer, packet) in packets {
+            self.links.send_packet(peer, self.host.get_peer_address(peer), packet);
+        }
+        if !responses.is_empty() {
+            self.gateway.deliver_responses(responses);
+        }
+        for (shard, leader) in route_resets {
+            self.gateway.reset_route(shard, leader);
+        }
+        for peer in idle_peers {
+            self.links.close_link(peer);
+        }
+        for (worker_index, inputs) in worker_inputs {
+            // Worker 0 is part of the host.
+            self.workers[worker_index - 1].send_inputs(inputs);
+        }
+    }
+}

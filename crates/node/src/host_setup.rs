@@ -1,0 +1,92 @@
+//! Opens the store and starts the host and its worker threads on it.
+
+use std::{rc::Rc, time::Duration};
+
+use anyhow::Result;
+use vatwork_engine::{CompileMode, ModuleCache, WasmtimeEngine};
+use vatwork_host::{Host, HostConfig, StartError};
+use vatwork_replication::OpenError;
+use vatwork_storage::rocks::StateOptions;
+
+use crate::{
+    ClusterFile, NodeConfig,
+    clock::Clock,
+    event::{Event, EventSender},
+    store::Store,
+    worker_thread::WorkerThread,
+};
+
+pub(crate) fn start_host(
+    config: &NodeConfig,
+    cluster: &ClusterFile,
+    clock: Clock,
+    events: &EventSender,
+) -> Result<(Host, Vec<WorkerThread>, Store)> {
+    let modules = ModuleCache::new(CompileMode::Background);
+    let engine = Rc::new(WasmtimeEngine::new(modules.clone()));
+    // Runs twice at most: a store that is marked as damaged is replaced by an empty one.
+    let (host, host_config, store) = loop {
+        let store = Store::open(
+            &config.data_dir,
+            cluster.cluster_id,
+            config.get_node(),
+            get_state_options(config),
+        )?;
+        let host_config = build_host_config(config, cluster, &store);
+        let events = events.clone();
+        let stores = store.create_handles(move || events.send(Event::LogSynced));
+        match Host::new(host_config.clone(), stores, engine.clone(), clock.read_time()) {
+            Err(error) if is_damage(&error) => store.log.mark_damaged(&error.to_string())?,
+            result => break (result?, host_config, store),
+        }
+    };
+    let start_worker = |index| {
+        WorkerThread::start(
+            index,
+            host_config.clone(),
+            &store,
+            modules.clone(),
+            clock,
+            events.clone(),
+        )
+    };
+    let workers = (1..host_config.worker_count).map(start_worker).collect::<Result<_, _>>()?;
+    Ok((host, workers, store))
+}
+
+/// Both databases can be intact and still disagree, as when only one of them was restored.
+fn is_damage(error: &StartError) -> bool {
+    match error {
+        StartError::DamagedReplica { source, .. } => {
+            !matches!(source, OpenError::UnsupportedVersion { .. })
+        }
+        _ => matches!(error, StartError::MalformedMap(_)),
+    }
+}
+
+fn get_state_options(config: &NodeConfig) -> StateOptions {
+    StateOptions {
+        cache_bytes: usize::from(config.state_cache_mib.get()) << 20,
+        memtable_bytes: usize::from(config.state_memtable_mib.get()) << 20,
+    }
+}
+
+fn build_host_config(config: &NodeConfig, cluster: &ClusterFile, store: &Store) -> HostConfig {
+    let descriptor = config.to_member().to_descriptor();
+    let mut host_config = HostConfig::new(
+        config.get_node(),
+        descriptor,
+        rand::random(),
+        cluster.to_bootstrap_config(),
+    );
+    host_config.worker_count = config.worker_count.get().into();
+    let replication = &mut host_config.replication;
+    replication.max_log_bytes = u64::from(config.log_truncation_mib.get()) << 20;
+    replication.max_retained_bytes = u64::from(config.log_retention_mib.get()) << 20;
+    replication.snapshot_bytes_per_second = u64::from(config.snapshot_mib_per_s.get()) << 20;
+    host_config.seeds = config.seeds.0.clone();
+    host_config.has_lost_store = store.replaces_damaged_store;
+    host_config.control.replacement_timeout =
+        Duration::from_secs(config.replacement_timeout_s.get().into());
+    host_config
+}

@@ -1,0 +1,113 @@
+//! Assembles a node from its configuration and runs it.
+
+use std::{io::Read, sync::Arc};
+
+use anyhow::{Context, Result};
+use tokio::{
+    net::TcpListener,
+    signal::unix::{SignalKind, signal},
+};
+use vatwork_gateway::Gateway;
+use vatwork_storage::rocks::exit_immediately;
+
+use crate::{
+    Address, ClusterFile, Handshake, NodeConfig,
+    clock::Clock,
+    endpoints::build_monitoring_routes,
+    event::{Event, EventSender, create_event_queue},
+    event_loop::EventLoop,
+    host_setup::start_host,
+    logging::install_logger,
+    peer::{Authenticator, PeerLinks},
+    process::{DirectoryLock, raise_file_limit},
+    tls::TlsConfigs,
+};
+
+/// Blocking threads only resolve host names.
+const MAX_BLOCKING_THREAD_COUNT: usize = 16;
+
+/// Runs a node on the calling thread until SIGTERM or SIGINT. Call it at most once per process.
+pub fn run_node(config: &NodeConfig) -> Result<()> {
+    let cluster = ClusterFile::load(&config.cluster_file)?;
+    let tls = TlsConfigs::load(config)?;
+    install_logger(config.log_level, config.log_format);
+    raise_file_limit();
+    let _lock = DirectoryLock::acquire(&config.data_dir)?;
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .max_blocking_threads(MAX_BLOCKING_THREAD_COUNT)
+        .enable_all()
+        .build()?;
+    let event_loop = runtime.block_on(serve_node(config, &cluster, tls));
+    // The sockets close first, so that peers and clients do not wait while the store is flushed.
+    runtime.shutdown_background();
+    drop(event_loop?);
+    tracing::info!("node stopped");
+    Ok(())
+}
+
+/// Exits the process if standard input ends before its first byte. A launcher holds the other end
+/// of the pipe, and writes a byte to let the node outlive it.
+pub fn exit_with_supervisor() {
+    std::thread::spawn(|| {
+        if std::io::stdin().read_exact(&mut [0]).is_err() {
+            tracing::warn!("stopping because the supervising process has exited");
+            exit_immediately(1);
+        }
+    });
+}
+
+/// Returns the ended event loop, which still owns the store.
+async fn serve_node(
+    config: &NodeConfig,
+    cluster: &ClusterFile,
+    tls: TlsConfigs,
+) -> Result<EventLoop> {
+    let node = config.get_node();
+    let (sender, events) = create_event_queue();
+    forward_signals(sender.clone())?;
+    let clock = Clock::start();
+    let (host, workers, store) = start_host(config, cluster, clock, &sender)?;
+
+    // Until the node can answer, a refused connection makes peers and clients use other nodes.
+    let peer_listener = bind_listener("peer_listen_address", &config.peer_listen_address).await?;
+    let client_listener =
+        bind_listener("client_listen_address", &config.client_listen_address).await?;
+    let identity = Handshake { cluster_id: cluster.cluster_id, sender: node };
+    let links = PeerLinks::start(Authenticator::new(identity, &tls), peer_listener, sender.clone());
+    let gateway = Gateway::new(node, Arc::new(sender.clone()));
+    let mut event_loop =
+        EventLoop { host, workers, store, links, gateway: gateway.clone(), events, clock };
+    let routes = build_monitoring_routes(sender);
+    let gateway_task =
+        tokio::spawn(
+            async move { gateway.serve(client_listener, tls.inbound_client, routes).await },
+        );
+    let NodeConfig { peer_address, client_address, worker_count, .. } = config;
+    tracing::info!(%node, %cluster.cluster_id, %peer_address, %client_address, worker_count, "node started");
+    tokio::select! {
+        () = event_loop.run_until_shutdown() => {}
+        result = gateway_task => result?.context("the client listener failed")?,
+    }
+    Ok(event_loop)
+}
+
+async fn bind_listener(key: &str, address: &Address) -> Result<TcpListener> {
+    TcpListener::bind(address.as_str())
+        .await
+        .with_context(|| format!("cannot bind {key}={address}"))
+}
+
+fn forward_signals(events: EventSender) -> Result<()> {
+    // With a handler, exceeding the file size limit is a write error, as a full disk is.
+    drop(signal(SignalKind::from_raw(rustix::process::Signal::XFSZ.as_raw()))?);
+    let mut termination = signal(SignalKind::terminate())?;
+    let mut interruption = signal(SignalKind::interrupt())?;
+    tokio::spawn(async move {
+        tokio::select! {
+            _ = termination.recv() => {}
+            _ = interruption.recv() => {}
+        }
+        events.send(Event::ShutdownRequested);
+    });
+    Ok(())
+}

@@ -1,0 +1,98 @@
+//! An additional thread that runs kernel shards, on a machine with more than two cores.
+
+use std::{
+    io,
+    rc::Rc,
+    sync::mpsc::{self, Receiver, Sender},
+    thread::{self, JoinHandle},
+    time::Duration,
+};
+
+use vatwork_engine::{ModuleCache, WasmtimeEngine};
+use vatwork_host::{HostConfig, Worker, WorkerInput};
+
+use crate::{
+    clock::Clock,
+    event::{Event, EventSender},
+    store::Store,
+};
+
+/// The same as the main thread's usual limit, so that shards behave alike on every thread.
+const STACK_BYTES: usize = 8 << 20;
+
+enum WorkerEvent {
+    Inputs(Vec<WorkerInput>),
+    LogSynced,
+    Stop,
+}
+
+/// Dropping it stops the thread.
+pub(crate) struct WorkerThread {
+    sender: Sender<WorkerEvent>,
+    thread: Option<JoinHandle<()>>,
+}
+
+impl WorkerThread {
+    pub(crate) fn start(
+        index: usize,
+        config: HostConfig,
+        store: &Store,
+        modules: ModuleCache,
+        clock: Clock,
+        outputs: EventSender,
+    ) -> io::Result<Self> {
+        let (sender, receiver) = mpsc::channel();
+        let sync_sender = sender.clone();
+        let stores = store.create_handles(move || drop(sync_sender.send(WorkerEvent::LogSynced)));
+        let builder =
+            thread::Builder::new().name(format!("worker-{index}")).stack_size(STACK_BYTES);
+        let thread = builder.spawn(move || {
+            let worker = Worker::new(&config, stores, Rc::new(WasmtimeEngine::new(modules)));
+            run_worker(worker, clock, &receiver, &outputs);
+        })?;
+        Ok(Self { sender, thread: Some(thread) })
+    }
+
+    pub(crate) fn send_inputs(&self, inputs: Vec<WorkerInput>) {
+        self.send_event(WorkerEvent::Inputs(inputs));
+    }
+
+    fn send_event(&self, event: WorkerEvent) {
+        self.sender.send(event).expect("a worker thread runs until it is stopped");
+    }
+}
+
+impl Drop for WorkerThread {
+    fn drop(&mut self) {
+        self.send_event(WorkerEvent::Stop);
+        if let Some(thread) = self.thread.take() {
+            thread.join().expect("a worker thread must not panic");
+        }
+    }
+}
+
+fn run_worker(
+    mut worker: Worker,
+    clock: Clock,
+    events: &Receiver<WorkerEvent>,
+    outputs: &EventSender,
+) {
+    loop {
+        let turn_outputs = worker.run_turn(clock.read_time());
+        if !turn_outputs.is_empty() {
+            outputs.send(Event::WorkerOutputs(turn_outputs));
+        }
+        let timeout = worker
+            .get_next_deadline()
+            .map_or(Duration::MAX, |deadline| clock.get_remaining_time(deadline));
+        let first_event = events.recv_timeout(timeout).ok();
+        // Collected first, so that a continuous stream of inputs cannot postpone the next turn.
+        for event in Vec::from_iter(first_event.into_iter().chain(events.try_iter())) {
+            match event {
+                WorkerEvent::Inputs(inputs) => worker.handle_inputs(clock.read_time(), inputs),
+                WorkerEvent::LogSynced => {}
+                WorkerEvent::Stop => return,
+            }
+        }
+    }
+}
