@@ -2,12 +2,13 @@
 //!
 //! A body is CBOR. A name inside it is the one-entry map `{null: slot_index}`, which no JSON
 //! document or text-keyed map can collide with. Encoding and decoding enforce the same nesting
-//! limit, so a record that was written can be read. `journal/body-codec.md` explains why this is
-//! not a CBOR library's serde adapter.
+//! limit, so a record that was written can be read. `cbor4ii` reads and writes the items;
+//! `journal/body-codec.md` explains why its serde adapter is not used.
 
 mod decoder;
 mod encoder;
 mod error;
+mod token;
 
 use std::{cell::RefCell, fmt};
 
@@ -15,26 +16,6 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
 
 use crate::{LocalName, Value};
 pub use error::CodecError;
-
-/// CBOR major types (the high 3 bits of an initial byte) and complete initial bytes.
-mod initial_byte {
-    pub const UNSIGNED: u8 = 0x00;
-    pub const NEGATIVE: u8 = 0x20;
-    pub const BYTES: u8 = 0x40;
-    pub const TEXT: u8 = 0x60;
-    pub const ARRAY: u8 = 0x80;
-    pub const MAP: u8 = 0xa0;
-    /// Combines with `ARRAY` or `MAP`.
-    pub const INDEFINITE: u8 = 0x1f;
-    pub const UNSIGNED_BIGNUM: u8 = 0xc2;
-    pub const NEGATIVE_BIGNUM: u8 = 0xc3;
-    pub const FALSE: u8 = 0xf4;
-    pub const TRUE: u8 = 0xf5;
-    pub const NULL: u8 = 0xf6;
-    pub const FLOAT32: u8 = 0xfa;
-    pub const FLOAT64: u8 = 0xfb;
-    pub const BREAK: u8 = 0xff;
-}
 
 thread_local! {
     /// The slots of the value being encoded or decoded. Serde has no other channel for context.

@@ -1,4 +1,4 @@
-//! The body codec: round trips, agreement with an independent CBOR library, limits and errors.
+//! The body codec: round trips, agreement with the library's value type, limits and errors.
 
 use std::{collections::BTreeMap, fmt::Debug};
 
@@ -64,7 +64,7 @@ proptest! {
     })]
 
     #[test]
-    fn encoding_matches_an_independent_cbor_library(item in generate_item()) {
+    fn encoding_matches_the_librarys_value_type(item in generate_item()) {
         let mut expected = BufWriter::new(Vec::new());
         item.encode(&mut expected).unwrap();
         prop_assert_eq!(encode_value(&item).unwrap().body, expected.buffer());
@@ -164,7 +164,10 @@ fn errors_name_the_field_and_the_cause() {
         (b"\xa0", "missing field `legs`"),
         (b"\xa1\x63leg\x80", "unknown field `leg`, expected `legs`"),
         (b"\xa1\x64legs\x80\x00", "the body has trailing_bytes=1"),
-        (b"\xa1\x64legs\x9b\xff\xff\xff\xff\xff\xff\xff\xff", "legs: the CBOR body is truncated"),
+        (
+            b"\xa1\x64legs\x9b\xff\xff\xff\xff\xff\xff\xff\xff",
+            "legs[0]: the CBOR body is truncated",
+        ),
         (b"\xc0", "unsupported CBOR item with initial_byte=192"),
     ];
     for (body, expected) in cases {

@@ -1,8 +1,9 @@
 //! Reads untrusted CBOR into serde's data model. Time and memory are linear in the input.
 
-use serde::de::{self, DeserializeSeed, Deserializer, Error, Unexpected, Visitor};
+use cbor4ii::core::marker::{BREAK, NULL};
+use serde::de::{self, DeserializeSeed, Deserializer, Visitor};
 
-use super::{CodecError, initial_byte::*};
+use super::{CodecError, token::Token};
 use crate::limits::MAX_NESTING_DEPTH;
 
 type Result<T> = std::result::Result<T, CodecError>;
@@ -12,62 +13,6 @@ pub(super) struct Decoder<'de> {
     depth: usize,
     /// `input.len()` at the start of the latest map key.
     input_length_at_key: usize,
-}
-
-/// A scalar, or the start of a container whose length is `None` if it is indefinite.
-#[derive(Clone, Copy)]
-enum Token<'de> {
-    Null,
-    Bool(bool),
-    Unsigned(u64),
-    Signed(i64),
-    WideUnsigned(u128),
-    WideSigned(i128),
-    Float(f64),
-    Bytes(&'de [u8]),
-    Text(&'de str),
-    Array(Option<usize>),
-    Map(Option<usize>),
-}
-
-impl Token<'_> {
-    /// `argument` is CBOR's: a negative integer is `-1 - argument`.
-    fn from_integer(is_negative: bool, argument: u128) -> Option<Self> {
-        if !is_negative {
-            return Some(argument.try_into().map_or(Self::WideUnsigned(argument), Self::Unsigned));
-        }
-        let integer = !i128::try_from(argument).ok()?;
-        Some(integer.try_into().map_or(Self::WideSigned(integer), Self::Signed))
-    }
-
-    fn from_decimal(text: &str) -> Option<Self> {
-        match text.strip_prefix('-') {
-            Some(digits) => Self::from_integer(true, digits.parse::<u128>().ok()?.checked_sub(1)?),
-            None => Self::from_integer(false, text.parse().ok()?),
-        }
-    }
-
-    #[cold]
-    fn into_type_error(self, expected: &dyn de::Expected) -> CodecError {
-        let actual = match self {
-            Self::Null => Unexpected::Unit,
-            Self::Bool(value) => Unexpected::Bool(value),
-            Self::Unsigned(value) => Unexpected::Unsigned(value),
-            Self::Signed(value) => Unexpected::Signed(value),
-            Self::WideUnsigned(_) | Self::WideSigned(_) => Unexpected::Other("128-bit integer"),
-            Self::Float(value) => Unexpected::Float(value),
-            Self::Bytes(value) => Unexpected::Bytes(value),
-            Self::Text(value) => Unexpected::Str(value),
-            Self::Array(_) => Unexpected::Seq,
-            Self::Map(_) => Unexpected::Map,
-        };
-        CodecError::invalid_type(actual, expected)
-    }
-}
-
-#[cold]
-fn create_truncation_error() -> CodecError {
-    CodecError::new(&"the CBOR body is truncated")
 }
 
 impl<'de> Decoder<'de> {
@@ -82,85 +27,14 @@ impl<'de> Decoder<'de> {
         }
     }
 
-    fn read_array<const N: usize>(&mut self) -> Result<[u8; N]> {
-        let bytes;
-        (bytes, self.input) = self.input.split_first_chunk().ok_or_else(create_truncation_error)?;
-        Ok(*bytes)
-    }
-
     fn skip_byte_if(&mut self, expected: u8) -> bool {
         let remainder = self.input.strip_prefix(&[expected]);
         self.input = remainder.unwrap_or(self.input);
         remainder.is_some()
     }
 
-    fn read_argument(&mut self, initial_byte: u8) -> Result<u64> {
-        Ok(match initial_byte & INDEFINITE {
-            immediate @ 0..24 => immediate.into(),
-            24 => u8::from_be_bytes(self.read_array()?).into(),
-            25 => u16::from_be_bytes(self.read_array()?).into(),
-            26 => u32::from_be_bytes(self.read_array()?).into(),
-            27 => u64::from_be_bytes(self.read_array()?),
-            _ => return Err(create_unsupported_error(initial_byte)),
-        })
-    }
-
-    /// Every element takes a byte at least, so a length cannot exceed the remaining input.
-    fn read_length(&mut self, initial_byte: u8) -> Result<usize> {
-        let length = usize::try_from(self.read_argument(initial_byte)?).ok();
-        length.filter(|&length| length <= self.input.len()).ok_or_else(create_truncation_error)
-    }
-
-    fn read_container_length(&mut self, initial_byte: u8) -> Result<Option<usize>> {
-        let is_definite = initial_byte & INDEFINITE != INDEFINITE;
-        is_definite.then(|| self.read_length(initial_byte)).transpose()
-    }
-
-    fn read_string(&mut self, initial_byte: u8) -> Result<&'de [u8]> {
-        let (length, bytes);
-        length = self.read_length(initial_byte)?;
-        (bytes, self.input) = self.input.split_at(length);
-        Ok(bytes)
-    }
-
-    /// Reads a negative integer or a bignum.
-    fn read_wide_integer(&mut self, initial_byte: u8) -> Result<Token<'de>> {
-        let argument = if initial_byte & !INDEFINITE == NEGATIVE {
-            Some(self.read_argument(initial_byte)?.into())
-        } else {
-            let [payload_byte] = self.read_array()?;
-            if payload_byte & !INDEFINITE != BYTES {
-                return Err(create_unsupported_error(payload_byte));
-            }
-            self.read_string(payload_byte)?.iter().try_fold(0_u128, |prefix, &byte| {
-                (prefix.leading_zeros() >= 8).then(|| prefix << 8 | u128::from(byte))
-            })
-        };
-        argument
-            .and_then(|argument| Token::from_integer(initial_byte != UNSIGNED_BIGNUM, argument))
-            .ok_or_else(|| CodecError::new(&"integer does not fit in 128 bits"))
-    }
-
-    #[inline(never)]
     fn read_token(&mut self) -> Result<Token<'de>> {
-        let [byte] = self.read_array()?;
-        Ok(match (byte & !INDEFINITE, byte) {
-            (UNSIGNED, _) => Token::Unsigned(self.read_argument(byte)?),
-            (BYTES, _) => Token::Bytes(self.read_string(byte)?),
-            (TEXT, _) => Token::Text(
-                str::from_utf8(self.read_string(byte)?).map_err(|error| CodecError::new(&error))?,
-            ),
-            (ARRAY, _) => Token::Array(self.read_container_length(byte)?),
-            (MAP, _) => Token::Map(self.read_container_length(byte)?),
-            (NEGATIVE, _) | (_, UNSIGNED_BIGNUM | NEGATIVE_BIGNUM) => {
-                self.read_wide_integer(byte)?
-            }
-            (_, FALSE | TRUE) => Token::Bool(byte == TRUE),
-            (_, NULL) => Token::Null,
-            (_, FLOAT32) => Token::Float(f32::from_be_bytes(self.read_array()?).into()),
-            (_, FLOAT64) => Token::Float(f64::from_be_bytes(self.read_array()?)),
-            _ => return Err(create_unsupported_error(byte)),
-        })
+        Token::read(&mut self.input)
     }
 
     /// Like `read_token`, but parses a map key in decimal text: JSON has no integer keys.
@@ -189,11 +63,6 @@ impl<'de> Decoder<'de> {
         self.depth -= 1;
         Ok(value)
     }
-}
-
-#[cold]
-fn create_unsupported_error(initial_byte: u8) -> CodecError {
-    CodecError::new(&format_args!("unsupported CBOR item with initial_byte={initial_byte}"))
 }
 
 /// Defines `Deserializer` methods that accept the listed tokens only, which keeps the code that is

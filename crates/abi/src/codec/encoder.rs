@@ -1,8 +1,14 @@
 //! Writes serde's data model as CBOR, in the shapes that JSON would use.
 
+use std::convert::Infallible;
+
+use cbor4ii::core::{
+    enc::{self, Encode},
+    marker, types,
+};
 use serde::{Serialize, ser};
 
-use super::{CodecError, initial_byte::*};
+use super::CodecError;
 use crate::limits::MAX_NESTING_DEPTH;
 
 type Result<T = ()> = std::result::Result<T, CodecError>;
@@ -10,6 +16,27 @@ type Result<T = ()> = std::result::Result<T, CodecError>;
 pub(super) struct Encoder {
     output: Vec<u8>,
     depth: usize,
+}
+
+impl enc::Write for Encoder {
+    type Error = Infallible;
+
+    fn push(&mut self, bytes: &[u8]) -> std::result::Result<(), Infallible> {
+        self.output.extend_from_slice(bytes);
+        Ok(())
+    }
+}
+
+impl From<enc::Error<Infallible>> for CodecError {
+    fn from(_: enc::Error<Infallible>) -> Self {
+        Self::new(&"cannot encode a CBOR item")
+    }
+}
+
+#[derive(Clone, Copy)]
+enum ContainerKind {
+    Array,
+    Map,
 }
 
 impl Encoder {
@@ -21,50 +48,26 @@ impl Encoder {
         self.output
     }
 
-    fn write_header(&mut self, major_type: u8, argument: u64) {
-        let (additional_information, byte_count) = match argument {
-            0..24 => return self.output.push(major_type | argument as u8),
-            24..=0xff => (24, 1),
-            0x100..=0xffff => (25, 2),
-            0x1_0000..=0xffff_ffff => (26, 4),
-            _ => (27, 8),
-        };
-        self.output.push(major_type | additional_information);
-        // A fixed-size copy compiles to one store; a variable-size one is a host call in Wasm.
-        self.output.extend_from_slice(&(argument << (64 - 8 * byte_count)).to_be_bytes());
-        self.output.truncate(self.output.len() - (8 - byte_count));
+    #[inline(never)]
+    fn write_item(&mut self, item: impl Encode) -> Result {
+        Ok(item.encode(self)?)
     }
 
-    fn write_string(&mut self, major_type: u8, bytes: &[u8]) -> Result {
-        self.write_header(major_type, bytes.len() as u64);
-        self.output.extend_from_slice(bytes);
-        Ok(())
-    }
-
-    fn write_simple<const N: usize>(&mut self, initial_byte: u8, payload: [u8; N]) -> Result {
-        self.output.push(initial_byte);
-        self.output.extend_from_slice(&payload);
-        Ok(())
-    }
-
-    fn write_wide_integer(&mut self, major_type: u8, bignum_tag: u8, argument: u128) -> Result {
-        if let Ok(argument) = u64::try_from(argument) {
-            self.write_header(major_type, argument);
-            return Ok(());
-        }
-        self.output.push(bignum_tag);
-        self.write_string(BYTES, &argument.to_be_bytes()[argument.leading_zeros() as usize / 8..])
-    }
-
-    fn begin_container(&mut self, major_type: u8, length: Option<usize>) -> Result<Container<'_>> {
+    fn begin_container(
+        &mut self,
+        kind: ContainerKind,
+        length: Option<usize>,
+    ) -> Result<Container<'_>> {
         let outer_depth = self.depth;
         if outer_depth == MAX_NESTING_DEPTH {
             return Err(CodecError::from_excess_nesting());
         }
         self.depth += 1;
-        match length {
-            Some(length) => self.write_header(major_type, length as u64),
-            None => self.output.push(major_type | INDEFINITE),
+        match (kind, length) {
+            (ContainerKind::Array, Some(length)) => types::Array::bounded(length, self)?,
+            (ContainerKind::Array, None) => types::Array::unbounded(self)?,
+            (ContainerKind::Map, Some(length)) => types::Map::bounded(length, self)?,
+            (ContainerKind::Map, None) => types::Map::unbounded(self)?,
         }
         Ok(Container { encoder: self, outer_depth, is_indefinite: length.is_none() })
     }
@@ -73,12 +76,12 @@ impl Encoder {
     fn begin_variant(
         &mut self,
         variant: &str,
-        major_type: u8,
+        kind: ContainerKind,
         length: usize,
     ) -> Result<Container<'_>> {
-        let outer_depth = self.begin_container(MAP, Some(1))?.outer_depth;
-        self.write_string(TEXT, variant.as_bytes())?;
-        Ok(Container { outer_depth, ..self.begin_container(major_type, Some(length))? })
+        let outer_depth = self.begin_container(ContainerKind::Map, Some(1))?.outer_depth;
+        self.write_item(variant)?;
+        Ok(Container { outer_depth, ..self.begin_container(kind, Some(length))? })
     }
 }
 
@@ -91,14 +94,17 @@ pub(super) struct Container<'a> {
 impl Container<'_> {
     fn write_end(self) -> Result {
         self.encoder.depth = self.outer_depth;
-        if self.is_indefinite { self.encoder.write_simple(BREAK, []) } else { Ok(()) }
+        if self.is_indefinite {
+            types::Array::end(self.encoder)?;
+        }
+        Ok(())
     }
 }
 
-macro_rules! widen_integers {
-    ($wide_method:ident: $($method:ident($integer:ty)),*) => {$(
-        fn $method(self, value: $integer) -> Result {
-            self.$wide_method(value.into())
+macro_rules! write_scalars {
+    ($($method:ident($scalar:ty) as $item:ty,)*) => {$(
+        fn $method(self, value: $scalar) -> Result {
+            self.write_item(<$item>::from(value))
         }
     )*};
 }
@@ -114,39 +120,20 @@ impl<'a> ser::Serializer for &'a mut Encoder {
     type SerializeStruct = Container<'a>;
     type SerializeStructVariant = Container<'a>;
 
-    widen_integers!(serialize_u64: serialize_u8(u8), serialize_u16(u16), serialize_u32(u32));
-    widen_integers!(serialize_i64: serialize_i8(i8), serialize_i16(i16), serialize_i32(i32));
-
-    fn serialize_bool(self, value: bool) -> Result {
-        self.write_simple(if value { TRUE } else { FALSE }, [])
-    }
-
-    fn serialize_u64(self, value: u64) -> Result {
-        self.write_header(UNSIGNED, value);
-        Ok(())
-    }
-
-    fn serialize_i64(self, value: i64) -> Result {
-        self.serialize_i128(value.into())
-    }
-
-    fn serialize_u128(self, value: u128) -> Result {
-        self.write_wide_integer(UNSIGNED, UNSIGNED_BIGNUM, value)
-    }
-
-    fn serialize_i128(self, value: i128) -> Result {
-        match u128::try_from(value) {
-            Ok(value) => self.serialize_u128(value),
-            Err(_) => self.write_wide_integer(NEGATIVE, NEGATIVE_BIGNUM, !value as u128),
-        }
-    }
-
-    fn serialize_f32(self, value: f32) -> Result {
-        self.write_simple(FLOAT32, value.to_be_bytes())
-    }
-
-    fn serialize_f64(self, value: f64) -> Result {
-        self.write_simple(FLOAT64, value.to_be_bytes())
+    write_scalars! {
+        serialize_bool(bool) as bool,
+        serialize_u8(u8) as u64,
+        serialize_u16(u16) as u64,
+        serialize_u32(u32) as u64,
+        serialize_u64(u64) as u64,
+        serialize_i8(i8) as i64,
+        serialize_i16(i16) as i64,
+        serialize_i32(i32) as i64,
+        serialize_i64(i64) as i64,
+        serialize_u128(u128) as u128,
+        serialize_i128(i128) as i128,
+        serialize_f32(f32) as f32,
+        serialize_f64(f64) as f64,
     }
 
     fn serialize_char(self, value: char) -> Result {
@@ -154,11 +141,11 @@ impl<'a> ser::Serializer for &'a mut Encoder {
     }
 
     fn serialize_str(self, value: &str) -> Result {
-        self.write_string(TEXT, value.as_bytes())
+        self.write_item(value)
     }
 
     fn serialize_bytes(self, value: &[u8]) -> Result {
-        self.write_string(BYTES, value)
+        self.write_item(types::Bytes(value))
     }
 
     fn serialize_none(self) -> Result {
@@ -168,14 +155,14 @@ impl<'a> ser::Serializer for &'a mut Encoder {
     fn serialize_some<T: Serialize + ?Sized>(self, value: &T) -> Result {
         let start = self.output.len();
         value.serialize(&mut *self)?;
-        if self.output.get(start) == Some(&NULL) {
+        if self.output.get(start) == Some(&marker::NULL) {
             return Err(CodecError::new(&"Some(None) and Some(()) would decode as None"));
         }
         Ok(())
     }
 
     fn serialize_unit(self) -> Result {
-        self.write_simple(NULL, [])
+        self.write_item(types::Null)
     }
 
     fn serialize_unit_struct(self, _: &str) -> Result {
@@ -198,15 +185,15 @@ impl<'a> ser::Serializer for &'a mut Encoder {
     }
 
     fn serialize_seq(self, length: Option<usize>) -> Result<Container<'a>> {
-        self.begin_container(ARRAY, length)
+        self.begin_container(ContainerKind::Array, length)
     }
 
     fn serialize_tuple(self, length: usize) -> Result<Container<'a>> {
-        self.begin_container(ARRAY, Some(length))
+        self.begin_container(ContainerKind::Array, Some(length))
     }
 
     fn serialize_tuple_struct(self, _: &str, length: usize) -> Result<Container<'a>> {
-        self.begin_container(ARRAY, Some(length))
+        self.begin_container(ContainerKind::Array, Some(length))
     }
 
     fn serialize_tuple_variant(
@@ -216,15 +203,15 @@ impl<'a> ser::Serializer for &'a mut Encoder {
         variant: &str,
         length: usize,
     ) -> Result<Container<'a>> {
-        self.begin_variant(variant, ARRAY, length)
+        self.begin_variant(variant, ContainerKind::Array, length)
     }
 
     fn serialize_map(self, length: Option<usize>) -> Result<Container<'a>> {
-        self.begin_container(MAP, length)
+        self.begin_container(ContainerKind::Map, length)
     }
 
     fn serialize_struct(self, _: &str, length: usize) -> Result<Container<'a>> {
-        self.begin_container(MAP, Some(length))
+        self.begin_container(ContainerKind::Map, Some(length))
     }
 
     fn serialize_struct_variant(
@@ -234,7 +221,7 @@ impl<'a> ser::Serializer for &'a mut Encoder {
         variant: &str,
         length: usize,
     ) -> Result<Container<'a>> {
-        self.begin_variant(variant, MAP, length)
+        self.begin_variant(variant, ContainerKind::Map, length)
     }
 
     fn is_human_readable(&self) -> bool {
@@ -249,7 +236,7 @@ macro_rules! implement_container {
             type Error = CodecError;
 
             $(fn $method<T: Serialize + ?Sized>(&mut self, $($key: &str,)? value: &T) -> Result {
-                $(self.encoder.write_string(TEXT, $key.as_bytes())?;)?
+                $(self.encoder.write_item($key)?;)?
                 value.serialize(&mut *self.encoder)
             })*
 
