@@ -35,17 +35,11 @@ impl<Input> Handler<Input> {
     }
 
     pub(crate) fn watch_promises(self, promises: Vec<LocalName>) {
-        if promises.is_empty() {
-            self.start_timer(0);
-        } else {
-            let Self { name, context, .. } = self;
-            invoke_syscall(Syscall::Watch { promises, handler: name.into(), context });
-        }
-    }
-
-    fn start_timer(self, delay_us: u64) -> Timer {
-        let Self { name, context, .. } = self;
-        Timer(Name(request_name(Syscall::SetTimer { delay_us, handler: name.into(), context })))
+        invoke_syscall(Syscall::Watch {
+            promises,
+            handler: self.name.into(),
+            context: self.context,
+        });
     }
 }
 
@@ -64,7 +58,9 @@ impl Timer {
 
 /// Runs a `#[timer]` handler once, after `delay`, despite crashes and upgrades.
 pub fn set_timer(delay: Duration, handler: Handler<()>) -> Timer {
-    handler.start_timer(delay.as_micros().try_into().unwrap_or(u64::MAX))
+    let Handler { name, context, .. } = handler;
+    let delay_us = delay.as_micros().try_into().unwrap_or(u64::MAX);
+    Timer(Name(request_name(Syscall::SetTimer { delay_us, handler: name.into(), context })))
 }
 
 /// The last parameter of a `#[handler]`.

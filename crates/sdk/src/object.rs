@@ -178,15 +178,14 @@ pub(crate) fn access_record<T: Object, R>(
     result
 }
 
-/// Stores a migrated record at once, so that a migration step runs once for each object.
 #[inline(never)]
 fn load_state<T: Object>(object: LocalName, record: &mut Record) -> T {
-    let stored = Stored::<T>::from_record(record);
-    if record.schema_version < T::COMPATIBLE_SINCE {
-        *record = stored.to_record();
+    let (state, replacement) = Stored::load(record);
+    if let Some(replacement) = replacement {
+        *record = replacement;
         invoke_syscall(Syscall::WriteObject { object, record: record.clone() });
     }
-    stored.value
+    state
 }
 
 #[inline(never)]

@@ -6,7 +6,7 @@ use vatwork_abi::{
     codec::{CodecError, Slot, decode_value, encode_value},
 };
 
-use crate::Data;
+use crate::{Data, runtime::host::get_syscall_count};
 
 /// A decoded record. Its body is the CBOR array `[retained, value]`.
 pub struct Stored<T> {
@@ -26,6 +26,18 @@ impl<T: Data> Stored<T> {
             Ok((retained, value)) => Self { retained, value },
             Err(error) => report_codec_error("decode a stored", std::any::type_name::<T>(), error),
         }
+    }
+
+    /// Decodes a record that may only be read. Also returns a replacement to store, if
+    /// decoding must not be repeated: it ran a migration step, or a field's default made a syscall,
+    /// as a new collection does.
+    pub(crate) fn load(record: &Record) -> (T, Option<Record>) {
+        let old_syscall_count = get_syscall_count();
+        let stored = Self::from_record(record);
+        let is_changed =
+            record.schema_version < T::COMPATIBLE_SINCE || get_syscall_count() != old_syscall_count;
+        let replacement = is_changed.then(|| stored.to_record());
+        (stored.value, replacement)
     }
 
     /// One migration step.

@@ -29,7 +29,7 @@ impl<T: Data> Reply<T> {
     }
 }
 
-/// Takes the right to settle the running method's result, which can be done once in a delivery.
+/// Takes the right to settle the running method's result.
 pub fn defer_result<T: Data>() -> (Reply<T>, Resolver<T>) {
     let resolver = Resolver::from_name(request_name(Syscall::TakeResolver));
     (Reply { value: None, value_type: PhantomData }, resolver)

@@ -64,7 +64,16 @@ impl Amount {
 
 #[data]
 #[derive(Default)]
+struct Profile {
+    #[cfg(feature = "v2")]
+    #[serde(default)]
+    visits: Queue<u64>,
+}
+
+#[data]
+#[derive(Default)]
 struct Ledger {
+    profiles: Map<u32, Profile>,
     accounts: Map<u32, Amount>,
     #[cfg(feature = "v2")]
     #[serde(default)]
@@ -92,6 +101,18 @@ impl Ledger {
 
     pub fn list_totals(&self) -> Vec<u64> {
         self.accounts.iter().map(|(_, amount)| amount.get_total()).collect()
+    }
+
+    pub fn create_profile(&mut self, account: u32) {
+        self.profiles.insert(&account, Profile::default());
+    }
+
+    /// Writes through a copy of the profile, and returns the visit count.
+    #[cfg(feature = "v2")]
+    pub fn record_visit(&self, account: u32) -> Option<u64> {
+        let mut visits = self.profiles.get(&account)?.visits;
+        visits.push_back(get_unix_time_us());
+        Some(visits.len())
     }
 
     pub fn export_amount(&self, units: u32) -> AmountRef {

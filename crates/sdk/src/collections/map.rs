@@ -124,13 +124,12 @@ impl<K: Key, V: Data, const IS_TRANSIENT: bool> Map<K, V, IS_TRANSIENT> {
         std::iter::from_fn(read_page).flatten()
     }
 
-    /// Stores a migrated record at once, so that a migration step runs once for each entry.
     fn load_value(&self, key: &[u8], record: &Record) -> V {
-        let stored = Stored::from_record(record);
-        if record.schema_version < V::COMPATIBLE_SINCE {
-            self.put_record(key.to_vec(), stored.to_record());
+        let (value, replacement) = Stored::load(record);
+        if let Some(replacement) = replacement {
+            self.put_record(key.to_vec(), replacement);
         }
-        stored.value
+        value
     }
 
     fn remove_value(&mut self, key: ByteBuf) -> Option<V> {

@@ -1,5 +1,7 @@
 //! Safe wrappers of the module's imports.
 
+use std::cell::Cell;
+
 use serde::{Serialize, de::DeserializeOwned};
 use vatwork_abi::{LocalName, Record, Syscall, SyscallResult};
 
@@ -72,8 +74,18 @@ fn encode_envelope(envelope: &impl Serialize) -> Vec<u8> {
     postcard::to_io(envelope, Vec::with_capacity(256)).unwrap_or_else(|_| report_abi_mismatch())
 }
 
+thread_local! {
+    static SYSCALL_COUNT: Cell<u32> = const { Cell::new(0) };
+}
+
+/// The number of syscalls that this delivery has made.
+pub fn get_syscall_count() -> u32 {
+    SYSCALL_COUNT.get()
+}
+
 #[inline(never)]
 pub fn invoke_syscall(syscall: Syscall) -> SyscallResult {
+    SYSCALL_COUNT.set(get_syscall_count() + 1);
     let request = encode_envelope(&syscall);
     read_input(imports::syscall(request.as_ptr(), request.len()))
 }

@@ -9,6 +9,8 @@ trait Ledger {
     fn open_accounts(&self, account_count: u32);
     fn get_total(&self, account: u32) -> Option<u64>;
     fn list_totals(&self) -> Vec<u64>;
+    fn create_profile(&self, account: u32);
+    fn record_visit(&self, account: u32) -> Option<u64>;
     fn export_amount(&self, units: u32) -> AmountRef;
     fn schedule_payment(&self, units: u32, delay: Duration);
     fn get_paid_cents(&self) -> u64;
@@ -93,5 +95,16 @@ fn handler_context_migrates_and_an_added_field_takes_its_default() {
         assert_eq!(cluster.call(ledger.get_paid_cents()), Ok(0));
         cluster.advance_time(Duration::from_secs(60));
         assert_eq!(cluster.call(ledger.get_paid_cents()), Ok(500));
+    }
+}
+
+#[test]
+fn collection_that_is_added_as_a_default_field_keeps_its_entries() {
+    let mut cluster = TestCluster::new(1);
+    let ledger: LedgerRef = cluster.spawn("test_ledger_v1", &());
+    cluster.call(ledger.create_profile(1)).unwrap();
+    cluster.upgrade(ledger, "test_ledger_v2").unwrap();
+    for expected in 1..=3 {
+        assert_eq!(cluster.call(ledger.record_visit(1)), Ok(Some(expected)));
     }
 }
