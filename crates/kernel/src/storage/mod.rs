@@ -4,6 +4,7 @@
 //! that are not yet applied, and the replicated state store.
 
 mod cache;
+mod counts;
 mod key;
 mod overlay;
 pub mod rows;

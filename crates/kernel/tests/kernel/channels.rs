@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
+use vatwork_abi::{codec::Slot, services::*};
 use vatwork_types::{ShardId, inspect::*};
 
 use crate::support::*;
 
-pub fn read_log(client: &mut Client, root: vatwork_abi::codec::Slot) -> Vec<String> {
+pub fn read_log(client: &mut Client, root: Slot) -> Vec<String> {
     match client.query_owner(root, |component| Query::Logs { component, after: None, limit: 5000 })
     {
         Report::Logs(records) => records.into_iter().map(|record| record.message).collect(),
@@ -86,4 +87,18 @@ fn proof_waits_for_final_messages_but_not_for_unrelated_ones() {
     client.run_for(Duration::from_secs(1));
     assert_eq!(read_log(&mut client, observer), ["0"]);
     assert_eq!(read_log(&mut client, receiver), ["3000"]);
+}
+
+#[test]
+fn proof_waits_behind_final_messages_in_the_receivers_inbox() {
+    let mut client = Client::new(2);
+    let (sender, receiver) = (client.spawn_service(1).root, client.spawn_service(2));
+    client.call_method::<()>(receiver.root, "monitor", sender);
+    client.call_method::<()>(receiver.admin, SUSPEND, ());
+    client.call_method::<()>(sender, "flood_and_exit", (receiver.root, 50));
+    client.run_until_idle();
+    client.restart_leader(2);
+    client.call_method::<()>(receiver.admin, RESUME, ());
+    client.run_until_idle();
+    assert_eq!(read_log(&mut client, receiver.root), ["50"]);
 }

@@ -1,6 +1,6 @@
 //! The syscall boundary: validation, rollback and reading a delivery's own writes.
 
-use std::{cell::RefCell, collections::BTreeMap};
+use std::{cell::RefCell, collections::BTreeMap, rc::Rc};
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -196,4 +196,31 @@ fn trapped_one_way_message_is_a_dead_letter_until_it_is_redelivered() {
         client.call_method::<()>(admin, REDELIVER_DEAD_LETTER, DeadLetterArguments { sequence });
     }
     assert_eq!(client.inspect_owner(root).summary.trap_count, 3);
+}
+
+#[test]
+fn leaders_that_commit_nothing_issue_no_name() {
+    let mut client = Client::new(1);
+    let issued_names = Rc::new(RefCell::new(Vec::new()));
+    let guest_names = issued_names.clone();
+    let component = spawn_with_method(&mut client, move |guest, _, _| {
+        let name = guest
+            .obtain_name(Syscall::CreateObject { kind: "durable".into(), record: to_record(()) })?;
+        if !guest.is_replaying() {
+            guest_names.borrow_mut().push(name);
+        }
+        (0..3).try_for_each(|_| guest.yield_thread())
+    });
+    client.submit_command(create_call(component, "trap", ()));
+    client.run_round();
+    for _ in 0..3 {
+        client.restart_leader(1);
+        for _ in 0..10 {
+            client.run_slice(1);
+            client.advance_time(ROUND_TIME);
+        }
+    }
+    client.run_until_idle();
+    let epochs: Vec<_> = issued_names.borrow().iter().map(|name| name.epoch).collect();
+    assert_eq!(epochs, [1, 2]);
 }

@@ -1,0 +1,93 @@
+//! The counts that are kept up to date for each holder.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use vatwork_abi::{LocalName, Record};
+
+use super::rows::SchemaIndex;
+use crate::names::{DURABLE, get_lifetime};
+
+/// Transient counts cover the current incarnation only.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LiveCounts {
+    pub durable_objects: u64,
+    pub transient_objects: u64,
+    pub durable_elements: u64,
+    pub transient_elements: u64,
+    pub durable_resolvers: u64,
+    pub transient_resolvers: u64,
+    pub imports: u64,
+    pub watchers: u64,
+    pub timers: u64,
+    /// Records that survive an upgrade, by schema and version. No count is 0.
+    pub records: BTreeMap<(SchemaIndex, u32), u64>,
+}
+
+pub fn adjust_count(count: &mut u64, delta: i64) {
+    debug_assert!(count.checked_add_signed(delta).is_some(), "count={count} delta={delta}");
+    *count = count.saturating_add_signed(delta);
+}
+
+impl LiveCounts {
+    pub fn adjust_record_count(&mut self, schema: SchemaIndex, record: &Record, delta: i64) {
+        let key = (schema, record.schema_version);
+        let count = self.records.entry(key).or_default();
+        adjust_count(count, delta);
+        if *count == 0 {
+            self.records.remove(&key);
+        }
+    }
+
+    /// Counts `record` in or out.
+    pub fn adjust_for_record(&mut self, role: RecordRole, record: &Record, delta: i64) {
+        let (count, schema) = match role {
+            RecordRole::DurableObject(kind) => (&mut self.durable_objects, Some(kind)),
+            RecordRole::TransientObject => (&mut self.transient_objects, None),
+            RecordRole::DurableElement(schema) => (&mut self.durable_elements, schema),
+            RecordRole::TransientElement => (&mut self.transient_elements, None),
+            RecordRole::Watcher(handler) => (&mut self.watchers, Some(handler)),
+            RecordRole::Timer(handler) => (&mut self.timers, Some(handler)),
+        };
+        adjust_count(count, delta);
+        if let Some(schema) = schema {
+            self.adjust_record_count(schema, record, delta);
+        }
+    }
+
+    pub fn adjust_resolver_count(&mut self, is_durable: bool, delta: i64) {
+        match is_durable {
+            true => adjust_count(&mut self.durable_resolvers, delta),
+            false => adjust_count(&mut self.transient_resolvers, delta),
+        }
+    }
+}
+
+/// What a record is stored as, which decides the [`LiveCounts`] that include it.
+#[derive(Clone, Copy, Debug)]
+pub enum RecordRole {
+    DurableObject(SchemaIndex),
+    TransientObject,
+    DurableElement(Option<SchemaIndex>),
+    TransientElement,
+    Watcher(SchemaIndex),
+    Timer(SchemaIndex),
+}
+
+impl RecordRole {
+    pub fn from_object(name: LocalName, kind: SchemaIndex) -> Self {
+        match get_lifetime(name) {
+            DURABLE => Self::DurableObject(kind),
+            _ => Self::TransientObject,
+        }
+    }
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Usage {
+    pub live: LiveCounts,
+    pub trap_count: u64,
+    pub dead_letter_count: u64,
+    pub last_dead_letter_sequence: u64,
+    pub last_log_sequence: u64,
+}
