@@ -1,0 +1,7 @@
+//! Runs the settlement modules on the production kernel.
+
+mod exchange;
+mod terminations;
+mod trades;
+mod upgrades;
+mod versions;
