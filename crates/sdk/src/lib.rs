@@ -99,3 +99,9 @@ pub mod private {
         runtime::{component::*, dispatch::*},
     };
 }
+
+/// Compiles the examples in the manual.
+#[cfg(doctest)]
+#[doc = include_str!("../../../docs/sdk.md")]
+#[doc = include_str!("../../../docs/upgrades.md")]
+mod manual {}

@@ -38,3 +38,8 @@ pub use modules::read_module;
 pub use trace::DeliveryTrace;
 pub use vatwork_kernel::{AuditReport, KernelConfig};
 pub use vatwork_types::{inspect, state_machine::Batch};
+
+/// Runs the example in the manual.
+#[cfg(doctest)]
+#[doc = include_str!("../../../docs/testing.md")]
+mod manual {}

@@ -1,5 +1,6 @@
 //! Real Wasm components on the production kernel. Run `scripts/build-components` first.
 
+mod guest_abi;
 mod support;
 mod testkit;
 
