@@ -4,7 +4,7 @@
 //! remembers it, so the replica neither votes nor acknowledges until every member that could have
 //! led has reported its term and last log position. It then treats the highest term as voted in,
 //! and votes only for a log at least as recent as the best reported. `tests/recovery_model` checks
-//! this rule, and has a counterexample for the omission of each part of it.
+//! this rule, and has counterexamples for seven weaker ones.
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -166,6 +166,7 @@ fn force_sole_survivors(cluster: &mut Cluster, unreliable_nodes: &BTreeSet<NodeI
     if !cluster.now_ms.is_multiple_of(10_000) {
         return;
     }
+    // A group that can repair itself does so well within this time.
     cluster.run_for_ms(20_000);
     let now = cluster.get_time();
     for shard in (1..=SHARD_COUNT).map(ShardId) {

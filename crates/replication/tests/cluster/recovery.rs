@@ -57,6 +57,67 @@ fn recovered_replica_does_not_vote_for_a_log_older_than_the_best_reported() {
 }
 
 #[test]
+fn replayed_invitation_does_not_create_a_replica_on_a_wiped_node() {
+    let mut cluster = Cluster::start(4, 3);
+    cluster.network.recorded_packets = Some(Vec::new());
+    cluster.set_target_nodes(SHARD, create_node_set([1, 2, 4]));
+    cluster.wait_until_converged();
+    cluster.isolate_node(NODE_4);
+    cluster.replace_disk(NODE_4, Disk::default());
+    cluster.start_node(NODE_4);
+    cluster.network.replay_packets(cluster.now_ms, NODE_4);
+    cluster.run_for_ms(2000);
+    assert_eq!(cluster.find_status(NODE_4, SHARD), None);
+}
+
+#[test]
+fn answers_to_an_earlier_recovery_are_ignored() {
+    let mut cluster = Cluster::start(3, 3);
+    cluster.network.recorded_packets = Some(Vec::new());
+    cluster.crash_node(NODE_2);
+    cluster.start_node(NODE_2);
+    cluster.wait_until_converged();
+    cluster.isolate_node(NODE_2);
+    cluster.crash_node(NODE_2);
+    cluster.start_node(NODE_2);
+    cluster.network.replay_packets(cluster.now_ms, NODE_2);
+    cluster.run_for_ms(2000);
+    let expected_reason = WaitReason::RecoveryAnswers { nodes: [NODE_1, NODE_3].into() };
+    assert_eq!(cluster.get_status(NODE_2).waiting_for, Some(expected_reason));
+}
+
+#[test]
+fn restart_of_one_responder_invalidates_the_answers_of_the_others() {
+    let mut cluster = Cluster::start(5, 5);
+    cluster.crash_node(NODE_5);
+    cluster.crash_node(NODE_2);
+    cluster.start_node(NODE_2);
+    cluster.run_for_ms(1000);
+    cluster.isolate_node(NODE_4);
+    cluster.start_node(NODE_5);
+    cluster.run_for_ms(1000);
+    let expected_reason = WaitReason::RecoveryAnswers { nodes: [NODE_4].into() };
+    assert_eq!(cluster.get_status(NODE_2).waiting_for, Some(expected_reason));
+}
+
+#[test]
+fn recovery_restores_a_forgotten_term() {
+    let mut cluster = Cluster::start(3, 3);
+    let old_disk = cluster.get_node(NODE_2).disk.clone_durable();
+    cluster.crash_node(NODE_1);
+    cluster.start_node(NODE_1);
+    cluster.wait_until_converged();
+    let term = cluster.get_status(NODE_2).term;
+    cluster.replace_disk(NODE_2, old_disk);
+    cluster.start_node(NODE_2);
+    assert!(cluster.get_status(NODE_2).term < term);
+    cluster.wait_until(|cluster| {
+        !matches!(cluster.get_status(NODE_2).waiting_for, Some(WaitReason::RecoveryAnswers { .. }))
+    });
+    assert_eq!(cluster.get_status(NODE_2).term, term);
+}
+
+#[test]
 fn idle_leader_repairs_a_rolled_back_follower_without_an_election() {
     let mut cluster = Cluster::start(3, 3);
     let old_disk = cluster.get_node(NODE_2).disk.clone_durable();

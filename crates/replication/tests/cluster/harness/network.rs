@@ -17,6 +17,8 @@ pub struct Network {
     pub message_count: u64,
     pub byte_count: u64,
     pub largest_message_size: usize,
+    /// While it is `Some`, it receives a copy of every packet sent.
+    pub recorded_packets: Option<Vec<Packet>>,
     /// By delivery time.
     packets: BTreeMap<u64, Vec<Packet>>,
 }
@@ -41,6 +43,9 @@ impl Network {
     ) {
         assert_ne!(sender, receiver, "a node sent itself {message:?}");
         let packet = Packet { sender, receiver, encoded: postcard::to_stdvec(message).unwrap() };
+        if let Some(recorded_packets) = &mut self.recorded_packets {
+            recorded_packets.push(packet.clone());
+        }
         self.message_count += 1;
         self.byte_count += packet.encoded.len() as u64;
         self.largest_message_size = self.largest_message_size.max(packet.encoded.len());
@@ -55,6 +60,16 @@ impl Network {
         }
         let delivery_ms = now_ms + 1 + random.random_range(0..=self.max_extra_delay_ms);
         self.packets.entry(delivery_ms).or_default().push(packet);
+    }
+
+    /// Delivers the recorded packets for `receiver` again, one in each step, even over blocked links.
+    pub fn replay_packets(&mut self, now_ms: u64, receiver: NodeId) {
+        let packets = self.recorded_packets.take().unwrap().into_iter();
+        for (delivery_ms, packet) in
+            (now_ms + 1..).zip(packets.filter(|packet| packet.receiver == receiver))
+        {
+            self.packets.entry(delivery_ms).or_default().push(packet);
+        }
     }
 
     pub fn take_packets(&mut self, now_ms: u64) -> Vec<Packet> {
