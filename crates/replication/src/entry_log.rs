@@ -19,8 +19,9 @@ use crate::{
 
 /// Added to each payload's size, so that empty entries count toward the limits.
 const ENTRY_OVERHEAD_BYTES: u64 = 48;
-/// The number of size checkpoints in a log of `max_log_bytes`.
-const CHECKPOINT_COUNT: u64 = 8192;
+const MAX_CHECKPOINT_INTERVAL_BYTES: u64 = 8 << 10;
+/// The least number of checkpoints in a log of `max_log_bytes`.
+const MIN_CHECKPOINT_COUNT: u64 = 16;
 const LOAD_CHUNK_BYTES: usize = 1 << 20;
 
 /// The total size of all entries up to `index`, from an arbitrary origin.
@@ -62,7 +63,8 @@ impl EntryLog {
             initial_state: RaftState::default(),
             term_starts: vec![base],
             checkpoints: VecDeque::from([end]),
-            checkpoint_interval: environment.config.max_log_bytes / CHECKPOINT_COUNT,
+            checkpoint_interval: MAX_CHECKPOINT_INTERVAL_BYTES
+                .min(environment.config.max_log_bytes / MIN_CHECKPOINT_COUNT),
             end,
             cache: VecDeque::new(),
             cached_bytes: 0,
@@ -105,10 +107,11 @@ impl EntryLog {
         self.end.offset - self.get_offset(index)
     }
 
-    /// The index that divides the entries up to `last_index` into halves of about equal size.
+    /// The checkpoint that divides the entries up to `last_index` into halves of about equal size.
     pub fn find_middle_index(&self, last_index: u64) -> u64 {
         let offset = self.checkpoints[0].offset.midpoint(self.get_offset(last_index));
-        self.checkpoints[self.checkpoints.partition_point(|next| next.offset < offset)].index
+        let count = self.checkpoints.partition_point(|checkpoint| checkpoint.offset < offset);
+        self.checkpoints[count.min(self.checkpoints.len() - 1)].index
     }
 
     fn get_offset(&self, index: u64) -> u64 {

@@ -230,10 +230,10 @@ impl Replica {
 
     fn send_recovery_queries(&self, environment: &mut Environment) {
         let Some(query) = &self.recovery.query else { return };
-        // Members that have answered are asked again: they may have replaced the missing ones.
-        for member in
-            query.iter_required_members().filter(|member| member.node != self.address.node)
-        {
+        // Learners and earlier responders are asked too: they may know of a newer membership.
+        let members =
+            query.iter_required_members().chain(query.newest_membership.iter_non_voters());
+        for member in members.filter(|member| member.node != self.address.node) {
             self.send_message(environment, member, Body::RecoveryQuery { nonce: query.nonce });
         }
     }

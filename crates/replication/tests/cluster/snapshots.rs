@@ -1,6 +1,7 @@
 //! Log truncation and snapshot transfer.
 
 use vatwork_replication::WaitReason;
+use vatwork_types::ShardId;
 
 use crate::harness::*;
 
@@ -30,6 +31,22 @@ fn log_is_truncated_to_its_limit() {
     for node in create_node_set(1..=3) {
         assert!(cluster.get_status(node).log_bytes <= create_small_config().max_log_bytes);
     }
+}
+
+#[test]
+fn truncation_of_a_busy_group_leaves_a_nearly_empty_group_intact() {
+    let idle_shard = ShardId(2);
+    let mut cluster = Cluster::new(1, 1, create_small_config());
+    cluster.add_group(SHARD, [NODE_1].into());
+    cluster.add_group(idle_shard, [NODE_1].into());
+    cluster.start_all_nodes();
+    cluster.wait_until_converged();
+    for _ in 0..1000 {
+        cluster.get_replicator(NODE_1).propose(SHARD, Default::default()).unwrap();
+    }
+    cluster.wait_until_converged();
+    assert!(cluster.get_status(NODE_1).first_index > 500);
+    assert_eq!(cluster.find_status(NODE_1, idle_shard).unwrap().first_index, 1);
 }
 
 #[test]
