@@ -8,6 +8,7 @@ use vatwork_client::{Operator, generate_key};
 use vatwork_types::{
     NodeId, ShardId,
     control::{ControlRequest, ControlResponse},
+    status::NodeStatus,
 };
 
 use super::status::fetch_node_status;
@@ -135,7 +136,11 @@ pub fn run_force_recover(arguments: ForceRecoverArguments) -> Result<()> {
     let NodeArguments { node, output, connection } = arguments.survivor;
     let (node, shard) = (NodeId(node), ShardId(arguments.shard));
     connection.run_command(async |operator| {
-        let boot_id = fetch_node_status(operator, node).await?.boot_id;
+        let NodeStatus { boot_id, replicas, .. } = fetch_node_status(operator, node).await?;
+        let replica = replicas.iter().find(|replica| replica.shard == shard);
+        if let Some(leader) = replica.and_then(|replica| replica.leader) {
+            bail!("shard={shard} is unchanged: it has a leader on node={leader}");
+        }
         operator.send_control(ControlRequest::ForceSoleVoter { node, boot_id, shard }).await?;
         let summary = format!("Node {node} is now the only voter of shard {shard}");
         output.print_summary(&json!({"node": node, "shard": shard}), summary)

@@ -1,0 +1,69 @@
+//! Commands that inspect and change the cluster.
+
+use serde_json::json;
+use vatwork_types::NodeId;
+
+use crate::support::{TestCluster, assert_contains, wait_until};
+
+/// Returns the report of `cluster status`, whether or not a shard is unavailable.
+fn read_status(cluster: &TestCluster) -> String {
+    String::from_utf8(cluster.execute("cluster status").stdout).unwrap()
+}
+
+#[test]
+fn status_reports_failed_nodes_even_without_a_quorum() {
+    let cluster = TestCluster::start(3);
+    wait_until(|| read_status(&cluster).contains("The cluster is healthy"));
+    cluster.nodes.kill_node(NodeId(1)).unwrap();
+    wait_until(|| read_status(&cluster).contains("The cluster is degraded"));
+    cluster.nodes.kill_node(NodeId(2)).unwrap();
+    wait_until(|| read_status(&cluster).contains("The cluster is unavailable"));
+    assert_contains(&read_status(&cluster), "node=2 is unreachable");
+    cluster.assert_failure("cluster status", "unavailable shards");
+    cluster.nodes.kill_node(NodeId(3)).unwrap();
+    cluster.assert_failure("cluster status", "Connection refused");
+}
+
+#[test]
+fn drained_node_can_be_removed_without_losing_state() {
+    let cluster = TestCluster::start(4);
+    let shard = cluster.run_json("cluster add-shard")["shards"][0].take();
+    cluster.run(&format!("deploy counter counter_v1.wasm --shard {shard}"));
+    cluster.run(r#"call counter increment {"amount":3}"#);
+    cluster.assert_failure("cluster remove 2", "conflict");
+    cluster.assert_failure("cluster drain 9", "node=9");
+    cluster.run("cluster drain 2");
+    cluster.run("cluster remove 2");
+    cluster.nodes.kill_node(NodeId(2)).unwrap();
+    wait_until(|| read_status(&cluster).contains("healthy: 3 of 3 nodes"));
+    assert_eq!(cluster.run("call counter get"), "3");
+}
+
+#[test]
+fn vouching_for_a_disk_ends_the_wait_for_a_lost_node() {
+    let cluster = TestCluster::start(3);
+    cluster.run("deploy counter counter_v1.wasm");
+    cluster.run(r#"call counter increment {"amount":3}"#);
+    cluster.nodes.kill_node(NodeId(3)).unwrap();
+    cluster.nodes.kill_node(NodeId(2)).unwrap();
+    cluster.nodes.start_node(NodeId(2)).unwrap();
+    wait_until(|| read_status(&cluster).matches("node=2: ").count() == 7);
+    assert_ne!(cluster.run_json("cluster vouch 2")["shards"], json!([]));
+    assert_eq!(cluster.run("call counter get"), "3");
+}
+
+#[test]
+fn forced_recovery_restarts_a_shard_from_its_last_replica() {
+    let cluster = TestCluster::start(3);
+    let component =
+        cluster.run_json("deploy counter counter_v1.wasm --shard 1")["component"].take();
+    cluster.run(r#"call counter increment {"amount":3}"#);
+    let leader = cluster.run_json("cluster status")["shards"][1]["leader"].take();
+    for node in cluster.nodes.get_node_ids().into_iter().filter(|node| leader != node.0) {
+        cluster.nodes.kill_node(node).unwrap();
+    }
+    wait_until(|| read_status(&cluster).matches("no reachable replica is the leader").count() == 7);
+    cluster.assert_failure(&format!("cluster force-recover 1 {leader}"), "--accept-data-loss");
+    cluster.run(&format!("cluster force-recover 1 {leader} --accept-data-loss"));
+    assert_eq!(cluster.run(&format!("call {} get", component.as_str().unwrap())), "3");
+}

@@ -1,0 +1,194 @@
+//! The Rust client.
+
+use std::time::Duration;
+
+use serde::Serialize;
+use serde_json::json;
+use tokio::time::{sleep, timeout};
+use vatwork_abi::Reason;
+use vatwork_api::ClientRequest;
+use vatwork_client::{
+    Cleanup, Client, Error, NoArguments, Operator, Reference, SessionOptions, SessionPool,
+};
+use vatwork_types::{
+    SessionId,
+    request::RequestError,
+    session::{CommandId, SessionOperation},
+};
+
+use crate::support::{TestCluster, assert_contains};
+
+#[derive(Serialize)]
+struct Echo<T> {
+    value: T,
+}
+
+async fn deploy_component(cluster: &TestCluster, module: &str) -> (Client, Reference) {
+    cluster.run(&format!("deploy target {module}.wasm"));
+    let client = cluster.connect().await;
+    let root = SessionPool::new(&client).get_named_root("target").await.unwrap();
+    (client, root)
+}
+
+async fn wait_for_refusal(
+    client: &Client,
+    session: SessionId,
+    operation: SessionOperation,
+) -> RequestError {
+    let request = ClientRequest::from_operation(session, operation);
+    let poll_cluster = async {
+        loop {
+            if let Err(Error::Refused(error)) = client.send_request(request.clone()).await {
+                return error;
+            }
+            sleep(Duration::from_millis(100)).await;
+        }
+    };
+    timeout(Duration::from_secs(120), poll_cluster).await.unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn calls_run_once_in_order_while_each_node_is_killed_and_paused() {
+    let cluster = TestCluster::start(3);
+    let (client, counter) = deploy_component(&cluster, "counter_v1").await;
+    let mut expected_totals = 1_u64..;
+    let mut run_calls = async |inject_fault: &dyn Fn()| {
+        let submit_call = |index| {
+            if index == 1500 {
+                inject_fault();
+            }
+            counter.call::<u64>("increment", &json!({"amount": 1}))
+        };
+        for call in (0..2000).map(submit_call).collect::<Vec<_>>() {
+            assert_eq!(call.await.ok(), expected_totals.next());
+        }
+    };
+    for node in cluster.nodes.get_node_ids() {
+        run_calls(&|| cluster.nodes.kill_node(node).unwrap()).await;
+        cluster.nodes.start_node(node).unwrap();
+        cluster.nodes.wait_until_ready().unwrap();
+        run_calls(&|| cluster.nodes.pause_node(node).unwrap()).await;
+        run_calls(&|| cluster.nodes.resume_node(node).unwrap()).await;
+    }
+    assert_eq!(counter.call::<u64>("get", &NoArguments {}).await.unwrap(), 18_000);
+    assert!(client.get_statistics().reconnect_count > 0);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn overload_delays_calls_without_losing_or_reordering_them() {
+    let cluster = TestCluster::start(1);
+    let (client, counter) = deploy_component(&cluster, "counter_v1").await;
+    cluster.run("suspend target");
+    let mut calls = Vec::new();
+    while client.get_statistics().overload_count == 0 {
+        assert!(calls.len() < 2_000_000, "the queue is unbounded");
+        calls.extend((0..1000).map(|_| counter.call::<u64>("increment", &json!({"amount": 1}))));
+        let _ = timeout(Duration::from_millis(200), calls.last_mut().unwrap().wait_for_ack()).await;
+    }
+    cluster.run("resume target");
+    for (call, expected_total) in calls.into_iter().zip(1..) {
+        assert_eq!(call.await.unwrap(), expected_total);
+    }
+}
+
+#[tokio::test]
+async fn resumed_session_fetches_the_result_of_a_saved_call() {
+    let cluster = TestCluster::start(1);
+    cluster.run("deploy counter counter_v1.wasm");
+    cluster.run("suspend counter");
+    let (id, name, sequence) = {
+        let options = SessionOptions { cleanup: Cleanup::Manual, ..Default::default() };
+        let session = cluster.connect().await.open_session(options).await.unwrap();
+        let counter = session.import_name("counter").await.unwrap();
+        let mut call = counter.call::<u64>("increment", &json!({"amount": 4}));
+        call.wait_for_ack().await.unwrap();
+        (session.get_id(), counter.get_name(), call.get_sequence().unwrap())
+    };
+    cluster.nodes.restart_node(cluster.nodes.get_node_ids()[0]).unwrap();
+    cluster.nodes.wait_until_ready().unwrap();
+    cluster.run("resume counter");
+
+    let session = cluster.connect().await.resume_session(id).await.unwrap();
+    assert_eq!(session.fetch_result::<u64>(CommandId::Sequence(sequence)).await.unwrap(), 4);
+    let counter = session.restore_reference(name);
+    assert_eq!(counter.call::<u64>("increment", &json!({"amount": 1})).await.unwrap(), 5);
+    session.discard_results(1..sequence + 1).await.unwrap();
+    let result = session.fetch_result::<u64>(CommandId::Sequence(sequence)).await;
+    assert!(matches!(result, Err(Error::Refused(RequestError::NoStoredResult))));
+}
+
+#[tokio::test]
+async fn dropping_frees_results_references_and_the_session() {
+    let cluster = TestCluster::start(1);
+    let (client, catalog) = deploy_component(&cluster, "test_catalog").await;
+    let session = catalog.get_session().get_id();
+    let create_product =
+        |stock: u32| catalog.call::<Reference>("create_product", &json!({"stock": stock}));
+    // The original is dropped while its name is on the way back in a result.
+    let value = create_product(1).await.unwrap();
+    let echo = catalog.call::<Reference>("echo_value", &Echo { value });
+    let dropped_name = create_product(2).await.unwrap().get_name();
+
+    let refusal =
+        wait_for_refusal(&client, session, SessionOperation::Identify(dropped_name)).await;
+    assert_contains(&refusal.to_string(), &dropped_name.to_string());
+    let fetch = SessionOperation::Fetch(CommandId::Sequence(echo.get_sequence().unwrap()));
+    let product = echo.await.unwrap();
+    assert_eq!(wait_for_refusal(&client, session, fetch).await, RequestError::NoStoredResult);
+    assert_eq!(product.call::<u32>("get_stock", &NoArguments {}).await.unwrap(), 1);
+
+    drop((catalog, product));
+    let refusal = wait_for_refusal(&client, session, SessionOperation::KeepAlive).await;
+    assert_eq!(refusal, RequestError::UnknownSession { session });
+}
+
+#[tokio::test]
+async fn invalid_call_does_not_block_its_session() {
+    let cluster = TestCluster::start(1);
+    let (client, catalog) = deploy_component(&cluster, "test_catalog").await;
+    let foreign_root = SessionPool::new(&client).get_named_root("target").await.unwrap();
+    let forged = catalog.get_session().restore_reference("object:1.999".parse().unwrap());
+    for (call, expected_cause) in [
+        (catalog.call::<()>("echo_value", &Echo { value: foreign_root }), "belongs to session"),
+        (catalog.call("echo_value", &Echo { value: forged }), "object:1.999"),
+        (catalog.call("echo_value", &Echo { value: "x".repeat(1 << 20) }), "body_bytes"),
+        (catalog.call("echo_value", &Echo { value: 1 }), "cannot decode the result"),
+    ] {
+        assert_contains(&call.await.unwrap_err().to_string(), expected_cause);
+    }
+    let value = "x".repeat(1_000_000);
+    let calls: Vec<_> =
+        (0..40).map(|_| catalog.call::<String>("echo_value", &Echo { value: &value })).collect();
+    for call in calls {
+        assert!(call.await.unwrap() == value);
+    }
+}
+
+#[tokio::test]
+async fn call_to_an_unresolved_promise_reaches_its_result() {
+    let cluster = TestCluster::start(1);
+    let (_client, catalog) = deploy_component(&cluster, "test_catalog").await;
+    cluster.run("suspend target");
+    let mut creation = catalog.call_pipelined::<Reference>("create_product", &json!({"stock": 9}));
+    let promise = creation.get_promise().await.unwrap();
+    let mut stock = promise.call::<u32>("get_stock", &NoArguments {});
+    stock.wait_for_ack().await.unwrap();
+    cluster.run("resume target");
+    assert_eq!(stock.await.unwrap(), 9);
+    assert_eq!(promise.watch::<Reference>().await.unwrap(), creation.await.unwrap());
+}
+
+#[tokio::test]
+async fn upgrade_and_termination_are_told_apart() {
+    let cluster = TestCluster::start(1);
+    let (client, probe) = deploy_component(&cluster, "test_probe").await;
+    let termination = probe.monitor();
+    let deferred = probe.call::<()>("run", &json!({"actions": [{"Defer": 1}]}));
+    probe.call::<()>("run", &json!({"actions": []})).await.unwrap();
+    cluster.run("upgrade target test_probe.wasm");
+    let error = deferred.await.unwrap_err();
+    assert!(matches!(error.get_reason(), Some(Reason::Upgraded { incarnation: 1, .. })), "{error}");
+
+    Operator::new(&client).terminate(probe.identify().await.unwrap(), "done").await.unwrap();
+    assert!(probe.check_proof(&termination.await.unwrap()).await.unwrap());
+}

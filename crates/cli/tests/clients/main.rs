@@ -1,0 +1,8 @@
+//! The command line, the Rust client and the HTTP API, against clusters of real processes.
+
+mod access;
+mod cluster_commands;
+mod component_commands;
+mod http;
+mod library;
+mod support;

@@ -1,0 +1,96 @@
+//! A local cluster, and the ways in which tests use it.
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    process::{Command, Output},
+    time::{Duration, Instant},
+};
+
+use serde_json::Value;
+use tempfile::TempDir;
+use vatwork_client::{Client, ClientConfig};
+use vatwork_launcher::{ClusterOptions, LocalCluster};
+
+const BINARY: &str = env!("CARGO_BIN_EXE_vatwork");
+const CONDITION_TIMEOUT: Duration = Duration::from_secs(120);
+
+pub struct TestCluster {
+    pub nodes: LocalCluster,
+    /// The configuration that commands and clients use.
+    pub config_path: PathBuf,
+    directory: TempDir,
+}
+
+impl TestCluster {
+    pub fn start(node_count: u32) -> Self {
+        let directory = TempDir::new().unwrap();
+        let options = ClusterOptions::new(BINARY, directory.path().join("cluster"), node_count);
+        let nodes = LocalCluster::start(options).unwrap();
+        Self { config_path: nodes.get_client_config_path(), nodes, directory }
+    }
+
+    pub fn load_config(&self) -> ClientConfig {
+        ClientConfig::load(&self.config_path).unwrap()
+    }
+
+    pub async fn connect(&self) -> Client {
+        Client::connect(&self.load_config()).await.unwrap()
+    }
+
+    pub fn get_path(&self, file_name: &str) -> String {
+        self.directory.path().join(file_name).display().to_string()
+    }
+
+    /// Returns the file's path.
+    pub fn write_file(&self, file_name: &str, contents: impl AsRef<[u8]>) -> String {
+        fs::write(self.get_path(file_name), contents).unwrap();
+        self.get_path(file_name)
+    }
+
+    /// Runs `vatwork` in the directory of the built modules. `arguments` is split at spaces.
+    pub fn execute(&self, arguments: &str) -> Output {
+        let module_directory = Path::new(env!("CARGO_TARGET_TMPDIR")).with_file_name("components");
+        let mut command = Command::new(BINARY);
+        command.args(arguments.split(' ')).env("VATWORK_CONFIG", &self.config_path);
+        command.current_dir(module_directory).output().expect("run scripts/build-components first")
+    }
+
+    /// Returns the standard output of a command that succeeds.
+    #[track_caller]
+    pub fn run(&self, arguments: &str) -> String {
+        let output = self.execute(arguments);
+        assert!(
+            output.status.success(),
+            "{arguments}: {}",
+            String::from_utf8_lossy(&output.stderr)
+        );
+        String::from_utf8(output.stdout).unwrap().trim_end().to_owned()
+    }
+
+    #[track_caller]
+    pub fn run_json(&self, arguments: &str) -> Value {
+        serde_json::from_str(&self.run(&format!("{arguments} --json"))).unwrap()
+    }
+
+    #[track_caller]
+    pub fn assert_failure(&self, arguments: &str, expected_cause: &str) {
+        let output = self.execute(arguments);
+        assert!(!output.status.success(), "{arguments} succeeded");
+        assert_contains(&String::from_utf8_lossy(&output.stderr), expected_cause);
+    }
+}
+
+#[track_caller]
+pub fn assert_contains(text: &str, expected: &str) {
+    assert!(text.contains(expected), "expected {expected:?} in:\n{text}");
+}
+
+#[track_caller]
+pub fn wait_until(mut condition: impl FnMut() -> bool) {
+    let deadline = Instant::now() + CONDITION_TIMEOUT;
+    while !condition() {
+        assert!(Instant::now() < deadline, "the condition is still false");
+        std::thread::sleep(Duration::from_millis(100));
+    }
+}
