@@ -104,7 +104,8 @@ impl<'a> Analysis<'a> {
             cause: cause.to_owned(),
             time_s: get_seconds(self.timeline.get_range_us().start, start_us),
             time_to_serve_s: time_to_serve_ms.map(|_| get_seconds(start_us, serving_us)),
-            time_to_normal_p99_s: normal_us.map(|time_us| get_seconds(start_us, time_us)),
+            time_to_normal_p99_s: normal_us
+                .map(|time_us| get_seconds(start_us, time_us.max(serving_us))),
             // The last bucket also holds calls that the next fault delayed.
             max_ms: get_max_ms(start_us..end_us.saturating_sub(BUCKET_US)),
         }

@@ -31,11 +31,18 @@ struct ProcessCounters {
     log_bytes: u64,
 }
 
-#[derive(Clone, Default, Deserialize)]
+#[derive(Clone, Default)]
 struct NodeSample {
-    #[serde(flatten)]
     status: NodeStatus,
     process: ProcessCounters,
+}
+
+impl NodeSample {
+    /// `serde(flatten)` cannot read the integer keys of `NodeStatus::peers`.
+    fn from_json(json: &serde_json::Value) -> serde_json::Result<Self> {
+        let process = ProcessCounters::deserialize(&json["process"])?;
+        Ok(Self { status: NodeStatus::deserialize(json)?, process })
+    }
 }
 
 /// The first and the latest reading of each set of counters that never restarts from zero.
@@ -117,7 +124,12 @@ impl ResourceUsage {
         let topology = context.client.get_topology();
         let requests = topology.nodes.keys().map(async |node| {
             let status = timeout(STATUS_TIMEOUT, operator.get_node_status(*node)).await;
-            serde_json::from_value(status.ok()?.ok()?).ok()
+            let sample = NodeSample::from_json(&status.ok()?.ok()?);
+            sample
+                .map_err(|error| {
+                    context.report_progress(format!("node={node} sent an invalid status: {error}"))
+                })
+                .ok()
         });
         let elapsed = self.start.elapsed();
         for sample in join_all(requests).await.into_iter().flatten() {

@@ -106,15 +106,17 @@ impl Workload for Counters {
 
         let mut counters = Vec::new();
         let mut heads = Vec::new();
-        let mut successors = vec![None; chain_count];
+        let mut successors: Vec<_> = (0..chain_count).map(|index| (index, None)).collect();
         for depth in (0..length).rev() {
-            let mut spawned = map_concurrently(successors, async |successor| {
-                Ok(operator.spawn(module, &StartArguments { successor }, options.clone()).await?)
-            })
-            .await?;
-            // Otherwise round-robin placement could put every chain in a single shard.
-            spawned.shuffle(&mut random);
-            successors = spawned.iter().map(|counter| Some(counter.root.clone())).collect();
+            // Otherwise round-robin placement could put all counters of a chain in one shard.
+            successors.shuffle(&mut random);
+            let spawned = map_concurrently(successors, async |(index, successor)| {
+                let arguments = StartArguments { successor };
+                Ok((index, operator.spawn(module, &arguments, options.clone()).await?))
+            });
+            let spawned: Vec<_> = BTreeMap::from_iter(spawned.await?).into_values().collect();
+            successors =
+                spawned.iter().map(|counter| Some(counter.root.clone())).enumerate().collect();
             heads = spawned.iter().map(|counter| counter.component).collect();
             counters.extend((depth..).step_by(length as usize).zip(spawned));
         }
