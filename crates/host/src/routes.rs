@@ -1,7 +1,8 @@
 //! Where this node sends the inputs of each shard.
 //!
 //! Inputs are never buffered. Invariant: whenever an input or its response may have been dropped,
-//! a reset of the shard's route follows, upon which kernels and clients resend.
+//! a reset of the shard's route follows, upon which kernels and clients resend. Requests that use
+//! no route (those for an unknown shard or for one node) rely on the client's timeout instead.
 
 use std::{
     collections::{BTreeMap, BTreeSet},

@@ -128,8 +128,8 @@ impl WorkerPool {
         summary
     }
 
-    pub fn run_inline_turn(&mut self, now: Now) -> Vec<WorkerOutput> {
-        self.inline_worker.run_turn(now)
+    pub fn run_inline_turn(&mut self, read_clock: impl Fn() -> Now) -> Vec<WorkerOutput> {
+        self.inline_worker.run_turn(read_clock)
     }
 
     pub fn get_next_deadline(&self) -> Option<MonotonicTime> {

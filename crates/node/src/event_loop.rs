@@ -41,7 +41,7 @@ impl EventLoop {
             self.receive_events(&mut ready_events).await;
             let now = self.clock.read_time();
             ready_events.drain(..).for_each(|event| self.handle_event(now, event));
-            let outputs = self.host.run_turn(self.clock.read_time());
+            let outputs = self.host.run_turn(|| self.clock.read_time());
             self.dispatch_outputs(outputs);
         }
         if time::timeout(FLUSH_TIMEOUT, self.links.close_all_links()).await.is_err() {

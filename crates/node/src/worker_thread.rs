@@ -78,7 +78,7 @@ fn run_worker(
     outputs: &EventSender,
 ) {
     loop {
-        let turn_outputs = worker.run_turn(clock.read_time());
+        let turn_outputs = worker.run_turn(|| clock.read_time());
         if !turn_outputs.is_empty() {
             outputs.send(Event::WorkerOutputs(turn_outputs));
         }

@@ -158,11 +158,13 @@ impl Host {
 
     /// Does a few milliseconds of work at most. Call this after passing in all the inputs that are
     /// ready, when the log's durable sequence has advanced, and at the deadline.
-    pub fn run_turn(&mut self, now: Now) -> Outputs {
+    pub fn run_turn(&mut self, read_clock: impl Fn() -> Now) -> Outputs {
+        let now = read_clock();
         if now.monotonic >= self.next_tick_time {
             self.handle_tick(now);
         }
-        let outputs = self.workers.run_inline_turn(now);
+        let outputs = self.workers.run_inline_turn(&read_clock);
+        let now = read_clock();
         self.handle_worker_outputs(now, outputs);
         self.send_route_resets(now);
         if mem::take(&mut self.is_report_due) {

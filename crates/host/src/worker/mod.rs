@@ -104,9 +104,11 @@ impl Worker {
     }
 
     /// Call this after inputs, when the log's durable sequence has advanced, and at the deadline.
-    pub fn run_turn(&mut self, now: Now) -> Vec<WorkerOutput> {
-        self.run_replication_step(now);
-        self.run_slices(now);
+    pub fn run_turn(&mut self, read_clock: impl Fn() -> Now) -> Vec<WorkerOutput> {
+        self.run_replication_step(read_clock());
+        // A kernel measures an upgrade's pause between the readings before and after its slice.
+        self.run_slices(read_clock());
+        let now = read_clock();
         if self.propose_batches(now) {
             self.run_replication_step(now);
         }

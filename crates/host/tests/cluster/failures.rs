@@ -314,3 +314,19 @@ fn calls_survive_a_random_sequence_of_faults() {
         }
     }
 }
+
+#[test]
+fn a_lost_request_or_response_is_detected_with_the_next_heartbeat() {
+    let mut cluster = Cluster::start(3);
+    let mut counter = Counter::deploy(&mut cluster, NodeId(1), ShardId(2), ShardId(2));
+    for link in [(NodeId(1), NodeId(2)), (NodeId(2), NodeId(1))] {
+        cluster.blocked_links.insert(link);
+        let request_id = counter.submit_increment(&mut cluster);
+        cluster.run_for(Duration::from_millis(10));
+        assert!(!cluster.has_response(request_id));
+        cluster.blocked_links.clear();
+        cluster.run_for(Duration::from_millis(250));
+        assert!(cluster.has_response(request_id));
+        counter.verify_increments(&mut cluster);
+    }
+}

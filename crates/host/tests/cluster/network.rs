@@ -61,7 +61,7 @@ impl Process {
             self.workers[worker_index - 1].handle_inputs(now, inputs);
         }
         for worker in &mut self.workers {
-            let worker_outputs = worker.run_turn(now);
+            let worker_outputs = worker.run_turn(|| now);
             let deadline = if worker_outputs.is_empty() {
                 worker.get_next_deadline()
             } else {
@@ -289,7 +289,7 @@ impl Cluster {
         if let Some((_, sequence)) = process.sync.take_if(|(end_time, _)| *end_time <= self.time) {
             disk.log.sync_through(sequence);
         }
-        let outputs = process.host.run_turn(now);
+        let outputs = process.host.run_turn(|| now);
         process.deadline = process.host.get_next_deadline();
         process.worker_inputs.extend(outputs.worker_inputs);
         if !process.are_workers_blocked {
