@@ -69,25 +69,31 @@ pub async fn audit_run(controller: &Controller, timeline: &Timeline) -> Result<F
     let retry_count = count_retries(controller, &exit_notifier).await?;
     controller.check_value("retry_count", retry_count, rejection_count);
 
+    let switch_us =
+        controller.inspect_member(HUB).await?.history.pop().and_then(|record| record.pause_us);
+    controller.operator.get_pool().close_sessions().await?;
+
+    let to_milliseconds = |duration_us: u64| duration_us as f64 / 1e3;
     let mut figures = upgrade.compute_figures(timeline);
-    let counts = [
+    let entries = [
         ("hub_references", json!(options.hub_references)),
         ("retry", json!(options.retry)),
         ("component_count", json!(layout.list_components().len())),
         ("hub_reference_count", json!(layout.permit_count)),
         ("hub_promise_count", json!(layout.approval_count)),
-        ("hub_pause_ms", json!(hub_pause_us.map(|pause_us| pause_us as f64 / 1e3))),
+        ("hub_pause_ms", json!(hub_pause_us.map(to_milliseconds))),
+        ("hub_switch_ms", json!(switch_us.map(to_milliseconds))),
         ("upgrade_rejection_count", json!(rejection_count)),
         ("retry_count", json!(retry_count)),
         ("wave_upgrade_count", json!(layout.list_upgraded_members().count())),
         ("termination_count", json!(layout.terminated_contracts.len())),
         ("released_leg_count", json!(released_leg_count)),
     ];
-    figures.extend(counts.map(|(key, value)| (key.to_owned(), value)));
+    figures.extend(entries.map(|(key, value)| (key.to_owned(), value)));
     Ok(figures)
 }
 
-/// Records each component's final version and delivery count. Returns the hub's pause.
+/// Records each running component's final version and delivery count. Returns the hub's pause.
 async fn record_summaries(controller: &Controller) -> Result<Option<u64>> {
     let record_summary = async |component| {
         let audit_log = controller.get_object(component, "get_audit_log").await?;
@@ -98,7 +104,10 @@ async fn record_summaries(controller: &Controller) -> Result<Option<u64>> {
         controller.record_event(Event::VersionObserved { component, version, is_final: true });
         Ok(summary.pause_us)
     };
-    let members = controller.layout.list_components().filter(|component| *component != HUB);
+    let members = controller
+        .layout
+        .list_components()
+        .filter(|id| *id != HUB && !controller.layout.terminated_contracts.contains(id));
     run_concurrently(members, REQUEST_CONCURRENCY, record_summary).await?;
     record_summary(HUB).await
 }

@@ -42,6 +42,7 @@ pub const MESSAGES_PER_OPERATION: f64 = 1.0 / (HUB_CALL_WEIGHT + ESCROW_CALL_WEI
 pub struct TrafficWorker {
     context: Rc<Context>,
     layout: Layout,
+    pool: SessionPool,
     /// `components` and `streams` are indexed by `MemberId`.
     components: Vec<ComponentId>,
     streams: Vec<Rc<CallStream>>,
@@ -73,6 +74,7 @@ impl TrafficWorker {
             trader: Trader::new(context),
             terminated_contracts: Rc::default(),
             layout,
+            pool,
         })
     }
 
@@ -161,6 +163,6 @@ impl Worker for TrafficWorker {
 
     async fn finish(self) -> Result<()> {
         self.streams.iter().for_each(|stream| stream.record_sent_count());
-        Ok(())
+        Ok(self.pool.close_sessions().await?)
     }
 }
