@@ -33,10 +33,16 @@ pub fn compare_manifests(
     for ((owner, version), &record_count) in live_counts.iter().filter(|(_, count)| **count > 0) {
         comparison.check_readable(owner, new.find_schema(owner), *version, record_count);
     }
+    // Every version counts: a module may decode older records with its current fields.
+    let has_records =
+        |owner: &SchemaOwner| live_counts.iter().any(|(key, count)| key.0 == *owner && *count > 0);
     for (owner, old_schema) in iter_schemas(old) {
-        let live_count = live_counts.get(&(owner.clone(), old_schema.version));
-        let has_records = live_count.is_some_and(|count| *count > 0);
-        comparison.compare_schemas(&owner, old_schema, new.find_schema(&owner), has_records);
+        comparison.compare_schemas(
+            &owner,
+            old_schema,
+            new.find_schema(&owner),
+            has_records(&owner),
+        );
     }
     for (owner, _) in iter_schemas(new).filter(|(owner, _)| old.find_schema(owner).is_none()) {
         comparison.changes.push(format!("{owner} is added"));
@@ -45,9 +51,8 @@ pub fn compare_manifests(
         let Some(new_kind) = new.find_kind(&old_kind.schema.name) else { continue };
         let owner = SchemaOwner::Kind(old_kind.schema.name.clone());
         if old_kind.durability != new_kind.durability {
-            let has_objects = live_counts.iter().any(|(key, count)| key.0 == owner && *count > 0);
             let text = format!("{owner} changes durability to {:?}", new_kind.durability);
-            comparison.add_difference(text, has_objects);
+            comparison.add_difference(text, has_records(&owner));
         }
         // References to transient objects end with the upgrade, so their interface is free to change.
         let protects_callers = old_kind.durability == Durability::Durable && !allow_removed_methods;
@@ -148,10 +153,13 @@ impl Comparison {
             old.iter().map(|field| (&field.name, field)).collect();
         for FieldSpec { name, type_name, is_optional } in new {
             let (difference, is_breaking) = match removed_fields.remove(name) {
-                Some(old_field) if old_field.type_name == *type_name => continue,
-                Some(old_field) => {
+                Some(old_field) if old_field.type_name != *type_name => {
                     (format!("changes type from {:?} to {type_name:?}", old_field.type_name), true)
                 }
+                Some(old_field) if old_field.is_optional && !is_optional => {
+                    ("loses its default".to_owned(), true)
+                }
+                Some(_) => continue,
                 None if *is_optional => ("is added".to_owned(), false),
                 None => ("is added without a default".to_owned(), true),
             };
@@ -178,7 +186,7 @@ mod tests {
     }
 
     fn create_schema(name: &str) -> Schema {
-        let fields = vec![create_field("total", false)];
+        let fields = vec![create_field("total", true)];
         Schema { name: name.into(), version: 2, oldest_version: 1, fields }
     }
 
@@ -222,7 +230,9 @@ mod tests {
 
     #[test]
     fn change_that_strands_stored_state_is_always_refused() {
-        let cases: [(Edit, &str); 8] = [
+        let cases: [(Edit, &str); 10] = [
+            (|new| new.kinds[0].schema.fields[0].is_optional = false, "loses its default"),
+            (|new| new.handlers[0].fields[0].type_name = "bool".into(), "changes type"),
             (|new| new.root_kind = "Other".into(), "root kind"),
             (|new| new.handlers.clear(), "\"on_reply\" is missing but has live record_count=7"),
             (|new| new.handlers[0].oldest_version = 2, "no migration from schema version=1"),
