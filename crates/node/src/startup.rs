@@ -83,7 +83,7 @@ async fn serve_node(
             async move { gateway.serve(client_listener, tls.inbound_client, routes).await },
         );
     let NodeConfig { peer_address, client_address, worker_count, .. } = config;
-    tracing::info!(%node, %cluster.cluster_id, %peer_address, %client_address, worker_count, "node started");
+    tracing::info!(%node, cluster_id = %cluster.cluster_id, %peer_address, %client_address, worker_count, "node started");
     tokio::select! {
         () = event_loop.run_until_shutdown() => {}
         result = gateway_task => result?.context("the client listener failed")?,
