@@ -1,0 +1,52 @@
+# Mapping stateless HTTP requests onto sessions
+
+## Problem
+
+The kernel accepts calls only within a session. An HTTP caller has none, may reach a different node each time, and
+still needs its call to run once when a leader fails in the middle of it.
+
+## Options
+
+Only the last was built; the others were reasoned about. In all of them the gateway runs the client library over an
+in-process transport, so there is one implementation of resending.
+
+| Option | Cost |
+|---|---|
+| A session per request | Three commits per call: open, import, call. |
+| A generated idempotency key on every call | Every result is stored for the key's retention time, 24 hours. |
+| A numbered session per node, token and shard | Cheapest. But a session admits commands in order, so one suspended component with a full queue would block the token's requests to the whole shard. |
+| A numbered session per node, token and component | Requests to different components are independent. The first call to a component takes five round trips, and the node keeps a session until it has been idle for 2 to 4 minutes. |
+
+Calls with an `Idempotency-Key` use a second session per token and component, which all nodes share.
+
+The gateway caches each name. A time limit would put the control group on the path of calls, and a check on
+`Terminated` would miss one-way messages. So the gateway monitors the component and forgets the name when it terminates,
+which is the only time that `deploy` binds a name again.
+
+## Measurements
+
+One run each of `vatwork bench call --concurrency 1024 --warmup 4 --duration 6 --interface ...`: 3 nodes and 6,000
+components, on a shared 32-core machine with a load average near 95. They show the order of the three interfaces, not
+their capacity.
+
+| Interface | Calls/s | p50, ms | p99, ms |
+|---|---|---|---|
+| `grpc` | 33,400 | 27 | 81 |
+| `http` | 5,400 | 110 | 832 |
+| `http-keyed` | 4,200 | 123 | 826 |
+
+With 4 generator threads and 8 s of warm-up, `http` reached 8,800 calls/s. When four benchmarks ran at once on that
+machine, `grpc` sustained an offered 5,000 calls/s and HTTP delivered only 1,100 to 2,400, with 60 components as well as
+with 6,000. A profile of the nodes' I/O threads with 60 components was flat: 43% in the operating system, and TLS
+handshakes were visible because the generator opens connections as latency grows. With 6,000 components, RocksDB
+insertion was the largest item, and node memory was 163-176 MB against 122-127 MB for `grpc`.
+
+Not yet separated: the cost of opening 18,000 sessions, the extra hop when the node is not the leader, and the limit of
+serving all of a node's HTTP connections on one thread.
+
+## Exact integers
+
+`serde_json` parses an integer beyond 64 bits as a float. Its `arbitrary_precision` feature would change number handling
+for every crate in the build, and parsing through `RawValue` scans the text once per nesting level. Neither was measured.
+Arguments are parsed with `jiter`, which has big integers; results are written with `serde_json`, which prints 128-bit
+integers exactly. A property test round-trips random values against the components' codec.
