@@ -22,7 +22,7 @@ use super::{
     lifecycle::{record_termination, record_termination_request},
     permits::{HubEntry, probe_permits_after_upgrade, record_hub_name},
     single_call::convert_version,
-    subscriptions::{SubscriptionHistory, SubscriptionId, record_deciders},
+    subscriptions::{SubscriptionHistory, SubscriptionId, record_deciders, verify_promise_tables},
     trade::record_leg,
 };
 use crate::workload::{Figures, Timeline};
@@ -41,6 +41,7 @@ pub async fn audit_run(controller: &Controller, timeline: &Timeline) -> Result<F
     let upgrade = controller.hub_upgrade.as_ref().context("the hub was not upgraded")?;
     context.report_progress("Reading the components' audit logs");
     controller.wait_until_idle().await?;
+    verify_promise_tables(controller, layout.list_surviving_contracts()).await?;
     let hub_pause_us = record_summaries(controller).await?;
     // These are read before any further exit is requested, so a false death cannot pass as real.
     let evidence = collect_observations(controller, Evidence::default()).await?;
@@ -179,8 +180,7 @@ async fn record_balances(controller: &Controller) -> Result<()> {
 }
 
 async fn close_contracts(controller: &Controller) -> Result<()> {
-    let layout = &controller.layout;
-    let contracts = layout.contracts.clone().filter(|id| !layout.terminated_contracts.contains(id));
+    let contracts = controller.layout.list_surviving_contracts();
     run_concurrently(contracts, CLOSE_CONCURRENCY, async |contract| {
         record_termination_request(controller, contract);
         controller.call_member::<()>(contract, "close_contract", NoArguments {}).await

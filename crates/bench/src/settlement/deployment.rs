@@ -17,9 +17,10 @@ use vatwork_types::{ComponentId, session::Capability};
 
 use super::{
     SettlementOptions,
-    controller::{Controller, run_concurrently, wait_for_value},
+    controller::{Controller, run_concurrently},
     layout::{HUB, Layout},
     permits,
+    subscriptions::verify_promise_tables,
 };
 use crate::{
     Interface,
@@ -108,10 +109,10 @@ pub async fn deploy_components(
     controller.permit_samples = permits::issue_permits(&controller).await?;
 
     context.report_progress("Verifying the kernel's table sizes");
-    wait_for_subscriptions(&controller).await?;
+    controller.wait_until_idle().await?;
+    verify_promise_tables(&controller, layout.contracts).await?;
     permits::verify_permit_tables(&controller).await?;
     permits::probe_permits(&controller, &controller.permit_samples, 1).await?;
-    controller.wait_until_idle().await?;
     record_initial_state(&controller);
     Ok((Deployment { components: controller.components.clone() }, controller))
 }
@@ -173,29 +174,6 @@ async fn create_members(
         }
     })
     .await
-}
-
-/// Waits until the kernel's tables show every subscription as open.
-pub async fn wait_for_subscriptions(controller: &Controller) -> Result<()> {
-    let Layout { contracts, approval_count, .. } = &controller.layout;
-    // The hub, too, awaits each contract's closing price.
-    let expected_counts = [
-        ("decided_promise_count of the hub", HUB..HUB + 1, *approval_count),
-        (
-            "decided_promise_count of the contracts",
-            contracts.clone(),
-            approval_count + contracts.len() as u64,
-        ),
-    ];
-    for (name, deciders, expected) in expected_counts {
-        wait_for_value(name, expected, async || {
-            controller
-                .sum_counts(deciders.clone(), |details| details.tables.decided_promise_count)
-                .await
-        })
-        .await?;
-    }
-    Ok(())
 }
 
 fn record_initial_state(controller: &Controller) {

@@ -56,6 +56,11 @@ impl Layout {
         HUB..self.accounts.end
     }
 
+    /// The contracts that are not terminated under load.
+    pub fn list_surviving_contracts(&self) -> Range<MemberId> {
+        self.terminated_contracts.end..self.contracts.end
+    }
+
     pub fn get_role(&self, member: MemberId) -> Role {
         if self.registries.contains(&member) {
             Role::Registry

@@ -13,7 +13,6 @@ use vatwork_client::Error;
 
 use super::{
     controller::{Controller, run_concurrently},
-    deployment::wait_for_subscriptions,
     layout::HUB,
     trade::{Parties, Trader},
 };
@@ -46,7 +45,6 @@ pub async fn upgrade_members(controller: &Controller) -> Result<()> {
         Ok(())
     })
     .await?;
-    wait_for_subscriptions(controller).await?;
     context.add_marker("wave of upgrades finished");
     Ok(())
 }

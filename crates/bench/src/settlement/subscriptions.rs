@@ -1,8 +1,9 @@
 //! The history of the long-lived promises. A subscription is a series of promises: the first call,
 //! and one more for each upgrade rejection that its handler received.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, ops::Range};
 
+use anyhow::Result;
 use rustc_hash::FxHashMap;
 use settlement::{
     MemberId,
@@ -118,6 +119,32 @@ impl SubscriptionHistory {
             }
         }
     }
+}
+
+/// Checks that the kernel's tables hold a resolver for each subscription that concerns
+/// `contracts`, and no other. The cluster must be idle, because a trade holds a resolver too.
+pub async fn verify_promise_tables(
+    controller: &Controller,
+    contracts: Range<MemberId>,
+) -> Result<()> {
+    let layout = &controller.layout;
+    let (mut hub_count, mut contract_count) = (0, 0);
+    for id in list_subscriptions(layout).filter(|id| contracts.contains(&id.get_contract(layout))) {
+        contract_count += u64::from(id.topic == Topic::ClosingPrice);
+        // With `retry_on_upgrade`, the waiter decides the promise that its handler watches.
+        let is_retried_by_hub =
+            id.waiter == HUB && controller.options.retry == RetryMode::OnUpgrade;
+        hub_count += u64::from(id.topic == Topic::Exit || is_retried_by_hub);
+    }
+    for (name, deciders, expected) in [
+        ("decided_promise_count of the hub", HUB..HUB + 1, hub_count),
+        ("decided_promise_count of the contracts", contracts, contract_count),
+    ] {
+        let actual =
+            controller.sum_counts(deciders, |details| details.tables.decided_promise_count);
+        controller.check_value(name, actual.await?, expected);
+    }
+    Ok(())
 }
 
 /// Records the deciders' side, once every contract has ended. The kernel's table sizes showed that
