@@ -1,140 +1,28 @@
-//! A client without timeouts. It resends only after a route reset or an overload refusal, so a test
-//! fails if a host drops a request or response without a reset.
+//! Sessions and counter components in a simulated cluster.
 
 use std::{collections::BTreeMap, time::Duration};
 
+use rand::Rng;
+use vatwork_sim::cluster::{Cluster, OPERATOR};
 use vatwork_types::{
-    MonotonicTime, NodeId, SessionId, ShardId, TraceId,
+    NodeId, SessionId, ShardId, TraceId,
     abi::{
         LocalName, ModuleHash, Outcome, Value,
         codec::{decode_value, encode_value},
         services::{Placement, SPAWN, SpawnArguments, Spawned},
     },
-    control::{ControlRequest, ControlResponse},
+    control::ControlRequest,
     hash_module,
-    request::{
-        Principal, ReplyAddress, Request, RequestBody, RequestError, Response, ShardRequest,
-    },
+    request::{RequestBody, Response, ShardRequest},
     session::{Capability, Command, CommandId, SessionOperation},
 };
 
-use crate::network::{Cluster, OPERATOR_TOKEN};
-
-pub const OPERATOR: Principal = Principal { token: OPERATOR_TOKEN, is_operator: true };
-
-#[derive(Default)]
-pub struct Client {
-    pub overload_refusal_count: u64,
-    last_request_id: u64,
-    pending_requests: BTreeMap<u64, (MonotonicTime, Request)>,
-    resend_times: BTreeMap<u64, MonotonicTime>,
-    /// Final responses, with their latencies.
-    responses: BTreeMap<u64, (Response, Duration)>,
-}
-
-impl Client {
-    pub fn handle_outputs(
-        &mut self,
-        now: MonotonicTime,
-        node: NodeId,
-        responses: Vec<(ReplyAddress, Response)>,
-        route_resets: &[(ShardId, Option<NodeId>)],
-    ) {
-        for (ReplyAddress { request_id, .. }, response) in responses {
-            match response {
-                Response::Accepted { .. }
-                | Response::Refused(RequestError::OutOfSequence { .. }) => {}
-                Response::Refused(RequestError::Overloaded { retry_after_ms }) => {
-                    self.overload_refusal_count += 1;
-                    self.resend_times
-                        .insert(request_id, now + Duration::from_millis(retry_after_ms.into()));
-                }
-                _ => {
-                    if let Some((start_time, _)) = self.pending_requests.remove(&request_id) {
-                        self.responses
-                            .insert(request_id, (response, now.duration_since(start_time)));
-                    }
-                }
-            }
-        }
-        for (shard, _) in route_resets {
-            for (&request_id, (_, request)) in &self.pending_requests {
-                if request.reply_to.node == node && request.body.get_shard() == *shard {
-                    self.resend_times.insert(request_id, now);
-                }
-            }
-        }
-    }
-}
-
-impl Cluster {
-    pub fn resend_due_requests(&mut self) {
-        let now = self.get_now();
-        let due: Vec<_> =
-            self.client.resend_times.extract_if(.., |_, time| *time <= now.monotonic).collect();
-        for (request_id, _) in due {
-            if let Some((_, request)) = self.client.pending_requests.get(&request_id).cloned() {
-                self.get_host(request.reply_to.node).handle_request(now, request);
-            }
-        }
-    }
-
-    /// Returns the request ID.
-    pub fn submit_request(&mut self, node: NodeId, principal: Principal, body: RequestBody) -> u64 {
-        self.client.last_request_id += 1;
-        let (now, request_id) = (self.get_now(), self.client.last_request_id);
-        let request = Request {
-            reply_to: ReplyAddress { node, connection_id: 1, request_id },
-            principal,
-            body,
-        };
-        self.client.pending_requests.insert(request_id, (self.time, request.clone()));
-        self.get_host(node).handle_request(now, request);
-        request_id
-    }
-
-    pub fn has_response(&self, request_id: u64) -> bool {
-        self.client.responses.contains_key(&request_id)
-    }
-
-    #[track_caller]
-    pub fn wait_for_response(&mut self, request_id: u64) -> (Response, Duration) {
-        self.poll_condition(Duration::from_millis(1), |cluster| cluster.has_response(request_id));
-        self.client.responses.remove(&request_id).unwrap()
-    }
-
-    #[track_caller]
-    pub fn execute_request(
-        &mut self,
-        node: NodeId,
-        principal: Principal,
-        body: RequestBody,
-    ) -> Response {
-        let request_id = self.submit_request(node, principal, body);
-        self.wait_for_response(request_id).0
-    }
-
-    #[track_caller]
-    pub fn execute_control(
-        &mut self,
-        node: NodeId,
-        request: ControlRequest,
-    ) -> Result<Option<ControlResponse>, RequestError> {
-        match self.execute_request(node, OPERATOR, RequestBody::Control(request)) {
-            Response::Done => Ok(None),
-            Response::Control(response) => Ok(Some(*response)),
-            Response::Refused(error) => Err(error),
-            response => panic!("unexpected response={response:?}"),
-        }
-    }
-
-    pub fn upload_counter(&mut self, node: NodeId) -> ModuleHash {
-        let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../target/components/counter_v1.wasm");
-        let wasm = std::fs::read(path).expect("run scripts/build-components first");
-        let module = hash_module(&wasm);
-        self.execute_control(node, ControlRequest::PutModule { wasm: wasm.into() }).unwrap();
-        module
-    }
+pub fn upload_counter(cluster: &mut Cluster, node: NodeId) -> ModuleHash {
+    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../target/components/counter_v1.wasm");
+    let wasm = std::fs::read(path).expect("run scripts/build-components first");
+    let module = hash_module(&wasm);
+    cluster.execute_control(node, ControlRequest::PutModule { wasm: wasm.into() }).unwrap();
+    module
 }
 
 /// A session whose requests enter the cluster at `node`.
@@ -147,7 +35,7 @@ pub struct Session {
 impl Session {
     pub fn open(cluster: &mut Cluster, node: NodeId, shard: ShardId) -> Self {
         let request = ShardRequest::OpenSession {
-            key: cluster.client.last_request_id.to_string(),
+            key: cluster.random.random::<u64>().to_string(),
             idle_timeout_s: 3600,
         };
         match cluster.execute_request(node, OPERATOR, RequestBody::Shard(shard, request)) {
@@ -220,7 +108,7 @@ impl Counter {
         session_shard: ShardId,
         component_shard: ShardId,
     ) -> Self {
-        let module = cluster.upload_counter(node);
+        let module = upload_counter(cluster, node);
         let mut session = Session::open(cluster, node, session_shard);
         let spawned: Spawned =
             decode_value(&session.spawn_component(cluster, module, component_shard).unwrap())

@@ -2,14 +2,15 @@
 
 use std::time::Duration;
 
+use vatwork_sim::cluster::Cluster;
 use vatwork_types::{NodeId, ShardId};
 
-use crate::{client::Counter, network::Cluster};
+use crate::{client::Counter, setup::start_cluster};
 
 /// Returns the most packets per second that an idle node sends, and its most active peers.
 fn measure_idle_cost(node_count: u32) -> (u64, usize) {
     const DURATION_S: u64 = 10;
-    let mut cluster = Cluster::start(node_count);
+    let mut cluster = start_cluster(node_count);
     cluster.run_for(Duration::from_secs(65));
     let earlier_statuses = cluster.get_statuses();
     cluster.run_for(Duration::from_secs(DURATION_S));
@@ -32,7 +33,7 @@ fn the_idle_cost_of_a_node_does_not_grow_with_the_cluster() {
 
 #[test]
 fn an_idle_shard_proposes_at_once_and_a_busy_one_in_batches() {
-    let mut cluster = Cluster::start(3);
+    let mut cluster = start_cluster(3);
     let mut counter = Counter::deploy(&mut cluster, NodeId(2), ShardId(2), ShardId(2));
     cluster.run_for(Duration::from_secs(1));
     let one_commit = Duration::from_millis(2);

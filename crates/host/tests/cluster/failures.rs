@@ -13,7 +13,10 @@ use vatwork_types::{
     status::ShardHealth,
 };
 
-use crate::{client::Counter, network::Cluster};
+use crate::{
+    client::Counter,
+    setup::{start_cluster, start_configured_cluster},
+};
 
 const CALL_INTERVAL: Duration = Duration::from_millis(1);
 /// In simulated time.
@@ -22,7 +25,7 @@ const FAILOVER_LIMIT: Duration = Duration::from_millis(1500);
 #[test]
 fn a_lost_leader_is_routed_around_by_nodes_with_and_without_a_replica() {
     for (node, session_shard) in [(5, 2), (1, 2), (1, 1)] {
-        let mut cluster = Cluster::start(6);
+        let mut cluster = start_cluster(6);
         let mut counter =
             Counter::deploy(&mut cluster, NodeId(node), ShardId(session_shard), ShardId(2));
         counter.submit_increments(&mut cluster, 50, CALL_INTERVAL);
@@ -36,7 +39,7 @@ fn a_lost_leader_is_routed_around_by_nodes_with_and_without_a_replica() {
 
 #[test]
 fn leadership_returns_to_a_restarted_node() {
-    let mut cluster = Cluster::start_with(6, |config| config.worker_count = 2);
+    let mut cluster = start_configured_cluster(6, |config| config.worker_count = 2);
     let mut counter = Counter::deploy(&mut cluster, NodeId(2), ShardId(1), ShardId(2));
     cluster.crash_node(NodeId(4));
     counter.submit_increments(&mut cluster, 100, Duration::from_millis(50));
@@ -50,7 +53,7 @@ fn leadership_returns_to_a_restarted_node() {
 
 #[test]
 fn a_restart_within_the_liveness_timeout_resets_routes() {
-    let mut cluster = Cluster::start(6);
+    let mut cluster = start_cluster(6);
     let mut counter = Counter::deploy(&mut cluster, NodeId(1), ShardId(2), ShardId(2));
     counter.submit_increments(&mut cluster, 10, CALL_INTERVAL);
     cluster.crash_node(NodeId(4));
@@ -60,10 +63,10 @@ fn a_restart_within_the_liveness_timeout_resets_routes() {
 
 #[test]
 fn a_graceful_shutdown_needs_no_timeout() {
-    let mut cluster = Cluster::start(3);
+    let mut cluster = start_cluster(3);
     let mut counter = Counter::deploy(&mut cluster, NodeId(3), ShardId(1), ShardId(1));
     counter.submit_increments(&mut cluster, 20, CALL_INTERVAL);
-    let now = cluster.get_now();
+    let (start_time, now) = (cluster.time, cluster.get_now(NodeId(1)));
     cluster.get_host(NodeId(1)).begin_shutdown(now);
     while !cluster.get_host(NodeId(1)).is_handed_over() {
         counter.submit_increments(&mut cluster, 1, CALL_INTERVAL);
@@ -71,14 +74,14 @@ fn a_graceful_shutdown_needs_no_timeout() {
     cluster.crash_node(NodeId(1));
     let latency = counter.verify_increments(&mut cluster).pop().unwrap();
     println!("latency={latency:?}");
-    assert!(cluster.time.duration_since(now.monotonic) < Duration::from_millis(100));
+    assert!(cluster.time.duration_since(start_time) < Duration::from_millis(100));
 }
 
 #[test]
 fn every_lost_packet_is_followed_by_a_route_reset() {
-    let mut cluster = Cluster::start(6);
+    let mut cluster = start_cluster(6);
     let mut counter = Counter::deploy(&mut cluster, NodeId(5), ShardId(1), ShardId(2));
-    cluster.loss_probability = 0.05;
+    cluster.network.packet_faults.loss = 0.05;
     for _ in 0..30 {
         counter.submit_increments(&mut cluster, 5, CALL_INTERVAL);
         counter.verify_increments(&mut cluster);
@@ -89,10 +92,10 @@ fn every_lost_packet_is_followed_by_a_route_reset() {
 fn a_follower_relays_around_a_broken_link() {
     let (forward, backward) = ((NodeId(1), NodeId(2)), (NodeId(2), NodeId(1)));
     for links in [&[forward][..], &[backward], &[forward, backward]] {
-        let mut cluster = Cluster::start(3);
+        let mut cluster = start_cluster(3);
         let mut counters = [1, 2]
             .map(|shard| Counter::deploy(&mut cluster, NodeId(1), ShardId(shard), ShardId(2)));
-        cluster.blocked_links.extend(links);
+        cluster.network.blocked_links.extend(links);
         for counter in &mut counters {
             counter.submit_increments(&mut cluster, 100, Duration::from_millis(50));
             counter.verify_increments(&mut cluster);
@@ -104,15 +107,15 @@ fn a_follower_relays_around_a_broken_link() {
 
 #[test]
 fn a_leader_that_can_only_send_is_replaced() {
-    let mut cluster = Cluster::start(3);
+    let mut cluster = start_cluster(3);
     let mut counter = Counter::deploy(&mut cluster, NodeId(2), ShardId(1), ShardId(1));
-    cluster.blocked_links.extend([(NodeId(2), NodeId(1)), (NodeId(3), NodeId(1))]);
+    cluster.network.blocked_links.extend([(NodeId(2), NodeId(1)), (NodeId(3), NodeId(1))]);
     assert!(counter.verify_increments(&mut cluster)[0] < FAILOVER_LIMIT);
 }
 
 #[test]
 fn shards_serve_fail_over_and_restart_while_the_control_group_is_down() {
-    let mut cluster = Cluster::start(6);
+    let mut cluster = start_cluster(6);
     let mut counter = Counter::deploy(&mut cluster, NodeId(6), ShardId(4), ShardId(2));
     (1..=4).for_each(|node| cluster.crash_node(NodeId(node)));
     counter.verify_increments(&mut cluster);
@@ -132,7 +135,7 @@ fn shards_serve_fail_over_and_restart_while_the_control_group_is_down() {
 
 #[test]
 fn the_whole_cluster_recovers_from_a_power_loss() {
-    let mut cluster = Cluster::start(6);
+    let mut cluster = start_cluster(6);
     let mut counter = Counter::deploy(&mut cluster, NodeId(3), ShardId(1), ShardId(2));
     counter.submit_increments(&mut cluster, 50, CALL_INTERVAL);
     (1..=6).for_each(|node| cluster.crash_node(NodeId(node)));
@@ -143,7 +146,7 @@ fn the_whole_cluster_recovers_from_a_power_loss() {
 
 #[test]
 fn every_founder_in_turn_can_lose_its_disk() {
-    let mut cluster = Cluster::start(4);
+    let mut cluster = start_cluster(4);
     let mut counter = Counter::deploy(&mut cluster, NodeId(4), ShardId(1), ShardId(1));
     for node in (1..=3).map(NodeId) {
         counter.submit_increments(&mut cluster, 10, CALL_INTERVAL);
@@ -164,7 +167,7 @@ fn every_founder_in_turn_can_lose_its_disk() {
 
 #[test]
 fn an_isolated_node_with_an_empty_disk_does_not_act_on_the_initial_map() {
-    let mut cluster = Cluster::start(3);
+    let mut cluster = start_cluster(3);
     cluster.crash_node(NodeId(1));
     cluster.disks.remove(&NodeId(1));
     cluster.isolate_node(NodeId(1));
@@ -176,7 +179,7 @@ fn an_isolated_node_with_an_empty_disk_does_not_act_on_the_initial_map() {
 
 #[test]
 fn founders_that_all_lost_their_stores_do_not_recreate_their_shards() {
-    let mut cluster = Cluster::start(3);
+    let mut cluster = start_cluster(3);
     (1..=3).for_each(|node| cluster.crash_node(NodeId(node)));
     cluster.disks.clear();
     for node in (1..=3).map(NodeId) {
@@ -192,7 +195,7 @@ fn founders_that_all_lost_their_stores_do_not_recreate_their_shards() {
 
 #[test]
 fn a_node_with_an_older_disk_catches_up() {
-    let mut cluster = Cluster::start(3);
+    let mut cluster = start_cluster(3);
     let old_disk = cluster.disks[&NodeId(1)].clone_durable();
     let request = ControlRequest::AddShard { key: "later".into(), is_dedicated: false };
     cluster.execute_control(NodeId(2), request).unwrap();
@@ -208,7 +211,7 @@ fn a_node_with_an_older_disk_catches_up() {
 
 #[test]
 fn vouching_for_a_disk_ends_the_wait_for_a_dead_node() {
-    let mut cluster = Cluster::start(3);
+    let mut cluster = start_cluster(3);
     let mut counter = Counter::deploy(&mut cluster, NodeId(1), ShardId(1), ShardId(2));
     let node = NodeId(2);
     cluster.crash_node(NodeId(3));
@@ -243,7 +246,7 @@ fn vouching_for_a_disk_ends_the_wait_for_a_dead_node() {
 
 #[test]
 fn a_shard_grows_back_from_a_forced_sole_voter() {
-    let mut cluster = Cluster::start(6);
+    let mut cluster = start_cluster(6);
     let mut counter = Counter::deploy(&mut cluster, NodeId(1), ShardId(2), ShardId(2));
     counter.verify_increments(&mut cluster);
     cluster.crash_node(NodeId(5));
@@ -262,7 +265,7 @@ fn a_shard_grows_back_from_a_forced_sole_voter() {
 
 #[test]
 fn a_busy_worker_keeps_its_leadership_and_a_blocked_one_loses_it() {
-    let mut cluster = Cluster::start_with(3, |config| config.worker_count = 2);
+    let mut cluster = start_configured_cluster(3, |config| config.worker_count = 2);
     let mut counter = Counter::deploy(&mut cluster, NodeId(1), ShardId(2), ShardId(2));
     cluster.processes.get_mut(&NodeId(2)).unwrap().are_workers_blocked = true;
     counter.submit_increments(&mut cluster, 20, Duration::from_millis(100));
@@ -276,14 +279,14 @@ fn a_busy_worker_keeps_its_leadership_and_a_blocked_one_loses_it() {
 
 #[test]
 fn calls_survive_a_random_sequence_of_faults() {
-    let mut cluster = Cluster::start_with(5, |config| {
+    let mut cluster = start_configured_cluster(5, |config| {
         config.worker_count = 1 + config.node.0 as usize % 3;
         config.control.replacement_timeout = Duration::from_secs(1);
     });
     let mut counters = [(1, 2), (3, 3), (4, 1)].map(|(session_shard, component_shard)| {
         Counter::deploy(&mut cluster, NodeId(5), ShardId(session_shard), ShardId(component_shard))
     });
-    cluster.loss_probability = 0.01;
+    cluster.network.packet_faults.loss = 0.01;
     for _ in 0..12 {
         let node = NodeId(cluster.random.random_range(1..=4));
         let old_disk = cluster.disks[&node].clone_durable();
@@ -293,7 +296,7 @@ fn calls_survive_a_random_sequence_of_faults() {
         let fault_index = cluster.random.random_range(0..5);
         match fault_index {
             0 => cluster.isolate_node(node),
-            1 => cluster.blocked_links.extend([(node, NodeId(node.0 + 1))]),
+            1 => cluster.network.blocked_links.extend([(node, NodeId(node.0 + 1))]),
             _ => cluster.crash_node(node),
         }
         let interval = Duration::from_millis(cluster.random.random_range(1..200));
@@ -303,7 +306,7 @@ fn calls_survive_a_random_sequence_of_faults() {
         match fault_index {
             2 => _ = cluster.disks.remove(&node),
             3 => _ = cluster.disks.insert(node, old_disk),
-            _ => cluster.blocked_links.clear(),
+            _ => cluster.network.blocked_links.clear(),
         }
         if !cluster.processes.contains_key(&node) {
             cluster.start_node(node);
@@ -317,14 +320,14 @@ fn calls_survive_a_random_sequence_of_faults() {
 
 #[test]
 fn a_lost_request_or_response_is_detected_with_the_next_heartbeat() {
-    let mut cluster = Cluster::start(3);
+    let mut cluster = start_cluster(3);
     let mut counter = Counter::deploy(&mut cluster, NodeId(1), ShardId(2), ShardId(2));
     for link in [(NodeId(1), NodeId(2)), (NodeId(2), NodeId(1))] {
-        cluster.blocked_links.insert(link);
+        cluster.network.blocked_links.insert(link);
         let request_id = counter.submit_increment(&mut cluster);
         cluster.run_for(Duration::from_millis(10));
         assert!(!cluster.has_response(request_id));
-        cluster.blocked_links.clear();
+        cluster.network.blocked_links.clear();
         cluster.run_for(Duration::from_millis(250));
         assert!(cluster.has_response(request_id));
         counter.verify_increments(&mut cluster);

@@ -4,5 +4,5 @@ mod client;
 mod efficiency;
 mod failures;
 mod membership;
-mod network;
 mod requests;
+mod setup;

@@ -8,11 +8,11 @@ use vatwork_types::{
     request::RequestError,
 };
 
-use crate::{client::Counter, network::Cluster};
+use crate::{client::Counter, setup::start_cluster};
 
 #[test]
 fn the_replicas_of_dead_nodes_are_replaced() {
-    let mut cluster = Cluster::start(6);
+    let mut cluster = start_cluster(6);
     let mut counter = Counter::deploy(&mut cluster, NodeId(6), ShardId(1), ShardId(3));
     for node in (1..=3).map(NodeId) {
         cluster.crash_node(node);
@@ -25,7 +25,7 @@ fn the_replicas_of_dead_nodes_are_replaced() {
 
 #[test]
 fn a_replaced_node_that_returns_gets_replicas_again() {
-    let mut cluster = Cluster::start(4);
+    let mut cluster = start_cluster(4);
     let mut counter = Counter::deploy(&mut cluster, NodeId(4), ShardId(1), ShardId(2));
     cluster.crash_node(NodeId(1));
     cluster.wait_until_healthy();
@@ -42,7 +42,7 @@ fn a_replaced_node_that_returns_gets_replicas_again() {
 
 #[test]
 fn joining_nodes_get_an_even_share_of_the_replicas() {
-    let mut cluster = Cluster::start(4);
+    let mut cluster = start_cluster(4);
     let mut counter = Counter::deploy(&mut cluster, NodeId(1), ShardId(1), ShardId(2));
     cluster.start_node(NodeId(5));
     cluster.start_node(NodeId(6));
@@ -60,7 +60,7 @@ fn joining_nodes_get_an_even_share_of_the_replicas() {
 
 #[test]
 fn every_founder_can_be_drained_and_removed() {
-    let mut cluster = Cluster::start(3);
+    let mut cluster = start_cluster(3);
     (4..=6).for_each(|node| cluster.start_node(NodeId(node)));
     cluster.wait_until_healthy();
     let entry_node = NodeId(4);
@@ -89,7 +89,7 @@ fn every_founder_can_be_drained_and_removed() {
 
 #[test]
 fn a_node_can_restart_with_another_address() {
-    let mut cluster = Cluster::start(3);
+    let mut cluster = start_cluster(3);
     cluster.crash_node(NodeId(1));
     let mut config = cluster.create_config(NodeId(1));
     config.descriptor.peer_address = "moved".into();
@@ -101,7 +101,7 @@ fn a_node_can_restart_with_another_address() {
 
 #[test]
 fn an_added_shard_is_usable_from_any_node_once_it_is_returned() {
-    let mut cluster = Cluster::start(12);
+    let mut cluster = start_cluster(12);
     let request = ControlRequest::AddShard { key: "hub".into(), is_dedicated: true };
     let expected = Ok(Some(ControlResponse::Shard(ShardId(13))));
     assert_eq!(cluster.execute_control(NodeId(1), request.clone()), expected);
@@ -112,7 +112,7 @@ fn an_added_shard_is_usable_from_any_node_once_it_is_returned() {
 
 #[test]
 fn a_shard_whose_founder_is_dead_is_created_again_elsewhere() {
-    let mut cluster = Cluster::start(6);
+    let mut cluster = start_cluster(6);
     cluster.crash_node(NodeId(6));
     let request = ControlRequest::AddShard { key: "hub".into(), is_dedicated: true };
     assert_eq!(

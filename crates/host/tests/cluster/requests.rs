@@ -4,6 +4,7 @@ use std::{rc::Rc, time::Duration};
 
 use bytes::Bytes;
 use vatwork_host::{Host, PacketError, StartError};
+use vatwork_sim::cluster::{Cluster, OPERATOR};
 use vatwork_types::{
     NodeId, ShardId, TokenId,
     abi::{ModuleHash, Reason, codec::decode_value, services::ServiceError},
@@ -16,13 +17,13 @@ use vatwork_types::{
 };
 
 use crate::{
-    client::{Counter, OPERATOR, Session},
-    network::Cluster,
+    client::{Counter, Session, upload_counter},
+    setup::{start_cluster, start_configured_cluster},
 };
 
 #[test]
 fn a_single_node_serves_calls_and_keeps_them_across_a_restart() {
-    let mut cluster = Cluster::start(1);
+    let mut cluster = start_cluster(1);
     let mut counter = Counter::deploy(&mut cluster, NodeId(1), ShardId(1), ShardId(1));
     counter.verify_increments(&mut cluster);
     cluster.crash_node(NodeId(1));
@@ -32,7 +33,8 @@ fn a_single_node_serves_calls_and_keeps_them_across_a_restart() {
 
 #[test]
 fn calls_reach_every_shard_from_every_node_with_any_worker_count() {
-    for mut cluster in [Cluster::start(6), Cluster::start_with(6, |config| config.worker_count = 3)]
+    for mut cluster in
+        [start_cluster(6), start_configured_cluster(6, |config| config.worker_count = 3)]
     {
         for index in 1..=6 {
             let mut counter =
@@ -45,7 +47,7 @@ fn calls_reach_every_shard_from_every_node_with_any_worker_count() {
 
 #[test]
 fn no_response_is_released_until_a_majority_has_synced() {
-    let mut cluster = Cluster::start(3);
+    let mut cluster = start_cluster(3);
     let mut counter = Counter::deploy(&mut cluster, NodeId(1), ShardId(1), ShardId(1));
     cluster.stalled_disks.extend([NodeId(2), NodeId(3)]);
     let request_id = counter.submit_increment(&mut cluster);
@@ -57,13 +59,13 @@ fn no_response_is_released_until_a_majority_has_synced() {
 
 #[test]
 fn an_isolated_leader_answers_no_read() {
-    let mut cluster = Cluster::start(3);
+    let mut cluster = start_cluster(3);
     cluster.isolate_node(NodeId(1));
     let read = RequestBody::Control(ControlRequest::ResolveName { name: "counter".into() });
     let request_id = cluster.submit_request(NodeId(1), OPERATOR, read);
     cluster.run_for(Duration::from_secs(5));
     assert!(!cluster.has_response(request_id));
-    cluster.blocked_links.clear();
+    cluster.network.blocked_links.clear();
     assert!(matches!(
         cluster.wait_for_response(request_id).0,
         Response::Refused(RequestError::NotFound { .. })
@@ -72,9 +74,9 @@ fn an_isolated_leader_answers_no_read() {
 
 #[test]
 fn followers_compile_stored_modules_also_after_a_restart() {
-    let mut cluster = Cluster::start(6);
+    let mut cluster = start_cluster(6);
     Counter::deploy(&mut cluster, NodeId(1), ShardId(2), ShardId(2));
-    let module = cluster.upload_counter(NodeId(1));
+    let module = upload_counter(&mut cluster, NodeId(1));
     let is_compiled = |cluster: &Cluster, node| {
         matches!(
             cluster.processes[&NodeId(node)].engine.get_module_status(module),
@@ -92,7 +94,7 @@ fn followers_compile_stored_modules_also_after_a_restart() {
 
 #[test]
 fn spawning_an_unregistered_module_is_refused() {
-    let mut cluster = Cluster::start(3);
+    let mut cluster = start_cluster(3);
     let module = ModuleHash([9; 32]);
     let outcome = Session::open(&mut cluster, NodeId(2), ShardId(2)).spawn_component(
         &mut cluster,
@@ -105,7 +107,7 @@ fn spawning_an_unregistered_module_is_refused() {
 
 #[test]
 fn a_request_for_a_shard_without_a_kernel_is_refused() {
-    let mut cluster = Cluster::start(3);
+    let mut cluster = start_cluster(3);
     for shard in [ShardId(99), ShardId::CONTROL] {
         let body = RequestBody::Shard(shard, ShardRequest::Inspect(Query::Statistics));
         let response = cluster.execute_request(NodeId(2), OPERATOR, body);
@@ -118,7 +120,7 @@ fn a_request_for_a_shard_without_a_kernel_is_refused() {
 
 #[test]
 fn a_revoked_token_is_refused_by_every_node() {
-    let mut cluster = Cluster::start(9);
+    let mut cluster = start_cluster(9);
     let token = TokenId(8);
     let record =
         TokenRecord { label: "second".into(), secret_hash: [1; 32], grant: Grant::Operator };
@@ -140,8 +142,8 @@ fn a_revoked_token_is_refused_by_every_node() {
 
 #[test]
 fn a_malformed_packet_is_refused_without_effect() {
-    let mut cluster = Cluster::start(3);
-    let now = cluster.get_now();
+    let mut cluster = start_cluster(3);
+    let now = cluster.get_now(NodeId(1));
     let host = cluster.get_host(NodeId(1));
     let status = host.get_status(now);
     let mut handle_packet =
@@ -156,10 +158,11 @@ fn a_malformed_packet_is_refused_without_effect() {
 
 #[test]
 fn a_node_refuses_the_disk_of_another_node() {
-    let mut cluster = Cluster::start(3);
+    let mut cluster = start_cluster(3);
     let engine: Rc<dyn Engine> = cluster.processes[&NodeId(1)].engine.clone();
     let stores = cluster.disks[&NodeId(1)].clone_durable().create_stores();
-    let result = Host::new(cluster.create_config(NodeId(2)), stores, engine, cluster.get_now());
+    let result =
+        Host::new(cluster.create_config(NodeId(2)), stores, engine, cluster.get_now(NodeId(1)));
     assert!(matches!(
         result,
         Err(StartError::WrongNode { stored: NodeId(1), configured: NodeId(2) })
@@ -168,7 +171,7 @@ fn a_node_refuses_the_disk_of_another_node() {
 
 #[test]
 fn a_burst_of_large_requests_is_refused_in_part_and_then_completes() {
-    let mut cluster = Cluster::start(3);
+    let mut cluster = start_cluster(3);
     let modules: Vec<_> = (0..8).map(|byte| Bytes::from(vec![byte; 4 << 20])).collect();
     let bodies = modules
         .iter()

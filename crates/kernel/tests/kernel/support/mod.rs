@@ -2,10 +2,9 @@
 
 mod client;
 mod cluster;
-mod engine;
 mod service;
 
 pub use client::*;
 pub use cluster::*;
-pub use engine::*;
 pub use service::*;
+pub use vatwork_native_engine::*;

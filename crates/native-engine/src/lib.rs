@@ -1,7 +1,12 @@
 //! An engine whose guests are deterministic Rust closures. A guest that has yielded is resumed by
 //! running it again with its recorded syscall results.
 
-use std::{cell::RefCell, collections::BTreeMap, rc::Rc, sync::Arc};
+use std::{
+    cell::{Cell, RefCell},
+    collections::BTreeMap,
+    rc::Rc,
+    sync::Arc,
+};
 
 use bytes::Bytes;
 use serde::{Serialize, de::DeserializeOwned};
@@ -19,6 +24,8 @@ type Program = dyn Fn(&mut Guest, Event) -> GuestResult;
 pub struct Guest<'a> {
     pub root: LocalName,
     pub incarnation: Incarnation,
+    /// Numbers the executions of all engines that share a registry, from 1.
+    pub execution_id: u32,
     handler: &'a mut dyn SyscallHandler,
     results: &'a mut Vec<SyscallResult>,
     position: usize,
@@ -64,6 +71,7 @@ impl Guest<'_> {
 
 #[derive(Clone)]
 struct NativeModule {
+    execution_count: Rc<Cell<u32>>,
     manifest: Arc<Manifest>,
     program: Rc<Program>,
 }
@@ -74,11 +82,18 @@ impl GuestModule for NativeModule {
     }
 
     fn begin_execution(&self, delivery: Vec<u8>, _: ExecutionLimits) -> Box<dyn Execution> {
-        Box::new(NativeExecution { program: self.program.clone(), delivery, results: Vec::new() })
+        self.execution_count.update(|count| count + 1);
+        Box::new(NativeExecution {
+            id: self.execution_count.get(),
+            program: self.program.clone(),
+            delivery,
+            results: Vec::new(),
+        })
     }
 }
 
 struct NativeExecution {
+    id: u32,
     program: Rc<Program>,
     delivery: Vec<u8>,
     results: Vec<SyscallResult>,
@@ -88,8 +103,14 @@ impl Execution for NativeExecution {
     fn resume(&mut self, handler: &mut dyn SyscallHandler) -> ExecutionStatus {
         let Delivery { incarnation, root, event, .. } =
             postcard::from_bytes(&self.delivery).unwrap();
-        let mut guest =
-            Guest { root, incarnation, handler, results: &mut self.results, position: 0 };
+        let mut guest = Guest {
+            root,
+            incarnation,
+            execution_id: self.id,
+            handler,
+            results: &mut self.results,
+            position: 0,
+        };
         match (self.program)(&mut guest, event) {
             Ok(completion) => ExecutionStatus::Finished {
                 output: postcard::to_stdvec(&completion).unwrap(),
@@ -102,14 +123,32 @@ impl Execution for NativeExecution {
 }
 
 /// Also the module registry.
-#[derive(Default)]
 pub struct NativeEngine {
-    registered: RefCell<BTreeMap<ModuleHash, (Bytes, NativeModule)>>,
+    registered: Rc<RefCell<BTreeMap<ModuleHash, (Bytes, NativeModule)>>>,
+    execution_count: Rc<Cell<u32>>,
+    compile_poll_count: u32,
     /// How many more polls each prepared module takes to compile.
     remaining_polls: RefCell<BTreeMap<ModuleHash, u32>>,
 }
 
+impl Default for NativeEngine {
+    fn default() -> Self {
+        let (registered, execution_count, remaining_polls) = Default::default();
+        Self { registered, execution_count, compile_poll_count: 2, remaining_polls }
+    }
+}
+
 impl NativeEngine {
+    /// Returns the engine of another process: it shares the registry and has compiled nothing.
+    pub fn share_registry(&self, compile_poll_count: u32) -> Self {
+        Self {
+            registered: self.registered.clone(),
+            execution_count: self.execution_count.clone(),
+            compile_poll_count,
+            remaining_polls: RefCell::default(),
+        }
+    }
+
     pub fn register_module(
         &self,
         manifest: Manifest,
@@ -120,7 +159,14 @@ impl NativeEngine {
         let hash = hash_module(&wasm);
         registered.insert(
             hash,
-            (wasm, NativeModule { manifest: manifest.into(), program: Rc::new(program) }),
+            (
+                wasm,
+                NativeModule {
+                    execution_count: self.execution_count.clone(),
+                    manifest: manifest.into(),
+                    program: Rc::new(program),
+                },
+            ),
         );
         hash
     }
@@ -137,13 +183,18 @@ impl NativeEngine {
 impl Engine for NativeEngine {
     fn prepare_module(&self, module: ModuleHash, wasm: Bytes) {
         assert_eq!(hash_module(&wasm), module);
-        self.remaining_polls.borrow_mut().entry(module).or_insert(2);
+        self.remaining_polls.borrow_mut().entry(module).or_insert(self.compile_poll_count);
     }
 
     fn get_module_status(&self, module: ModuleHash) -> ModuleStatus {
         match self.remaining_polls.borrow_mut().get_mut(&module) {
             None => ModuleStatus::Unknown,
-            Some(0) => ModuleStatus::Ready(Rc::new(self.registered.borrow()[&module].1.clone())),
+            Some(0) => match self.registered.borrow().get(&module) {
+                Some((_, registered)) => ModuleStatus::Ready(Rc::new(registered.clone())),
+                None => {
+                    ModuleStatus::Invalid { message: format!("module={module} has no program") }
+                }
+            },
             Some(poll_count) => {
                 *poll_count -= 1;
                 ModuleStatus::Compiling

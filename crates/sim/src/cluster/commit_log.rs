@@ -1,0 +1,106 @@
+//! The one history that all replicas of a group must apply.
+//!
+//! The first replica to apply an entry defines it, and any replica that later applies something
+//! else at that index fails the run. A lost commit is thus reported when it is overwritten, whether
+//! or not a client would have noticed.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use vatwork_storage::{AppliedState, MemoryState, SnapshotReader, StateStore};
+use vatwork_types::{ShardId, state::StateReader};
+
+#[derive(Default)]
+struct GroupHistory {
+    write_sets: Vec<Bytes>,
+    /// The number of write sets up to each log index at which some replica has stopped. It is
+    /// lower than the index, because membership entries have no write set.
+    write_set_counts: FxHashMap<u64, usize>,
+}
+
+#[derive(Default)]
+pub struct CommitLog {
+    /// The committed rows of every shard, which always form a consistent cut.
+    pub state: MemoryState,
+    histories: BTreeMap<ShardId, GroupHistory>,
+    unread_write_sets: Vec<Bytes>,
+}
+
+impl CommitLog {
+    /// Returns the write sets of all shards since the previous call, in commit order.
+    pub fn take_write_sets(&mut self) -> Vec<Bytes> {
+        std::mem::take(&mut self.unread_write_sets)
+    }
+
+    fn record_entries(
+        &mut self,
+        shard: ShardId,
+        previous_index: u64,
+        write_sets: &[Bytes],
+        applied: &AppliedState,
+    ) {
+        let history = self.histories.entry(shard).or_default();
+        let start = if previous_index == 0 { 0 } else { history.write_set_counts[&previous_index] };
+        let end = start + write_sets.len();
+        let known = &history.write_sets[start..end.min(history.write_sets.len())];
+        assert!(
+            write_sets.starts_with(known)
+                && *history.write_set_counts.entry(applied.index).or_insert(end) == end,
+            "replicas of shard={shard} diverge between index={previous_index} and index={}",
+            applied.index
+        );
+        let new = &write_sets[known.len()..];
+        if !new.is_empty() {
+            history.write_sets.extend_from_slice(new);
+            self.unread_write_sets.extend_from_slice(new);
+            self.state.apply_write_sets(shard, new, applied);
+        }
+    }
+}
+
+/// A node's state store, which reports what it applies to the commit log.
+pub(super) struct CheckedState {
+    pub inner: Arc<MemoryState>,
+    pub commit_log: Arc<Mutex<CommitLog>>,
+}
+
+impl StateStore for CheckedState {
+    fn apply_write_sets(&self, shard: ShardId, write_sets: &[Bytes], applied: &AppliedState) {
+        let previous_index = self.get_applied_state(shard).map_or(0, |previous| previous.index);
+        let completes_snapshot = previous_index == 0 && write_sets.is_empty();
+        if !completes_snapshot {
+            self.commit_log.lock().record_entries(shard, previous_index, write_sets, applied);
+        }
+        self.inner.apply_write_sets(shard, write_sets, applied);
+    }
+
+    fn get_applied_state(&self, shard: ShardId) -> Option<AppliedState> {
+        self.inner.get_applied_state(shard)
+    }
+
+    fn create_reader(&self, shard: ShardId) -> Box<dyn StateReader + Send> {
+        self.inner.create_reader(shard)
+    }
+
+    fn get_flushed_index(&self, shard: ShardId) -> u64 {
+        self.inner.get_flushed_index(shard)
+    }
+
+    fn request_flush(&self) {
+        self.inner.request_flush();
+    }
+
+    fn open_snapshot(&self, shard: ShardId) -> Box<dyn SnapshotReader> {
+        self.inner.open_snapshot(shard)
+    }
+
+    fn write_snapshot_chunk(&self, shard: ShardId, chunk: &[u8]) {
+        self.inner.write_snapshot_chunk(shard, chunk);
+    }
+
+    fn clear_shard(&self, shard: ShardId) {
+        self.inner.clear_shard(shard);
+    }
+}

@@ -1,0 +1,58 @@
+//! How long things take in simulated time.
+
+use std::time::Duration;
+
+use rand::Rng;
+
+/// A distribution of durations in which each order of magnitude is about equally likely.
+#[derive(Clone, Copy, Debug)]
+pub struct Delay {
+    min_us: u64,
+    max_us: u64,
+}
+
+impl Delay {
+    pub const ZERO: Self = Self::from_micros(0, 0);
+
+    pub const fn new(min: Duration, max: Duration) -> Self {
+        Self::from_micros(min.as_micros() as u64, max.as_micros() as u64)
+    }
+
+    pub const fn from_micros(min_us: u64, max_us: u64) -> Self {
+        Self { min_us, max_us }
+    }
+
+    /// Uses no floating-point function, so a seed gives the same result on every platform.
+    pub fn sample(self, random: &mut impl Rng) -> Duration {
+        let max_shift = (self.max_us / self.min_us.max(1)).checked_ilog2().unwrap_or(0);
+        let upper_us = self.max_us >> random.random_range(0..=max_shift);
+        Duration::from_micros(random.random_range(self.min_us.max(upper_us / 2)..=upper_us))
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Timing {
+    pub link: Delay,
+    pub log_sync: Delay,
+    pub state_flush: Delay,
+    /// The time after a turn during which a host only accumulates inputs.
+    pub turn: Delay,
+    /// The time from when a worker thread has work until it runs.
+    pub worker_wakeup: Delay,
+    /// The most by which the rate of a monotonic clock differs from that of simulated time.
+    pub max_clock_drift_percent: u64,
+}
+
+impl Default for Timing {
+    /// Constant delays, and computation that takes no time.
+    fn default() -> Self {
+        Self {
+            link: Delay::from_micros(500, 500),
+            log_sync: Delay::from_micros(1000, 1000),
+            state_flush: Delay::ZERO,
+            turn: Delay::ZERO,
+            worker_wakeup: Delay::ZERO,
+            max_clock_drift_percent: 0,
+        }
+    }
+}
