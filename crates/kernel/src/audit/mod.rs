@@ -5,6 +5,7 @@ mod recount;
 
 use std::collections::BTreeMap;
 
+use crate::storage::schema::get_table_name;
 use graph::ReferenceGraph;
 use recount::ShardAuditor;
 use vatwork_types::{ShardId, state::StateReader};
@@ -19,6 +20,8 @@ pub struct AuditReport {
     pub cycles: Vec<String>,
     /// Rows in all shards.
     pub row_count: u64,
+    /// The same by table, for the tables that have any.
+    pub table_row_counts: BTreeMap<&'static str, u64>,
 }
 
 /// Audits a consistent cut of every shard, such as their committed states at one instant. Work in
@@ -29,13 +32,18 @@ pub fn audit_shards(shards: &[(ShardId, &dyn StateReader)]) -> AuditReport {
     for shard in readers.keys() {
         ShardAuditor::new(*shard, &readers, &mut graph).record_holders();
     }
-    let mut row_count = 0;
+    let mut table_row_counts = BTreeMap::new();
     for (shard, reader) in &readers {
         ShardAuditor::new(*shard, &readers, &mut graph).recount_tables();
-        reader.scan(&[], &[u8::MAX], &mut |_, _| {
-            row_count += 1;
+        reader.scan(&[], &[u8::MAX], &mut |key, _| {
+            *table_row_counts.entry(get_table_name(key[0])).or_default() += 1;
             std::ops::ControlFlow::Continue(())
         });
     }
-    AuditReport { mismatches: graph.find_mismatches(), cycles: graph.find_cycles(), row_count }
+    AuditReport {
+        mismatches: graph.find_mismatches(),
+        cycles: graph.find_cycles(),
+        row_count: table_row_counts.values().sum(),
+        table_row_counts,
+    }
 }

@@ -61,6 +61,14 @@ macro_rules! define_tables {
             }
         )+
 
+        /// The name of the table whose keys start with `tag`.
+        pub fn get_table_name(tag: u8) -> &'static str {
+            match tag {
+                $($tag => stringify!($field),)+
+                _ => "unknown",
+            }
+        }
+
         /// One cache for each table.
         #[derive(Default)]
         pub struct Caches {
