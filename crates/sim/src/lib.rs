@@ -1,3 +1,23 @@
-//! Deterministic simulation of whole clusters.
+//! Deterministic simulation of whole clusters. `docs/simulation.md` says what it injects and checks.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | [`cluster`] | Production hosts on in-memory links and disks. Scripted tests use it too. |
+//! | `scenario`, `faults` | What one seed does to that cluster. |
+//! | `program`, `workload` | Random components and clients. |
+//! | `model`, `invariants` | What they must observe, and what must be stored. |
+//! | `simulation`, `recovery` | The phases of a run. |
 
 pub mod cluster;
+mod coverage;
+mod faults;
+mod invariants;
+mod model;
+mod program;
+mod recovery;
+mod scenario;
+mod simulation;
+mod workload;
+
+pub use coverage::Coverage;
+pub use simulation::{RunReport, run_seed};

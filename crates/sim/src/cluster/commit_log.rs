@@ -29,6 +29,11 @@ pub struct CommitLog {
 }
 
 impl CommitLog {
+    /// The groups that have committed anything.
+    pub fn iter_shards(&self) -> impl Iterator<Item = ShardId> {
+        self.histories.keys().copied()
+    }
+
     /// Returns the write sets of all shards since the previous call, in commit order.
     pub fn take_write_sets(&mut self) -> Vec<Bytes> {
         std::mem::take(&mut self.unread_write_sets)

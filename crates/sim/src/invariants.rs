@@ -1,0 +1,66 @@
+//! Checks of the stored state.
+
+use std::ops::ControlFlow;
+
+use rustc_hash::FxHashSet;
+use vatwork_kernel::{AuditReport, audit_shards};
+use vatwork_storage::{MemoryState, StateStore};
+use vatwork_types::{ShardId, state::StateReader};
+
+use crate::{cluster::Cluster, program::Marker};
+
+/// The tables whose rows are permanent: exit records, and what describes a shard or a channel.
+const PERMANENT_TABLES: [&str; 7] =
+    ["header", "manifests", "components", "usage", "history", "logs", "channels"];
+/// The tables in which a cycle of promises keeps rows.
+const PROMISE_TABLES: [&str; 4] =
+    ["promises", "subscribers", "pipelined_messages", "remote_objects"];
+
+fn list_kernel_shards(cluster: &Cluster) -> Vec<ShardId> {
+    cluster.commit_log.lock().iter_shards().filter(|shard| *shard != ShardId::CONTROL).collect()
+}
+
+/// Recounts every reference in the committed state. Valid at any time.
+pub fn audit_reference_counts(cluster: &Cluster) -> AuditReport {
+    let shards = list_kernel_shards(cluster);
+    let state = &cluster.commit_log.lock().state;
+    let readers: Vec<_> = shards.iter().map(|shard| state.create_reader(*shard)).collect();
+    let readers = readers.iter().map(|reader| &**reader as &dyn StateReader);
+    let report = audit_shards(&shards.into_iter().zip(readers).collect::<Vec<_>>());
+    assert!(report.mismatches.is_empty(), "the audit found mismatches={:#?}", report.mismatches);
+    report
+}
+
+/// The IDs of the messages in any committed row.
+pub fn list_stored_messages(cluster: &Cluster) -> FxHashSet<u32> {
+    let mut ids = FxHashSet::default();
+    for shard in list_kernel_shards(cluster) {
+        let reader = cluster.commit_log.lock().state.create_reader(shard);
+        reader.scan(&[], &[u8::MAX], &mut |_, value| {
+            ids.extend(Marker::MESSAGE.find_ids(value));
+            ControlFlow::Continue(())
+        });
+    }
+    ids
+}
+
+/// Describes rows that should be freed, once every component and session has ended.
+pub fn find_leak(cluster: &Cluster, has_promise_cycle: bool) -> Option<String> {
+    let mut row_counts = audit_reference_counts(cluster).table_row_counts;
+    row_counts.retain(|table, _| !PERMANENT_TABLES.contains(table));
+    row_counts.retain(|table, _| !(has_promise_cycle && PROMISE_TABLES.contains(table)));
+    (!row_counts.is_empty()).then(|| format!("leaked row_counts={row_counts:?}"))
+}
+
+/// Describes a replica whose rows differ from the committed ones, or a former one that keeps rows.
+pub fn find_replica_difference(cluster: &Cluster) -> Option<String> {
+    let read_rows = |state: &MemoryState, shard| state.open_snapshot(shard).read_chunk(usize::MAX);
+    cluster.get_map().shards.iter().find_map(|(&shard, placement)| {
+        let committed_rows = read_rows(&cluster.commit_log.lock().state, shard);
+        let node = cluster.processes.keys().find(|node| {
+            let expected = committed_rows.clone().filter(|_| placement.replicas.contains(node));
+            read_rows(&cluster.disks[node].state, shard) != expected
+        })?;
+        Some(format!("node={node} has the wrong rows of shard={shard} with {placement:?}"))
+    })
+}

@@ -1,0 +1,117 @@
+//! Runs a range of seeds in parallel, and reports the failures and the paths that were reached.
+
+use std::{
+    cell::RefCell,
+    num::{NonZero, ParseIntError},
+    ops::Range,
+    panic,
+    process::ExitCode,
+    thread,
+    time::{Duration, Instant},
+};
+
+use clap::Parser;
+use parking_lot::Mutex;
+use vatwork_sim::{Coverage, RunReport, run_seed};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+const MAX_SUMMARY_CHARACTERS: usize = 200;
+
+thread_local! {
+    static PANIC_MESSAGE: RefCell<String> = const { RefCell::new(String::new()) };
+}
+
+/// Simulates Vatwork clusters under faults. A seed reproduces its run exactly.
+#[derive(Parser)]
+struct Options {
+    /// One seed, or the range START..END.
+    #[arg(value_parser = parse_seeds)]
+    seeds: Range<u64>,
+    /// Defaults to the number of cores.
+    #[arg(long)]
+    threads: Option<NonZero<usize>>,
+    /// Start no further seed after this many have failed.
+    #[arg(long, default_value = "10")]
+    max_failures: NonZero<usize>,
+    /// Print every fault, request, commit and log event of the first seed.
+    #[arg(long)]
+    trace: bool,
+}
+
+fn parse_seeds(text: &str) -> Result<Range<u64>, ParseIntError> {
+    match text.split_once("..") {
+        Some((start, end)) => Ok(start.parse()?..end.parse()?),
+        None => text.parse().map(|seed: u64| seed..seed.saturating_add(1)),
+    }
+}
+
+#[derive(Default)]
+struct Totals {
+    passed_count: u64,
+    failed_seeds: Vec<u64>,
+    simulated_time: Duration,
+    event_counts: Coverage,
+    seed_counts: Coverage,
+}
+
+impl Totals {
+    fn add_report(&mut self, report: &RunReport) {
+        self.passed_count += 1;
+        self.simulated_time += report.simulated_time;
+        self.event_counts.add_counts(&report.coverage);
+        report.coverage.0.keys().for_each(|path| self.seed_counts.add_count(path, 1));
+    }
+
+    fn print_summary(&mut self, elapsed: Duration) {
+        println!("{:>9} {:>11}  path", "seeds", "events");
+        for (path, event_count) in &self.event_counts.0 {
+            println!("{:>9} {event_count:>11}  {path}", self.seed_counts.0[path]);
+        }
+        self.failed_seeds.sort_unstable();
+        println!(
+            "passed_count={} failed_seeds={:?} simulated_s={} elapsed_s={:.1}",
+            self.passed_count,
+            self.failed_seeds,
+            self.simulated_time.as_secs(),
+            elapsed.as_secs_f64()
+        );
+    }
+}
+
+fn run_seeds(seeds: &Mutex<Range<u64>>, totals: &Mutex<Totals>, max_failures: usize) {
+    let take_seed =
+        || seeds.lock().next().filter(|_| totals.lock().failed_seeds.len() < max_failures);
+    while let Some(seed) = take_seed() {
+        match panic::catch_unwind(|| run_seed(seed, false)) {
+            Ok(report) => totals.lock().add_report(&report),
+            Err(_) => {
+                println!("seed={seed} failed: {:.MAX_SUMMARY_CHARACTERS$}", PANIC_MESSAGE.take());
+                totals.lock().failed_seeds.push(seed);
+            }
+        }
+    }
+}
+
+fn main() -> ExitCode {
+    let Options { seeds, threads, max_failures, trace } = Options::parse();
+    let (start_time, mut totals) = (Instant::now(), Mutex::new(Totals::default()));
+    if trace || seeds.end.checked_sub(seeds.start) == Some(1) {
+        totals.get_mut().add_report(&run_seed(seeds.start, trace));
+    } else {
+        panic::set_hook(Box::new(|info| {
+            PANIC_MESSAGE.set(info.payload_as_str().unwrap_or_default().replace('\n', " "));
+        }));
+        let thread_count = threads.or(thread::available_parallelism().ok()).map_or(1, NonZero::get);
+        let seeds = Mutex::new(seeds);
+        thread::scope(|scope| {
+            for _ in 0..thread_count {
+                scope.spawn(|| run_seeds(&seeds, &totals, max_failures.get()));
+            }
+        });
+    }
+    let totals = totals.get_mut();
+    totals.print_summary(start_time.elapsed());
+    if totals.failed_seeds.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}

@@ -1,0 +1,112 @@
+//! What must have happened by the end of a run.
+
+use rustc_hash::FxHashSet;
+use vatwork_checker::Event;
+
+use super::{
+    Identity, Model, PromiseId,
+    promises::{Destination, PromiseState},
+};
+use crate::{
+    coverage::Coverage,
+    program::{FailureMode, Step},
+};
+
+impl Model {
+    /// Describes a delivery that is due and has not committed.
+    pub fn find_outstanding_delivery(&self) -> Option<String> {
+        let message = self.messages.iter().find(|message| {
+            message.delivery_incarnation.is_none()
+                && self.list_possible_rejections(message).is_empty()
+        });
+        let watcher = self.watchers.values().find(|watcher| {
+            !self.components[&watcher.component].is_termination_requested
+                && Step::from_value(&watcher.context).failure_mode == FailureMode::Never
+                && watcher.promises.iter().all(|promise| self.must_settle(*promise))
+        });
+        message
+            .map(|message| format!("{message:?}"))
+            .or(watcher.map(|watcher| format!("{watcher:?}")))
+    }
+
+    /// `stored_ids` are the messages in the rows of an idle cluster. A one-way message that was not
+    /// delivered must be among them, as a dead letter or waiting for its target promise.
+    pub fn check_stored_messages(&mut self, stored_ids: &FxHashSet<u32>) {
+        for message in &self.messages {
+            let Some(step) = message.get_step() else { continue };
+            let (is_stored, is_delivered) =
+                (stored_ids.contains(&step.id), message.delivery_incarnation.is_some());
+            if message.reply.is_none() {
+                assert!(is_stored || is_delivered, "G1: {message:?} vanished");
+                self.coverage.add_count("undeliverable one-way message kept", is_stored.into());
+            }
+            let may_wait = matches!(self.find_destination(message.target),
+                Destination::Promise(promise) if !self.must_settle(promise));
+            let may_be_stored = !is_delivered && (message.reply.is_none() || may_wait);
+            assert!(may_be_stored || !is_stored, "leak: {message:?} is still stored");
+        }
+    }
+
+    /// Whether promises wait for or contain each other. Neither termination nor reference counting
+    /// frees them. Every component must have been terminated.
+    pub fn has_promise_cycle(&self) -> bool {
+        if !(0..self.promises.len()).all(|promise| self.must_settle(promise)) {
+            return true;
+        }
+        let mut edges: Vec<_> = (0..self.promises.len())
+            .flat_map(|holder| {
+                self.list_held_promises(holder).into_iter().map(move |held| (holder, held))
+            })
+            .collect();
+        loop {
+            let holders: FxHashSet<_> = edges.iter().map(|(holder, _)| *holder).collect();
+            if edges.extract_if(.., |(_, held)| !holders.contains(held)).count() == 0 {
+                return !edges.is_empty();
+            }
+        }
+    }
+
+    fn list_held_promises(&self, holder: PromiseId) -> Vec<PromiseId> {
+        let as_promise =
+            |slot: &Identity| if let Identity::Promise(held) = slot { Some(*held) } else { None };
+        match &self.promises[holder].state {
+            PromiseState::Following(followed) => vec![*followed],
+            PromiseState::Resolved { outcome: Ok(value), .. } => {
+                value.slots.iter().filter_map(as_promise).collect()
+            }
+            PromiseState::Resolved { outcome: Err(rejection), .. } => {
+                rejection.iter_slots().filter_map(as_promise).collect()
+            }
+            _ => Vec::new(),
+        }
+    }
+
+    /// Runs the history checker.
+    pub fn finish_checks(mut self) -> Coverage {
+        for (&(sender, target), stream) in &self.streams {
+            let count = stream.sent_count;
+            self.checker.observe(&Event::StreamSent {
+                sender,
+                target,
+                count,
+                unacknowledged_count: 0,
+            });
+        }
+        // `find_outstanding_delivery` has judged whether these were undeliverable.
+        let undelivered =
+            self.messages.iter().filter(|message| message.delivery_incarnation.is_none());
+        for message in undelivered.filter_map(|message| message.stream_position) {
+            self.checker.observe(&Event::Unconfirmed { message, may_be_delivered: false });
+        }
+        let report = self.checker.finish();
+        assert!(
+            report.get_violation_count() == 0,
+            "the history checker found violations\n{report}"
+        );
+        for verdict in report.verdicts {
+            self.coverage
+                .add_count(&format!("checker: {:?}", verdict.guarantee), verdict.observation_count);
+        }
+        self.coverage
+    }
+}

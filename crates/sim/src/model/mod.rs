@@ -1,0 +1,151 @@
+//! A sequential specification of the kernel, against which every committed delivery and every
+//! response is checked. It has no shards, channels, reference counts or faults.
+//!
+//! The model receives deliveries in commit order, and commands when they are first submitted. Nodes
+//! release nothing before it commits, so the model has seen the cause of whatever it is shown. A
+//! violation panics. Message order, versions and forgeries are left to `vatwork-checker`.
+
+mod completion;
+mod deliveries;
+mod messages;
+mod outcomes;
+mod promises;
+mod state;
+mod syscalls;
+
+use std::collections::BTreeMap;
+
+use rustc_hash::{FxHashMap, FxHashSet};
+use vatwork_abi::{Incarnation, LocalName, ModuleHash, Value};
+use vatwork_checker::{Actor, Checker};
+
+pub use self::promises::PromiseId;
+use self::{
+    messages::{Message, MessageIndex, Stream},
+    promises::Promise,
+    state::ComponentState,
+};
+use crate::coverage::Coverage;
+
+/// What a local name designates.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Identity {
+    Root(Actor),
+    /// Any other object, by its owner's name for it.
+    Object(Actor, LocalName),
+    Admin(Actor),
+    Spawner,
+    Promise(PromiseId),
+    /// `None` if it is stale.
+    Resolver(Option<PromiseId>),
+    Component(Actor),
+    Proof(Actor),
+}
+
+impl Identity {
+    pub fn get_component(self) -> Option<Actor> {
+        match self {
+            Self::Root(component)
+            | Self::Object(component, _)
+            | Self::Admin(component)
+            | Self::Component(component)
+            | Self::Proof(component) => Some(component),
+            Self::Spawner | Self::Promise(_) | Self::Resolver(_) => None,
+        }
+    }
+}
+
+pub struct Component {
+    pub incarnation: Incarnation,
+    /// Its `Exit` has committed, or a client has submitted a `terminate`.
+    pub is_termination_requested: bool,
+    /// A proof has been seen, so no delivery can follow.
+    is_termination_proven: bool,
+    /// Indexes of the module of each incarnation.
+    modules: Vec<u32>,
+    monitor: PromiseId,
+    state: ComponentState,
+    /// The terminated components whose proofs it has received.
+    received_proofs: FxHashSet<Actor>,
+    ordered_delivery_count: u32,
+}
+
+/// A watch or a timer whose handler has not run.
+#[derive(Debug)]
+struct Watcher {
+    component: Actor,
+    promises: Vec<PromiseId>,
+    context: Value,
+    /// It watches one promise, which its component created and which was not resolved yet.
+    awaits_own_result: bool,
+}
+
+#[derive(Default)]
+pub struct Model {
+    pub components: BTreeMap<Actor, Component>,
+    pub checker: Checker,
+    pub coverage: Coverage,
+    module_hashes: Vec<ModuleHash>,
+    /// By holder, epoch and counter. No entry is ever removed.
+    identities: FxHashMap<(Actor, u64, u64), Identity>,
+    promises: Vec<Promise>,
+    messages: Vec<Message>,
+    /// By step ID.
+    message_indexes: FxHashMap<u32, MessageIndex>,
+    watchers: BTreeMap<u32, Watcher>,
+    timer_step_ids: FxHashMap<(Actor, LocalName), u32>,
+    /// By sender and target component.
+    streams: BTreeMap<(Actor, Actor), Stream>,
+    /// The latest delivered message that each sender sent to each promise.
+    last_pipelined_messages: FxHashMap<(Actor, PromiseId), MessageIndex>,
+}
+
+impl Model {
+    pub fn new(module_hashes: Vec<ModuleHash>) -> Self {
+        Self { module_hashes, ..Self::default() }
+    }
+
+    /// Records that `holder`, a component or a session, was given `name` for `identity`.
+    pub fn bind_name(&mut self, holder: Actor, name: LocalName, identity: Identity) {
+        let first = *self.identities.entry((holder, name.epoch, name.counter)).or_insert(identity);
+        assert_eq!(first, identity, "G2: name={name} of holder={holder} designates two things");
+        if let Identity::Proof(terminated) = identity {
+            let component = self.get_component_mut(terminated);
+            assert!(
+                component.is_termination_requested,
+                "G6: holder={holder} has a proof for the live component={terminated}"
+            );
+            component.is_termination_proven = true;
+            if let Some(holder) = self.components.get_mut(&holder) {
+                holder.received_proofs.insert(terminated);
+            }
+        }
+    }
+
+    pub fn get_identity(&self, holder: Actor, name: LocalName) -> Identity {
+        match self.identities.get(&(holder, name.epoch, name.counter)) {
+            Some(identity) => *identity,
+            None => panic!("G7: holder={holder} has name={name}, which it was never given"),
+        }
+    }
+
+    /// The promise that `name` designates, or the monitor of the object that it designates.
+    pub fn get_promise(&self, holder: Actor, name: LocalName) -> PromiseId {
+        match self.get_identity(holder, name) {
+            Identity::Promise(promise) => promise,
+            object => {
+                self.components[&object.get_component().expect("object has an owner")].monitor
+            }
+        }
+    }
+
+    /// The expected result of `CheckProof`.
+    pub fn is_proof_of(&self, holder: Actor, proof: LocalName, object: LocalName) -> bool {
+        self.get_identity(holder, proof).get_component()
+            == self.get_identity(holder, object).get_component()
+    }
+
+    pub fn get_component_mut(&mut self, component: Actor) -> &mut Component {
+        self.components.get_mut(&component).expect("the component's spawn has committed")
+    }
+}

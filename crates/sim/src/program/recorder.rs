@@ -1,0 +1,78 @@
+//! What the guests have seen and done, in deliveries that committed and in those that did not.
+
+use rustc_hash::{FxHashMap, FxHashSet};
+use vatwork_abi::{Event, LocalName, Syscall, SyscallResult, Value};
+use vatwork_checker::{Actor, Version};
+
+use super::Marker;
+
+/// One delivery that ran to its end.
+#[derive(Debug)]
+pub struct Execution {
+    pub id: u32,
+    pub component: Actor,
+    /// The execution of the component's first `start`. Unlike `component`, it differs between two
+    /// attempts at one spawn, which can be placed in different shards.
+    pub spawn_id: u32,
+    pub version: Version,
+    pub root: LocalName,
+    pub event: Event,
+    pub syscalls: Vec<(Syscall, SyscallResult)>,
+    pub names: Vec<LocalName>,
+    pub result: Value,
+}
+
+#[derive(Default)]
+pub struct Recorder {
+    /// Once set, no guest causes its own suspension.
+    pub are_faults_stopped: bool,
+    /// Uses of forged names, which are never part of a committed delivery.
+    pub forgeries: Vec<vatwork_checker::Event>,
+    /// In the order in which they ended. `None` once committed.
+    executions: Vec<Option<Execution>>,
+    committed_ids: FxHashSet<u32>,
+    /// By spawn ID, epoch and counter: the first execution that saw each name.
+    first_observers: FxHashMap<(u32, u64, u64), u32>,
+}
+
+impl Recorder {
+    pub(super) fn has_seen_name(&self, spawn_id: u32, name: LocalName) -> bool {
+        self.first_observers.contains_key(&(spawn_id, name.epoch, name.counter))
+    }
+
+    pub(super) fn observe_name(&mut self, spawn_id: u32, execution_id: u32, name: LocalName) {
+        self.first_observers.entry((spawn_id, name.epoch, name.counter)).or_insert(execution_id);
+    }
+
+    /// Returns the text that the guest must log as its last syscall.
+    pub(super) fn add_execution(&mut self, execution: Execution) -> String {
+        self.executions.push(Some(execution));
+        Marker::EXECUTION.format_id(self.executions.len() as u32 - 1)
+    }
+
+    pub fn count_uncommitted_executions(&self) -> usize {
+        self.executions.len() - self.committed_ids.len()
+    }
+
+    /// Returns the executions that the committed `write_set` holds, in order.
+    pub fn take_executions(&mut self, write_set: &[u8]) -> Vec<Execution> {
+        let mut indexes: Vec<_> = Marker::EXECUTION.find_ids(write_set).collect();
+        indexes.sort_unstable();
+        indexes.into_iter().map(|index| self.take_execution(index as usize)).collect()
+    }
+
+    fn take_execution(&mut self, index: usize) -> Execution {
+        let execution = self.executions[index].take().expect("an execution commits at most once");
+        self.committed_ids.insert(execution.id);
+        for name in &execution.names {
+            let first_id = self.first_observers[&(execution.spawn_id, name.epoch, name.counter)];
+            assert!(
+                self.committed_ids.contains(&first_id),
+                "G2: name={name} was issued to the uncommitted execution={first_id}, and again to \
+                 execution={}",
+                execution.id
+            );
+        }
+        execution
+    }
+}

@@ -1,0 +1,166 @@
+//! Derives the cluster, its limits and the mix of faults and operations from a seed.
+//!
+//! Each run omits about half of the faults and a quarter of the operations. A run that has all of
+//! them rarely repeats any one often enough to reach the states that only it leads to.
+
+use std::time::Duration;
+
+use rand::{Rng, distr::weighted::WeightedIndex};
+use vatwork_host::{ControlConfig, HostConfig};
+use vatwork_kernel::KernelConfig;
+use vatwork_replication::ReplicationConfig;
+use vatwork_types::NodeId;
+
+use crate::{
+    cluster::{Delay, Timing},
+    faults::{Fault, MAX_NODE_ID},
+    program::ProgramConfig,
+    workload::OPERATION_COUNT,
+};
+
+#[derive(Clone, Debug)]
+pub struct Scenario {
+    pub node_count: u32,
+    pub shard_count: u32,
+    pub replica_count: u32,
+    pub timing: Timing,
+    pub max_worker_count: u64,
+    pub compile_poll_count: u32,
+    pub pipeline_depth: usize,
+    pub kernel: KernelConfig,
+    pub replication: ReplicationConfig,
+    pub control: ControlConfig,
+
+    pub step_count: u32,
+    pub step_interval: Delay,
+    /// For each step.
+    pub fault_probability: f64,
+    pub fault_duration: Delay,
+    pub fault_weights: [u32; Fault::ALL.len()],
+    /// Whether faults begin before the groups have formed.
+    pub has_early_faults: bool,
+
+    pub session_count: usize,
+    pub max_component_count: usize,
+    pub operation_weights: [u32; OPERATION_COUNT],
+    /// A run either terminates components or redelivers dead letters. With both, the model could
+    /// not tell a terminated component's late message from its redelivery.
+    pub has_terminations: bool,
+    pub program: ProgramConfig,
+}
+
+/// Returns `None` if every weight is 0.
+pub fn choose_weighted<T: Copy>(items: &[T], weights: &[u32], random: &mut impl Rng) -> Option<T> {
+    Some(items[random.sample(WeightedIndex::new(weights).ok()?)])
+}
+
+fn choose_value<T: Copy, const N: usize>(random: &mut impl Rng, values: [T; N]) -> T {
+    values[random.random_range(0..N)]
+}
+
+fn choose_duration<const N: usize>(random: &mut impl Rng, values_ms: [u64; N]) -> Duration {
+    Duration::from_millis(choose_value(random, values_ms))
+}
+
+impl Scenario {
+    pub fn generate(random: &mut impl Rng) -> Self {
+        let replica_count = choose_value(random, [3, 3, 3, 5]);
+        Self {
+            node_count: replica_count + choose_value(random, [0, 0, 1, 2, 3]),
+            shard_count: random.random_range(1..=4),
+            replica_count,
+            timing: generate_timing(random),
+            max_worker_count: choose_value(random, [1, 1, 3]),
+            compile_poll_count: choose_value(random, [0, 3, 50]),
+            pipeline_depth: choose_value(random, [1, 2, 8]),
+            kernel: generate_kernel_config(random),
+            replication: generate_replication_config(random),
+            control: ControlConfig {
+                replacement_timeout: choose_duration(random, [100, 2000, 20_000]),
+                max_concurrent_moves: choose_value(random, [1, 8]),
+            },
+            step_count: random.random_range(40..160),
+            step_interval: Delay::new(
+                Duration::from_micros(200),
+                choose_duration(random, [30, 300, 1000, 2000]),
+            ),
+            fault_probability: choose_value(random, [0.03, 0.1, 0.3]),
+            fault_duration: Delay::new(
+                Duration::from_millis(20),
+                choose_duration(random, [300, 3000, 15_000]),
+            ),
+            fault_weights: std::array::from_fn(|_| choose_value(random, [0, 0, 1, 4])),
+            has_early_faults: random.random_bool(0.1),
+            session_count: random.random_range(1..=3),
+            max_component_count: random.random_range(2..=7),
+            operation_weights: std::array::from_fn(|_| choose_value(random, [0, 1, 2, 4])),
+            has_terminations: random.random_bool(0.7),
+            program: ProgramConfig {
+                action_weights: std::array::from_fn(|_| choose_value(random, [0, 1, 2, 4])),
+                failure_probability: choose_value(random, [0.02, 0.1, 0.25]),
+                max_padding_bytes: choose_value(random, [0, 0, 1000, 20_000]),
+            },
+        }
+    }
+
+    /// The number of workers can differ at each start of a node.
+    pub fn configure_host(&self, config: &mut HostConfig) {
+        config.worker_count = (1 + config.boot_id % self.max_worker_count) as usize;
+        config.pipeline_depth = self.pipeline_depth;
+        config.kernel = self.kernel.clone();
+        config.replication = self.replication.clone();
+        config.control = self.control.clone();
+        let peers = (1..=MAX_NODE_ID).map(NodeId).filter(|peer| *peer != config.node);
+        config.seeds = peers.map(|peer| (peer, format!("peer-{peer}"))).collect();
+    }
+}
+
+fn generate_timing(random: &mut impl Rng) -> Timing {
+    Timing {
+        link: Delay::from_micros(100, choose_value(random, [200, 2000, 30_000])),
+        log_sync: Delay::from_micros(100, choose_value(random, [200, 5000, 50_000])),
+        state_flush: Delay::from_micros(1000, choose_value(random, [2000, 500_000])),
+        turn: Delay::from_micros(0, choose_value(random, [0, 3000])),
+        worker_wakeup: Delay::from_micros(0, choose_value(random, [0, 20_000])),
+        max_clock_drift_percent: choose_value(random, [0, 30]),
+    }
+}
+
+fn generate_kernel_config(random: &mut impl Rng) -> KernelConfig {
+    let defaults = KernelConfig::default();
+    let sweep_rate = choose_value(random, [500, 100_000]);
+    KernelConfig {
+        max_slice_event_count: choose_value(random, [1, 4, usize::MAX, usize::MAX]),
+        max_yielded_execution_count: choose_value(random, [1, 8]),
+        table_cache_bytes: choose_value(random, [0, 4096, defaults.table_cache_bytes]),
+        max_unapplied_bytes: choose_value(random, [2048, 1 << 20, 1 << 20]),
+        lazy_commit_delay: choose_duration(random, [0, 50, 50]),
+        lazy_frame_delay: choose_duration(random, [5, 100, 100]),
+        max_component_queue_length: choose_value(random, [8, 1000, 1000]),
+        max_shard_queue_length: choose_value(random, [16, 1000, 1000]),
+        sender_queue_quota: choose_value(random, [2, 1000]),
+        throttle_delay: choose_duration(random, [1, 20]),
+        min_rejection_rate: 500,
+        max_rejection_rate: sweep_rate,
+        min_cleanup_rate: 500,
+        max_cleanup_rate: sweep_rate,
+        ..defaults
+    }
+}
+
+fn generate_replication_config(random: &mut impl Rng) -> ReplicationConfig {
+    let defaults = ReplicationConfig::default();
+    ReplicationConfig {
+        election_jitter: choose_duration(random, [40, 150]),
+        recovery_timeout: choose_duration(random, [500, 10_000]),
+        disk_stall_timeout: choose_duration(random, [200, 2000]),
+        max_message_bytes: choose_value(random, [512, 8192, defaults.max_message_bytes]),
+        max_uncommitted_bytes: choose_value(random, [2048, 1 << 20, 1 << 20]),
+        max_unsynced_bytes: choose_value(random, [4096, 1 << 20, 1 << 20]),
+        max_cache_bytes: choose_value(random, [0, defaults.max_cache_bytes]),
+        max_log_bytes: choose_value(random, [1024, 32_768, defaults.max_log_bytes]),
+        max_retained_bytes: choose_value(random, [4096, defaults.max_retained_bytes]),
+        snapshot_bytes_per_second: choose_value(random, [200_000, 32 << 20]),
+        ..defaults
+    }
+}

@@ -1,0 +1,288 @@
+//! The random operations of a session. One that lacks the names that it needs does nothing.
+
+use rand::{
+    Rng,
+    seq::{IndexedRandom, IteratorRandom},
+};
+use vatwork_abi::{LocalName, Value, services::*};
+use vatwork_checker::Actor;
+use vatwork_native_engine::to_value;
+use vatwork_types::{
+    inspect::Query,
+    request::Response,
+    session::{Capability, Command, CommandId, SessionOperation},
+};
+
+use super::{Expectation, Workload};
+use crate::{
+    model::Identity,
+    program::{STEP, Step, Task},
+    scenario::choose_weighted,
+};
+
+type Operation = fn(&mut Workload, Actor) -> Option<()>;
+
+pub const OPERATION_COUNT: usize = 16;
+const OPERATIONS: [Operation; OPERATION_COUNT] = [
+    Workload::send_step,
+    Workload::send_step,
+    Workload::send_step,
+    Workload::send_step,
+    Workload::send_keyed_call,
+    Workload::upgrade_component,
+    Workload::upgrade_component,
+    Workload::terminate_or_redeliver,
+    Workload::administer_component,
+    Workload::observe_name,
+    Workload::import_component,
+    Workload::inspect_component,
+    Workload::repeat_command,
+    Workload::release_names,
+    Workload::replace_session,
+    Workload::delegate_service_call,
+];
+
+impl Workload {
+    pub fn submit_random_operation(&mut self) -> Option<()> {
+        let random = &mut self.cluster.random;
+        let open_sessions = self.sessions.iter().filter(|(_, session)| session.id.is_some());
+        let (&session, state) = open_sessions.choose(random)?;
+        let operation = choose_weighted(&OPERATIONS, &self.scenario.operation_weights, random)?;
+        let lacks_names = state.names.len() < 2 * self.component_ids.len();
+        if self.count_live_components() < self.scenario.max_component_count
+            && self.cluster.random.random_bool(0.3)
+        {
+            self.spawn_component(session);
+        }
+        if lacks_names {
+            self.import_component(session);
+        }
+        operation(self, session)
+    }
+
+    pub fn count_live_components(&self) -> usize {
+        self.model
+            .components
+            .values()
+            .filter(|component| !component.is_termination_requested)
+            .count()
+    }
+
+    /// Mostly avoids terminated components, which only reject.
+    fn choose_names(
+        &mut self,
+        session: Actor,
+        count: usize,
+        predicate: fn(Identity) -> bool,
+    ) -> Vec<LocalName> {
+        let includes_terminated = self.cluster.random.random_bool(0.25);
+        let candidates = self.sessions[&session].names.iter().copied().filter(|name| {
+            let identity = self.model.get_identity(session, *name);
+            let owner = identity.get_component().map(|owner| &self.model.components[&owner]);
+            predicate(identity)
+                && (includes_terminated
+                    || owner.is_none_or(|owner| !owner.is_termination_requested))
+        });
+        candidates.choose_multiple(&mut self.cluster.random, count)
+    }
+
+    fn choose_name(
+        &mut self,
+        session: Actor,
+        predicate: fn(Identity) -> bool,
+    ) -> Option<LocalName> {
+        self.choose_names(session, 1, predicate).pop()
+    }
+
+    fn choose_root(&mut self, session: Actor) -> Option<LocalName> {
+        self.choose_name(session, |identity| matches!(identity, Identity::Root(_)))
+    }
+
+    fn choose_admin(&mut self, session: Actor) -> Option<LocalName> {
+        self.choose_name(session, |identity| matches!(identity, Identity::Admin(_)))
+    }
+
+    fn create_step(&mut self, task: Task) -> Step {
+        let (id, depth) = (self.allocate_id(), self.cluster.random.random_range(1..=2));
+        Step { task, ..self.modules.config.create_step(id, depth, &mut self.cluster.random) }
+    }
+
+    fn create_arguments(&mut self, session: Actor, task: Task) -> Value {
+        let slots =
+            self.choose_names(session, 3, |identity| !matches!(identity, Identity::Admin(_)));
+        self.create_step(task).to_arguments(slots)
+    }
+
+    fn create_start_arguments(&mut self, session: Actor) -> Value {
+        let task = if self.cluster.random.random_bool(0.3) { Task::Slow } else { Task::Random };
+        self.create_arguments(session, task)
+    }
+
+    fn spawn_component(&mut self, session: Actor) -> Option<()> {
+        let spawner = self.get_session(session).spawner?;
+        let last_shard = self.cluster.get_map().shards.last_key_value()?.0.0;
+        let start = self.create_start_arguments(session);
+        let arguments = self.modules.create_spawn(start, last_shard, &mut self.cluster.random);
+        self.submit_call(session, spawner, SPAWN, arguments);
+        Some(())
+    }
+
+    fn send_step(&mut self, session: Actor) -> Option<()> {
+        let target = self.choose_name(session, |identity| {
+            matches!(identity, Identity::Root(_) | Identity::Object(..) | Identity::Promise(_))
+        })?;
+        let task = match self.cluster.random.random_range(0..30) {
+            0 => Task::Flood,
+            1 => Task::Retry { remaining_count: 5 },
+            2 => Task::Slow,
+            3 | 4 => Task::Subscribe,
+            _ => Task::Random,
+        };
+        let arguments = self.create_arguments(session, task);
+        match self.cluster.random.random_bool(0.7) {
+            true => self.submit_call(session, target, STEP, arguments),
+            false => self.submit_next_command(
+                session,
+                Command::Send { target, method: STEP.into(), arguments },
+            ),
+        }
+        Some(())
+    }
+
+    /// It is not ordered with any `Release`, so it uses only a root, which is never released.
+    fn send_keyed_call(&mut self, session: Actor) -> Option<()> {
+        let (target, step) = (self.choose_root(session)?, self.create_step(Task::Random));
+        let arguments = step.to_arguments(Vec::new());
+        let command =
+            Command::Call { target, method: STEP.into(), arguments, names_promise: false };
+        self.submit_command(session, CommandId::Key(step.id.to_string()), command);
+        Some(())
+    }
+
+    /// Gives a component the capability with which to spawn or upgrade another, or itself.
+    fn delegate_service_call(&mut self, session: Actor) -> Option<()> {
+        let (task, service) =
+            match self.count_live_components() <= self.scenario.max_component_count {
+                true => (Task::Spawn, self.get_session(session).spawner?),
+                false => (Task::Upgrade, self.choose_admin(session)?),
+            };
+        let (target, mut arguments) =
+            (self.choose_root(session)?, self.create_arguments(session, task));
+        arguments.slots.insert(0, service);
+        self.submit_call(session, target, STEP, arguments);
+        Some(())
+    }
+
+    fn upgrade_component(&mut self, session: Actor) -> Option<()> {
+        let (admin, start) = (self.choose_admin(session)?, self.create_start_arguments(session));
+        let arguments = self.modules.create_upgrade(start, &mut self.cluster.random);
+        self.submit_call(session, admin, UPGRADE, arguments);
+        Some(())
+    }
+
+    fn terminate_or_redeliver(&mut self, session: Actor) -> Option<()> {
+        let (target, method, arguments) = if !self.scenario.has_terminations {
+            let sequence = self.cluster.random.random_range(1..6);
+            (
+                self.choose_admin(session)?,
+                REDELIVER_DEAD_LETTER,
+                to_value(DeadLetterArguments { sequence }),
+            )
+        } else if self.cluster.random.random() {
+            (self.choose_root(session)?, STEP, self.create_arguments(session, Task::Exit))
+        } else {
+            (
+                self.choose_admin(session)?,
+                TERMINATE,
+                to_value(TerminateArguments { reason: "intentional".into() }),
+            )
+        };
+        self.submit_call(session, target, method, arguments);
+        Some(())
+    }
+
+    fn administer_component(&mut self, session: Actor) -> Option<()> {
+        let admin = self.choose_admin(session)?;
+        let method = [SUSPEND, RESUME, RESUME, RESUME, MIGRATE].choose(&mut self.cluster.random)?;
+        self.submit_call(session, admin, method, Value::null());
+        Some(())
+    }
+
+    fn observe_name(&mut self, session: Actor) -> Option<()> {
+        let name =
+            self.choose_name(session, |identity| !matches!(identity, Identity::Component(_)))?;
+        let command = match self.model.get_identity(session, name) {
+            Identity::Promise(_) => Command::Watch { promise: name },
+            Identity::Proof(_) => {
+                Command::CheckProof { proof: name, object: self.choose_root(session)? }
+            }
+            _ => Command::Monitor { object: name },
+        };
+        self.submit_next_command(session, command);
+        Some(())
+    }
+
+    fn import_component(&mut self, session: Actor) -> Option<()> {
+        let (&component, &id) = self.component_ids.iter().choose(&mut self.cluster.random)?;
+        self.import_capability(session, Capability::Root(id), Identity::Root(component));
+        self.import_capability(session, Capability::Admin(id), Identity::Admin(component));
+        Some(())
+    }
+
+    fn inspect_component(&mut self, _session: Actor) -> Option<()> {
+        let (&actor, &component) = self.component_ids.iter().choose(&mut self.cluster.random)?;
+        let incarnation = self.model.components[&actor].incarnation;
+        let (query, expectation) = match self.cluster.random.random_range(0..6) {
+            0 => (Query::DecidedPromises { component, after: None, limit: 8 }, Expectation::Any),
+            1 => (Query::Watchers { component, after: None, limit: 8 }, Expectation::Any),
+            2 => (
+                Query::TransientHolders { owner: component, incarnation, cursor: None },
+                Expectation::Any,
+            ),
+            _ => (Query::Component { component }, Expectation::Component(actor, incarnation)),
+        };
+        self.submit_query(component.shard, query, expectation);
+        Some(())
+    }
+
+    fn repeat_command(&mut self, session: Actor) -> Option<()> {
+        let (operation, response) =
+            self.sessions[&session].results.choose(&mut self.cluster.random)?.clone();
+        self.submit_operation(session, operation, Expectation::Repeated(response));
+        Some(())
+    }
+
+    fn release_names(&mut self, actor: Actor) -> Option<()> {
+        let names = self.choose_names(actor, 8, |identity| {
+            !matches!(identity, Identity::Root(_) | Identity::Admin(_))
+        });
+        let session = self.get_session(actor);
+        session.names.retain(|name| !names.contains(name));
+        session.released_names.extend(&names);
+        let ranges = session.results.drain(..).filter_map(|(operation, _)| match operation {
+            SessionOperation::Submit { id: CommandId::Sequence(sequence), .. } => {
+                Some(sequence..sequence + 1)
+            }
+            _ => None,
+        });
+        let discard = SessionOperation::DiscardResults(ranges.collect());
+        self.submit_operation(actor, discard, Expectation::Equal(Response::Done));
+        self.submit_next_command(actor, Command::Release { names });
+        Some(())
+    }
+
+    /// Closes a session whose commands are all saved, which must then still be delivered.
+    fn replace_session(&mut self, session: Actor) -> Option<()> {
+        let mut requests =
+            self.pending_requests.values().filter(|request| request.session == Some(session));
+        if self.cluster.random.random_bool(0.5) || !requests.all(|request| request.is_accepted) {
+            return None;
+        }
+        tracing::info!(session, "closing a session");
+        self.cancel_requests(|owner| owner == Some(session));
+        self.submit_operation(session, SessionOperation::Close, Expectation::Any);
+        self.get_session(session).id = None;
+        self.open_session();
+        Some(())
+    }
+}
