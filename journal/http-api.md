@@ -41,8 +41,15 @@ with 6,000. A profile of the nodes' I/O threads with 60 components was flat: 43%
 handshakes were visible because the generator opens connections as latency grows. With 6,000 components, RocksDB
 insertion was the largest item, and node memory was 163-176 MB against 122-127 MB for `grpc`.
 
-Not yet separated: the cost of opening 18,000 sessions, the extra hop when the node is not the leader, and the limit of
-serving all of a node's HTTP connections on one thread.
+With `http-keyed` at 300 calls/s under kills, pauses and partitions, the checker passed on each of the 6 runs whose
+verdict was read, but several runs had latencies of 9 to 14 s. The first guess, slow resending after the fault, was
+wrong: in four sampled runs the generator already held 400 to 650 descriptors three seconds before the fault, and used
+about half a core on the overloaded machine while it kept opening more connections. Opening its connections beforehand
+has not been tried.
+
+Not yet separated: the cost of opening 18,000 sessions; the extra hop when the node is not the leader; the limit of
+serving all of a node's HTTP connections on one thread; and the monitors. A forwarding node resets its clients' route
+every 3 s, so the gateway fetches the monitor of each cached remote component that often.
 
 ## Exact integers
 
