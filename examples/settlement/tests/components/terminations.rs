@@ -150,3 +150,20 @@ fn termination_reaches_many_subscribers_and_releases_many_legs() {
     assert_eq!(cluster.inspect(exchange.hub).tables.decided_promise_count, 0);
     assert_eq!(cluster.inspect(exchange.buyer).tables.watcher_count, 0);
 }
+
+#[test]
+fn lock_that_arrives_after_the_proof_is_refused() {
+    let (mut cluster, exchange) = create_exchange();
+    let admin = cluster.get_admin(exchange.registry);
+    cluster.call(admin.suspend()).unwrap();
+    cluster.send(exchange.contract.settle_trade(create_trade(10, 7)));
+    cluster.run_until_idle();
+    cluster.terminate(exchange.contract);
+    let proof =
+        Observation::Settled { topic: Topic::Exit, index: 0, outcome: OutcomeKind::Fulfilled };
+    assert!(take_observations(&mut cluster, exchange.buyer).contains(&proof));
+
+    // The locks were sent to the look-ups' promises, and outlive their sender.
+    cluster.call(admin.resume()).unwrap();
+    assert_eq!(exchange.read_final_funds(&mut cluster), INITIAL_FUNDS);
+}
