@@ -100,6 +100,7 @@ impl Simulation {
                 operator_time = cluster.time + OPERATOR_DELAY;
                 is_repairable = !simulation.has_lost_majority();
                 simulation.vouch_for_disks();
+                simulation.cancel_excessive_draining();
             }
             is_repairable.then(|| "the cluster is not healthy".into())
         });
@@ -126,6 +127,18 @@ impl Simulation {
                 node,
                 boot_id: status.boot_id,
             });
+        }
+    }
+
+    /// A destroyed node cannot be replaced if every other candidate is draining.
+    fn cancel_excessive_draining(&mut self) {
+        let map = self.workload.cluster.get_map();
+        let eligible_count = map.nodes.len() - map.draining_nodes.union(&map.down_nodes).count();
+        if let Some(&node) = map.draining_nodes.difference(&map.down_nodes).next()
+            && eligible_count < map.replica_count as usize
+        {
+            self.workload
+                .submit_control_request(ControlRequest::SetDraining { node, is_draining: false });
         }
     }
 

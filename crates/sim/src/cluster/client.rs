@@ -129,6 +129,7 @@ impl Cluster {
     #[track_caller]
     pub fn wait_for_response(&mut self, request_id: u64) -> (Response, Duration) {
         self.poll_condition(Duration::from_millis(1), |cluster| cluster.has_response(request_id));
+        self.client.acceptances.remove(&request_id);
         self.client.responses.remove(&request_id).expect("the response has arrived")
     }
 

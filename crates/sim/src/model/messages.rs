@@ -151,7 +151,9 @@ impl Model {
         };
         let owner = match (object, &message.kind) {
             (Identity::Root(owner) | Identity::Object(owner, _), _) => &self.components[&owner],
-            (_, MessageKind::Step | MessageKind::MissingMethod) => return vec!["no_such_method"],
+            (_, MessageKind::Step | MessageKind::MissingMethod) => {
+                return vec!["no_such_method", "failed"];
+            }
             _ => return vec!["failed"],
         };
         let step = message.get_step().expect("a message to an object has a step");

@@ -8,7 +8,6 @@ use vatwork_abi::{
     Durability, Failure, LocalName,
     NameKind::{self, Collection, Component, Object, Promise, Proof, Resolver, Timer},
     Record, ReplyMode, Resolution, Syscall, SyscallResult, Value,
-    services::{SPAWN, UPGRADE},
 };
 use vatwork_native_engine::GuestResult;
 
@@ -37,7 +36,7 @@ const ACTIONS: [Action; ProgramConfig::ACTION_COUNT] = [
 const FIRST_PROPAGATING_INDEX: usize = 6;
 
 const COPYABLE_KINDS: &[NameKind] = &[Object, Promise, Component, Proof];
-const SENDABLE_KINDS: &[NameKind] = &[Object, Promise, Component, Proof, Resolver];
+pub const SENDABLE_KINDS: &[NameKind] = &[Object, Promise, Component, Proof, Resolver];
 
 impl Program<'_, '_> {
     pub fn run_random_action(&mut self) -> GuestResult<()> {
@@ -46,32 +45,16 @@ impl Program<'_, '_> {
         choose_weighted(&ACTIONS, weights, &mut self.random).map_or(Ok(()), |action| action(self))
     }
 
-    pub fn run_task(&mut self, task: Task, slots: &[LocalName]) -> GuestResult<()> {
-        match task {
-            Task::Random | Task::Idle | Task::Retry { remaining_count: 0 } => Ok(()),
-            Task::Subscribe => self.store_resolver(),
-            Task::Slow => {
-                (0..self.random.random_range(5..40)).try_for_each(|_| self.guest.yield_thread())
-            }
-            Task::Flood => self.send_flood(),
-            Task::Retry { remaining_count } => self.retry_call(remaining_count - 1),
-            Task::Spawn | Task::Upgrade => self.call_service(task, slots[0]),
-            Task::Exit => {
-                self.run_syscall(Syscall::Exit { reason: "intentional".into() }).map(drop)
-            }
-        }
-    }
-
-    fn choose_name(&mut self, kinds: &[NameKind]) -> Option<LocalName> {
+    pub fn choose_name(&mut self, kinds: &[NameKind]) -> Option<LocalName> {
         self.choose_names(kinds, 1).pop()
     }
 
-    fn choose_names(&mut self, kinds: &[NameKind], count: usize) -> Vec<LocalName> {
+    pub fn choose_names(&mut self, kinds: &[NameKind], count: usize) -> Vec<LocalName> {
         let candidates = self.names.iter().copied().filter(|name| kinds.contains(&name.kind));
         candidates.choose_multiple(&mut self.random, count)
     }
 
-    fn choose_target(&mut self) -> LocalName {
+    pub fn choose_target(&mut self) -> LocalName {
         self.choose_name(&[Object, Promise]).expect("the root is an object")
     }
 
@@ -82,7 +65,7 @@ impl Program<'_, '_> {
         Value { body: self.create_body(), slots: self.choose_names(COPYABLE_KINDS, 2) }
     }
 
-    fn create_body(&mut self) -> Vec<u8> {
+    pub fn create_body(&mut self) -> Vec<u8> {
         self.random.random::<[u8; 4]>().into()
     }
 
@@ -95,37 +78,47 @@ impl Program<'_, '_> {
         self.create_record(value)
     }
 
-    fn create_context(&mut self, task: Task) -> Record {
+    fn create_context(&mut self, task: Task, task_slots: &[LocalName]) -> Record {
         let mut step = Step { task, ..self.create_step() };
         if step.failure_mode == FailureMode::Always {
             step.failure_mode = FailureMode::Random;
         }
-        let slots = self.choose_stored_names();
+        let slots = [task_slots, &self.choose_stored_names()].concat();
         self.create_record(step.to_context(slots))
     }
 
     /// Performs `syscall`, and watches the promise that it returns, if any.
-    fn watch_result(&mut self, syscall: Syscall, task: Task) -> GuestResult<()> {
+    pub fn watch_result(
+        &mut self,
+        syscall: Syscall,
+        task: Task,
+        task_slots: &[LocalName],
+    ) -> GuestResult<()> {
         match *self.run_syscall(syscall)? {
-            SyscallResult::Name(promise) => self.watch_promises(vec![promise], task),
+            SyscallResult::Name(promise) => self.watch_promises(vec![promise], task, task_slots),
             _ => Ok(()),
         }
     }
 
-    fn watch_promises(&mut self, promises: Vec<LocalName>, task: Task) -> GuestResult<()> {
-        let context = self.create_context(task);
+    fn watch_promises(
+        &mut self,
+        promises: Vec<LocalName>,
+        task: Task,
+        task_slots: &[LocalName],
+    ) -> GuestResult<()> {
+        let context = self.create_context(task, task_slots);
         self.run_syscall(Syscall::Watch { promises, handler: STEP.into(), context }).map(drop)
     }
 
     fn watch_random_promises(&mut self) -> GuestResult<()> {
         let count = if self.random.random_bool(0.7) { 1 } else { 3 };
         let promises = self.choose_names(&[Promise], count);
-        self.watch_promises(promises, Task::Random)
+        self.watch_promises(promises, Task::Random, &[])
     }
 
     fn monitor_object(&mut self) -> GuestResult<()> {
         let object = self.choose_name(&[Object]).expect("the root is an object");
-        self.watch_result(Syscall::Monitor { object }, Task::Random)
+        self.watch_result(Syscall::Monitor { object }, Task::Random, &[])
     }
 
     fn check_proof(&mut self) -> GuestResult<()> {
@@ -140,7 +133,7 @@ impl Program<'_, '_> {
             None => Syscall::SetTimer {
                 delay_us: 1 << self.random.random_range(0..21),
                 handler: STEP.into(),
-                context: self.create_context(Task::Random),
+                context: self.create_context(Task::Random, &[]),
             },
         };
         self.run_syscall(syscall).map(drop)
@@ -160,51 +153,7 @@ impl Program<'_, '_> {
         }
         let method = if self.random.random_bool(0.01) { MISSING_METHOD } else { STEP }.into();
         let (target, arguments) = (self.choose_target(), step.to_arguments(slots));
-        self.watch_result(Syscall::Send { target, method, arguments, reply }, Task::Random)
-    }
-
-    fn send_flood(&mut self) -> GuestResult<()> {
-        let target = self.choose_target();
-        let (task, reply) = match self.random.random() {
-            true => (Task::Subscribe, ReplyMode::Promise),
-            false => (Task::Idle, ReplyMode::OneWay),
-        };
-        (0..self.random.random_range(5..40)).try_for_each(|_| {
-            let arguments = Step { task, ..self.create_step() }.to_arguments(Vec::new());
-            self.watch_result(
-                Syscall::Send { target, method: STEP.into(), arguments, reply },
-                Task::Idle,
-            )
-        })
-    }
-
-    fn retry_call(&mut self, remaining_count: u8) -> GuestResult<()> {
-        let step = Step { failure_mode: FailureMode::Always, ..self.create_step() };
-        let (target, arguments) = (self.choose_target(), step.to_arguments(Vec::new()));
-        let call =
-            Syscall::Send { target, method: STEP.into(), arguments, reply: ReplyMode::Promise };
-        self.watch_result(call, Task::Retry { remaining_count })
-    }
-
-    fn call_service(&mut self, task: Task, target: LocalName) -> GuestResult<()> {
-        let start = self.create_step().to_arguments(self.choose_names(SENDABLE_KINDS, 3));
-        let (method, arguments) = match task {
-            Task::Spawn => (SPAWN, self.modules.create_spawn(start, 3, &mut self.random)),
-            _ => (UPGRADE, self.modules.create_upgrade(start, &mut self.random)),
-        };
-        let call =
-            Syscall::Send { target, method: method.into(), arguments, reply: ReplyMode::Promise };
-        self.watch_result(call, Task::Random)
-    }
-
-    fn store_resolver(&mut self) -> GuestResult<()> {
-        let SyscallResult::Name(resolver) = *self.run_syscall(Syscall::TakeResolver)? else {
-            panic!("TakeResolver returned no name");
-        };
-        let collection = self.names[self.random.random_range(0..2)];
-        let (key, record) =
-            (self.create_body().into(), self.create_record(Value::from_slot(resolver)));
-        self.run_syscall(Syscall::PutEntry { collection, key, record }).map(drop)
+        self.watch_result(Syscall::Send { target, method, arguments, reply }, Task::Random, &[])
     }
 
     fn obtain_resolver(&mut self) -> GuestResult<()> {

@@ -6,6 +6,7 @@ mod marker;
 mod modules;
 mod recorder;
 mod step;
+mod tasks;
 
 pub use marker::Marker;
 pub use modules::{MISSING_METHOD, Modules, STEP, TRANSIENT_KIND};

@@ -67,6 +67,13 @@ pub enum Task {
     Spawn,
     /// The first slot is an `Admin`.
     Upgrade,
+    /// Sends a message to a new promise, has a peer `Monitor` this component, and then exits.
+    AnnounceExit,
+    /// Monitors the first slot, and on its termination performs `Resolve` with the second.
+    Monitor,
+    /// Resolves the first slot to the root object.
+    Resolve,
+    /// May send many messages to the first slot before it exits.
     Exit,
 }
 

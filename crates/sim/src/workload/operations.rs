@@ -4,7 +4,7 @@ use rand::{
     Rng,
     seq::{IndexedRandom, IteratorRandom},
 };
-use vatwork_abi::{LocalName, Value, services::*};
+use vatwork_abi::{LocalName, NameKind, Value, services::*};
 use vatwork_checker::Actor;
 use vatwork_native_engine::to_value;
 use vatwork_types::{
@@ -131,6 +131,12 @@ impl Workload {
         let target = self.choose_name(session, |identity| {
             matches!(identity, Identity::Root(_) | Identity::Object(..) | Identity::Promise(_))
         })?;
+        // A full queue on a promise that never settles would refuse the session for ever.
+        if target.kind == NameKind::Promise
+            && self.scenario.kernel.max_component_queue_length < 1000
+        {
+            return None;
+        }
         let task = match self.cluster.random.random_range(0..30) {
             0 => Task::Flood,
             1 => Task::Retry { remaining_count: 5 },
@@ -189,7 +195,8 @@ impl Workload {
                 to_value(DeadLetterArguments { sequence }),
             )
         } else if self.cluster.random.random() {
-            (self.choose_root(session)?, STEP, self.create_arguments(session, Task::Exit))
+            let task = if self.cluster.random.random() { Task::Exit } else { Task::AnnounceExit };
+            (self.choose_root(session)?, STEP, self.create_arguments(session, task))
         } else {
             (
                 self.choose_admin(session)?,
