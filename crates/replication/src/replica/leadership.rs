@@ -3,7 +3,7 @@
 //! Appends carry the commit index, so under load nothing else is sent. One timer runs while a live
 //! follower lacks an entry or the commit index, and probes those that made no progress.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use raft::{Progress, ProgressState};
@@ -45,6 +45,8 @@ pub(super) struct Leadership {
 #[derive(Default)]
 pub(super) struct Follower {
     pub fault: Option<Fault>,
+    /// Appends to a learner that wait for their commit, each with its last index.
+    pub deferred_appends: VecDeque<(u64, RaftMessage)>,
     pub snapshot: Option<OutgoingSnapshot>,
     /// The index of the latest snapshot that was opened for this follower.
     pub snapshot_index: u64,

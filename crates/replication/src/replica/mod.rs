@@ -7,6 +7,7 @@ mod apply;
 mod election;
 mod handover;
 mod leadership;
+mod non_voters;
 mod open;
 mod persistence;
 mod reconfiguration;

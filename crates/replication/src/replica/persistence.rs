@@ -150,27 +150,20 @@ impl Replica {
         }
     }
 
-    /// Sends each message that raft-rs has produced once the writes before it are durable.
-    ///
-    /// A leader sends to voters during its own sync. Non-voters wait for it: they cannot campaign,
-    /// so after a restart of the whole group nobody could catch up with entries that only they held.
+    /// Sends each message that raft-rs has produced once the writes that it depends on are durable.
+    /// A leader's messages depend only on its term, so it sends entries during its own sync.
     pub(super) fn send_raft_messages(&mut self, environment: &mut Environment) {
         let Persistence { vote_batch, last_batch: batch, .. } = self.persistence;
         let mut raft_messages = std::mem::take(&mut self.raft.msgs);
         for raft_message in raft_messages.drain(..) {
-            let Some(mut message) = RaftMessage::from_raft(&raft_message, environment.boot_id)
+            let receiver = Address::from_raft_id(raft_message.to);
+            let message = RaftMessage::from_raft(&raft_message, environment.boot_id);
+            let Some(message) = message.and_then(|message| self.filter_message(receiver, message))
             else {
                 continue;
             };
-            let receiver = Address::from_raft_id(raft_message.to);
-            if self.is_demoted(receiver) {
-                if let RaftBody::Append { .. } = message.body {
-                    continue;
-                }
-                message.commit_index = 0;
-            }
-            let can_precede_sync = self.membership.is_voter(receiver)
-                && matches!(message.body, RaftBody::Append { .. } | RaftBody::TimeoutNow);
+            let can_precede_sync =
+                matches!(message.body, RaftBody::Append { .. } | RaftBody::TimeoutNow);
             if environment.log.is_durable(if can_precede_sync { vote_batch } else { batch }) {
                 self.send_message(environment, receiver, Body::Raft(message));
             } else if self.persistence.withheld_messages.len() < MAX_WITHHELD_MESSAGES {
@@ -179,6 +172,9 @@ impl Replica {
             }
         }
         self.raft.msgs = raft_messages;
+        if environment.log.is_durable(vote_batch) {
+            self.release_learner_appends(environment);
+        }
     }
 
     /// Evicts entries from the cache, and determines how much of the log could be truncated.

@@ -38,12 +38,6 @@ impl Replica {
             .unwrap_or(&self.membership)
     }
 
-    /// Whether the demotion of `member` is committed. That is kept from it until it is removed: its
-    /// log can become the only electable one, so it must remain able to campaign.
-    pub(super) fn is_demoted(&self, member: Address) -> bool {
-        self.find_newest_membership(self.raft.raft_log.committed).is_demoted(member)
-    }
-
     /// Every other member is unavailable unless this replica leads.
     pub(super) fn get_health(&self, environment: &Environment, member: Address) -> Health {
         if member == self.address {

@@ -121,25 +121,11 @@ impl Replica {
     }
 
     fn create_log_report(&self) -> LogReport {
-        let (commit_index, commit_term) = self.raft.raft_log.commit_info();
-        let committed = self.find_newest_membership(commit_index);
-        let newest = self.find_newest_membership(u64::MAX);
-        // A learner whose promotion is pending cannot lead, so a peer that waited for its
-        // uncommitted entries could wait for ever. They are redundant if the promotion makes the
-        // voter count even, because every new majority then contains an old one.
-        let is_tail_redundant = !committed.is_voter(self.address)
-            && newest.is_voter(self.address)
-            && newest.iter_voters().count().is_multiple_of(2);
-        let commit_position = Position { term: commit_term, index: commit_index };
         LogReport {
             term: self.raft.term,
-            last_position: if is_tail_redundant {
-                commit_position
-            } else {
-                self.get_last_position()
-            },
-            committed_membership: committed.clone(),
-            newest_membership: newest.clone(),
+            last_position: self.get_last_position(),
+            committed_membership: self.find_newest_membership(self.raft.raft_log.committed).clone(),
+            newest_membership: self.find_newest_membership(u64::MAX).clone(),
         }
     }
 

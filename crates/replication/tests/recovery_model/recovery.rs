@@ -65,14 +65,6 @@ impl RecoveryModel {
         }
     }
 
-    fn get_reported_position(&self, index: usize, replica: &Replica) -> Position {
-        let newest_voters = self.get_membership(replica, usize::MAX).1.voters;
-        let is_redundant = !self.get_voters(replica).contains(index)
-            && newest_voters.contains(index)
-            && newest_voters.len().is_multiple_of(2);
-        replica.get_position(if is_redundant { replica.commit_index } else { replica.log.len() })
-    }
-
     fn get_required_responders(&self, query: &Query) -> ReplicaSet {
         let (newest, committed) = (query.newest_membership.1, query.committed_membership.1);
         let voters = newest.voters.union(committed.voters);
@@ -94,7 +86,7 @@ impl RecoveryModel {
         query.highest_term = query.highest_term.max(answer.term);
         let element = if self.max_membership_changes == 0 { 0 } else { responder };
         let last_position = &mut query.last_positions[element];
-        *last_position = self.get_reported_position(responder, answer).max(*last_position);
+        *last_position = answer.get_last_position().max(*last_position);
         if self.rule != Rule::QueryStoredMembership {
             let reported_membership = self.get_membership(answer, usize::MAX);
             query.newest_membership = query.newest_membership.max(reported_membership);
