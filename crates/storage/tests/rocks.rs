@@ -216,6 +216,22 @@ fn find_file(directory: &Path, pattern: &str) -> PathBuf {
 }
 
 #[test]
+fn batch_is_in_the_log_file_before_it_is_reported_durable() {
+    let directory = tempdir().unwrap();
+    let log = RocksLog::open(directory.path(), OpenMode::Create).unwrap();
+    let log_file = find_file(directory.path(), ".log");
+    let (sender, file_sizes) = mpsc::channel();
+    // The writer thread cannot write while it runs this callback.
+    let handle =
+        log.create_handle(move || sender.send(log_file.metadata().unwrap().len()).unwrap());
+    handle.submit_batch(vec![LogRecord::SetMetadata {
+        key: "map".to_owned(),
+        value: vec![7; 5000].into(),
+    }]);
+    assert!(file_sizes.recv_timeout(TIMEOUT).unwrap() > 5000);
+}
+
+#[test]
 fn torn_last_record_loses_only_that_record() {
     let (directory, log_file) = create_filled_log();
     let contents = fs::read(&log_file).unwrap();
