@@ -7,7 +7,7 @@ use std::{
     path::{Path, PathBuf},
     process::{Command, Output},
     sync::Arc,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use rustls::{
@@ -21,6 +21,8 @@ use vatwork_node::{Address, Handshake, create_crypto_provider};
 use vatwork_types::NodeId;
 
 const BINARY: &str = env!("CARGO_BIN_EXE_vatwork");
+
+const TIMEOUT: Duration = Duration::from_secs(60);
 
 /// A working directory with a cluster in `data`, which is stopped on drop.
 struct Workspace(TempDir);
@@ -37,6 +39,16 @@ impl Workspace {
     fn start_cluster(&self, node_count: u32) -> (LocalCluster, ClusterDirectory) {
         let options = ClusterOptions::new(BINARY, self.get_data_directory(), node_count);
         (LocalCluster::start(options).unwrap(), ClusterDirectory::new(self.get_data_directory()))
+    }
+
+    /// Three nodes started by `cluster up`, and a counter whose total is 2.
+    fn start_counter_cluster(&self) -> LocalCluster {
+        let module = Path::new(BINARY).with_file_name("../components/counter_v1.wasm");
+        fs::copy(module, self.0.path().join("counter.wasm")).unwrap();
+        self.expect_success("cluster up --nodes 3 --data-dir data");
+        self.expect_success("deploy counter counter.wasm");
+        assert_eq!(self.expect_success(r#"call counter increment {"amount":2}"#), "2");
+        LocalCluster::open(BINARY.as_ref(), &self.get_data_directory()).unwrap()
     }
 
     fn run_command(&self, arguments: &str) -> Output {
@@ -67,13 +79,7 @@ impl Drop for Workspace {
 #[test]
 fn cluster_up_restarts_only_stopped_nodes_and_keeps_their_data() {
     let workspace = Workspace::new();
-    let module = Path::new(BINARY).with_file_name("../components/counter_v1.wasm");
-    fs::copy(module, workspace.0.path().join("counter.wasm")).unwrap();
-    workspace.expect_success("cluster up --nodes 3 --data-dir data");
-    workspace.expect_success("deploy counter counter.wasm");
-    assert_eq!(workspace.expect_success(r#"call counter increment {"amount":2}"#), "2");
-
-    let cluster = LocalCluster::open(BINARY.as_ref(), &workspace.get_data_directory()).unwrap();
+    let cluster = workspace.start_counter_cluster();
     let read_pid =
         |node| fs::read_to_string(cluster.get_node_directory(NodeId(node)).join("pid")).unwrap();
     let original_pids = [1, 2].map(read_pid);
@@ -87,6 +93,44 @@ fn cluster_up_restarts_only_stopped_nodes_and_keeps_their_data() {
     workspace.expect_success("cluster up --nodes 4 --data-dir data");
     assert_eq!(workspace.expect_success("call counter get"), "2");
     assert!(cluster.get_pid(NodeId(4)).is_some());
+}
+
+fn wait_for_exit(cluster: &LocalCluster, node: NodeId) {
+    let start_time = Instant::now();
+    while cluster.get_pid(node).is_some() {
+        assert!(start_time.elapsed() < TIMEOUT, "node={node} is still running");
+        std::thread::sleep(Duration::from_millis(20));
+    }
+}
+
+#[test]
+fn removed_node_exits_and_does_not_block_cluster_up() {
+    let workspace = Workspace::new();
+    let (cluster, _) = workspace.start_cluster(4);
+    workspace.expect_success("cluster drain 1");
+    workspace.expect_success("cluster remove 1");
+    wait_for_exit(&cluster, NodeId(1));
+    let report = workspace.expect_success("cluster up --data-dir data");
+    assert!(report.contains("3-node cluster is ready"), "{report}");
+}
+
+#[test]
+fn corrupt_block_stops_its_node_which_then_rejoins_as_empty() {
+    let workspace = Workspace::new();
+    let cluster = workspace.start_counter_cluster();
+    cluster.stop().unwrap();
+    let entries = fs::read_dir(cluster.get_store_directory(NodeId(1)).join("state")).unwrap();
+    let paths = entries.map(|entry| entry.unwrap().path());
+    let table_file = paths.filter(|path| path.extension() == Some("sst".as_ref())).max().unwrap();
+    let mut contents = fs::read(&table_file).unwrap();
+    // The database still opens. Its first block holds the control group's applied index.
+    contents[..16].fill(0xAB);
+    fs::write(table_file, contents).unwrap();
+
+    workspace.expect_error("cluster up --data-dir data", "exit status: 74");
+    workspace.expect_success("cluster up --data-dir data");
+    assert!(cluster.get_node_directory(NodeId(1)).join("store.damaged-1").exists());
+    assert_eq!(workspace.expect_success("call counter get"), "2");
 }
 
 #[test]
@@ -125,7 +169,7 @@ fn nodes_from_cluster_init_find_each_other_by_host_name() {
 
 fn connect_socket(address: &Address) -> TcpStream {
     let socket = TcpStream::connect(address.as_str()).unwrap();
-    socket.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
+    socket.set_read_timeout(Some(TIMEOUT)).unwrap();
     socket
 }
 

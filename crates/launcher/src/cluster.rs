@@ -75,15 +75,26 @@ impl LocalCluster {
     ///
     /// On failure, the nodes that were already running continue.
     pub fn start(options: ClusterOptions) -> Result<Self> {
-        let node_count = options.node_count;
-        ensure!(node_count <= MAX_NODE_COUNT, "node_count={node_count} exceeds {MAX_NODE_COUNT}");
-        raise_file_limit();
-        let mut cluster = Self::new(options)?;
-        cluster.provision_nodes()?;
-        cluster.start_nodes(&cluster.get_node_ids())?;
-        cluster.wait_until_ready()?;
+        let mut cluster = Self::create(options)?;
+        cluster.start_all_nodes()?;
         cluster.kills_on_drop = true;
         Ok(cluster)
+    }
+
+    /// Writes the files that are missing, and starts no node.
+    pub fn create(options: ClusterOptions) -> Result<Self> {
+        let node_count = options.node_count;
+        ensure!(node_count <= MAX_NODE_COUNT, "node_count={node_count} exceeds {MAX_NODE_COUNT}");
+        let cluster = Self::new(options)?;
+        cluster.provision_nodes()?;
+        Ok(cluster)
+    }
+
+    /// Starts every node that is down, and waits until all are ready.
+    pub fn start_all_nodes(&self) -> Result<()> {
+        raise_file_limit();
+        self.start_nodes(&self.get_node_ids())?;
+        self.wait_until_ready()
     }
 
     /// Attaches to the cluster in `data_directory` without starting or owning its nodes.
@@ -125,6 +136,10 @@ impl LocalCluster {
     /// `None` if `node` is not running.
     pub fn get_pid(&self, node: NodeId) -> Option<u32> {
         self.get_process(node).get_pid().map(|pid| pid.as_raw_pid().cast_unsigned())
+    }
+
+    pub fn count_running_nodes(&self) -> usize {
+        self.get_node_ids().into_iter().filter_map(|node| self.get_pid(node)).count()
     }
 
     pub fn get_node_directory(&self, node: NodeId) -> PathBuf {

@@ -13,7 +13,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use rustix::{
     io::Errno,
@@ -91,29 +91,26 @@ impl NodeProcess {
         Ok(())
     }
 
-    /// Fails, quoting the log, if the process exited without being stopped by this launcher.
-    fn check_unexpected_exit(&self) -> Result<()> {
-        let mut state = self.state.lock();
-        if let Some(child) = &mut state.child
-            && let Some(status) = child.try_wait()?
-        {
-            bail!("node process ended with {status}; {}", self.quote_log());
-        }
-        Ok(())
+    /// Whether the process has exited by itself with code 0, as a removed node does. Any other
+    /// exit that this launcher did not cause is an error that quotes the log.
+    fn has_exited_cleanly(&self) -> Result<bool> {
+        let status = self.state.lock().child.as_mut().map(Child::try_wait).transpose()?;
+        let Some(status) = status.flatten() else { return Ok(false) };
+        ensure!(status.success(), "node process ended with {status}; {}", self.quote_log());
+        Ok(true)
     }
 
-    /// False for a node that was stopped or paused on purpose.
+    /// False for a node that was stopped, paused or removed on purpose.
     pub(crate) fn is_expected_to_respond(&self) -> Result<bool> {
-        self.check_unexpected_exit()?;
+        if self.has_exited_cleanly()? {
+            return Ok(false);
+        }
         let state = self.state.lock();
         Ok(!state.is_paused && (state.child.is_some() || self.get_pid().is_some()))
     }
 
     pub(crate) fn wait_until_started(&self) -> Result<()> {
-        self.wait_until("start", || {
-            self.check_unexpected_exit()?;
-            Ok(self.get_pid().is_some())
-        })
+        self.wait_until("start", || Ok(self.has_exited_cleanly()? || self.get_pid().is_some()))
     }
 
     pub(crate) fn wait_until_exited(&self) -> Result<()> {

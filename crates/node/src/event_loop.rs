@@ -8,7 +8,7 @@ use std::time::Duration;
 use tokio::{sync::mpsc::UnboundedReceiver, task::yield_now, time};
 use vatwork_gateway::Gateway;
 use vatwork_host::{Host, Outputs};
-use vatwork_types::Now;
+use vatwork_types::{NodeId, Now};
 
 use crate::{
     clock::Clock,
@@ -24,6 +24,7 @@ const FLUSH_TIMEOUT: Duration = Duration::from_millis(250);
 
 /// Fields are dropped in order: the store closes after all of its users.
 pub(crate) struct EventLoop {
+    pub node: NodeId,
     pub host: Host,
     pub workers: Vec<WorkerThread>,
     pub store: Store,
@@ -34,7 +35,7 @@ pub(crate) struct EventLoop {
 }
 
 impl EventLoop {
-    /// Returns after a shutdown request, once leadership has been handed over.
+    /// Returns after a shutdown request or this node's removal, once leadership has been handed over.
     pub(crate) async fn run_until_shutdown(&mut self) {
         let mut ready_events = Vec::new();
         while !self.host.is_handed_over() {
@@ -104,6 +105,10 @@ impl EventLoop {
         let Outputs { cluster_map, packets, responses, route_resets, idle_peers, worker_inputs } =
             outputs;
         if let Some(cluster_map) = cluster_map {
+            if cluster_map.removed_nodes.contains(&self.node) {
+                tracing::warn!(node = %self.node, "stopping because this node was removed");
+                self.host.begin_shutdown(self.clock.read_time());
+            }
             self.gateway.set_cluster_map(cluster_map);
         }
         for (peer, packet) in packets {

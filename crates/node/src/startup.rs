@@ -76,7 +76,7 @@ async fn serve_node(
     let links = PeerLinks::start(Authenticator::new(identity, &tls), peer_listener, sender.clone());
     let gateway = Gateway::new(node, Arc::new(sender.clone()));
     let mut event_loop =
-        EventLoop { host, workers, store, links, gateway: gateway.clone(), events, clock };
+        EventLoop { node, host, workers, store, links, gateway: gateway.clone(), events, clock };
     let routes = build_monitoring_routes(sender);
     let gateway_task =
         tokio::spawn(

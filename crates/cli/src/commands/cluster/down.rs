@@ -17,8 +17,7 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let cluster = LocalCluster::open(&std::env::current_exe()?, &arguments.data_dir)?;
-    let node_count =
-        cluster.get_node_ids().into_iter().filter_map(|node| cluster.get_pid(node)).count();
+    let node_count = cluster.count_running_nodes();
     cluster.stop()?;
     if arguments.json {
         println!("{}", json!({ "stopped_node_count": node_count }));

@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 
+use anyhow::Context;
 use serde_json::json;
 use vatwork_launcher::{ClusterOptions, LocalCluster};
 
@@ -31,15 +32,18 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let binary = std::env::current_exe()?;
     let is_new = LocalCluster::open(&binary, &arguments.data_dir).is_err();
     let node_count = arguments.nodes.unwrap_or(if is_new { DEFAULT_NODE_COUNT } else { 1 });
-    let cluster = LocalCluster::start(ClusterOptions {
+    let cluster = LocalCluster::create(ClusterOptions {
         shard_count: arguments.shape.shards,
         replica_count: arguments.shape.replicas,
         node_arguments: arguments.node_arguments,
         ..ClusterOptions::new(binary, arguments.data_dir, node_count)
     })?;
-    let node_count = cluster.get_node_ids().len();
+    let result = cluster.start_all_nodes();
+    let node_count = cluster.count_running_nodes();
     let client_config = cluster.get_client_config_path().display().to_string();
+    // `cluster status` and the recovery commands need the nodes of a cluster that is not ready.
     cluster.detach();
+    result.context("the cluster is not ready; the nodes that started are left running")?;
     if arguments.json {
         println!("{}", json!({ "node_count": node_count, "client_config": client_config }));
     } else {
