@@ -104,6 +104,7 @@ pub enum ServiceError {
     UnknownModule { module: ModuleHash },
     #[error("invalid module: {message}")]
     InvalidModule { message: String },
+    /// Decided from the sender's copy of the cluster map, which may lack a shard that was just added.
     #[error("shard={shard} does not exist")]
     UnknownShard { shard: u32 },
     #[error("incompatible module: {}", .problems.join("; "))]

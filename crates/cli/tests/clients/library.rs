@@ -5,13 +5,14 @@ use std::time::Duration;
 use serde::Serialize;
 use serde_json::json;
 use tokio::time::{sleep, timeout};
-use vatwork_abi::Reason;
+use vatwork_abi::{Reason, services::Placement};
 use vatwork_api::ClientRequest;
 use vatwork_client::{
     Cleanup, Client, Error, NoArguments, Operator, Reference, SessionOptions, SessionPool,
+    SpawnOptions,
 };
 use vatwork_types::{
-    SessionId,
+    SessionId, ShardId,
     request::RequestError,
     session::{CommandId, SessionOperation},
 };
@@ -191,4 +192,28 @@ async fn upgrade_and_termination_are_told_apart() {
 
     Operator::new(&client).terminate(probe.identify().await.unwrap(), "done").await.unwrap();
     assert!(probe.check_proof(&termination.await.unwrap()).await.unwrap());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn spawn_into_a_new_shard_waits_for_a_leader_whose_map_lags() {
+    let cluster = TestCluster::start_with(6, |options| options.is_partitionable = true);
+    let module = cluster.run("upload counter_v1.wasm").parse().unwrap();
+    let operator = Operator::new(&cluster.connect().await);
+    let shards = operator.get_client().get_topology().shards.clone();
+    let control_nodes = &shards[&ShardId::CONTROL].replicas;
+    let (&lagging_shard, route) = (shards.iter())
+        .find(|(_, route)| route.replicas.iter().all(|node| !control_nodes.contains(node)))
+        .unwrap();
+    let session = operator.get_pool().get_session(lagging_shard).await.unwrap();
+    let options = SpawnOptions { session: Some(session), ..Default::default() };
+    operator.spawn(module, &NoArguments {}, options.clone()).await.unwrap();
+
+    cluster.nodes.partition(control_nodes, &route.replicas).unwrap();
+    let shard = operator.add_shard("new", true).await.unwrap();
+    let options = SpawnOptions { placement: Placement::Shard(shard.0), ..options };
+    let (deployment, ()) = tokio::join!(operator.spawn(module, &NoArguments {}, options), async {
+        sleep(Duration::from_secs(1)).await;
+        cluster.nodes.heal_partitions().unwrap();
+    });
+    assert_eq!(deployment.unwrap().component.shard, shard);
 }

@@ -24,8 +24,13 @@ pub struct TestCluster {
 
 impl TestCluster {
     pub fn start(node_count: u32) -> Self {
+        Self::start_with(node_count, |_| {})
+    }
+
+    pub fn start_with(node_count: u32, adjust_options: impl FnOnce(&mut ClusterOptions)) -> Self {
         let directory = TempDir::new().unwrap();
-        let options = ClusterOptions::new(BINARY, directory.path().join("cluster"), node_count);
+        let mut options = ClusterOptions::new(BINARY, directory.path().join("cluster"), node_count);
+        adjust_options(&mut options);
         let nodes = LocalCluster::start(options).unwrap();
         Self { config_path: nodes.get_client_config_path(), nodes, directory }
     }
@@ -48,12 +53,17 @@ impl TestCluster {
         self.get_path(file_name)
     }
 
-    /// Runs `vatwork` in the directory of the built modules. `arguments` is split at spaces.
-    pub fn execute(&self, arguments: &str) -> Output {
+    /// `vatwork` runs in the directory of the built modules. `arguments` is split at spaces.
+    pub fn create_command(&self, arguments: &str) -> Command {
         let module_directory = Path::new(env!("CARGO_TARGET_TMPDIR")).with_file_name("components");
         let mut command = Command::new(BINARY);
         command.args(arguments.split(' ')).env("VATWORK_CONFIG", &self.config_path);
-        command.current_dir(module_directory).output().expect("run scripts/build-components first")
+        command.current_dir(module_directory);
+        command
+    }
+
+    pub fn execute(&self, arguments: &str) -> Output {
+        self.create_command(arguments).output().expect("run scripts/build-components first")
     }
 
     /// Returns the standard output of a command that succeeds.

@@ -12,7 +12,7 @@ use vatwork_types::{
     hash_module,
 };
 
-use super::{Operator, PAGE_LIMIT};
+use super::{MAP_POLL_INTERVAL, Operator, PAGE_LIMIT};
 use crate::{Error, Result, error::check_limit};
 
 impl Operator {
@@ -55,7 +55,7 @@ impl Operator {
         };
         // Requests go to the shard's replicas only once the topology lists them. Any other node
         // might not know the shard yet.
-        let mut poll_interval = tokio::time::interval(std::time::Duration::from_millis(50));
+        let mut poll_interval = tokio::time::interval(MAP_POLL_INTERVAL);
         while !self.client.get_topology().shards.contains_key(&shard) {
             poll_interval.tick().await;
             self.client.refresh_topology().await?;

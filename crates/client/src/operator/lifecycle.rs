@@ -6,16 +6,16 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use vatwork_abi::{
     ModuleHash, Reason, Value,
     services::{
-        self, DeadLetterArguments, Placement, SpawnArguments, TerminateArguments, UpgradeArguments,
-        UpgradeOptions, UpgradeReport,
+        self, DeadLetterArguments, Placement, ServiceError, SpawnArguments, TerminateArguments,
+        UpgradeArguments, UpgradeOptions, UpgradeReport,
     },
 };
 use vatwork_types::{
-    ComponentId, control::ControlRequest, inspect::ComponentStatus, request::RequestError,
+    ComponentId, ShardId, control::ControlRequest, inspect::ComponentStatus, request::RequestError,
     session::Capability,
 };
 
-use super::Operator;
+use super::{MAP_POLL_INTERVAL, Operator};
 use crate::{Error, NoArguments, Reference, Result, Session, generate_key};
 
 #[derive(Clone, Debug, Default)]
@@ -71,8 +71,22 @@ impl Operator {
         let spawner = self.get_spawner(session).await?;
         let arguments = arguments.encode_arguments(spawner.get_session())?;
         let arguments = SpawnArguments { module, arguments, labels, placement };
-        let Spawned { root, admin } = call_service(&spawner, services::SPAWN, &arguments).await?;
+        let Spawned { root, admin } = loop {
+            match call_service(&spawner, services::SPAWN, &arguments).await {
+                // The leader of the spawner's shard has yet to receive the map that adds `shard`.
+                Err(Error::Service(ServiceError::UnknownShard { shard }))
+                    if self.has_shard(ShardId(shard)).await? =>
+                {
+                    tokio::time::sleep(MAP_POLL_INTERVAL).await;
+                }
+                result => break result?,
+            }
+        };
         Ok(Deployment { component: root.identify().await?, root, admin })
+    }
+
+    async fn has_shard(&self, shard: ShardId) -> Result<bool> {
+        Ok(self.client.refresh_topology().await?.shards.contains_key(&shard))
     }
 
     async fn get_spawner(&self, session: Option<Session>) -> Result<Reference> {

@@ -4,7 +4,7 @@ mod cluster;
 mod inspection;
 mod lifecycle;
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 pub use inspection::collect_pages;
 pub use lifecycle::{Deployment, EncodedArguments, SpawnOptions, StartArguments};
@@ -14,6 +14,8 @@ use crate::{Client, Reference, SessionPool, pool::Cache};
 
 /// Elements requested per page of a list.
 const PAGE_LIMIT: u32 = 256;
+/// The time between attempts while a new version of the cluster map spreads.
+const MAP_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Clone)]
 pub struct Operator {
