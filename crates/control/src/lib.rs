@@ -1,5 +1,5 @@
 //! Leader logic of the control group, sans-IO: nodes, placement, the module registry, names,
-//! tokens and the audit log. Nothing here is on the message path.
+//! tokens, rollouts and the audit log. Nothing here is on the message path.
 
 mod bootstrap;
 mod config;

@@ -12,6 +12,10 @@
 //! | `a`, sequence | `AuditRecord` |
 //! | `l` | the last audit sequence |
 //! | `k`, token, key of `RecordAction` | the audit sequence |
+//! | `r`, rollout | `Rollout` |
+//! | `t`, rollout, index | `TargetStatus` |
+//! | `q`, key of `RolloutRequest::Create` | `RolloutId` |
+//! | `o` | the last `RolloutId` |
 
 use std::ops::ControlFlow;
 
@@ -36,6 +40,10 @@ pub enum Table {
     AuditRecords = b'a',
     LastAuditSequence = b'l',
     ActionKeys = b'k',
+    Rollouts = b'r',
+    RolloutTargets = b't',
+    RolloutKeys = b'q',
+    LastRollout = b'o',
 }
 
 impl Table {

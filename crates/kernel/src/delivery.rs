@@ -197,7 +197,9 @@ impl Kernel {
         };
         if let Reason::Trapped { .. } = rejection.reason {
             self.statistics.trap_count += 1;
-            self.store.get_usage_mut(component).trap_count += 1;
+            let usage = self.store.get_usage_mut(component);
+            usage.trap_count += 1;
+            usage.incarnation_trap_count += 1;
             if trap_policy == TrapPolicy::Suspend {
                 self.store.get_component_mut(component).trapped_lane = Some(lane);
                 return self.suspend_after_trap(component, describe_reason(&rejection.reason));

@@ -127,6 +127,7 @@ impl Kernel {
             labels: row.labels,
             queued_event_count: self.scheduler.get_queue_length(holder),
             trap_count: usage.trap_count,
+            incarnation_trap_count: usage.incarnation_trap_count,
             dead_letter_count: usage.dead_letter_count,
             pending_rejection_count,
             pending_cleanup_count,

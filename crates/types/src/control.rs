@@ -10,6 +10,7 @@ use crate::{
     ComponentId, NodeId, ShardId, TokenId,
     cluster_map::{ClusterMap, TokenRecord},
     request::{Principal, RequestError, Response},
+    rollout::{RolloutRequest, RolloutResponse},
 };
 
 /// Each variant names its [`ControlResponse`]; the default is `Response::Done`. All but
@@ -75,6 +76,8 @@ pub enum ControlRequest {
         after: Option<u64>,
         limit: u32,
     },
+    /// Returns `Rollout`.
+    Rollout(Box<RolloutRequest>),
     /// Returns `ClusterMap`: the copy of the node that accepted the request. Does not involve the
     /// control group.
     GetClusterMap,
@@ -112,6 +115,7 @@ pub enum ControlResponse {
     Component(ComponentId),
     Names(BTreeMap<String, ComponentId>),
     Shard(ShardId),
+    Rollout(RolloutResponse),
     AuditRecords(Vec<AuditRecord>),
     ClusterMap(Box<ClusterMap>),
     /// The shards whose replicas were waiting.

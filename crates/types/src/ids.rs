@@ -38,6 +38,10 @@ define_integer_id! {
     TokenId(u64)
 }
 define_integer_id! {
+    /// A rollout. Consecutive from 1.
+    RolloutId(u64)
+}
+define_integer_id! {
     /// Follows a client call through every message and log record that it causes. 0 is untraced.
     TraceId(u64)
 }

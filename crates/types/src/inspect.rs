@@ -107,6 +107,8 @@ pub struct ComponentSummary {
     pub queued_event_count: u64,
     /// Traps over all incarnations.
     pub trap_count: u64,
+    /// Of `trap_count`, those of the current incarnation.
+    pub incarnation_trap_count: u64,
     pub dead_letter_count: u64,
     /// Promises of ended incarnations that the sweeper has yet to reject.
     pub pending_rejection_count: u64,

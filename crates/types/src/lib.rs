@@ -6,6 +6,7 @@ pub mod engine;
 mod ids;
 pub mod inspect;
 pub mod request;
+pub mod rollout;
 pub mod session;
 pub mod state;
 pub mod state_machine;

@@ -14,6 +14,7 @@ mod lifecycle;
 mod list;
 mod logs;
 mod node;
+mod rollout;
 mod token;
 mod upgrade;
 mod upgrade_impact;
@@ -28,6 +29,9 @@ pub enum Command {
     Upgrade(upgrade::Arguments),
     /// Upgrade a component to its previous module
     Rollback(upgrade::RollbackArguments),
+    /// Upgrade many components in stages
+    #[command(subcommand)]
+    Rollout(rollout::Command),
     /// Rewrite a component's records in their current schema versions
     Migrate(crate::connection::ComponentOptions),
     /// Hold a component's queue; no message is lost
@@ -73,6 +77,7 @@ pub fn run(command: Command) -> anyhow::Result<()> {
         Command::Call(arguments) => call::run(arguments),
         Command::Upgrade(arguments) => upgrade::run(arguments),
         Command::Rollback(arguments) => upgrade::run_rollback(arguments),
+        Command::Rollout(command) => rollout::run(command),
         Command::Migrate(arguments) => lifecycle::run_migrate(arguments),
         Command::Suspend(arguments) => lifecycle::run_suspend(arguments),
         Command::Resume(arguments) => lifecycle::run_resume(arguments),

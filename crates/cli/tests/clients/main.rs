@@ -5,4 +5,5 @@ mod cluster_commands;
 mod component_commands;
 mod http;
 mod library;
+mod rollouts;
 mod support;

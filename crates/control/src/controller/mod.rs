@@ -3,6 +3,7 @@
 mod administration;
 mod audit;
 mod registry;
+mod rollouts;
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -15,7 +16,7 @@ use vatwork_kernel::Overlay;
 use vatwork_types::{
     MonotonicTime, NodeId, Now, ShardId,
     cluster_map::ClusterMap,
-    control::ControlRequest,
+    control::{ControlRequest, ControlResponse},
     request::{Principal, ReplyAddress, RequestError, Response},
     state::StateReader,
     state_machine::{Batch, LeaderStateMachine, Output},
@@ -188,6 +189,10 @@ impl Controller {
                 self.set_draining(context, node, is_draining)?
             }
             ControlRequest::RemoveNode { node } => self.remove_node(context, node)?,
+            ControlRequest::Rollout(request) => {
+                let response = self.execute_rollout_request(context, *request)?;
+                result = Some(ControlResponse::Rollout(response))
+            }
             ControlRequest::RecordAction { key, action } => {
                 self.record_action(context, &key, action)?
             }

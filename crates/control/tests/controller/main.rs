@@ -3,3 +3,4 @@
 mod fixture;
 mod placement;
 mod requests;
+mod rollouts;

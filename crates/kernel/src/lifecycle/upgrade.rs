@@ -201,6 +201,7 @@ impl Kernel {
             if let Some(forgotten_module) = row.previous_module.replace(old_module) {
                 self.adjust_module_use(forgotten_module, -1);
             }
+            self.store.get_usage_mut(component).incarnation_trap_count = 0;
             self.sweep_incarnation(component, ended_incarnation);
             self.unmeasured_pause = Some((component, plan.pause_start));
         }

@@ -87,6 +87,8 @@ impl RecordRole {
 pub struct Usage {
     pub live: LiveCounts,
     pub trap_count: u64,
+    /// The part of `trap_count` that belongs to the current incarnation.
+    pub incarnation_trap_count: u64,
     pub dead_letter_count: u64,
     pub last_dead_letter_sequence: u64,
     pub last_log_sequence: u64,

@@ -1,0 +1,197 @@
+//! Performs the steps of a stored rollout. The driver holds nothing that a crash could lose, and
+//! concurrent drivers repeat each other's batches harmlessly.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use futures::future::try_join_all;
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use vatwork_abi::services::{ServiceError, UpgradeOptions, UpgradeReport};
+use vatwork_client::{EncodedArguments, Error};
+use vatwork_types::{
+    RolloutId,
+    rollout::{
+        Rollout, RolloutPlan, RolloutRequest, RolloutState, Target, TargetOutcome, TargetStatus,
+        Transition,
+    },
+};
+
+use super::cluster::{Cluster, truncate_text};
+use crate::input;
+
+const SOAK_POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// A trap check lists every component, so checking after each batch would take quadratic time. The
+/// next check is due after this multiple of the quickest one's duration.
+const TRAP_CHECK_INTERVAL_FACTOR: u32 = 4;
+
+pub struct Driver<'a> {
+    cluster: Cluster<'a>,
+    /// The latest response of the control group.
+    rollout: Rollout,
+    targets: Vec<TargetStatus>,
+    next_trap_check: Instant,
+    min_trap_check_duration: Duration,
+    progress_bar: ProgressBar,
+}
+
+impl<'a> Driver<'a> {
+    pub async fn load(cluster: Cluster<'a>, id: RolloutId) -> Result<Self> {
+        // In this order, because the targets of a rollout that has left `Planning` are complete.
+        let rollout = cluster.get_rollout(id).await?;
+        let targets = cluster.list_targets(id).await?;
+        let progress_bar = create_progress_bar(targets.len());
+        Ok(Self {
+            cluster,
+            rollout,
+            targets,
+            next_trap_check: Instant::now(),
+            min_trap_check_duration: Duration::MAX,
+            progress_bar,
+        })
+    }
+
+    pub async fn end_halt(&mut self) -> Result<()> {
+        if let RolloutState::Halted { .. } = self.rollout.state {
+            let trap_count = self.cluster.count_traps(&self.targets).await?;
+            self.apply_transition(Transition::Resume { trap_count }).await?;
+        }
+        Ok(())
+    }
+
+    /// Returns the rollout once it is neither running nor soaking.
+    pub async fn run(mut self) -> Result<Rollout> {
+        let id = self.rollout.id;
+        loop {
+            self.progress_bar.set_position(self.rollout.get_next_index().into());
+            let result = match self.rollout.state {
+                RolloutState::Running => self.run_batch().await,
+                RolloutState::Soaking => self.soak_canaries().await,
+                _ => return Ok(self.rollout),
+            };
+            result.with_context(|| {
+                format!("rollout={id} is interrupted; continue with `vatwork rollout resume {id}`")
+            })?;
+        }
+    }
+
+    async fn run_batch(&mut self) -> Result<()> {
+        self.progress_bar.set_message("upgrading");
+        let (first_index, size) = (self.rollout.get_next_index(), self.rollout.get_batch_size());
+        let is_check_due = size == 0 || Instant::now() >= self.next_trap_check;
+        if is_check_due && let Some(halt) = self.check_traps().await? {
+            return self.apply_transition(halt).await;
+        }
+        if size == 0 {
+            return self.apply_transition(Transition::Complete).await;
+        }
+        let batch = &self.targets[first_index as usize..][..size as usize];
+        let outcomes = try_join_all(batch.iter().map(|status| self.process_target(status.target)));
+        let (rollout, outcomes) = (self.rollout.id, outcomes.await?);
+        let request = RolloutRequest::RecordOutcomes { rollout, first_index, outcomes };
+        self.rollout = self.cluster.request_rollout(request).await?;
+        Ok(())
+    }
+
+    async fn process_target(&self, target: Target) -> Result<TargetOutcome> {
+        let error = match upgrade_target(self.cluster, &self.rollout.plan, target, false).await? {
+            Ok(_) => return Ok(TargetOutcome::Upgraded),
+            Err(error) => error,
+        };
+        let cause = truncate_text(error.to_string());
+        Ok(match error {
+            ServiceError::IncarnationMismatch { .. } if self.was_upgraded(target).await? => {
+                TargetOutcome::Upgraded
+            }
+            ServiceError::IncarnationMismatch { .. } | ServiceError::AlreadyTerminated => {
+                TargetOutcome::Skipped { cause }
+            }
+            _ => TargetOutcome::Failed { cause },
+        })
+    }
+
+    /// Whether another driver, or one that crashed, has performed the upgrade.
+    async fn was_upgraded(&self, target: Target) -> Result<bool> {
+        let Cluster { operator, connection } = self.cluster;
+        let details = connection.apply_timeout(operator.get_component(target.component)).await?;
+        Ok(details.history.iter().any(|record| {
+            record.failure.is_none() && target.is_new_version(record.incarnation, record.module)
+        }))
+    }
+
+    /// Each driver times the soak on its own monotonic clock, so no clock step can shorten it.
+    async fn soak_canaries(&mut self) -> Result<()> {
+        let (revision, start_time) = (self.rollout.revision, Instant::now());
+        let duration = Duration::from_millis(self.rollout.plan.soak_duration_ms);
+        self.progress_bar.suspend(|| {
+            eprintln!("Observing the canaries for {}", humantime::format_duration(duration));
+        });
+        while self.rollout.revision == revision {
+            let remaining = duration.saturating_sub(start_time.elapsed());
+            self.progress_bar.set_message(format!("soaking, {} s left", remaining.as_secs()));
+            let end_of_soak = remaining.is_zero().then_some(Transition::EndSoak);
+            if let Some(transition) = self.check_traps().await?.or(end_of_soak) {
+                return self.apply_transition(transition).await;
+            }
+            let check_delay = self.next_trap_check.saturating_duration_since(Instant::now());
+            tokio::time::sleep(check_delay.max(SOAK_POLL_INTERVAL).min(remaining)).await;
+            self.rollout = self.cluster.get_rollout(self.rollout.id).await?;
+        }
+        Ok(())
+    }
+
+    /// Returns a halt if the traps exceed the limit. The check then stays due, because the control
+    /// group ignores the halt if another driver has changed the state.
+    async fn check_traps(&mut self) -> Result<Option<Transition>> {
+        let start_time = Instant::now();
+        let total_count = self.cluster.count_traps(&self.targets).await?;
+        let count = total_count.saturating_sub(self.rollout.progress.accepted_trap_count);
+        let limit = self.rollout.plan.max_trap_count;
+        if count > limit {
+            let reason = format!("trap_count={count} of upgraded components exceeds limit={limit}");
+            return Ok(Some(Transition::Halt { reason }));
+        }
+        // A check that waited for a failover says nothing about the cost of the next one.
+        self.min_trap_check_duration = self.min_trap_check_duration.min(start_time.elapsed());
+        self.next_trap_check =
+            Instant::now() + self.min_trap_check_duration * TRAP_CHECK_INTERVAL_FACTOR;
+        Ok(None)
+    }
+
+    async fn apply_transition(&mut self, transition: Transition) -> Result<()> {
+        self.rollout = self.cluster.apply_transition(&self.rollout, transition).await?;
+        Ok(())
+    }
+}
+
+/// The inner error is a definite refusal. After an outer one, the outcome is unknown.
+pub async fn upgrade_target(
+    Cluster { operator, connection }: Cluster<'_>,
+    plan: &RolloutPlan,
+    target: Target,
+    dry_run: bool,
+) -> Result<Result<UpgradeReport, ServiceError>> {
+    let options = UpgradeOptions {
+        dry_run,
+        allow_removed_methods: plan.allow_removed_methods,
+        expected_incarnation: Some(target.previous_incarnation),
+    };
+    let upgrade = async {
+        let session = operator.get_pool().get_session(target.component.shard).await?;
+        let arguments = input::resolve_references(operator, &session, plan.arguments.clone());
+        let arguments = EncodedArguments(arguments.await?);
+        match operator.upgrade(target.component, Some(target.module), &arguments, options).await {
+            Err(Error::Service(error)) => Ok(Err(error)),
+            result => anyhow::Ok(Ok(result?)),
+        }
+    };
+    let result = connection.apply_timeout(upgrade).await;
+    result.with_context(|| format!("cannot upgrade component={}", target.component))
+}
+
+/// The bar is hidden unless standard error is a terminal.
+pub fn create_progress_bar(target_count: usize) -> ProgressBar {
+    let style = ProgressStyle::with_template("{bar:40} {pos}/{len} {elapsed} {msg}");
+    ProgressBar::new(target_count as u64)
+        .with_style(style.expect("the template is valid"))
+        .with_finish(ProgressFinish::AndClear)
+}

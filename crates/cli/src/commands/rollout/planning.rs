@@ -1,0 +1,220 @@
+//! `vatwork rollout start` and `vatwork rollout rollback`: selects targets and stores the plan.
+
+use std::{collections::HashMap, path::PathBuf, time::Duration};
+
+use anyhow::{Result, bail, ensure};
+use vatwork_abi::{ModuleHash, Value};
+use vatwork_types::{
+    hash_module,
+    inspect::{ComponentStatus, ComponentSummary},
+    rollout::{MAX_BATCH_SIZE, RolloutPlan, RolloutState, Target, Transition},
+};
+
+use super::{
+    CommonOptions, RolloutOptions,
+    cluster::{Cluster, truncate_text},
+    driver::Driver,
+    finish_rollout, report,
+};
+use crate::{
+    input,
+    output::{OutputOptions, format_list},
+};
+
+const MIN_HASH_PREFIX_LENGTH: usize = 8;
+
+#[derive(clap::Args)]
+pub struct StartArguments {
+    /// The new version's .wasm file
+    module: PathBuf,
+    #[command(flatten)]
+    selector: Selector,
+    /// Components to upgrade first and observe for --soak
+    #[arg(long, default_value_t = 1, value_name = "COUNT")]
+    canary: u32,
+    #[command(flatten)]
+    plan: PlanOptions,
+    #[command(flatten)]
+    common: CommonOptions,
+}
+
+#[derive(clap::Args)]
+pub struct RollbackArguments {
+    #[command(flatten)]
+    rollout: RolloutOptions,
+    /// Components to roll back first and observe for --soak
+    #[arg(long, default_value_t = 0, value_name = "COUNT")]
+    canary: u32,
+    #[command(flatten)]
+    plan: PlanOptions,
+}
+
+#[derive(clap::Args)]
+#[group(required = true, multiple = true)]
+struct Selector {
+    /// Select components that run this module: a .wasm file, or 8 or more digits of its hash
+    #[arg(long, value_name = "MODULE", value_parser = parse_hash_prefix)]
+    from: Option<String>,
+    /// Select components with this label; may be repeated, and all must match
+    #[arg(long = "label", value_name = "KEY=VALUE", value_parser = input::parse_label)]
+    labels: Vec<(String, String)>,
+}
+
+#[derive(clap::Args)]
+struct PlanOptions {
+    /// Arguments of each start: JSON, @FILE, or - for standard input
+    #[arg(default_value = "{}")]
+    arguments: String,
+    /// Run the checks and the new start of every selected component, report, and change nothing
+    #[arg(long)]
+    dry_run: bool,
+    /// How long to observe the canaries, such as 90s or 5min
+    #[arg(long, default_value = "30s", value_name = "DURATION")]
+    soak: humantime::Duration,
+    /// Components to upgrade at a time
+    #[arg(long, default_value_t = 16, value_name = "COUNT")]
+    #[arg(value_parser = clap::value_parser!(u32).range(1..=i64::from(MAX_BATCH_SIZE)))]
+    concurrency: u32,
+    /// Halt when more upgrades than this have failed
+    #[arg(long, default_value_t = 0, value_name = "COUNT")]
+    max_failures: u32,
+    /// Halt when the upgraded components have trapped more often than this in all
+    #[arg(long, default_value_t = 0, value_name = "COUNT")]
+    max_traps: u64,
+    /// Proceed although the new version lacks methods of the current one
+    #[arg(long)]
+    allow_removed_methods: bool,
+}
+
+fn parse_hash_prefix(text: &str) -> Result<String> {
+    if text.ends_with(".wasm") {
+        return match input::read_module(text.as_ref()) {
+            Ok((wasm, _)) => Ok(hash_module(&wasm).to_string()),
+            // clap prints only the outermost error.
+            Err(error) => bail!("{error:#}"),
+        };
+    }
+    ensure!(
+        text.len() >= MIN_HASH_PREFIX_LENGTH && text.bytes().all(|byte| byte.is_ascii_hexdigit()),
+        "expected a .wasm file, or at least {MIN_HASH_PREFIX_LENGTH} digits of a module hash"
+    );
+    Ok(text.to_ascii_lowercase())
+}
+
+impl Selector {
+    fn matches(&self, summary: &ComponentSummary) -> bool {
+        is_live(summary)
+            && self.from.iter().all(|prefix| summary.module.to_string().starts_with(prefix))
+            && self.labels.iter().all(|(key, value)| summary.labels.get(key) == Some(value))
+    }
+
+    fn format_conditions(&self) -> String {
+        let module = self.from.iter().map(|prefix| format!("module {prefix:.12}"));
+        format_list(module.chain(self.labels.iter().map(|(key, value)| format!("{key}={value}"))))
+    }
+}
+
+fn is_live(summary: &ComponentSummary) -> bool {
+    !matches!(summary.status, ComponentStatus::Terminated { .. })
+}
+
+fn create_target(summary: &ComponentSummary, module: ModuleHash) -> Target {
+    Target {
+        component: summary.component,
+        previous_incarnation: summary.incarnation,
+        previous_module: summary.module,
+        module,
+    }
+}
+
+/// What `start` and `rollback` each contribute to a plan.
+struct Selection {
+    description: String,
+    targets: Vec<Target>,
+    arguments: Value<String>,
+    canary_count: u32,
+}
+
+pub fn run_start(arguments: StartArguments) -> Result<()> {
+    let StartArguments { module, selector, canary: canary_count, plan, common } = arguments;
+    let (wasm, manifest) = input::read_module(&module)?;
+    let arguments = input::read_arguments(&plan.arguments)?;
+    common.run_command(async |cluster| {
+        let conditions = selector.format_conditions();
+        let mut summaries = cluster.list_components().await?;
+        summaries.retain(|summary| selector.matches(summary));
+        ensure!(!summaries.is_empty(), "no live component has {conditions}; see `vatwork list`");
+        let module = cluster.connection.apply_timeout(cluster.operator.upload_module(wasm)).await?;
+        summaries.retain(|summary| summary.module != module);
+        let targets = summaries.iter().map(|summary| create_target(summary, module)).collect();
+        let description =
+            format!("{conditions} -> {} {}, module {module:.12}", manifest.name, manifest.version);
+        let selection = Selection { description, targets, arguments, canary_count };
+        execute_plan(cluster, selection, &plan, &common.output).await
+    })
+}
+
+pub fn run_rollback(arguments: RollbackArguments) -> Result<()> {
+    let RollbackArguments { rollout: RolloutOptions { id, common }, canary: canary_count, plan } =
+        arguments;
+    let arguments = input::read_arguments(&plan.arguments)?;
+    common.run_command(async |cluster| {
+        let rollout = cluster.get_rollout(id).await?;
+        if !plan.dry_run && rollout.state != RolloutState::Completed {
+            cluster.apply_transition(&rollout, Transition::Abort).await?;
+        }
+        let upgraded = cluster.find_upgraded_targets(&cluster.list_targets(id).await?).await?;
+        let targets = upgraded
+            .iter()
+            .filter(|(_, summary)| is_live(summary))
+            .map(|(target, summary)| create_target(summary, target.previous_module))
+            .collect();
+        let description = format!("rollback of rollout {id}");
+        let selection = Selection { description, targets, arguments, canary_count };
+        execute_plan(cluster, selection, &plan, &common.output).await
+    })
+}
+
+async fn execute_plan(
+    cluster: Cluster<'_>,
+    Selection { description, targets, arguments, canary_count }: Selection,
+    options: &PlanOptions,
+    output: &OutputOptions,
+) -> Result<()> {
+    if targets.is_empty() {
+        return output.print_summary(&(), format_args!("Nothing to upgrade: {description}"));
+    }
+    let targets = interleave_shards(targets);
+    let plan = RolloutPlan {
+        description: truncate_text(description),
+        target_count: targets.len().try_into()?,
+        arguments,
+        allow_removed_methods: options.allow_removed_methods,
+        canary_count,
+        soak_duration_ms: Duration::as_millis(&options.soak).try_into().unwrap_or(u64::MAX),
+        concurrency: options.concurrency,
+        max_failure_count: options.max_failures,
+        max_trap_count: options.max_traps,
+    };
+    if options.dry_run {
+        return report::print_preview(cluster, &plan, &targets, output).await;
+    }
+    let id = cluster.create_rollout(plan, &targets).await?;
+    eprintln!(
+        "Started rollout {id}; if this command ends early, run `vatwork rollout resume {id}`"
+    );
+    finish_rollout(cluster, Driver::load(cluster, id).await?, output).await
+}
+
+/// Orders targets round-robin by shard, which spreads the canaries and each batch over the cluster.
+fn interleave_shards(targets: Vec<Target>) -> Vec<Target> {
+    let mut counts_by_shard = HashMap::<_, usize>::new();
+    let mut ranked_targets = Vec::new();
+    for target in targets {
+        let rank = counts_by_shard.entry(target.component.shard).or_default();
+        ranked_targets.push((*rank, target));
+        *rank += 1;
+    }
+    ranked_targets.sort_by_key(|&(rank, _)| rank);
+    ranked_targets.into_iter().map(|(_, target)| target).collect()
+}

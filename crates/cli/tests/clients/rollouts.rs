@@ -1,0 +1,171 @@
+//! `vatwork rollout`
+
+use std::{
+    collections::BTreeMap,
+    process::{Child, Stdio},
+};
+
+use futures::future::try_join_all;
+use serde_json::{Value, json};
+use vatwork_client::{NoArguments, Operator, SpawnOptions};
+
+use crate::support::{TestCluster, assert_contains, wait_until};
+
+/// Starts a cluster with `component_count` components that have the label `tier=a`.
+fn start_cluster(node_count: u32, module: &str, component_count: usize) -> TestCluster {
+    let cluster = TestCluster::start(node_count);
+    let module = cluster.run(&format!("upload {module}.wasm")).parse().unwrap();
+    tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(async {
+        let operator = Operator::new(&cluster.connect().await);
+        let labels = BTreeMap::from([("tier".into(), "a".into())]);
+        let options = SpawnOptions { labels, ..Default::default() };
+        let spawn_component = |_| operator.spawn(module, &NoArguments {}, options.clone());
+        try_join_all((0..component_count).map(spawn_component)).await.unwrap();
+    });
+    cluster
+}
+
+/// A `vatwork` process that gets SIGKILL when dropped.
+struct BackgroundCommand(Child);
+
+impl BackgroundCommand {
+    fn start(cluster: &TestCluster, arguments: &str) -> Self {
+        Self(cluster.create_command(arguments).stdout(Stdio::null()).spawn().unwrap())
+    }
+
+    fn wait_for_exit_code(mut self) -> Option<i32> {
+        self.0.wait().unwrap().code()
+    }
+}
+
+impl Drop for BackgroundCommand {
+    fn drop(&mut self) {
+        self.0.kill().unwrap();
+        self.0.wait().unwrap();
+    }
+}
+
+/// Returns each incarnation with the number of live components that have it.
+fn count_incarnations(cluster: &TestCluster) -> Vec<(u64, usize)> {
+    let mut counts = BTreeMap::new();
+    for summary in cluster.run_json("list").as_array().unwrap() {
+        *counts.entry(summary["incarnation"].as_u64().unwrap()).or_default() += 1;
+    }
+    counts.into_iter().collect()
+}
+
+/// Null until the rollout exists.
+fn get_first_rollout(cluster: &TestCluster) -> Value {
+    cluster.run_json("rollout list")[0].clone()
+}
+
+fn get_target(cluster: &TestCluster, index: usize) -> String {
+    let status = cluster.run_json("rollout status 1");
+    status["targets"][index]["target"]["component"].as_str().unwrap().to_owned()
+}
+
+fn wait_for_upgrades(cluster: &TestCluster, count: u64) {
+    wait_until(|| get_first_rollout(cluster)["progress"]["upgraded_count"].as_u64() >= Some(count));
+}
+
+#[test]
+fn rollout_upgrades_300_components_once_despite_killed_commands_and_nodes() {
+    let cluster = start_cluster(3, "counter_v1", 300);
+    let mut command = BackgroundCommand::start(
+        &cluster,
+        "rollout start counter_v2.wasm --from counter_v1.wasm --soak 0s --concurrency 2",
+    );
+    // Every node dies in turn, so the leaders of the control group and of each shard do.
+    for (node, upgraded_count) in cluster.nodes.get_node_ids().into_iter().zip([10, 80, 150]) {
+        wait_for_upgrades(&cluster, upgraded_count);
+        cluster.nodes.kill_node(node).unwrap();
+        wait_for_upgrades(&cluster, upgraded_count + 40);
+        drop(command);
+        cluster.nodes.start_node(node).unwrap();
+        cluster.nodes.wait_until_ready().unwrap();
+        command = BackgroundCommand::start(&cluster, "rollout resume 1");
+    }
+    assert_contains(&cluster.run("rollout resume 1"), "300 of 300");
+    assert_eq!(command.wait_for_exit_code(), Some(0));
+    assert_eq!(count_incarnations(&cluster), [(2, 300)]);
+
+    let report = cluster.run("rollout rollback 1 --allow-removed-methods");
+    assert_contains(&report, "Rollout 2 completed");
+    assert_eq!(count_incarnations(&cluster), [(3, 300)]);
+    cluster.assert_failure(&format!("call {} reset", get_target(&cluster, 299)), "reset");
+}
+
+#[test]
+fn dry_run_changes_nothing_and_only_selected_components_are_upgraded() {
+    let cluster = start_cluster(1, "counter_v1", 3);
+    cluster.run("deploy other counter_v1.wasm --label tier=b");
+    let start = "rollout start counter_v2.wasm --label tier=a --soak 0s";
+    let preview = cluster.run(&format!("{start} --dry-run"));
+    assert_contains(&preview, "3 of 3");
+    assert_contains(&preview, "reset");
+    cluster.assert_failure(
+        "rollout start test_probe.wasm --label tier=a --dry-run",
+        "failure_count=3",
+    );
+    assert_eq!(cluster.run_json("rollout list"), json!([]));
+    assert_eq!(count_incarnations(&cluster), [(1, 4)]);
+
+    cluster.run(start);
+    assert_contains(&cluster.run(start), "Nothing to upgrade");
+    assert_eq!(count_incarnations(&cluster), [(1, 1), (2, 3)]);
+    assert_contains(&cluster.run("audit"), "complete rollout=1");
+
+    cluster.assert_failure("rollout start counter_v2.wasm --label tier=c", "no live component");
+    cluster.assert_failure("rollout start counter_v2.wasm --from counter", "module hash");
+    cluster.assert_failure("rollout status 7", "rollout=7 does not exist");
+    cluster.assert_failure("rollout abort 1", "state=Completed");
+}
+
+#[test]
+fn failed_upgrades_halt_the_rollout() {
+    let cluster = start_cluster(1, "counter_v2", 20);
+    let start = "rollout start counter_v1.wasm --label tier=a";
+    cluster.assert_failure(start, "failure_count=1 exceeds limit=0");
+    assert_contains(&cluster.run("rollout status 1"), "reset");
+    let tolerant_start = format!("{start} --canary 0 --concurrency 4 --max-failures 5");
+    cluster.assert_failure(&tolerant_start, "failure_count=8 exceeds limit=5");
+    assert_eq!(count_incarnations(&cluster), [(1, 20)]);
+}
+
+#[test]
+fn trap_of_a_canary_halts_the_rollout_until_it_is_accepted() {
+    let cluster = start_cluster(1, "test_worker_v2", 8);
+    let start = "rollout start test_worker_v1.wasm --label tier=a --canary 2 --soak 1h";
+    let command = BackgroundCommand::start(&cluster, start);
+    wait_for_upgrades(&cluster, 2);
+    cluster.run(&format!(r#"call {} process_job {{"job":13}} --one-way"#, get_target(&cluster, 1)));
+    assert_eq!(command.wait_for_exit_code(), Some(1));
+    cluster.assert_failure("rollout resume 1", "trap_count=1");
+    assert_eq!(count_incarnations(&cluster), [(1, 6), (2, 2)]);
+
+    let command = BackgroundCommand::start(&cluster, "rollout resume 1 --force");
+    wait_until(|| get_first_rollout(&cluster)["state"] == "soaking");
+    // The trap belongs to the incarnation that the rollback ends, so it does not halt the rollback.
+    assert_contains(&cluster.run("rollout rollback 1"), "2 of 2");
+    assert_eq!(command.wait_for_exit_code(), Some(1));
+    cluster.assert_failure("rollout resume 1 --force", "rollout=1 is aborted");
+    assert_eq!(count_incarnations(&cluster), [(1, 6), (3, 2)]);
+}
+
+#[test]
+fn components_that_changed_after_planning_are_not_upgraded_again() {
+    let cluster = TestCluster::start(1);
+    cluster.run("deploy incompatible test_probe.wasm --label tier=a --shard 1");
+    for name in ["upgraded", "diverged", "terminated", "unchanged"] {
+        cluster.run(&format!("deploy {name} counter_v1.wasm --label tier=a --shard 1"));
+    }
+    cluster.assert_failure("rollout start counter_v2.wasm --label tier=a --soak 0s", "halted");
+    cluster.run("upgrade upgraded counter_v2.wasm");
+    cluster.run("upgrade diverged counter_v1.wasm");
+    cluster.run("terminate terminated");
+
+    let progress = &cluster.run_json("rollout resume 1 --force")["rollout"]["progress"];
+    let counts = ["upgraded_count", "failed_count", "skipped_count"].map(|key| &progress[key]);
+    assert_eq!(counts, [2, 1, 2]);
+    assert_eq!(count_incarnations(&cluster), [(1, 1), (2, 3)]);
+}
