@@ -70,7 +70,7 @@ impl<'a> Analysis<'a> {
         let normal_limit_ms = p99s_ms.get(p99s_ms.len() / 2)? * NORMAL_P99_FACTOR;
         let normal_windows =
             windows.iter().filter(|(_, summary)| summary.p99_ms <= normal_limit_ms);
-        let normal_starts_us = normal_windows.map(|(start_us, _)| *start_us).collect();
+        let normal_starts_us = normal_windows.map(|(period_us, _)| period_us.start).collect();
         Some(Self { timeline, classes, normal_limit_ms, normal_starts_us })
     }
 

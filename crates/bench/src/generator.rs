@@ -70,6 +70,10 @@ pub(crate) struct Measurement {
     pub unsent_count: u64,
     /// Operations without an answer at the drain timeout.
     pub unanswered_count: u64,
+    /// CPU time of the worker threads, client library included.
+    pub cpu_us: u64,
+    /// Operations started, in the warm-up too.
+    pub started_count: u64,
     pub resend_count: u64,
     pub overload_refusal_count: u64,
 }
@@ -81,6 +85,8 @@ impl Measurement {
             lags_us: Vec::new(),
             unsent_count: 0,
             unanswered_count: 0,
+            cpu_us: 0,
+            started_count: 0,
             resend_count: 0,
             overload_refusal_count: 0,
         }
@@ -91,6 +97,8 @@ impl Measurement {
         self.lags_us.extend(other.lags_us);
         self.unsent_count += other.unsent_count;
         self.unanswered_count += other.unanswered_count;
+        self.cpu_us += other.cpu_us;
+        self.started_count += other.started_count;
         self.resend_count += other.resend_count;
         self.overload_refusal_count += other.overload_refusal_count;
     }
@@ -213,6 +221,7 @@ impl<'a> Tracker<'a> {
 
     fn record_start(&mut self, due_us: u64, now_us: u64) {
         *self.get_pending_count(due_us) += 1;
+        self.measurement.started_count += 1;
         if due_us >= self.generator.schedule.measurement_start_us {
             self.measurement.lags_us.push((now_us - due_us).try_into().unwrap_or(u32::MAX));
         }

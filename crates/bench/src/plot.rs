@@ -24,6 +24,7 @@ const STYLE: &str = "text{font:12px system-ui,sans-serif;fill:#57606a}\
     .title{font-size:19px;font-weight:600;fill:#1f2328}\
     .panel{font-size:13px;font-weight:600;fill:#1f2328}\
     .badge{font-size:10px;font-weight:600;fill:#fff;text-anchor:middle}\
+    .panel,.end{stroke:#fff;stroke-width:6;paint-order:stroke}\
     .end{text-anchor:end}.middle{text-anchor:middle}circle{fill:#bc4c00}\
     path{fill:none;stroke-linejoin:round}.grid{stroke:#dfe3e8}\
     .marker{stroke:#bc4c00;stroke-dasharray:3 3}.max{stroke:#b4bcc6}\
@@ -67,12 +68,12 @@ impl fmt::Display for Plot<'_> {
         )?;
         writeln!(formatter, "<style>{STYLE}</style><rect {size} fill='#fff'/>")?;
         self.draw_header(formatter)?;
+        self.draw_marker_labels(formatter, bottom + TIME_AXIS_HEIGHT)?;
         let decades = find_decades(&panels);
         for (index, panel) in panels.iter().enumerate() {
             self.draw_panel(formatter, panel, get_bottom(index + 1), &decades)?;
         }
         self.draw_time_axis(formatter, bottom)?;
-        self.draw_marker_labels(formatter, bottom + TIME_AXIS_HEIGHT)?;
         writeln!(formatter, "</svg>")
     }
 }
@@ -82,15 +83,15 @@ impl Plot<'_> {
         let (classes, range_us) = ([class], self.timeline.get_range_us());
         let windows: Vec<_> =
             self.timeline.iter_windows(&classes, range_us.clone(), WINDOW_US).collect();
+        // A window is drawn at its end, so that no effect appears before its cause.
         let create_series = |name, select: fn(&LatencySummary) -> f64| {
-            let points = windows
-                .iter()
-                .map(|(start_us, summary)| (start_us + WINDOW_US / 2, select(summary)));
+            let points =
+                windows.iter().map(|(period_us, summary)| (period_us.end, select(summary)));
             Series { name, points: points.collect() }
         };
         let maxima = range_us.step_by(BUCKET_US as usize).filter_map(|start_us| {
             let summary = self.timeline.summarize(&classes, start_us..start_us + BUCKET_US)?;
-            Some((start_us + BUCKET_US / 2, summary.max_ms))
+            Some((start_us + BUCKET_US, summary.max_ms))
         });
         Some(Panel {
             title: self.class_names[class].replace('_', " "),

@@ -93,6 +93,7 @@ pub(crate) struct LoadFigures {
     worst_p99_ms: Option<f64>,
     classes: BTreeMap<&'static str, LatencySummary>,
     generator_lag: Option<LatencySummary>,
+    generator_cpu_us_per_call: f64,
     is_overloaded: bool,
     unsent_count: u64,
     unanswered_count: u64,
@@ -124,6 +125,9 @@ impl LoadFigures {
             worst_p99_ms: timeline.get_worst_p99_ms(&all_classes, range_us.clone()),
             classes: all_classes.iter().filter_map(summarize_class).collect(),
             generator_lag: LatencySummary::from_samples(&mut measurement.lags_us),
+            generator_cpu_us_per_call: round_figure(
+                measurement.cpu_us as f64 / measurement.started_count as f64,
+            ),
             is_overloaded: is_open_loop
                 && (call_count as f64) < due_count as f64 * MIN_COMPLETED_SHARE,
             unsent_count,

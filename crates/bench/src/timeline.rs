@@ -127,22 +127,23 @@ impl Timeline {
         windows.map(|(_, summary)| summary.p99_ms).max_by(f64::total_cmp)
     }
 
-    /// Yields the start and the summary of each window of `width_us` in `range_us`. A window with
+    /// Yields the period and the summary of each window of `width_us` in `range_us`. A window with
     /// too few samples is widened. A range shorter than `width_us` has one window.
     pub(crate) fn iter_windows(
         &self,
         classes: &[usize],
         range_us: Range<u64>,
         width_us: u64,
-    ) -> impl Iterator<Item = (u64, LatencySummary)> {
+    ) -> impl Iterator<Item = (Range<u64>, LatencySummary)> {
         let bounds = self.get_bucket_indexes(range_us);
         let width = (width_us / BUCKET_US) as usize;
         let window_count = bounds.len().saturating_sub(width) + 1;
         bounds.clone().take(window_count).filter_map(move |start| {
             let window = start..(start + width).min(self.buckets.len());
-            let summary =
-                self.summarize_buckets(classes, self.widen_window(classes, window, &bounds));
-            Some((self.range_us.start + start as u64 * BUCKET_US, summary?))
+            let window = self.widen_window(classes, window, &bounds);
+            let [start_us, end_us] =
+                [start, window.end].map(|index| self.range_us.start + index as u64 * BUCKET_US);
+            Some((start_us..end_us, self.summarize_buckets(classes, window)?))
         })
     }
 

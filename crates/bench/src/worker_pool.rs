@@ -10,6 +10,7 @@ use std::{
 
 use anyhow::{Context as _, Result, anyhow};
 use indicatif::HumanCount;
+use rustix::time::{ClockId, clock_gettime};
 use tokio::{sync::oneshot, task::LocalSet, time::timeout};
 
 use crate::{
@@ -136,9 +137,11 @@ async fn run_worker<W: Workload>(
         failure_class: workload.get_class_names().len(),
         drain_timeout: DRAIN_TIMEOUT,
     };
+    let start_cpu_us = get_thread_cpu_us();
     let before = context.client.get_statistics();
     let mut measurement = generator.generate_load(&mut worker, context.create_random()).await?;
     let after = context.client.get_statistics();
+    measurement.cpu_us = get_thread_cpu_us() - start_cpu_us;
     measurement.resend_count = after.resend_count - before.resend_count;
     measurement.overload_refusal_count = after.overload_count - before.overload_count;
 
@@ -148,6 +151,11 @@ async fn run_worker<W: Workload>(
         result.context("timed out closing the generator's sessions")??;
     }
     Ok(measurement)
+}
+
+fn get_thread_cpu_us() -> u64 {
+    let time = clock_gettime(ClockId::ThreadCPUTime);
+    (time.tv_sec * 1_000_000 + time.tv_nsec / 1000) as u64
 }
 
 /// This worker's share of the load.

@@ -22,6 +22,7 @@ pub(crate) struct Funds {
     /// Keyed by account and asset.
     accounts: FxHashMap<(Actor, u32), Account>,
     trades: FxHashMap<u64, Trade>,
+    has_closing_balance: bool,
 }
 
 impl Funds {
@@ -31,6 +32,7 @@ impl Funds {
                 self.accounts.entry((account, asset)).or_default().deposited += i128::from(amount);
             }
             Event::ClosingBalance { account, asset, amount } => {
+                self.has_closing_balance = true;
                 self.accounts.entry((account, asset)).or_default().closing += i128::from(amount);
             }
             Event::TradeLeg { trade, payer, payee, asset, amount, is_committed } => {
@@ -48,10 +50,15 @@ impl Funds {
 
     pub fn check(self, findings: &mut Findings) {
         for (trade, &Trade { leg_count, committed_count }) in &self.trades {
-            findings.check(Guarantee::Funds, leg_count == 2 && committed_count != 1, || {
+            findings.require(Guarantee::Funds, leg_count == 2 && committed_count != 1, || {
                 format!("trade={trade} has leg_count={leg_count} committed_count={committed_count}")
             });
         }
+        // A run that ended before any balance was read shows neither a loss nor conservation.
+        if !self.has_closing_balance {
+            return;
+        }
+        findings.add_evidence(Guarantee::Funds, self.trades.len() as u64);
         let mut totals = FxHashMap::<u32, Account>::default();
         for (&(actor, asset), &Account { deposited, traded, closing }) in &self.accounts {
             let total = totals.entry(asset).or_default();

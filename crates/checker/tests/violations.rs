@@ -132,6 +132,7 @@ fn guarantee_without_evidence_is_not_exercised() {
         NameBound { holder: CLIENT, name: NAME, identity: 1 },
         PromiseHeld { promise: 1, decider: ESCROW, incarnation: 1, is_durable: false },
         MonitorPending { observer: CLIENT, component: ESCROW },
+        Deposited { account: ESCROW, asset: 0, amount: 100 },
     ]);
     assert_eq!(select_guarantees(&report, Status::Passed), [G1]);
 }

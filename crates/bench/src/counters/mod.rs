@@ -95,7 +95,7 @@ impl Workload for Counters {
     async fn deploy(&self, context: &Context) -> Result<(Vec<ComponentId>, Controller)> {
         let (chain_count, length) =
             (self.get_chain_count(context.options.scale), self.get_chain_length());
-        context.report_progress(format!("Spawning {} counters", chain_count * length as usize));
+        context.report_progress("Spawning the counters");
         let module = context.upload_module("bench_counter").await?;
         let operator = Operator::new(&context.client);
         let session = context.client.open_session(SessionOptions::default()).await?;

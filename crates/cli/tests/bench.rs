@@ -1,0 +1,158 @@
+//! `vatwork bench`, `check` and `demo` against real node processes.
+
+use std::{
+    fs::{self, File},
+    net::TcpListener,
+    path::Path,
+    process::{Child, Command, Output, Stdio},
+};
+
+use serde_json::Value;
+use tempfile::tempdir;
+use vatwork_checker::{Event, EventBlock, HistoryWriter};
+use vatwork_launcher::{ClusterOptions, LocalCluster};
+
+const BINARY: &str = env!("CARGO_BIN_EXE_vatwork");
+const SMALL_RUN: &str = "--scale 0.005 --duration 2 --warmup 0 --seed 1 --json";
+
+fn start_command(directory: &Path, arguments: &str) -> Child {
+    let mut command = Command::new(BINARY);
+    command.args(arguments.split(' ')).current_dir(directory).env("TMPDIR", directory);
+    command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap()
+}
+
+fn run_command(directory: &Path, arguments: &str) -> Output {
+    start_command(directory, arguments).wait_with_output().unwrap()
+}
+
+#[track_caller]
+fn expect_success(output: Output) -> String {
+    let stdout = String::from_utf8(output.stdout).unwrap();
+    assert!(output.status.success(), "{stdout}\n{}", String::from_utf8_lossy(&output.stderr));
+    stdout
+}
+
+#[track_caller]
+fn parse_report(output: Output) -> Value {
+    let report: Value = serde_json::from_str(&expect_success(output)).unwrap();
+    assert_eq!(report["violation_count"], 0);
+    assert_eq!(get_verdict(&report, "G1")["status"], "passed");
+    report
+}
+
+fn get_verdict<'a>(report: &'a Value, guarantee: &str) -> &'a Value {
+    let verdicts = report.get("checker").unwrap_or(report)["verdicts"].as_array().unwrap();
+    verdicts.iter().find(|verdict| verdict["guarantee"] == guarantee).unwrap()
+}
+
+#[test]
+fn run_reports_every_figure_and_leaves_only_the_requested_files() {
+    let directory = tempdir().unwrap();
+    let arguments = format!("bench chain {SMALL_RUN} --history history --report plot.svg");
+    let report = parse_report(run_command(directory.path(), &arguments));
+    for key in [
+        "messages_per_second",
+        "calls_per_second",
+        "p50_ms",
+        "p99_ms",
+        "cpu_us_per_message",
+        "peak_rss_mb",
+        "packets_per_message",
+        "fsyncs_per_message",
+        "log_bytes_per_message",
+    ] {
+        assert!(report[key].as_f64().is_some_and(|value| value > 0.0), "key={key} in {report}");
+    }
+    for (guarantee, expected) in [("G4", "not_exercised"), ("G7", "passed"), ("Answers", "passed")]
+    {
+        assert_eq!(get_verdict(&report, guarantee)["status"], expected);
+    }
+
+    let recheck = parse_report(run_command(directory.path(), "check history --json"));
+    assert_eq!(recheck["verdicts"], report["checker"]["verdicts"]);
+    assert!(fs::read_to_string(directory.path().join("plot.svg")).unwrap().contains("worst p99"));
+    assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 2);
+}
+
+#[test]
+fn existing_cluster_serves_repeated_runs_from_several_generators_and_interfaces() {
+    let directory = tempdir().unwrap();
+    let directory = directory.path();
+    let _cluster =
+        LocalCluster::start(ClusterOptions::new(BINARY, directory.join("cluster"), 3)).unwrap();
+    let options = format!("{SMALL_RUN} --config cluster/client.toml");
+    for variant in
+        ["--interface http", "--sessions any-shard --distribution uniform --concurrency 4"]
+    {
+        parse_report(run_command(directory, &format!("bench call {options} {variant}")));
+    }
+
+    let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+    let coordinator =
+        start_command(directory, &format!("bench hub {options} --generators 2 --listen {address}"));
+    let mismatched = run_command(directory, &format!("bench call {options} --join {address}"));
+    let joined = run_command(directory, &format!("bench hub {options} --join {address}"));
+    // The hub's final count matches only if the history of the second generator was merged.
+    let report = parse_report(coordinator.wait_with_output().unwrap());
+    assert_eq!(report["generator_thread_count"], 2);
+    assert_eq!(expect_success(joined), "");
+    assert!(String::from_utf8_lossy(&mismatched.stderr).contains("expected workload=hub"));
+}
+
+#[test]
+fn no_kind_of_fault_under_load_loses_repeats_or_reorders_a_message() {
+    let directory = tempdir().unwrap();
+    let arguments = format!(
+        "bench chain {SMALL_RUN} --rate 300 --faults kill,pause,partition,wipe,rollback \
+         --fault-delay 0.5 --fault-duration 2 --fault-interval 0.5"
+    );
+    let report = parse_report(run_command(directory.path(), &arguments));
+    assert_eq!(report["unanswered_count"], 0);
+    // Each fault has a repair, and the rollback also has a disk copy.
+    assert_eq!(report["disruptions"].as_array().unwrap().len(), 11);
+}
+
+#[test]
+fn demo_exercises_every_guarantee_outside_the_checkout() {
+    let directory = tempdir().unwrap();
+    let report = expect_success(run_command(directory.path(), "demo --seed 1"));
+    for expected in ["p99", "hub pause", "upgrade rejection count", "killed"] {
+        assert!(report.contains(expected), "expected={expected} in {report}");
+    }
+    assert_eq!(report.matches("passed (").count(), 9, "{report}");
+}
+
+#[test]
+fn check_fails_on_a_violating_history() {
+    let directory = tempdir().unwrap();
+    let mut writer =
+        HistoryWriter::new(File::create(directory.path().join("history")).unwrap()).unwrap();
+    let mut block = EventBlock::default();
+    block.push(&Event::StreamSent { sender: 1, target: 2, count: 1, unacknowledged_count: 0 });
+    writer.write_block(&mut block).unwrap();
+    writer.finish().unwrap();
+    let output = run_command(directory.path(), "check history");
+    assert!(!output.status.success());
+    assert!(String::from_utf8_lossy(&output.stdout).contains("VIOLATED"));
+}
+
+#[test]
+fn invalid_input_is_refused_with_its_cause() {
+    let directory = tempdir().unwrap();
+    fs::write(directory.path().join("text"), "not a history").unwrap();
+    for (arguments, expected) in [
+        ("check text", "not a history file"),
+        ("check missing", "history=\"missing\""),
+        ("bench call --rate NaN", "expected a number"),
+        ("bench call --nodes 1 --faults kill", "at least 3 nodes"),
+        ("bench call --interface http --faults kill", "http-keyed"),
+        ("bench settlement --interface http", "--interface grpc"),
+        ("bench call --report missing/plot.svg", "report=\"missing/plot.svg\""),
+        ("bench call --config missing.toml", "missing.toml"),
+    ] {
+        let output = run_command(directory.path(), arguments);
+        let stderr = String::from_utf8_lossy(&output.stderr);
+        assert!(!output.status.success() && stderr.contains(expected), "{arguments}: {stderr}");
+    }
+    assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 1);
+}
