@@ -82,7 +82,9 @@ impl Host {
             self.removed_node_addresses.extend(address.map(|address| (node, address)));
         }
         // Other changes are stored periodically, because losing them costs only time.
-        if map.revoked_tokens != previous_map.revoked_tokens {
+        if map.revoked_tokens != previous_map.revoked_tokens
+            || map.removed_nodes != previous_map.removed_nodes
+        {
             self.map_cache.store_map();
         }
         self.apply_map(now);
