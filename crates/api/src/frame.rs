@@ -3,6 +3,7 @@
 use vatwork_abi::{Value, limits::MAX_MODULE_BYTES};
 use vatwork_types::{
     NodeId, SessionId, ShardId,
+    backup::BackupResponse,
     control::{ControlRequest, ControlResponse},
     request::{RequestBody, Response, ShardRequest},
     session::{Command, SessionOperation},
@@ -73,6 +74,7 @@ impl ClientRequest {
                 estimate_operation_size(operation)
             }
             Self::Routed(RequestBody::Control(ControlRequest::PutModule { wasm })) => wasm.len(),
+            Self::Routed(RequestBody::Backup(_, request)) => request.get_payload_size(),
             Self::ImportName { name, .. } => name.len(),
             Self::Routed(_) => 0,
         };
@@ -110,6 +112,7 @@ pub fn estimate_response_size(response: &Response) -> usize {
             ControlResponse::Component(_) => 0,
             _ => REPORT_BYTES,
         },
+        Response::Backup(BackupResponse::Chunk(chunk)) => chunk.len(),
         Response::Report(_) => REPORT_BYTES,
         _ => 0,
     };

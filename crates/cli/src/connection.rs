@@ -35,10 +35,10 @@ impl ConnectionOptions {
     }
 
     /// For a command of unlimited duration, which applies the timeout to each of its requests.
-    pub fn run_without_timeout(
+    pub fn run_without_timeout<T>(
         &self,
-        command: impl AsyncFnOnce(&Operator) -> Result<()>,
-    ) -> Result<()> {
+        command: impl AsyncFnOnce(&Operator) -> Result<T>,
+    ) -> Result<T> {
         let config = self.load_config()?;
         crate::runtime::block_on(async {
             let operator = Operator::new(&self.apply_timeout(Client::connect(&config)).await?);

@@ -16,6 +16,9 @@
 //! | `t`, rollout, index | `TargetStatus` |
 //! | `q`, key of `RolloutRequest::Create` | `RolloutId` |
 //! | `o` | the last `RolloutId` |
+//! | `b` | `RestoreProgress` |
+//! | `d`, shard | a `ShardId` that is dedicated in the restored backup |
+//! | `g`, generation | the generation of a restore that this cluster descends from |
 
 use std::ops::ControlFlow;
 
@@ -44,11 +47,18 @@ pub enum Table {
     RolloutTargets = b't',
     RolloutKeys = b'q',
     LastRollout = b'o',
+    Restore = b'b',
+    DedicatedShards = b'd',
+    Generations = b'g',
 }
 
 impl Table {
     pub fn encode_key(self, suffix: &[u8]) -> Vec<u8> {
         [&[self as u8], suffix].concat()
+    }
+
+    pub fn contains_key(self, key: &[u8]) -> bool {
+        key.first() == Some(&(self as u8))
     }
 
     pub fn get_row<T: DeserializeOwned>(self, state: &Overlay, suffix: &[u8]) -> Option<T> {
@@ -81,7 +91,7 @@ impl Table {
     }
 }
 
-fn decode_row<T: DeserializeOwned>(value: &[u8]) -> T {
+pub fn decode_row<T: DeserializeOwned>(value: &[u8]) -> T {
     postcard::from_bytes(value).expect("a control row does not match its table's type")
 }
 

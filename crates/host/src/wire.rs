@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use vatwork_control::{MapDelta, NodeReport};
 use vatwork_types::{
     NodeId, ShardId,
+    backup::CutId,
     cluster_map::{ClusterMap, NodeDescriptor},
     control::ControlRequest,
     request::{ReplyAddress, Request, RequestBody, Response, ShardRequest},
@@ -103,6 +104,8 @@ pub enum LeaderInput {
         source: ShardId,
         payload: Bytes,
         expects_reply: bool,
+        /// The cuts that `source` had captured when it released the frame.
+        cuts: Vec<CutId>,
     },
     Report(Box<NodeReport>),
     /// A request named a shard that is not in the accepting node's map.
@@ -127,6 +130,7 @@ impl LeaderInput {
 fn get_payload_size(body: &RequestBody) -> usize {
     match body {
         RequestBody::Control(ControlRequest::PutModule { wasm }) => wasm.len(),
+        RequestBody::Backup(_, request) => request.get_payload_size(),
         RequestBody::Shard(
             _,
             ShardRequest::Session {

@@ -105,6 +105,11 @@ impl Kernel {
             header.schema_version
         );
         header.schema_version = SCHEMA_VERSION;
+        // A restore stores its generation, which the caller's copy of the cluster map may lack.
+        let generation = match (header.epoch >> 32) as u32 {
+            0 => generation,
+            stored_generation => stored_generation,
+        };
         let mut kernel = Self {
             garbage_count: header.garbage.end - header.garbage.start,
             settlement_count: header.settlements.end - header.settlements.start,
@@ -198,7 +203,8 @@ impl Kernel {
         }
     }
 
-    pub(crate) fn send_response(&mut self, reply_to: ReplyAddress, response: Response) {
+    /// Releases `response` with the next batch.
+    pub fn send_response(&mut self, reply_to: ReplyAddress, response: Response) {
         self.outputs.push(Some(Output::Response { reply_to, response }));
     }
 
@@ -215,6 +221,11 @@ impl Kernel {
         header.epoch = u64::from(self.generation) << 32 | u64::from(sequence);
         self.epoch_batch_number = Some(self.batch_number);
         self.is_commit_due = true;
+    }
+
+    /// Whether `holder` was created before the backup that this shard was restored from.
+    pub(crate) fn is_restored_holder(&self, holder: HolderId) -> bool {
+        (holder.epoch >> 32) as u32 != self.generation
     }
 
     fn has_epoch(&self) -> bool {

@@ -13,10 +13,12 @@
 //! | `lifecycle` | Modules, spawn, upgrade, migration, termination and the sweeper. |
 //! | `session` | Durable client sessions. |
 //! | `inspect`, `audit` | Read-only reports. |
+//! | `backup` | Checking a consistent cut, and loading one. |
 
 mod alarms;
 mod audit;
 mod backpressure;
+mod backup;
 mod channels;
 mod config;
 mod dead_letters;
@@ -41,6 +43,7 @@ mod transaction;
 mod watchers;
 
 pub use audit::{AuditReport, audit_shards};
+pub use backup::{CutChecker, CutError, ShardLoader, expire_sessions};
 pub use config::KernelConfig;
 pub use kernel::Kernel;
 pub use lifecycle::modules::{parse_module_write, visit_stored_modules};

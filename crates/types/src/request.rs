@@ -8,6 +8,7 @@ use vatwork_abi::{LocalName, Outcome};
 
 use crate::{
     ComponentId, NodeId, SessionId, ShardId, TokenId,
+    backup::{BackupRequest, BackupResponse},
     control::{ControlRequest, ControlResponse},
     inspect::{Query, Report},
     session::SessionOperation,
@@ -41,13 +42,14 @@ pub struct Request {
 pub enum RequestBody {
     Shard(ShardId, ShardRequest),
     Control(ControlRequest),
+    Backup(ShardId, BackupRequest),
 }
 
 impl RequestBody {
     /// The group whose leader handles this request.
     pub fn get_shard(&self) -> ShardId {
         match self {
-            Self::Shard(shard, _) => *shard,
+            Self::Shard(shard, _) | Self::Backup(shard, _) => *shard,
             Self::Control(_) => ShardId::CONTROL,
         }
     }
@@ -84,6 +86,7 @@ pub enum Response {
     Report(Box<Report>),
     Control(Box<ControlResponse>),
     Refused(RequestError),
+    Backup(BackupResponse),
 }
 
 /// Why a request was not performed.

@@ -26,6 +26,14 @@ where
     require_field(field, name)?.try_into()
 }
 
+fn encode_postcard(source: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(source).expect("writing to a Vec cannot fail")
+}
+
+fn decode_postcard<T: DeserializeOwned>(bytes: &[u8], name: &str) -> Result<T> {
+    postcard::from_bytes(bytes).map_err(|error| MalformedMessage(format!("field {name}: {error}")))
+}
+
 fn encode_json(source: &impl Serialize) -> String {
     serde_json::to_string(source).expect("operator messages have text or integer map keys")
 }

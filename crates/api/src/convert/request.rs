@@ -6,7 +6,10 @@ use vatwork_types::{
     request::{RequestBody, ShardRequest},
 };
 
-use super::{MalformedMessage, Result, convert_field, decode_json, encode_json};
+use super::{
+    MalformedMessage, Result, convert_field, decode_json, decode_postcard, encode_json,
+    encode_postcard,
+};
 use crate::{
     ClientFrame, ClientRequest, MAX_FRAME_REQUEST_COUNT,
     proto::{self, request::Body, session_request::Operation},
@@ -55,6 +58,9 @@ impl From<ClientRequest> for Body {
                     Self::Inspect(proto::Inspect { shard, query_json: encode_json(&query) })
                 }
             },
+            ClientRequest::Routed(RequestBody::Backup(shard, request)) => {
+                Self::Backup(encode_postcard(&(shard, request)))
+            }
             ClientRequest::Routed(RequestBody::Control(request)) => match request {
                 ControlRequest::PutModule { wasm } => Self::PutModule(wasm),
                 _ => Self::ControlJson(encode_json(&request)),
@@ -85,6 +91,10 @@ impl TryFrom<Body> for ClientRequest {
             Body::Inspect(proto::Inspect { shard, query_json }) => {
                 let query = decode_json(&query_json, "Inspect.query_json")?;
                 RequestBody::Shard(ShardId(shard), ShardRequest::Inspect(query))
+            }
+            Body::Backup(bytes) => {
+                let (shard, request) = decode_postcard(&bytes, "Request.backup")?;
+                RequestBody::Backup(shard, request)
             }
             Body::PutModule(wasm) => RequestBody::Control(ControlRequest::PutModule { wasm }),
             Body::ControlJson(text) => {

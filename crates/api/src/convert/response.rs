@@ -6,7 +6,10 @@ use vatwork_types::{
     request::{RequestError, Response},
 };
 
-use super::{MalformedMessage, Result, convert_field, decode_json, encode_json, require_field};
+use super::{
+    MalformedMessage, Result, convert_field, decode_json, decode_postcard, encode_json,
+    encode_postcard, require_field,
+};
 use crate::{
     RouteUpdate, ServerFrame,
     proto::{self, Empty, refusal::Kind, response::Body},
@@ -69,6 +72,7 @@ impl From<Response> for Body {
                 ControlResponse::Module(wasm) => Self::Module(wasm),
                 response => Self::ControlJson(encode_json(&response)),
             },
+            Response::Backup(response) => Self::Backup(encode_postcard(&response)),
             Response::Refused(error) => Self::Refused(proto::Refusal { kind: Some(error.into()) }),
         }
     }
@@ -94,6 +98,7 @@ impl TryFrom<Body> for Response {
             Body::ReportJson(text) => Self::Report(decode_json(&text, "Response.report_json")?),
             Body::Module(wasm) => Self::Control(Box::new(ControlResponse::Module(wasm))),
             Body::ControlJson(text) => Self::Control(decode_json(&text, "Response.control_json")?),
+            Body::Backup(bytes) => Self::Backup(decode_postcard(&bytes, "Response.backup")?),
             Body::Refused(refusal) => {
                 Self::Refused(require_field(refusal.kind, "Refusal.kind")?.into())
             }

@@ -1,6 +1,7 @@
 //! The subcommands, one module each.
 
 mod audit;
+mod backup;
 mod bench;
 mod call;
 mod check;
@@ -55,6 +56,12 @@ pub enum Command {
     Token(token::Command),
     /// Print the log of operators' actions
     Audit(audit::Arguments),
+    /// Save a consistent copy of a running cluster to a file
+    Backup(backup::ArchiveArguments),
+    /// Load a backup into a new cluster of any size
+    Restore(backup::ArchiveArguments),
+    /// Recompute every reference count of a cluster or a backup, and find leaked cycles
+    Recount(backup::RecountArguments),
     /// Start, stop, inspect and change a cluster
     #[command(subcommand)]
     Cluster(cluster::Command),
@@ -89,6 +96,9 @@ pub fn run(command: Command) -> anyhow::Result<()> {
         Command::DeadLetters(arguments) => dead_letters::run(arguments),
         Command::Token(arguments) => token::run(arguments),
         Command::Audit(arguments) => audit::run(arguments),
+        Command::Backup(arguments) => backup::run_backup(arguments),
+        Command::Restore(arguments) => backup::run_restore(arguments),
+        Command::Recount(arguments) => backup::run_recount(arguments),
         Command::Cluster(command) => cluster::run(command),
         Command::Node(command) => node::run(command),
         Command::Demo(arguments) => demo::run(arguments),

@@ -1,6 +1,7 @@
 //! The command line, the Rust client and the HTTP API, against clusters of real processes.
 
 mod access;
+mod backup;
 mod cluster_commands;
 mod component_commands;
 mod http;

@@ -12,12 +12,23 @@ use crate::schema::Table;
 impl Controller {
     /// Returns the record's sequence number.
     pub(super) fn append_audit_record(&mut self, context: RequestContext, action: String) -> u64 {
-        let sequence = Table::LastAuditSequence.get_row(&self.state, &[]).unwrap_or(0_u64) + 1;
         let token = context.principal.token;
         let token_label =
             self.map.tokens.get(&token).map(|record| record.label.clone()).unwrap_or_default();
-        let record =
-            AuditRecord { sequence, unix_time_us: context.now.unix_us, token, token_label, action };
+        let unix_time_us = context.now.unix_us;
+        self.store_audit_record(AuditRecord {
+            sequence: 0,
+            unix_time_us,
+            token,
+            token_label,
+            action,
+        })
+    }
+
+    /// Gives `record` the next sequence number, and returns that.
+    pub(super) fn store_audit_record(&mut self, record: AuditRecord) -> u64 {
+        let sequence = Table::LastAuditSequence.get_row(&self.state, &[]).unwrap_or(0_u64) + 1;
+        let record = AuditRecord { sequence, ..record };
         Table::AuditRecords.put_row(&mut self.state, &sequence.to_be_bytes(), &record);
         Table::LastAuditSequence.put_row(&mut self.state, &[], &sequence);
         sequence

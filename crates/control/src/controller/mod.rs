@@ -3,6 +3,7 @@
 mod administration;
 mod audit;
 mod registry;
+mod restore;
 mod rollouts;
 
 use std::{
@@ -116,8 +117,13 @@ impl Controller {
     ) {
         let result = self.execute_request(RequestContext { now, reply_to, principal }, request);
         if let Some(response) = result.unwrap_or_else(|error| Some(Response::Refused(error))) {
-            self.outputs.push(Output::Response { reply_to, response });
+            self.send_response(reply_to, response);
         }
+    }
+
+    /// Releases `response` with the next batch.
+    pub fn send_response(&mut self, reply_to: ReplyAddress, response: Response) {
+        self.outputs.push(Output::Response { reply_to, response });
     }
 
     /// Refuses the request of `reply_to` if `shard` does not exist. A node cannot decide that from

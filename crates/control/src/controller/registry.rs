@@ -40,11 +40,15 @@ impl Controller {
         }
         let module = hash_module(&wasm);
         if Table::ModuleSizes.get_row::<u64>(&self.state, &module.0).is_none() {
-            Table::ModuleSizes.put_row(&mut self.state, &module.0, &(size as u64));
-            self.state.put(&Table::ModuleBytes.encode_key(&module.0), wasm.into());
+            self.store_module(module, wasm.into());
             self.append_audit_record(context, format!("upload module={module} size={size}"));
         }
         Ok(())
+    }
+
+    pub(super) fn store_module(&mut self, module: ModuleHash, wasm: Vec<u8>) {
+        Table::ModuleSizes.put_row(&mut self.state, &module.0, &(wasm.len() as u64));
+        self.state.put(&Table::ModuleBytes.encode_key(&module.0), wasm);
     }
 
     pub(super) fn get_module(

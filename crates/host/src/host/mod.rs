@@ -270,8 +270,8 @@ impl Host {
             Event::Replicate { to, message } => {
                 self.peers.send_message(to, &PeerMessage::Replication(message))
             }
-            Event::Released { shard, outputs } => {
-                outputs.into_iter().for_each(|output| self.send_output(now, shard, output));
+            Event::Released { shard, outputs, cuts } => {
+                outputs.into_iter().for_each(|output| self.send_output(now, shard, output, &cuts));
             }
             Event::MapCommitted(map) => self.update_map(now, |cache| cache.replace_map(map)),
             Event::LeaderReady { shard, term } => self.handle_leader_ready(shard, term),

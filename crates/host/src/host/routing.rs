@@ -4,6 +4,7 @@ use std::mem;
 
 use vatwork_types::{
     NodeId, Now, ShardId,
+    backup::CutId,
     control::{ControlRequest, ControlResponse},
     request::{ReplyAddress, Request, RequestBody, RequestError, Response},
     state_machine::Output,
@@ -41,7 +42,9 @@ impl Host {
             ) => {
                 self.handle_recovery_request(now, node, boot_id, request);
             }
-            RequestBody::Shard(shard, _) if !map.shards.contains_key(&shard) => {
+            RequestBody::Shard(shard, _) | RequestBody::Backup(shard, _)
+                if !map.shards.contains_key(&shard) =>
+            {
                 self.route_input(
                     now,
                     ShardId::CONTROL,
@@ -64,7 +67,11 @@ impl Host {
         }
         match &request.body {
             RequestBody::Control(body) => body.check_permission(request.principal),
-            RequestBody::Shard(..) => Ok(()),
+            RequestBody::Backup(..) if !request.principal.is_operator => {
+                let message = format!("token={token} is not an operator token");
+                Err(RequestError::PermissionDenied { message })
+            }
+            RequestBody::Shard(..) | RequestBody::Backup(..) => Ok(()),
         }
     }
 
@@ -98,7 +105,7 @@ impl Host {
         if !self.workers.is_overloaded(shard) {
             self.workers.send_command(now, shard, Command::Deliver { shard, input });
         } else if let Some(refusal) = refuse_overload(input) {
-            self.send_output(now, shard, refusal);
+            self.send_output(now, shard, refusal, &[]);
         }
     }
 
@@ -127,14 +134,20 @@ impl Host {
         }
     }
 
-    pub(super) fn send_output(&mut self, now: Now, source: ShardId, output: Output) {
+    pub(super) fn send_output(
+        &mut self,
+        now: Now,
+        source: ShardId,
+        output: Output,
+        cuts: &[CutId],
+    ) {
         match output {
             Output::Response { reply_to, response } => self.send_response(now, reply_to, response),
             Output::Frame { destination, payload, expects_reply } => {
                 self.route_input(
                     now,
                     destination,
-                    LeaderInput::Frame { source, payload, expects_reply },
+                    LeaderInput::Frame { source, payload, expects_reply, cuts: cuts.to_vec() },
                 );
             }
             Output::FetchModule(module) => self.control_client.fetch_module(source, module),

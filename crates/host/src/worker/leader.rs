@@ -4,15 +4,15 @@
 use std::collections::VecDeque;
 
 use vatwork_control::Controller;
-use vatwork_kernel::Kernel;
+use vatwork_kernel::{Kernel, ShardLoader};
 use vatwork_replication::Replicator;
 use vatwork_types::{
     MonotonicTime, Now, ShardId,
-    request::{Request, RequestBody, RequestError, Response},
+    request::{ReplyAddress, Request, RequestBody, RequestError, Response},
     state_machine::{LeaderStateMachine, Output},
 };
 
-use super::Event;
+use super::{Event, cuts::Cuts};
 use crate::wire::LeaderInput;
 
 /// This many full slices amortize an entry's packets and syncs, so they are proposed even beyond
@@ -27,13 +27,24 @@ const OVERLOAD_RETRY_MS: u32 = 100;
 pub enum Machine {
     Kernel(Box<Kernel>),
     Controller(Box<Controller>),
+    Loader(Box<ShardLoader>),
 }
 
 impl Machine {
+    /// Releases `response` once everything that the machine has done so far is committed.
+    pub fn send_response(&mut self, reply_to: ReplyAddress, response: Response) {
+        match self {
+            Self::Kernel(kernel) => kernel.send_response(reply_to, response),
+            Self::Controller(controller) => controller.send_response(reply_to, response),
+            Self::Loader(loader) => loader.send_response(reply_to, response),
+        }
+    }
+
     fn as_dyn(&self) -> &dyn LeaderStateMachine {
         match self {
             Self::Kernel(kernel) => &**kernel,
             Self::Controller(controller) => &**controller,
+            Self::Loader(loader) => &**loader,
         }
     }
 
@@ -41,6 +52,7 @@ impl Machine {
         match self {
             Self::Kernel(kernel) => &mut **kernel,
             Self::Controller(controller) => &mut **controller,
+            Self::Loader(loader) => &mut **loader,
         }
     }
 }
@@ -53,6 +65,7 @@ struct UncommittedEntry {
 }
 
 pub struct Leader {
+    pub cuts: Cuts,
     shard: ShardId,
     machine: Machine,
     pipeline_depth: usize,
@@ -65,8 +78,9 @@ pub struct Leader {
 }
 
 impl Leader {
-    pub fn new(shard: ShardId, machine: Machine, pipeline_depth: usize) -> Self {
+    pub fn new(shard: ShardId, machine: Machine, pipeline_depth: usize, cuts: Cuts) -> Self {
         Self {
+            cuts,
             shard,
             machine,
             pipeline_depth: pipeline_depth.clamp(1, MAX_UNCOMMITTED_ENTRY_COUNT),
@@ -86,12 +100,21 @@ impl Leader {
         &mut self.machine
     }
 
+    pub fn has_uncommitted_entries(&self) -> bool {
+        !self.uncommitted_entries.is_empty()
+    }
+
     /// Returns a refusal if the input is a request that the machine cannot be given.
     pub fn handle_input(&mut self, now: Now, input: LeaderInput) -> Option<Output> {
-        if self.unsealed_input_bytes > MAX_UNSEALED_INPUT_BYTES {
+        if self.unsealed_input_bytes > MAX_UNSEALED_INPUT_BYTES
+            || matches!(self.machine, Machine::Loader(_))
+        {
             return refuse_overload(input);
         }
         self.unsealed_input_bytes += input.get_size_hint();
+        if let LeaderInput::Frame { cuts, .. } = &input {
+            cuts.iter().for_each(|&cut| self.cuts.capture_state(cut));
+        }
         match (self.get_machine_mut(), input) {
             (_, LeaderInput::Request(request)) => return self.handle_request(now, request),
             (Machine::Kernel(kernel), LeaderInput::Frame { source, payload, .. }) => {
@@ -210,7 +233,8 @@ impl Leader {
         // The map goes first, so that no response refers to a map that this node lacks.
         self.release_maps(events);
         if !outputs.is_empty() {
-            events.push(Event::Released { shard: self.shard, outputs });
+            let cuts = self.cuts.list_captured_cuts();
+            events.push(Event::Released { shard: self.shard, outputs, cuts });
         }
     }
 

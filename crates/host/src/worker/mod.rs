@@ -1,6 +1,8 @@
 //! The replicas of some of a node's shards, and the state machine of each one that leads.
 
 mod backlog;
+mod backup;
+mod cuts;
 mod failback;
 mod leader;
 mod module_observer;
@@ -17,6 +19,7 @@ use std::{
 
 pub(crate) use backlog::Backlog;
 use bytes::Bytes;
+use cuts::Cuts;
 use failback::Failback;
 pub(crate) use leader::refuse_overload;
 use leader::{Leader, Machine};
@@ -24,14 +27,18 @@ use module_observer::ModuleObserver;
 pub(crate) use protocol::{Command, Event, WorkerSummary};
 pub use protocol::{WorkerInput, WorkerOutput};
 use vatwork_control::Controller;
-use vatwork_kernel::{Kernel, visit_stored_modules};
+use vatwork_kernel::{Kernel, ShardLoader, visit_stored_modules};
 use vatwork_replication::{Event as ReplicationEvent, Replicator};
 use vatwork_storage::StateStore;
 use vatwork_types::{
-    MonotonicTime, NodeId, Now, ShardId, abi::ModuleHash, cluster_map::ClusterMap, engine::Engine,
+    MonotonicTime, NodeId, Now, ShardId,
+    abi::ModuleHash,
+    cluster_map::ClusterMap,
+    engine::Engine,
+    request::{Request, RequestBody},
 };
 
-use crate::{HostConfig, Stores, control_client::FetchedModule};
+use crate::{HostConfig, Stores, control_client::FetchedModule, wire::LeaderInput};
 
 /// Bounds a turn to a few milliseconds, however many busy shards the worker leads.
 const MAX_FULL_SLICES_PER_TURN: u32 = 2;
@@ -136,11 +143,23 @@ impl Worker {
 
     pub(crate) fn handle_command(&mut self, now: Now, command: Command) {
         match command {
+            Command::Deliver {
+                shard,
+                input:
+                    LeaderInput::Request(Request {
+                        reply_to,
+                        principal,
+                        body: RequestBody::Backup(_, request),
+                    }),
+            } => self.handle_backup_request(now, shard, reply_to, principal, request),
             Command::Deliver { shard, input } => {
                 let refusal =
                     self.leaders.get_mut(&shard).and_then(|leader| leader.handle_input(now, input));
-                self.events
-                    .extend(refusal.map(|output| Event::Released { shard, outputs: vec![output] }));
+                self.events.extend(refusal.map(|output| Event::Released {
+                    shard,
+                    outputs: vec![output],
+                    cuts: Vec::new(),
+                }));
             }
             Command::Replicate { from, message } => {
                 self.replicator.handle_message(now.monotonic, from, message)
@@ -185,6 +204,7 @@ impl Worker {
                 self.transfer_leaderships(now);
             }
             Command::Tick => {
+                self.leaders.values_mut().for_each(|leader| leader.cuts.expire_cuts(now.monotonic));
                 self.transfer_leaderships(now);
                 self.is_summary_stale = true;
             }
@@ -291,6 +311,7 @@ impl Worker {
                 if let Some(leader) = self.leaders.get_mut(&shard) {
                     leader.handle_applied(now, index, &mut self.events);
                 }
+                self.replace_finished_loader(now, shard);
             }
             ReplicationEvent::LeaderReady { shard, term } => {
                 self.pending_terms.insert(shard, term);
@@ -324,6 +345,7 @@ impl Worker {
                 shard,
                 self.create_machine(now, shard, term),
                 self.config.pipeline_depth,
+                Cuts::new(shard, self.state.clone()),
             );
             leader.release_maps(&mut self.events);
             self.leaders.insert(shard, leader);
@@ -339,6 +361,10 @@ impl Worker {
                 Controller::new(config.node, config.control.clone(), &config.bootstrap, reader);
             self.live_peers.keys().for_each(|&peer| controller.set_peer_reachability(peer, true));
             return Machine::Controller(Box::new(controller));
+        }
+        let loader = ShardLoader::new(self.state.create_reader(shard));
+        if loader.is_loading() {
+            return Machine::Loader(Box::new(loader));
         }
         let seed = config.boot_id ^ (u64::from(shard.0) << 32) ^ term;
         let engine = self.engine.clone();
@@ -367,7 +393,7 @@ impl Worker {
 fn iter_kernels(leaders: &mut BTreeMap<ShardId, Leader>) -> impl Iterator<Item = &mut Kernel> {
     leaders.values_mut().filter_map(|leader| match leader.get_machine_mut() {
         Machine::Kernel(kernel) => Some(&mut **kernel),
-        Machine::Controller(_) => None,
+        Machine::Controller(_) | Machine::Loader(_) => None,
     })
 }
 

@@ -4,7 +4,8 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use vatwork_replication::Message;
 use vatwork_types::{
-    NodeId, ShardId, cluster_map::ClusterMap, state_machine::Output, status::ReplicaSummary,
+    NodeId, ShardId, backup::CutId, cluster_map::ClusterMap, state_machine::Output,
+    status::ReplicaSummary,
 };
 
 use super::Backlog;
@@ -67,6 +68,8 @@ pub enum Event {
     Released {
         shard: ShardId,
         outputs: Vec<Output>,
+        /// The cuts that precede the frames among `outputs`.
+        cuts: Vec<CutId>,
     },
     MapCommitted(Arc<ClusterMap>),
     LeaderReady {

@@ -83,7 +83,10 @@ impl Kernel {
             return Err(create_invalid_error("idle_timeout_s=0 must be positive".to_owned()));
         }
         let token = principal.token;
-        let existing = self.store.get(SessionIndexKey(token, key.clone())).copied();
+        let mut existing = self.store.get(SessionIndexKey(token, key.clone())).copied();
+        if let Some(session) = existing.take_if(|session| self.is_restored_holder(*session)) {
+            self.close_session(session);
+        }
         let session = existing.unwrap_or_else(|| {
             let session = self.names.allocate_holder(true);
             let timeout = Duration::from_secs(idle_timeout_s.into());
@@ -117,8 +120,8 @@ impl Kernel {
         principal: Principal,
         session: SessionId,
     ) -> Result<HolderId, RequestError> {
-        let row =
-            self.store.get(SessionKey(session.into())).filter(|_| session.shard == self.shard);
+        let is_current = session.shard == self.shard && !self.is_restored_holder(session.into());
+        let row = self.store.get(SessionKey(session.into())).filter(|_| is_current);
         if row.ok_or(RequestError::UnknownSession { session })?.token != principal.token {
             let message = format!("session={session} belongs to another token");
             return Err(RequestError::PermissionDenied { message });
@@ -225,7 +228,7 @@ impl Kernel {
         let last_request_time =
             activity.map_or(self.start_time, |activity| activity.last_request_time);
         let remaining = (last_request_time + timeout).duration_since(self.now.monotonic);
-        if remaining.is_zero() {
+        if remaining.is_zero() || self.is_restored_holder(session) {
             return self.close_session(session);
         }
         self.get_session_mut(session).alarm =

@@ -11,6 +11,7 @@ use bytes::Bytes;
 use vatwork_abi::{Incarnation, LocalName, Manifest, ModuleHash, Record};
 use vatwork_types::{
     ShardId, TokenId,
+    backup::RestoreProgress,
     inspect::{LogRecord, UpgradeRecord},
     session::CommandId,
 };
@@ -155,4 +156,7 @@ define_tables! {
     28 RESIDENT sweeps: SweepKey(
         holder: HolderId, phase: SweepPhase, incarnation: Incarnation
     ) => Sweep;
+
+    /// Present if the shard is restored from a backup.
+    29 LAZY restore: RestoreKey(unit: ()) => RestoreProgress;
 }

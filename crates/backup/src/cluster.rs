@@ -1,0 +1,57 @@
+//! Requests to the cluster that is being backed up or restored.
+
+use std::time::Duration;
+
+use anyhow::{Result, anyhow};
+use vatwork_api::ClientRequest;
+use vatwork_client::{Error, Operator};
+use vatwork_types::{
+    ShardId,
+    backup::{BackupRequest, BackupResponse},
+    request::{RequestBody, Response},
+};
+
+/// Most chunks in transit, each of another shard. It bounds both memory and the cluster's load.
+pub const TRANSFER_CONCURRENCY: usize = 8;
+
+pub enum Progress<'a> {
+    /// A chunk of this many bytes was transferred.
+    Transferred(usize),
+    /// The capture starts again for this reason.
+    Restarted(&'a anyhow::Error),
+}
+
+#[derive(Clone, Copy)]
+pub struct Cluster<'a> {
+    pub operator: &'a Operator,
+    pub request_timeout: Duration,
+    pub report_progress: &'a dyn Fn(Progress<'_>),
+}
+
+impl Cluster<'_> {
+    /// Returns `None` for a request that has no result.
+    pub(crate) async fn send_request(
+        self,
+        shard: ShardId,
+        request: BackupRequest,
+    ) -> Result<Option<BackupResponse>> {
+        let request = ClientRequest::Routed(RequestBody::Backup(shard, request));
+        match self.apply_timeout(shard, self.operator.get_client().send_request(request)).await? {
+            Response::Done => Ok(None),
+            Response::Backup(response) => Ok(Some(response)),
+            response => Err(Error::from_unexpected_response(response).into()),
+        }
+    }
+
+    pub(crate) async fn apply_timeout<T>(
+        self,
+        shard: ShardId,
+        request: impl Future<Output = Result<T, Error>>,
+    ) -> Result<T> {
+        let timeout = self.request_timeout;
+        let result = tokio::time::timeout(timeout, request).await.map_err(|_| {
+            anyhow!("shard={shard} did not answer within {timeout:?}; see `vatwork cluster status`")
+        })?;
+        Ok(result?)
+    }
+}

@@ -1,0 +1,15 @@
+//! The client side of backups: captures a consistent cut of a running cluster, stores it in an
+//! archive, loads an archive into a new cluster, and recounts the references in either.
+
+mod archive;
+mod capture;
+mod cluster;
+mod files;
+mod recount;
+mod restore;
+
+pub use cluster::{Cluster, Progress};
+pub use files::{ArchiveSummary, write_backup};
+pub use recount::{recount_archive, recount_cluster};
+pub use restore::{RestoreSummary, restore_backup};
+pub use vatwork_kernel::AuditReport;

@@ -1,0 +1,123 @@
+//! Loads an archive into a new cluster, through each group's log.
+//!
+//! Every step is idempotent, so running an interrupted restore again completes it. No shard serves
+//! before all rows of all groups are committed.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fs::File,
+    path::Path,
+};
+
+use anyhow::{Result, bail};
+use futures::{TryStreamExt, future::try_join_all, stream::FuturesUnordered};
+use serde::Serialize;
+use vatwork_client::Error;
+use vatwork_kernel::expire_sessions;
+use vatwork_types::{
+    ShardId,
+    backup::{ArchiveId, BackupRequest, BackupResponse, RestoreStep, decode_chunk},
+};
+
+use crate::{
+    ArchiveSummary, Cluster, Progress, archive::ArchiveReader, capture::list_shards,
+    cluster::TRANSFER_CONCURRENCY, files::verify_archive,
+};
+
+#[derive(Debug, Serialize)]
+pub struct RestoreSummary {
+    /// The high half of the epoch of every name that the restored cluster issues.
+    pub generation: u32,
+    #[serde(flatten)]
+    pub archive: ArchiveSummary,
+}
+
+/// Changes nothing unless the archive is intact and the cluster has never had a component.
+pub async fn restore_backup(cluster: Cluster<'_>, path: &Path) -> Result<RestoreSummary> {
+    let archive = verify_archive(path, |_, _| {})?;
+    let (mut reader, header) = ArchiveReader::open(File::open(path)?)?;
+    let restore = Restore { cluster, archive: archive.id };
+    let step = RestoreStep::Begin { generation: choose_generation(&header.generations) };
+    let generation = match restore.run_step(ShardId::CONTROL, step).await? {
+        Some(BackupResponse::Generation(generation)) => generation,
+        response => return Err(Error::from_unexpected_response(response).into()),
+    };
+    // The original cluster may have created a shard after the backup, so a shard that the archive
+    // lacks needs the new generation too.
+    let shards = create_shards(cluster, &header.shards).await?;
+    restore.broadcast_step(&shards, RestoreStep::Begin { generation }).await?;
+    restore.load_chunks(&mut reader).await?;
+    if reader.get_checksum() != archive.id {
+        bail!("file={path:?} changed during the restore; restore into a new cluster");
+    }
+    restore.broadcast_step(&shards, RestoreStep::Finish).await?;
+    restore.run_step(ShardId::CONTROL, RestoreStep::Finish).await?;
+    Ok(RestoreSummary { generation, archive })
+}
+
+/// Two restores of one archive know nothing of each other, so only chance can separate them.
+fn choose_generation(earlier_generations: &BTreeSet<u32>) -> u32 {
+    loop {
+        let generation = rand::random_range(1..=u32::MAX);
+        if !earlier_generations.contains(&generation) {
+            return generation;
+        }
+    }
+}
+
+/// Adds shards, whose IDs are consecutive, until all of `required_shards` exist. Returns all shards.
+async fn create_shards(
+    cluster: Cluster<'_>,
+    required_shards: &BTreeSet<ShardId>,
+) -> Result<BTreeSet<ShardId>> {
+    let mut shards = list_shards(cluster).await?;
+    let get_last_id = |shards: &BTreeSet<ShardId>| shards.last().map_or(0, |shard| shard.0);
+    let additions = (get_last_id(&shards)..get_last_id(required_shards)).map(|_| async {
+        let key = format!("restore-{}", vatwork_client::generate_key());
+        cluster.apply_timeout(ShardId::CONTROL, cluster.operator.add_shard(&key, false)).await
+    });
+    shards.extend(try_join_all(additions).await?);
+    if let Some(shard) = required_shards.difference(&shards).next() {
+        bail!("shard={shard} could not form because a node was down; restore into a new cluster");
+    }
+    Ok(shards)
+}
+
+struct Restore<'a> {
+    cluster: Cluster<'a>,
+    archive: ArchiveId,
+}
+
+impl Restore<'_> {
+    async fn run_step(&self, shard: ShardId, step: RestoreStep) -> Result<Option<BackupResponse>> {
+        self.cluster.send_request(shard, BackupRequest::Restore(self.archive, step)).await
+    }
+
+    async fn broadcast_step(&self, shards: &BTreeSet<ShardId>, step: RestoreStep) -> Result<()> {
+        try_join_all(shards.iter().map(|&shard| self.run_step(shard, step.clone()))).await.map(drop)
+    }
+
+    /// Keeps at most one chunk of each group in transit, so that they arrive in order.
+    async fn load_chunks(&self, reader: &mut ArchiveReader<File>) -> Result<()> {
+        let (mut chunk_counts, mut busy_shards) = (BTreeMap::new(), BTreeSet::new());
+        let mut loads = FuturesUnordered::new();
+        while let Some((shard, mut chunk)) = reader.read_chunk()? {
+            if shard != ShardId::CONTROL {
+                chunk = expire_sessions(&decode_chunk(&chunk)?).into_bytes();
+            }
+            while (busy_shards.contains(&shard) || loads.len() == TRANSFER_CONCURRENCY)
+                && let Some(idle_shard) = loads.try_next().await?
+            {
+                busy_shards.remove(&idle_shard);
+            }
+            busy_shards.insert(shard);
+            (self.cluster.report_progress)(Progress::Transferred(chunk.len()));
+            let chunk_count = chunk_counts.entry(shard).or_insert(0);
+            let step = RestoreStep::Load { chunk_index: *chunk_count, chunk };
+            *chunk_count += 1;
+            loads.push(async move { self.run_step(shard, step).await.map(|_| shard) });
+        }
+        while loads.try_next().await?.is_some() {}
+        Ok(())
+    }
+}

@@ -1,0 +1,114 @@
+//! `vatwork backup`, `restore` and `recount`
+
+use std::{path::PathBuf, time::Duration};
+
+use anyhow::{Result, ensure};
+use indicatif::{HumanBytes, HumanCount, ProgressBar, ProgressStyle};
+use serde_json::json;
+use vatwork_backup::{
+    ArchiveSummary, AuditReport, Cluster, Progress, recount_archive, recount_cluster,
+    restore_backup, write_backup,
+};
+
+use crate::{
+    connection::ConnectionOptions,
+    output::{OutputOptions, escape_controls, format_time},
+};
+
+#[derive(clap::Args)]
+pub struct ArchiveArguments {
+    /// The backup file
+    file: PathBuf,
+    #[command(flatten)]
+    output: OutputOptions,
+    #[command(flatten)]
+    connection: ConnectionOptions,
+}
+
+#[derive(clap::Args)]
+pub struct RecountArguments {
+    /// A backup file [default: the running cluster]
+    file: Option<PathBuf>,
+    /// Most findings of each kind to print
+    #[arg(long, default_value_t = 50, value_name = "COUNT")]
+    limit: usize,
+    #[command(flatten)]
+    output: OutputOptions,
+    #[command(flatten)]
+    connection: ConnectionOptions,
+}
+
+pub fn run_backup(ArchiveArguments { file, output, connection }: ArchiveArguments) -> Result<()> {
+    let summary = run_transfer(&connection, async |cluster| write_backup(cluster, &file).await)?;
+    let text = format!("Saved {} to {}", describe_archive(&summary), file.display());
+    output.print_summary(&summary, text)
+}
+
+pub fn run_restore(ArchiveArguments { file, output, connection }: ArchiveArguments) -> Result<()> {
+    let summary = run_transfer(&connection, async |cluster| restore_backup(cluster, &file).await)?;
+    let archive = describe_archive(&summary.archive);
+    output
+        .print_summary(&summary, format!("Restored {archive} in generation {}", summary.generation))
+}
+
+pub fn run_recount(arguments: RecountArguments) -> Result<()> {
+    let AuditReport { mut mismatches, mut cycles, row_count, table_row_counts } =
+        match &arguments.file {
+            Some(path) => recount_archive(path)?,
+            None => run_transfer(&arguments.connection, recount_cluster)?,
+        };
+    let (mismatch_count, cycle_member_count) = (mismatches.len(), cycles.len());
+    mismatches.truncate(arguments.limit);
+    cycles.truncate(arguments.limit);
+    let report = json!({
+        "row_count": row_count,
+        "table_row_counts": table_row_counts,
+        "mismatch_count": mismatch_count,
+        "mismatches": mismatches,
+        "cycle_member_count": cycle_member_count,
+        "cycle_members": cycles,
+    });
+    arguments.output.print_report(&report, |text| {
+        text.add_row(&[&"Rows", &HumanCount(row_count)]);
+        text.add_row(&[&"Mismatches", &mismatch_count]);
+        text.add_row(&[&"Kept alive only by a cycle", &cycle_member_count]);
+        for (title, findings) in [("MISMATCH", &mismatches), ("KEPT ALIVE BY A CYCLE", &cycles)] {
+            if !findings.is_empty() {
+                text.add_header(&[title]);
+                findings.iter().for_each(|finding| text.add_line(finding));
+            }
+        }
+    })?;
+    ensure!(mismatch_count == 0, "the recount found mismatch_count={mismatch_count}");
+    Ok(())
+}
+
+fn describe_archive(summary: &ArchiveSummary) -> String {
+    format!(
+        "the state of {} ({} shards, {} rows, {})",
+        format_time(summary.unix_time_us),
+        summary.shard_count,
+        HumanCount(summary.row_count as u64),
+        HumanBytes(summary.file_bytes)
+    )
+}
+
+/// Runs `transfer`, showing its progress on a terminal. The timeout applies to each request.
+fn run_transfer<T>(
+    connection: &ConnectionOptions,
+    transfer: impl AsyncFnOnce(Cluster<'_>) -> Result<T>,
+) -> Result<T> {
+    let style = ProgressStyle::with_template("{spinner} {bytes} of rows, {bytes_per_sec}")?;
+    let spinner = ProgressBar::new_spinner().with_style(style);
+    let report_progress = &|progress: Progress<'_>| match progress {
+        Progress::Transferred(byte_count) => spinner.inc(byte_count as u64),
+        Progress::Restarted(cause) => {
+            spinner.suspend(|| eprintln!("Retrying: {}", escape_controls(&cause.to_string())));
+            spinner.reset();
+        }
+    };
+    let request_timeout = Duration::from_secs(connection.timeout);
+    connection.run_without_timeout(async |operator| {
+        transfer(Cluster { operator, request_timeout, report_progress }).await
+    })
+}

@@ -1,0 +1,79 @@
+//! Selects the control group's rows for a backup. Nodes, placements and tokens belong to one
+//! cluster and are left out.
+//!
+//! The rows come from two captures. Names and rollouts refer to components and their upgrades, so
+//! they are captured *before* the shards. A shard refers to modules, so modules and the audit log
+//! are captured *after* them.
+
+use std::collections::BTreeSet;
+
+use vatwork_types::{
+    ComponentId, ShardId,
+    backup::Row,
+    rollout::{Rollout, TargetStatus},
+    state::{Write, WriteSet},
+};
+
+use crate::{
+    map_delta::MapChange,
+    schema::{Table, decode_row},
+};
+
+/// What the earlier capture says about the cluster.
+#[derive(Default)]
+pub struct ClusterOutline {
+    /// The kernel shards.
+    pub shards: BTreeSet<ShardId>,
+    /// The generation of each restore that the cluster descends from.
+    pub generations: BTreeSet<u32>,
+    /// No later row of the capture is needed.
+    pub is_complete: bool,
+}
+
+impl ClusterOutline {
+    /// Takes the next `rows` of the earlier capture, and returns those to back up.
+    pub fn select_early_rows(&mut self, rows: &[Row<'_>]) -> WriteSet {
+        select_rows(rows, |(key, value)| {
+            self.is_complete |= Table::ModuleBytes.contains_key(key);
+            if Table::Generations.contains_key(key) {
+                self.generations.insert(decode_row(value));
+                return true;
+            }
+            if Table::MapElements.contains_key(key) {
+                let MapChange::Shard(shard, Some(_)) = decode_row(value) else { return false };
+                return shard != ShardId::CONTROL && self.shards.insert(shard);
+            }
+            is_copied_row((key, value))
+        })
+    }
+}
+
+/// Returns the `rows` of the later capture to back up.
+pub fn select_late_rows(rows: &[Row<'_>]) -> WriteSet {
+    select_rows(rows, |(key, _)| {
+        Table::AuditRecords.contains_key(key) || Table::ModuleBytes.contains_key(key)
+    })
+}
+
+/// Whether a row is well-formed and belongs to a table that a restore copies unchanged.
+pub fn is_copied_row((key, value): Row<'_>) -> bool {
+    fn is_valid<T: serde::de::DeserializeOwned>(table: Table, (key, value): Row<'_>) -> bool {
+        table.contains_key(key) && postcard::from_bytes::<T>(value).is_ok()
+    }
+    let row = (key, value);
+    (is_valid::<ComponentId>(Table::Names, row) && str::from_utf8(key).is_ok())
+        || is_valid::<ShardId>(Table::ShardKeys, row)
+        || is_valid::<u32>(Table::Generations, row)
+        || is_valid::<Rollout>(Table::Rollouts, row)
+        || is_valid::<TargetStatus>(Table::RolloutTargets, row)
+        || is_valid::<u64>(Table::RolloutKeys, row)
+        || is_valid::<u64>(Table::LastRollout, row)
+}
+
+fn select_rows(rows: &[Row<'_>], mut is_selected: impl FnMut(Row<'_>) -> bool) -> WriteSet {
+    let mut chunk = WriteSet::default();
+    for &(key, value) in rows.iter().filter(|row| is_selected(**row)) {
+        chunk.push(Write::Put { key, value });
+    }
+    chunk
+}

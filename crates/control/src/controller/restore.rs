@@ -1,0 +1,101 @@
+//! Merges the rows that [`crate::backup`] selected into a new cluster's control group.
+
+use std::collections::BTreeSet;
+
+use serde::de::DeserializeOwned;
+use vatwork_types::{
+    Now, ShardId,
+    backup::{ArchiveId, BackupResponse, RestoreProgress, RestoreStep, Row, decode_chunk},
+    hash_module,
+    request::{Principal, ReplyAddress, RequestError, Response},
+};
+
+use super::{Controller, RequestContext};
+use crate::{backup::is_copied_row, map_delta::MapChange, schema::Table};
+
+impl Controller {
+    pub fn run_restore_step(
+        &mut self,
+        now: Now,
+        reply_to: ReplyAddress,
+        principal: Principal,
+        archive: ArchiveId,
+        step: RestoreStep,
+    ) -> Result<Response, RequestError> {
+        let mut progress = match (Table::Restore.get_row(&self.state, &[]), &step) {
+            (None, &RestoreStep::Begin { generation }) if !self.has_modules() => {
+                (self.map.generation, self.is_map_dirty) = (generation, true);
+                Table::Generations.put_row(&mut self.state, &generation.to_be_bytes(), &generation);
+                RestoreProgress::new(archive, generation)
+            }
+            (None, _)
+            | (Some(RestoreProgress { is_finished: true, .. }), RestoreStep::Begin { .. }) => {
+                let message = "the cluster is in use; restore into a new cluster".to_owned();
+                return Err(RequestError::Conflict { message });
+            }
+            (Some(progress), _) => progress,
+        };
+        progress.check_archive(archive)?;
+        let (generation, mut response) = (progress.generation, Response::Done);
+        match step {
+            RestoreStep::Begin { .. } => {
+                response = Response::Backup(BackupResponse::Generation(generation));
+            }
+            RestoreStep::Load { chunk_index, chunk } if progress.is_next_chunk(chunk_index)? => {
+                decode_chunk(&chunk)?.into_iter().try_for_each(|row| self.restore_row(row))?;
+                progress.loaded_chunk_count += 1;
+            }
+            RestoreStep::Finish if !progress.is_finished => {
+                self.mark_dedicated_shards();
+                let action = format!("restore a backup in generation={generation}");
+                self.append_audit_record(RequestContext { now, reply_to, principal }, action);
+                progress.is_finished = true;
+            }
+            RestoreStep::Load { .. } | RestoreStep::Finish => {}
+        }
+        Table::Restore.put_row(&mut self.state, &[], &progress);
+        Ok(response)
+    }
+
+    /// A cluster without modules has never had a component.
+    fn has_modules(&self) -> bool {
+        !Table::ModuleSizes.list_rows::<u64>(&self.state, &[], 1).is_empty()
+    }
+
+    fn restore_row(&mut self, row @ (key, value): Row<'_>) -> Result<(), RequestError> {
+        if Table::AuditRecords.contains_key(key) {
+            self.store_audit_record(parse_value(row)?);
+        } else if Table::ModuleBytes.contains_key(key) {
+            self.store_module(hash_module(value), value.to_vec());
+        } else if Table::MapElements.contains_key(key) {
+            if let MapChange::Shard(shard, Some(placement)) = parse_value(row)?
+                && placement.is_dedicated
+            {
+                Table::DedicatedShards.put_row(&mut self.state, &shard.0.to_be_bytes(), &shard);
+            }
+        } else if is_copied_row(row) {
+            self.state.put(key, value.to_vec());
+        } else {
+            return Err(describe_malformed_row(key));
+        }
+        Ok(())
+    }
+
+    fn mark_dedicated_shards(&mut self) {
+        let rows = Table::DedicatedShards.list_rows(&self.state, &[], usize::MAX);
+        let dedicated_shards: BTreeSet<ShardId> = rows.into_iter().map(|row| row.1).collect();
+        for (shard, placement) in &mut self.map.shards {
+            placement.is_dedicated = dedicated_shards.contains(shard);
+        }
+        self.is_map_dirty = true;
+    }
+}
+
+fn parse_value<T: DeserializeOwned>((key, value): Row<'_>) -> Result<T, RequestError> {
+    postcard::from_bytes(value).map_err(|_| describe_malformed_row(key))
+}
+
+fn describe_malformed_row(key: &[u8]) -> RequestError {
+    let key = key[..key.len().min(64)].escape_ascii();
+    RequestError::Invalid { message: format!("the control row with key=\"{key}\" is malformed") }
+}

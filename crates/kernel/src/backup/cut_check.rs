@@ -1,0 +1,112 @@
+//! Decides from the rows alone whether the states of several shards form a consistent cut.
+//!
+//! Shards affect each other only through channels. So the states are consistent exactly if each
+//! receiver's cursor lies within its sender's outbox: below it a segment is lost, and above it one
+//! has taken effect without having been sent.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
+
+use vatwork_types::{ShardId, backup::Row};
+
+use crate::storage::{
+    Key, decode,
+    rows::Channel,
+    schema::{ChannelKey, HeaderKey, SCHEMA_VERSION},
+};
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum CutError {
+    #[error("shard={shard} has schema_version={version}, but this build reads {SCHEMA_VERSION}")]
+    UnsupportedSchema { shard: ShardId, version: u8 },
+    #[error("shard={shard} has a channel to shard={peer}, which is not in the cut")]
+    MissingShard { shard: ShardId, peer: ShardId },
+    #[error("shard={sender} has outbox={outbox:?}, but shard={receiver} expects sequence={cursor}")]
+    InconsistentChannel { sender: ShardId, receiver: ShardId, outbox: Range<u64>, cursor: u64 },
+}
+
+pub struct CutChecker {
+    shards: BTreeSet<ShardId>,
+    /// By shard and peer.
+    channels: BTreeMap<(ShardId, ShardId), Channel>,
+}
+
+impl CutChecker {
+    pub fn new(shards: impl IntoIterator<Item = ShardId>) -> Self {
+        Self { shards: shards.into_iter().collect(), channels: BTreeMap::new() }
+    }
+
+    /// The rows of each shard must be added in key order.
+    pub fn add_rows(&mut self, shard: ShardId, rows: &[Row<'_>]) -> Result<(), CutError> {
+        for &(key, value) in rows {
+            match (key, value) {
+                ([HeaderKey::TAG], &[version, ..]) if version != SCHEMA_VERSION => {
+                    return Err(CutError::UnsupportedSchema { shard, version });
+                }
+                ([ChannelKey::TAG, ..], _) => {
+                    self.channels.insert((shard, ChannelKey::from_bytes(key).0), decode(value));
+                }
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    pub fn check_channels(&self) -> Result<(), CutError> {
+        let unused_channel = Channel::default();
+        for (&(shard, peer), channel) in &self.channels {
+            if !self.shards.contains(&peer) {
+                return Err(CutError::MissingShard { shard, peer });
+            }
+            let peer_channel = self.channels.get(&(peer, shard)).unwrap_or(&unused_channel);
+            check_direction((shard, channel), (peer, peer_channel))?;
+            check_direction((peer, peer_channel), (shard, channel))?;
+        }
+        Ok(())
+    }
+}
+
+fn check_direction(
+    (sender, outbound): (ShardId, &Channel),
+    (receiver, inbound): (ShardId, &Channel),
+) -> Result<(), CutError> {
+    let (outbox, cursor) = (outbound.outbox.clone(), inbound.next_inbound_sequence);
+    match (outbox.start..=outbox.end).contains(&cursor) {
+        true => Ok(()),
+        false => Err(CutError::InconsistentChannel { sender, receiver, outbox, cursor }),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::storage::encode;
+
+    fn add_channel(checker: &mut CutChecker, shard: u32, peer: u32, channel: Channel) {
+        let (key, value) = (ChannelKey(ShardId(peer)).to_bytes(), encode(&channel));
+        checker.add_rows(ShardId(shard), &[(&key, &value)]).unwrap();
+    }
+
+    #[test]
+    fn cursor_must_lie_within_the_outbox() {
+        for cursor in 0..8 {
+            let mut checker = CutChecker::new([ShardId(1), ShardId(2)]);
+            add_channel(&mut checker, 1, 2, Channel { outbox: 3..5, ..Channel::default() });
+            let inbound = Channel { next_inbound_sequence: cursor, ..Channel::default() };
+            add_channel(&mut checker, 2, 1, inbound);
+            assert_eq!(checker.check_channels().is_ok(), (3..=5).contains(&cursor));
+        }
+    }
+
+    #[test]
+    fn received_segment_needs_a_sender_in_the_cut() {
+        for peer in [2, 3] {
+            let mut checker = CutChecker::new([ShardId(1), ShardId(2)]);
+            let inbound = Channel { next_inbound_sequence: 1, ..Channel::default() };
+            add_channel(&mut checker, 1, peer, inbound);
+            assert!(checker.check_channels().is_err());
+        }
+    }
+}

@@ -1,0 +1,132 @@
+//! The state machine that leads a shard instead of its kernel while a backup is being loaded.
+
+use std::{mem, ops::ControlFlow};
+
+use vatwork_types::{
+    MonotonicTime, Now,
+    backup::{ArchiveId, BackupResponse, RestoreProgress, RestoreStep, decode_chunk},
+    request::{ReplyAddress, RequestError, Response},
+    state::StateReader,
+    state_machine::{Batch, LeaderStateMachine, Output},
+};
+
+use crate::{
+    Overlay,
+    identity::HolderId,
+    storage::{
+        Key, KeyRange, decode, encode,
+        rows::ShardHeader,
+        schema::{ComponentKey, HeaderKey, RestoreKey, SCHEMA_VERSION},
+    },
+};
+
+pub struct ShardLoader {
+    state: Overlay,
+    progress: Option<RestoreProgress>,
+    batch_number: u64,
+    outputs: Vec<Output>,
+}
+
+impl ShardLoader {
+    /// `reader` must show every committed write.
+    pub fn new(reader: Box<dyn StateReader>) -> Self {
+        let progress = reader.get(&RestoreKey(()).to_bytes()).map(|value| decode(&value));
+        Self { state: Overlay::new(reader), progress, batch_number: 0, outputs: Vec::new() }
+    }
+
+    /// While this is true, no kernel may run on the shard's rows.
+    pub fn is_loading(&self) -> bool {
+        self.progress.is_some_and(|progress| !progress.is_finished)
+            || self.state.get_unapplied_bytes() > 0
+    }
+
+    /// Releases `response` with the next batch.
+    pub fn send_response(&mut self, reply_to: ReplyAddress, response: Response) {
+        self.outputs.push(Output::Response { reply_to, response });
+    }
+
+    /// Writes nothing unless the loader [is loading](Self::is_loading) afterwards.
+    pub fn run_step(
+        &mut self,
+        archive: ArchiveId,
+        step: RestoreStep,
+    ) -> Result<Response, RequestError> {
+        let mut progress = match (self.progress, &step) {
+            (Some(progress), _) => progress,
+            (None, &RestoreStep::Begin { generation }) if !self.has_components() => {
+                self.state.delete_range(&[], &[u8::MAX]);
+                RestoreProgress::new(archive, generation)
+            }
+            (None, _) => {
+                let message = "the shard is in use; restore into a new cluster".to_owned();
+                return Err(RequestError::Conflict { message });
+            }
+        };
+        progress.check_archive(archive)?;
+        let mut response = Response::Done;
+        match step {
+            RestoreStep::Begin { .. } => {
+                response = Response::Backup(BackupResponse::Generation(progress.generation));
+            }
+            RestoreStep::Load { chunk_index, chunk } if progress.is_next_chunk(chunk_index)? => {
+                for (key, value) in decode_chunk(&chunk)? {
+                    self.state.put(key, value.to_vec());
+                }
+                progress.loaded_chunk_count += 1;
+            }
+            RestoreStep::Finish if !progress.is_finished => {
+                self.set_generation(progress.generation);
+                progress.is_finished = true;
+            }
+            RestoreStep::Load { .. } | RestoreStep::Finish => {}
+        }
+        // This also replaces the row that the backup of a restored cluster holds.
+        if self.progress.replace(progress) != Some(progress) {
+            self.state.put(&RestoreKey(()).to_bytes(), encode(&progress));
+        }
+        Ok(response)
+    }
+
+    fn has_components(&self) -> bool {
+        let mut range = KeyRange::from_prefix::<ComponentKey>(());
+        range.skip_through(&ComponentKey(HolderId::KERNEL).to_bytes());
+        let mut has_row = false;
+        self.state.scan(&range.start, &range.end, &mut |_, _| {
+            has_row = true;
+            ControlFlow::Break(())
+        });
+        has_row
+    }
+
+    /// Keeps the epoch's sequence number, by which the kernel recognises its earlier names.
+    fn set_generation(&mut self, generation: u32) {
+        let key = HeaderKey(()).to_bytes();
+        let mut header = match self.state.get(&key) {
+            Some(value) => decode(&value),
+            None => ShardHeader { schema_version: SCHEMA_VERSION, ..ShardHeader::default() },
+        };
+        header.epoch = u64::from(generation) << 32 | u64::from(header.epoch as u32);
+        self.state.put(&key, encode(&header));
+    }
+}
+
+impl LeaderStateMachine for ShardLoader {
+    fn run_slice(&mut self, _now: Now) {}
+
+    fn get_next_deadline(&self) -> Option<MonotonicTime> {
+        None
+    }
+
+    fn take_batch(&mut self, _now: Now) -> Option<Batch> {
+        if self.outputs.is_empty() {
+            return None;
+        }
+        self.batch_number += 1;
+        let write_set = self.state.seal_batch(self.batch_number);
+        Some(Batch { number: self.batch_number, write_set, outputs: mem::take(&mut self.outputs) })
+    }
+
+    fn handle_applied(&mut self, _now: Now, batch_number: u64) {
+        self.state.handle_applied(batch_number);
+    }
+}

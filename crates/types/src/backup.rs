@@ -1,0 +1,120 @@
+//! Requests that copy a group's rows out of a cluster and into another. Operators only.
+//!
+//! A *chunk* is an encoded [`WriteSet`](crate::state::WriteSet) of puts.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    request::RequestError,
+    state::{Write, WriteSet},
+};
+
+/// One attempt to capture a consistent state of several groups. Random.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct CutId(pub u64);
+
+/// The checksum of a whole archive.
+pub type ArchiveId = [u8; 32];
+
+/// The response is `Done` unless the variant names a [`BackupResponse`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum BackupRequest {
+    Cut(CutId, CutStep),
+    Restore(ArchiveId, RestoreStep),
+}
+
+/// A cut exists only in its leader's memory, so it is `NotFound` after a change of leader.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CutStep {
+    /// From now on, the leader captures its state before it accepts a frame that was sent after the
+    /// sender's capture. Every shard must be prepared before any captures.
+    Prepare,
+    /// Captures the state, unless a frame has caused that already.
+    Capture,
+    /// Returns `Chunk`, or `Done` after the last one. Only the latest index can be repeated.
+    Read {
+        chunk_index: u64,
+    },
+    Release,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum RestoreStep {
+    /// A shard stops serving until `Finish`. Returns `Generation`, which differs from `generation`
+    /// if an interrupted restore of the same archive has chosen one.
+    Begin {
+        generation: u32,
+    },
+    /// Has no effect if the chunk is loaded already.
+    Load {
+        chunk_index: u64,
+        chunk: Bytes,
+    },
+    Finish,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum BackupResponse {
+    Chunk(Bytes),
+    Generation(u32),
+}
+
+impl BackupRequest {
+    pub fn get_payload_size(&self) -> usize {
+        match self {
+            Self::Restore(_, RestoreStep::Load { chunk, .. }) => chunk.len(),
+            _ => 0,
+        }
+    }
+}
+
+/// The row in which a group records its restore. A group is restored at most once.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RestoreProgress {
+    pub archive: ArchiveId,
+    pub generation: u32,
+    pub loaded_chunk_count: u64,
+    pub is_finished: bool,
+}
+
+impl RestoreProgress {
+    pub fn new(archive: ArchiveId, generation: u32) -> Self {
+        Self { archive, generation, loaded_chunk_count: 0, is_finished: false }
+    }
+
+    pub fn check_archive(&self, archive: ArchiveId) -> Result<(), RequestError> {
+        if archive == self.archive {
+            return Ok(());
+        }
+        let message = "the cluster holds another backup; restore into a new cluster".to_owned();
+        Err(RequestError::Conflict { message })
+    }
+
+    /// False if the chunk is loaded already, and an error if an earlier one is not.
+    pub fn is_next_chunk(&self, chunk_index: u64) -> Result<bool, RequestError> {
+        let expected = self.loaded_chunk_count;
+        if chunk_index > expected || (chunk_index == expected && self.is_finished) {
+            let message = format!("cannot load chunk_index={chunk_index} with progress={self:?}");
+            return Err(RequestError::Conflict { message });
+        }
+        Ok(chunk_index == expected)
+    }
+}
+
+/// A key and its value.
+pub type Row<'a> = (&'a [u8], &'a [u8]);
+
+pub fn decode_chunk(chunk: &[u8]) -> Result<Vec<Row<'_>>, RequestError> {
+    let (mut rows, mut has_deletion) = (Vec::new(), false);
+    let result = WriteSet::visit_writes(chunk, |write| match write {
+        Write::Put { key, value } => rows.push((key, value)),
+        _ => has_deletion = true,
+    });
+    let message = match result {
+        Err(error) => error.to_string(),
+        Ok(()) if has_deletion => "a chunk holds a deletion".to_owned(),
+        Ok(()) => return Ok(rows),
+    };
+    Err(RequestError::Invalid { message })
+}
