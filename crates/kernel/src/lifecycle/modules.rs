@@ -157,6 +157,11 @@ impl Kernel {
         if self.store.get(ModuleUseKey(hash)).is_some() {
             return self.set_module_stage(hash, Stage::Ready(module));
         }
+        if self.modules.tracked[&hash].waiters.is_empty() {
+            self.modules.in_progress.remove(&hash);
+            self.modules.tracked.remove(&hash);
+            return;
+        }
         self.store.write_uncached(ModuleBytesKey(hash), &wasm);
         self.adjust_module_use(hash, 0);
         self.is_commit_due = true;

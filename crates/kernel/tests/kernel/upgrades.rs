@@ -215,3 +215,14 @@ fn background_migration_lets_a_later_version_drop_the_old_schema() {
     assert_eq!(client.call_method::<UpgradeReport>(admin, UPGRADE, strict).incarnation, 3);
     client.audit_state();
 }
+
+#[test]
+fn module_is_not_stored_for_a_component_that_exited_while_it_compiled() {
+    let mut client = Client::new(1);
+    let Spawned { root, admin } = client.spawn_service(1);
+    let module = client.engine.register_module(create_service_manifest(1), run_service);
+    client.submit_command(create_call(admin, UPGRADE, create_upgrade(module, ())));
+    client.call_method::<()>(root, "flood_and_exit", (root, 0));
+    client.run_until_idle();
+    assert_eq!(client.audit_state().table_row_counts.get("module_bytes"), None);
+}
