@@ -398,9 +398,8 @@ fn iter_kernels(leaders: &mut BTreeMap<ShardId, Leader>) -> impl Iterator<Item =
 }
 
 fn set_kernel_shards(kernel: &mut Kernel, map: &ClusterMap, config: &HostConfig) {
-    kernel.set_shards(map.shards.iter().map(|(&shard, placement)| {
-        (shard, placement.is_dedicated || !is_permanent(shard, map, config))
-    }));
+    let shards = map.shards.iter().filter(|(shard, _)| is_permanent(**shard, map, config));
+    kernel.set_shards(shards.map(|(&shard, placement)| (shard, placement.is_dedicated)));
 }
 
 /// The controller may abandon an added shard that is still forming, so such a shard must hold no

@@ -2,13 +2,17 @@
 
 use std::time::Duration;
 
+use vatwork_sim::cluster::OPERATOR;
 use vatwork_types::{
     NodeId, ShardId,
     control::{ControlRequest, ControlResponse},
-    request::RequestError,
+    request::{RequestBody, RequestError},
 };
 
-use crate::{client::Counter, setup::start_cluster};
+use crate::{
+    client::{Counter, Session, upload_counter},
+    setup::start_cluster,
+};
 
 #[test]
 fn the_replicas_of_dead_nodes_are_replaced() {
@@ -122,4 +126,17 @@ fn a_shard_whose_founder_is_dead_is_created_again_elsewhere() {
     Counter::deploy(&mut cluster, NodeId(2), ShardId(8), ShardId(8))
         .verify_increments(&mut cluster);
     assert!(!cluster.get_map().shards.contains_key(&ShardId(7)));
+}
+
+#[test]
+fn a_spawn_is_not_placed_in_a_shard_that_can_still_be_abandoned() {
+    let mut cluster = start_cluster(6);
+    let node = NodeId(1);
+    let module = upload_counter(&mut cluster, node);
+    let mut session = Session::open(&mut cluster, node, ShardId(1));
+    cluster.crash_node(NodeId(6));
+    let request = ControlRequest::AddShard { key: "hub".into(), is_dedicated: true };
+    cluster.submit_request(node, OPERATOR, RequestBody::Control(request));
+    cluster.wait_until(|cluster| cluster.get_map().shards.contains_key(&ShardId(7)));
+    assert!(session.spawn_component(&mut cluster, module, ShardId(7)).is_err());
 }
