@@ -126,7 +126,7 @@ impl Kernel {
     }
 
     /// Finds a lane whose head must be delivered before the head of `lane`.
-    fn find_preceding_lane(&mut self, component: HolderId, lane: Lane) -> Option<Lane> {
+    pub(crate) fn find_preceding_lane(&mut self, component: HolderId, lane: Lane) -> Option<Lane> {
         let (proofs, notification_end) = match self.store.peek_event(component, lane) {
             Event::Message(message) => {
                 (message.iter_proofs().collect(), message.preceding_notification_end)

@@ -266,7 +266,10 @@ impl Kernel {
     }
 
     fn forward_message(&mut self, promise: PromiseId, mut message: Box<Message>) {
-        match find_forwarding_target(self.copy_outcome(promise), message.forward_count) {
+        let target = find_forwarding_target(self.copy_outcome(promise), message.forward_count);
+        match target
+            .and_then(|target| self.admit_forwarded_message(message.sender).map(|()| target))
+        {
             Ok(target) => {
                 self.retain_identity(&target);
                 self.adjust_promise(promise, -1);

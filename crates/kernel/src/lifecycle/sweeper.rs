@@ -147,11 +147,7 @@ impl Kernel {
             let range = KeyRange::from_prefix::<ResultKey>(holder);
             return self.add_range_job(get_key(SweepPhase::Results), range, 0);
         }
-        let unacknowledged = self.get_outbox_ends();
-        self.add_job(
-            get_key(SweepPhase::FinalMessages),
-            Sweep { unacknowledged, ..Sweep::default() },
-        );
+        self.add_job(get_key(SweepPhase::FinalMessages), Sweep::default());
         let jobs = [
             (
                 SweepPhase::Resolvers,
@@ -223,6 +219,10 @@ impl Kernel {
 
     /// Returns how many rows it handled.
     fn run_sweep_step(&mut self, key: SweepKey, limit: usize) -> usize {
+        // Queued settlements can hold final messages and results.
+        if key.1 == SweepPhase::FinalMessages && self.settlement_count > 0 {
+            return 0;
+        }
         let mut job = self.store.get_slot(key.clone()).take().expect("registered job has a row");
         let row_count = self.sweep_rows(&key, &mut job, limit);
         job.remaining_count = job.remaining_count.saturating_sub(row_count as u64);

@@ -1,13 +1,21 @@
 //! Ends a component. Its proof exists only once everything that it sent is saved in the receiving
 //! shards; until then its monitors stay pending and its inbox is held.
+//!
+//! The proof does not wait for messages whose target promise is unresolved, because that promise
+//! may never settle. Such a message is refused when it does, so that none follows the proof.
 
-use vatwork_abi::Value;
+use vatwork_abi::{Rejection, Value};
 
 use crate::{
     Kernel,
     channels::AcknowledgementStatus,
-    identity::{HolderId, Identity, PromiseId},
-    storage::rows::{Status, Sweep},
+    identity::{HolderId, Identity, PromiseId, Sender},
+    lifecycle::sweeper::WHOLE_HOLDER,
+    routing::create_failure,
+    storage::{
+        rows::{Status, Sweep, SweepPhase},
+        schema::SweepKey,
+    },
 };
 
 impl Kernel {
@@ -27,6 +35,9 @@ impl Kernel {
         component: HolderId,
         job: &mut Sweep,
     ) -> AcknowledgementStatus {
+        if job.unacknowledged.is_empty() {
+            job.unacknowledged = self.get_outbox_ends();
+        }
         let mut status = AcknowledgementStatus::Complete;
         job.unacknowledged.retain_mut(|(peer, end)| {
             let peer_status = self.check_acknowledged(*peer, end, component);
@@ -37,6 +48,27 @@ impl Kernel {
             self.issue_proof(component);
         }
         status
+    }
+
+    /// Decides whether a message of `sender` that has waited for a promise can go on to its target.
+    pub(crate) fn admit_forwarded_message(
+        &mut self,
+        sender: Sender,
+    ) -> Result<(), Rejection<Identity>> {
+        if sender.shard != self.shard || sender.holder.is_session {
+            return Ok(());
+        }
+        match self.store.get_component(sender.holder).status {
+            Status::Terminated { has_proof: true, .. } => {
+                Err(create_failure("the sender terminated before the target promise was resolved"))
+            }
+            Status::Terminated { has_proof: false, .. } => {
+                let key = SweepKey(sender.holder, SweepPhase::FinalMessages, WHOLE_HOLDER);
+                self.store.get_mut(key).expect("a job issues the proof").unacknowledged.clear();
+                Ok(())
+            }
+            _ => Ok(()),
+        }
     }
 
     fn issue_proof(&mut self, holder: HolderId) {

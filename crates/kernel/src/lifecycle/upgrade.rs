@@ -97,6 +97,11 @@ impl Kernel {
         arguments: Value,
         options: &UpgradeOptions,
     ) -> Result<(), ServiceError> {
+        if self.find_preceding_lane(component, Lane::Admin).is_some() {
+            let message =
+                "a proof in the arguments would overtake queued messages or results".into();
+            return Err(ServiceError::StartFailed { message });
+        }
         let manifest = module.get_manifest().clone();
         let changes = self.check_compatibility(component, &manifest, options)?;
         let row = self.store.get_component(component);

@@ -355,6 +355,7 @@ pub struct Sweep {
     pub remaining: KeyRange,
     pub remaining_count: u64,
     /// For `FinalMessages`: each peer must acknowledge the segments before this sequence number.
+    /// While this is empty, the next step takes the current end of each outbox.
     pub unacknowledged: Vec<(ShardId, u64)>,
 }
 

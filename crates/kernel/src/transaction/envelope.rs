@@ -132,6 +132,7 @@ impl Scope<'_> {
         if self.transaction.is_root_unwritten {
             return Err("the first start did not write the root object".to_owned());
         }
+        self.check_final_messages()?;
         if let Purpose::Migration(target) = purpose {
             return self.stage_migrated_record(target, value);
         }

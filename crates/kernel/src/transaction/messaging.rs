@@ -14,7 +14,10 @@ use crate::{
     identity::{Identity, Message, Resolver, ResolverRole},
     names::DURABLE,
     routing::create_failure,
-    storage::{rows::HeldResolver, schema::WatcherKey},
+    storage::{
+        rows::HeldResolver,
+        schema::{PromiseKey, WatcherKey},
+    },
     watchers::Trigger,
 };
 
@@ -47,6 +50,31 @@ impl Scope<'_> {
         let message = Message { reply, retry: self.transaction.retry, ..message };
         self.stage_effect(Effect::Send(Box::new(message)));
         Ok(result)
+    }
+
+    /// Termination cancels a message to an unresolved promise. A delivery that sent one and exited
+    /// would thus take effect only in part.
+    pub(super) fn check_final_messages(&mut self) -> Result<(), Trap> {
+        let changes = &self.transaction.changes;
+        if changes.exit_reason.is_none() {
+            return Ok(());
+        }
+        for effect in &changes.effects {
+            let Effect::Send(message) = effect else { continue };
+            let Identity::Promise(promise) = message.target else { continue };
+            let is_unresolved =
+                match self.store.get(PromiseKey(promise)).and_then(|row| row.outcome.as_ref()) {
+                    Some(Ok(value)) => matches!(value.as_slot(), Some(Identity::Promise(_))),
+                    outcome => outcome.is_none(),
+                };
+            if is_unresolved {
+                return Err(format!(
+                    "cannot exit in the delivery that sends method={:?} to an unresolved promise",
+                    message.method
+                ));
+            }
+        }
+        Ok(())
     }
 
     /// The promise gets no record, so nobody can watch it.

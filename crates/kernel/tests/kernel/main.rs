@@ -7,5 +7,6 @@ mod random_guest;
 mod scheduling;
 mod sessions;
 mod support;
+mod termination;
 mod transactions;
 mod upgrades;

@@ -188,11 +188,11 @@ impl Model {
             ServiceError::UnknownModule { .. } => ("refusal: unknown module", !is_valid_module),
             ServiceError::Incompatible { .. } => ("refusal: incompatible module", true),
             ServiceError::StartFailed { .. } => {
-                let step = message.get_step();
-                (
-                    "refusal: start failed",
-                    step.is_some_and(|step| step.failure_mode != FailureMode::Never),
-                )
+                let fails =
+                    message.get_step().is_some_and(|step| step.failure_mode != FailureMode::Never);
+                let has_proof =
+                    message.arguments.slots.iter().any(|slot| matches!(slot, Identity::Proof(_)));
+                ("refusal: start failed", fails || has_proof)
             }
             ServiceError::AlreadyTerminated => {
                 let component = service.get_component().map(|actor| &self.components[&actor]);

@@ -40,6 +40,7 @@ pub fn create_service_manifest(version: u32) -> Manifest {
         "flood_and_exit",
         "monitor",
         "set_timers",
+        "identify",
     ];
     create_manifest(&methods, &["settled", "log_total", "fired"], version)
 }
@@ -111,6 +112,7 @@ fn run_method(
             return write_state(guest, object, State { total, ..state }).map(|()| to_value(total));
         }
         "create" => return create_objects(guest, from_value(&arguments)),
+        "identify" => return Ok(Value::from_slot(object)),
         "trap" => return Err(Interrupt::Trap("requested".into())),
         "spin" => (0..from_value::<u64>(&arguments)).try_for_each(|_| guest.yield_thread())?,
         "log" => {
