@@ -309,6 +309,6 @@ fn cut_power(cluster: &mut Cluster, node: NodeId) {
     cluster.crash_node(node);
 }
 
-fn add_node(cluster: &mut Cluster) {
+pub fn add_node(cluster: &mut Cluster) {
     cluster.start_node(NodeId(cluster.disks.len() as u32 + 1));
 }

@@ -16,6 +16,7 @@ use vatwork_types::{
 
 use crate::{
     cluster::{CONDITION_TIMEOUT, OPERATOR},
+    faults::add_node,
     invariants::{
         audit_reference_counts, find_leak, find_replica_difference, list_stored_messages,
     },
@@ -100,7 +101,7 @@ impl Simulation {
                 operator_time = cluster.time + OPERATOR_DELAY;
                 is_repairable = !simulation.has_lost_majority();
                 simulation.vouch_for_disks();
-                simulation.cancel_excessive_draining();
+                simulation.add_missing_node();
             }
             is_repairable.then(|| "the cluster is not healthy".into())
         });
@@ -130,15 +131,12 @@ impl Simulation {
         }
     }
 
-    /// A destroyed node cannot be replaced if every other candidate is draining.
-    fn cancel_excessive_draining(&mut self) {
+    /// A destroyed node cannot be replaced if every other candidate is draining or removed.
+    fn add_missing_node(&mut self) {
         let map = self.workload.cluster.get_map();
         let eligible_count = map.nodes.len() - map.draining_nodes.union(&map.down_nodes).count();
-        if let Some(&node) = map.draining_nodes.difference(&map.down_nodes).next()
-            && eligible_count < map.replica_count as usize
-        {
-            self.workload
-                .submit_control_request(ControlRequest::SetDraining { node, is_draining: false });
+        if eligible_count < map.replica_count as usize {
+            add_node(&mut self.workload.cluster);
         }
     }
 

@@ -7,10 +7,7 @@ use super::{
     Identity, Model, PromiseId,
     promises::{Destination, PromiseState},
 };
-use crate::{
-    coverage::Coverage,
-    program::{FailureMode, Step},
-};
+use crate::{coverage::Coverage, program::Step};
 
 impl Model {
     /// Describes a delivery that is due and has not committed.
@@ -21,7 +18,7 @@ impl Model {
         });
         let watcher = self.watchers.values().find(|watcher| {
             !self.components[&watcher.component].is_termination_requested
-                && Step::from_value(&watcher.context).failure_mode == FailureMode::Never
+                && !Step::from_value(&watcher.context).may_trap()
                 && watcher.promises.iter().all(|promise| self.must_settle(*promise))
         });
         message

@@ -14,7 +14,7 @@ use super::{
     promises::{Destination, PromiseState},
     state::ObjectState,
 };
-use crate::program::{FailureMode, MISSING_METHOD, STEP, Step, Task};
+use crate::program::{FailureMode, MISSING_METHOD, STEP, Step};
 
 /// An index of [`Model::messages`]. Those of one sender increase in send order.
 pub(super) type MessageIndex = usize;
@@ -163,13 +163,16 @@ impl Model {
             _ => (false, false),
         };
         let fails = step.failure_mode != FailureMode::Never;
+        let may_be_cancelled = matches!(message.target, Identity::Promise(_))
+            && message.max_preceding_sequence.is_none()
+            && self.components.get(&message.sender).is_some_and(|own| own.is_termination_requested);
         let conditions = [
             ("terminated", owner.is_termination_requested),
             ("revoked", is_revoked),
             ("abandoned", is_abandoned),
             ("no_such_method", message.kind == MessageKind::MissingMethod),
-            ("trapped", fails || step.task == Task::Exit),
-            ("failed", fails),
+            ("trapped", step.may_trap()),
+            ("failed", fails || may_be_cancelled),
             ("invalid_arguments", fails),
         ];
         conditions.into_iter().filter_map(|(kind, holds)| holds.then_some(kind)).collect()

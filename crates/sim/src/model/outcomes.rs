@@ -166,14 +166,11 @@ impl Model {
         self.compare_reasons(observer, reason, expected);
     }
 
-    /// The error of an aborted delivery holds the first object among the arguments.
+    /// The error of an aborted delivery holds the first object among the arguments, bar the `Spawner`.
     fn bind_abort_error(&mut self, observer: Actor, index: MessageIndex, names: &[LocalName]) {
         let [name] = names else { return };
         let object = self.messages[index].arguments.slots.iter().find(|slot| {
-            matches!(
-                slot,
-                Identity::Root(_) | Identity::Object(..) | Identity::Admin(_) | Identity::Spawner
-            )
+            matches!(slot, Identity::Root(_) | Identity::Object(..) | Identity::Admin(_))
         });
         self.bind_name(observer, *name, *object.expect("the arguments hold an object"));
     }

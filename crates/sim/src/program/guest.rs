@@ -162,7 +162,10 @@ impl Program<'_, '_> {
             1 => self.use_forged_name(),
             2 => Ok(Completion::InvalidArguments { message: "intentional".into() }),
             _ => {
-                let object = slots.iter().find(|name| name.kind == NameKind::Object);
+                let object = slots
+                    .iter()
+                    .skip((step.task == Task::Spawn).into())
+                    .find(|name| name.kind == NameKind::Object);
                 let error = object.copied().map_or(Value::null(), Value::from_slot);
                 Ok(Completion::Abort(Failure { error, causes: Vec::new() }))
             }

@@ -82,6 +82,11 @@ impl Step {
         postcard::take_from_bytes(&value.body).expect("the body starts with a step").0
     }
 
+    /// The kernel traps an exit that sends to an unresolved promise.
+    pub fn may_trap(self) -> bool {
+        self.failure_mode != FailureMode::Never || self.task == Task::Exit
+    }
+
     pub fn to_context(self, slots: Vec<LocalName>) -> Value {
         let body = postcard::to_extend(&self, Vec::with_capacity(32)).expect("a step encodes");
         Value { body, slots }

@@ -34,7 +34,9 @@ impl Program<'_, '_> {
                 self.run_syscall(Syscall::Resolve { resolver: slots[0], resolution }).map(drop)
             }
             Task::Exit => {
-                if let Some(peer) = slots.first().filter(|_| self.random.random_bool(0.3)) {
+                if let Some(peer) = slots.first().filter(|name| name.kind == Object)
+                    && self.random.random_bool(0.3)
+                {
                     self.send_flood(*peer)?;
                 }
                 self.run_syscall(Syscall::Exit { reason: "intentional".into() }).map(drop)

@@ -1,0 +1,64 @@
+//! A quick set of seeds. `docs/simulation.md` says how to run more, and how to trace one.
+
+use std::ops::Range;
+
+use vatwork_sim::{Coverage, run_seed};
+
+/// A change that makes the simulation miss one of these has weakened it.
+const REQUIRED_PATHS: [&str; 22] = [
+    "a lost disk was repaired",
+    "checker: G5",
+    "checker: G7",
+    "delayed rejection",
+    "deleting a replica that was removed from its group",
+    "delivery: exit",
+    "delivery: finished but never committed",
+    "delivery: message of a sender whose proof exists",
+    "delivery: message sent to a promise",
+    "delivery: migration",
+    "delivery: rollback",
+    "fault: ClusterPowerLoss",
+    "fault: RolledBackDisk",
+    "installed a snapshot",
+    "leak check includes promises",
+    "outcome: abandoned",
+    "outcome: revoked",
+    "outcome: terminated",
+    "outcome: upgraded",
+    "overload refusal",
+    "throttled message",
+    "undeliverable one-way message kept",
+];
+
+fn check_seeds(seeds: Range<u64>) {
+    let mut coverage = Coverage::default();
+    for seed in seeds {
+        println!("seed={seed}");
+        coverage.add_counts(&run_seed(seed, false).coverage);
+    }
+    let missed: Vec<_> =
+        REQUIRED_PATHS.iter().filter(|path| !coverage.0.contains_key(**path)).collect();
+    assert!(missed.is_empty(), "no seed reached paths={missed:?}");
+}
+
+#[test]
+fn first_seeds_keep_every_guarantee_and_reach_the_rare_paths() {
+    check_seeds(0..150);
+}
+
+#[test]
+fn further_seeds_keep_every_guarantee_and_reach_the_rare_paths() {
+    check_seeds(150..300);
+}
+
+/// Each run has its own thread, because the standard library seeds hash maps per thread.
+#[test]
+fn a_seed_reproduces_every_packet_of_its_run() {
+    let run_on_new_thread =
+        |seed| std::thread::spawn(move || run_seed(seed, false)).join().unwrap();
+    let reports: Vec<_> = (0..20).map(run_on_new_thread).collect();
+    for (seed, report) in (0..).zip(&reports) {
+        assert_eq!(run_on_new_thread(seed), *report, "seed={seed}");
+    }
+    assert_ne!(reports[0].fingerprint, reports[1].fingerprint);
+}
