@@ -6,8 +6,12 @@ use anyhow::{Context as _, Result};
 use clap::{Args, ValueEnum};
 use rand::seq::IteratorRandom;
 use tokio::time::sleep;
+use vatwork_client::Operator;
 use vatwork_launcher::LocalCluster;
-use vatwork_types::NodeId;
+use vatwork_types::{
+    NodeId,
+    status::{NodeStatus, ReplicaRole},
+};
 
 use crate::{
     options::parse_seconds,
@@ -76,13 +80,25 @@ pub(crate) async fn inject_faults(
     Ok(())
 }
 
-/// Chooses the leader of a random shard, or one of its replicas if the leader is not known.
+/// Chooses the leader of a random shard, or its first replica if it has none. The replicas are
+/// asked, because the topology's leader hints can be stale after an earlier fault.
 async fn choose_leader(context: &Context, random: &mut Random) -> Result<NodeId> {
     let topology = context.client.refresh_topology().await?;
     let shard = topology.iter_kernel_shards().choose(random).context("the cluster has no shard")?;
-    let route = &topology.shards[&shard];
-    let node = route.leader.or(route.replicas.first().copied());
-    node.with_context(|| format!("shard={shard} has no replica"))
+    let nodes = &topology.shards[&shard].replicas;
+    for &node in nodes {
+        let Ok(status) = Operator::new(&context.client).get_node_status(node).await else {
+            continue;
+        };
+        let NodeStatus { replicas, .. } = serde_json::from_value(status)?;
+        if replicas
+            .iter()
+            .any(|replica| (replica.shard, replica.role) == (shard, ReplicaRole::Leader))
+        {
+            return Ok(node);
+        }
+    }
+    nodes.first().copied().with_context(|| format!("shard={shard} has no replica"))
 }
 
 struct Fault<'a> {

@@ -81,9 +81,11 @@ fn existing_cluster_serves_repeated_runs_from_several_generators_and_interfaces(
     let _cluster =
         LocalCluster::start(ClusterOptions::new(BINARY, directory.join("cluster"), 3)).unwrap();
     let options = format!("{SMALL_RUN} --config cluster/client.toml");
-    for variant in
-        ["--interface http", "--sessions any-shard --distribution uniform --concurrency 4"]
-    {
+    for variant in [
+        "--interface http --concurrency 8",
+        "--interface http-keyed --concurrency 8",
+        "--sessions any-shard --distribution uniform --concurrency 4",
+    ] {
         parse_report(run_command(directory, &format!("bench call {options} {variant}")));
     }
 

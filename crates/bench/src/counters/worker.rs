@@ -60,7 +60,7 @@ impl CounterWorker {
         let (routes, sessions) = match context.options.interface {
             Interface::Grpc => create_session_routes(workload, context, heads).await?,
             Interface::Http | Interface::HttpKeyed => {
-                (create_http_routes(context, heads)?, Vec::new())
+                (create_http_routes(context, heads).await?, Vec::new())
             }
         };
         let sampler = context.create_key_sampler(heads.len());
@@ -113,8 +113,8 @@ impl Worker for CounterWorker {
     }
 }
 
-fn create_http_routes(context: &Context, heads: &[ComponentId]) -> Result<Vec<Route>> {
-    let client = Rc::new(HttpClient::new(context)?);
+async fn create_http_routes(context: &Context, heads: &[ComponentId]) -> Result<Vec<Route>> {
+    let client = Rc::new(HttpClient::connect(context).await?);
     let create_route = |head: &ComponentId| {
         let (client, name) = (client.clone(), get_component_name(*head));
         Route::Http(Rc::new(HttpRoute { client, name, idle_streams: RefCell::default() }))

@@ -1,0 +1,41 @@
+# Checking tens of millions of calls
+
+## Problem
+
+A benchmark figure counts only if its run passes the checker, so the checker sees every call of runs with tens of
+millions. Replies to one component reach several generator threads on several machines, with no common clock.
+
+## Options
+
+Only the third was built; the first two were reasoned about.
+
+1. **Search for a linearization of timestamped requests and replies.** It needs no help from components, but the search
+   is exponential in the number of concurrent calls, and one hub has thousands in flight.
+2. **Let components check sequence numbers themselves.** It is cheap, but a component whose state was rolled back has
+   forgotten the evidence. It is kept (`StreamReceived`) for streams between components, against the sender's own count.
+3. **Let each reply carry the component's delivery counter.** That number is the linearization, so the check is two radix
+   sorts for each component. A rollback repeats a number, and a duplicate delivery leaves one that no reply accounts for.
+   Event order does not matter, so histories merge by concatenation.
+
+Checking each counter's total would have added 16 bytes to each delivery. The checker instead sums
+`hash(state after) - hash(state before)`, which telescopes, so it keeps one word for each counter.
+
+## Measurements
+
+Synthetic histories with two events per call and targets in rotation; release build, one run each, on a shared 32-core
+machine with a load average of 36.
+
+| Calls | Components | Encode and write | File | Check | Peak RSS |
+|---|---|---|---|---|---|
+| 3M | 6,000 | 83 ns/call | 72 MB | 1.0 s | 53 MiB |
+| 30M | 6,000 | 80 ns/call | 746 MB | 15.4 s | 622 MiB |
+| 30M | 1 | 73 ns/call | 921 MB | 5.3 s | 917 MiB |
+
+With one component, the radix sort's buffer doubles the 16 bytes per delivery.
+
+## What went wrong
+
+- The first `chain` run reported 49,736 violations. The fault was in the workload: it shuffled the counters after
+  spawning them, so their numbers no longer matched their chains.
+- A settlement run whose audit had failed was reported as losing all funds, because no closing balance had been read.
+  A history without any closing balance now leaves conservation "not exercised".
