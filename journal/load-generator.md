@@ -33,7 +33,8 @@ little about the cluster.
 
 - The first HTTP client used hyper's on-demand connection pool. With 1,024 clients and a 2 s warm-up it measured 16 calls/s
   in one run and 2,084 in another, against 10,565 after a 10 s warm-up. More than half of the profile of the generator and one node
-  was the generator's P-384 arithmetic: the run was measuring TLS handshakes. The pool is now fixed, and opened before the load.
+  was the generator's P-384 arithmetic: the run was measuring TLS handshakes. The pool now has a fixed size and is
+  opened before the load: three runs with the 2 s warm-up gave 11,330, 20,948 and 28,822 calls/s.
 - The plot drew each window half a second after its start. A widened window then showed latency rising two seconds before
   the fault that caused it. Windows are now drawn at their end.
 - Node status that failed to parse was treated like a node that did not answer, so the first reports had no resource
