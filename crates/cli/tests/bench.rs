@@ -158,3 +158,29 @@ fn invalid_input_is_refused_with_its_cause() {
     }
     assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 1);
 }
+
+/// The demo covers the default options.
+#[test]
+fn settlement_reports_one_retry_for_each_rejection_with_its_other_options() {
+    let directory = tempdir().unwrap();
+    for (options, expected_count) in
+        [("--retry on-upgrade --hub-references durable", 1_000), ("--retry durable-resolver", 0)]
+    {
+        let arguments = format!("bench settlement {SMALL_RUN} --nodes 1 {options}");
+        let report = parse_report(run_command(directory.path(), &arguments));
+        assert_eq!(get_verdict(&report, "G3")["status"], "passed");
+        assert_eq!(report["upgrade_rejection_count"], expected_count);
+        assert_eq!(report["retry_count"], expected_count);
+        for key in [
+            "bystander_worst_p99_ms",
+            "no_upgrade_bystander_worst_p99_ms",
+            "hub_node_bystander_worst_p99_ms",
+            "hub_caller_worst_p99_ms",
+            "hub_pause_ms",
+            "storm_recovery_s",
+            "cleanup_s",
+        ] {
+            assert!(report[key].is_number(), "key={key} in {report}");
+        }
+    }
+}

@@ -129,12 +129,16 @@ impl AuditLogRef {
     }
 
     pub fn record_outcome<T>(self, topic: Topic, subscription: Subscription, outcome: &Outcome<T>) {
+        let has_proof =
+            |rejection: &Rejection| rejection.get_proof_for(subscription.contract).is_some();
         let outcome = match outcome.as_ref().map_err(Rejection::get_reason) {
             Ok(_) => OutcomeKind::Fulfilled,
             Err(Reason::Upgraded(marker)) => {
                 OutcomeKind::Upgraded { incarnation: marker.incarnation }
             }
             Err(Reason::Terminated(_)) => OutcomeKind::Terminated,
+            // `retry_on_upgrade` reports the callee's termination as a cause.
+            Err(_) if outcome.as_ref().is_err_and(has_proof) => OutcomeKind::Terminated,
             Err(_) => OutcomeKind::Rejected,
         };
         self.append_observation(Observation::Settled { topic, index: subscription.index, outcome });

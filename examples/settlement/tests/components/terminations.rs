@@ -117,9 +117,10 @@ fn hub_upgrades_release_nothing_and_a_termination_releases_once() {
             .chain([Observation::Released { contract_id: CONTRACT, leg }])
             .collect();
         let mut observations = take_observations(&mut cluster, exchange.buyer);
-        observations.retain(|observation| {
-            !matches!(observation, Observation::Settled { topic: Topic::ClosingPrice, .. })
-        });
+        let outcome = OutcomeKind::Terminated;
+        let unpublished_price =
+            Observation::Settled { topic: Topic::ClosingPrice, index: 0, outcome };
+        assert_eq!(observations.extract_if(.., |entry| *entry == unpublished_price).count(), 1);
         assert_eq!(observations, expected, "policy={policy:?}");
 
         resume_seller(&mut cluster, exchange);
