@@ -37,6 +37,7 @@ const TASK_BUDGET_NS: u64 = 300_000;
 /// Writes that no output depends on are committed at once above this size.
 const MAX_LAZY_BYTES: usize = 64 << 10;
 const MAX_EARLY_INPUT_COUNT: usize = 16_384;
+const MIN_CLOCK_JUMP_US: u64 = 1_000_000;
 
 /// An input that arrived before the first epoch was committed.
 enum EarlyInput {
@@ -52,6 +53,8 @@ pub struct Kernel {
     pub(crate) now: Now,
     /// When this leader took over.
     pub(crate) start_time: MonotonicTime,
+    /// The wall clock has not jumped since this reading.
+    pub(crate) clock_reference: Now,
     pub(crate) store: Store,
     pub(crate) names: NameAllocator,
 
@@ -118,6 +121,7 @@ impl Kernel {
             engine,
             now,
             start_time: now.monotonic,
+            clock_reference: now,
             is_foreground_backlogged: false,
             store,
             names: NameAllocator::default(),
@@ -210,6 +214,11 @@ impl Kernel {
 
     fn set_time(&mut self, now: Now) {
         self.now = now;
+        let elapsed = now.monotonic.duration_since(self.clock_reference.monotonic);
+        let expected_unix_us = self.clock_reference.unix_us + elapsed.as_micros() as u64;
+        if now.unix_us.abs_diff(expected_unix_us) > MIN_CLOCK_JUMP_US {
+            self.clock_reference = now;
+        }
         if let Some((component, start_time)) = self.unmeasured_pause.take() {
             self.record_pause(component, now.monotonic.duration_since(start_time));
         }

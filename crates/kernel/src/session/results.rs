@@ -151,6 +151,20 @@ impl Kernel {
         Ok(())
     }
 
+    /// The wall clock shows that a keyed result's retention has passed only if it has not jumped,
+    /// nor been replaced by another leader's, for that long.
+    pub(crate) fn expire_result(&mut self, session: HolderId, id: CommandId) {
+        let retention_s = self.store.get(SessionKey(session)).map_or(0, |row| row.idle_timeout_s);
+        let earliest_time =
+            self.clock_reference.monotonic + Duration::from_secs(retention_s.into());
+        let remaining = earliest_time.duration_since(self.now.monotonic);
+        if remaining.is_zero() {
+            return self.discard_result(session, id);
+        }
+        let alarm = self.schedule_alarm(session, remaining, Alarm::ExpireResult(id.clone()));
+        self.store.get_mut(ResultKey(session, id)).expect("alarm has a result").alarm = Some(alarm);
+    }
+
     /// Frees a result, pending or not, of an open or closed session.
     pub(crate) fn discard_result(&mut self, session: HolderId, id: CommandId) {
         let Some(result) = self.store.remove(ResultKey(session, id.clone())) else { return };

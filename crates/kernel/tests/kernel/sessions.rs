@@ -164,3 +164,20 @@ fn full_queue_refuses_its_callers_but_not_others_or_its_admin() {
     client.call_method::<()>(stuck.admin, RESUME, ());
     assert_eq!(client.call_method::<u64>(stuck.root, "add", 0), 10);
 }
+
+#[test]
+fn jump_of_the_wall_clock_does_not_expire_an_idempotency_key() {
+    for has_new_leader in [false, true] {
+        let mut client = Client::new(1);
+        let (id, command) =
+            (CommandId::Key("key".into()), create_call(client.spawn_service(1).root, "add", 1));
+        let first_response = submit_with_id(&mut client, id.clone(), command.clone());
+        client.now.unix_us += 7_200_000_000;
+        if has_new_leader {
+            client.restart_leader(1);
+        }
+        client.advance_time(Duration::from_secs(60));
+        client.run_until_idle();
+        assert_eq!(submit_with_id(&mut client, id, command), first_response);
+    }
+}
