@@ -1,7 +1,7 @@
 //! Injects faults and membership changes, and ends them.
 //!
-//! Transient faults overlap freely. A fault that loses a disk waits until the previous such fault
-//! has been repaired, because no system can keep data whose every copy is lost.
+//! Transient faults overlap freely. A fault that loses a disk stays within the documented
+//! tolerance: one unrepaired disk at a time, or two while every group has five voters.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -16,7 +16,8 @@ use crate::{
 
 pub const MAX_NODE_ID: u32 = 10;
 pub const MAX_SHARD_COUNT: u32 = 6;
-const MAX_CLOCK_OFFSET_US: i64 = 600_000_000;
+/// Longer than the idle timeout of the sessions.
+const MAX_CLOCK_OFFSET_US: i64 = 24 * 3_600_000_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fault {
@@ -118,7 +119,7 @@ impl FaultInjector {
     fn is_permitted(&self, cluster: &Cluster, fault: Fault, node: NodeId) -> bool {
         let map = cluster.get_map();
         let has_free_node_id = cluster.disks.len() < MAX_NODE_ID as usize;
-        let may_lose_disk = self.damaged_nodes.iter().all(|damaged| *damaged == node);
+        let may_lose_disk = self.can_tolerate_disk_loss(cluster, node);
         match fault {
             Fault::WipedDisk => may_lose_disk,
             Fault::RolledBackDisk => may_lose_disk && self.backups.contains_key(&node),
@@ -126,6 +127,20 @@ impl FaultInjector {
             Fault::AddedNode => has_free_node_id,
             Fault::AddedShard => map.shards.len() <= MAX_SHARD_COUNT as usize,
             _ => true,
+        }
+    }
+
+    fn can_tolerate_disk_loss(&self, cluster: &Cluster, node: NodeId) -> bool {
+        match self.damaged_nodes.iter().filter(|damaged| **damaged != node).count() {
+            0 => true,
+            1 if cluster.get_map().replica_count == 5
+                && self.damaged_nodes.is_disjoint(&self.retired_nodes) =>
+            {
+                let mut replicas =
+                    cluster.get_statuses().into_values().flat_map(|status| status.replicas);
+                replicas.all(|replica| replica.voters.len() >= 5)
+            }
+            _ => false,
         }
     }
 
@@ -184,7 +199,7 @@ impl FaultInjector {
     fn make_lasting_change(&mut self, cluster: &mut Cluster, fault: Fault, node: NodeId) {
         match fault {
             Fault::ClockJump => {
-                let max_offset_us = MAX_CLOCK_OFFSET_US >> cluster.random.random_range(0..12);
+                let max_offset_us = MAX_CLOCK_OFFSET_US >> cluster.random.random_range(0..20);
                 let process = cluster.processes.get_mut(&node).expect("the node is running");
                 process.clock.unix_offset_us =
                     cluster.random.random_range(-max_offset_us..=max_offset_us);

@@ -108,13 +108,17 @@ impl Simulation {
         is_repairable
     }
 
-    /// A group that is down to two voters, because of one fault, does not survive the loss of a
-    /// disk as well.
+    /// A group that is still replacing a replica after one fault may not survive a lost disk too.
     fn has_lost_majority(&self) -> bool {
-        let statuses = self.workload.cluster.get_statuses();
+        let (statuses, damaged_nodes) =
+            (self.workload.cluster.get_statuses(), &self.faults.damaged_nodes);
         let mut replicas = statuses.values().flat_map(|status| &status.replicas);
-        replicas.any(|ReplicaSummary { voters, .. }| {
-            voters.len() == 2 && !voters.is_disjoint(&self.faults.damaged_nodes)
+        replicas.any(|ReplicaSummary { shard, voters, .. }| {
+            let intact = voters
+                .difference(damaged_nodes)
+                .filter_map(|voter| statuses.get(voter))
+                .filter(|status| status.replicas.iter().any(|replica| replica.shard == *shard));
+            !voters.is_disjoint(damaged_nodes) && 2 * intact.count() <= voters.len()
         })
     }
 
