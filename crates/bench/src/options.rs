@@ -5,7 +5,7 @@ use std::{ops::RangeInclusive, path::PathBuf, time::Duration};
 use clap::{Args, Command, FromArgMatches, ValueEnum, value_parser};
 use serde::{Deserialize, Serialize};
 
-use crate::FaultOptions;
+use crate::{FaultOptions, payload::PAYLOAD_BYTES};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
@@ -69,6 +69,10 @@ pub struct LoadOptions {
     /// The API through which the calls are made
     #[arg(long, default_value = "grpc")]
     pub interface: Interface,
+    /// Size of the text in each call of `call`, `chain` and `hub`
+    #[arg(long, value_name = "BYTES", default_value_t = PAYLOAD_BYTES)]
+    #[arg(value_parser = value_parser!(u32).range(0..=1_000_000))]
+    pub payload_bytes: u32,
     /// Worker threads in each generator process [default: set by the load and the core count]
     #[arg(long = "threads", value_name = "COUNT", value_parser = value_parser!(u32).range(1..=256))]
     pub thread_count: Option<u32>,

@@ -18,7 +18,7 @@ use super::{Counters, get_component_name, stream::Stream};
 use crate::{
     Interface,
     http::HttpClient,
-    payload::create_payload,
+    payload::create_sized_payload,
     workload::{
         Completion, Context, KeySampler, Random, SessionPlacement, Worker, map_concurrently,
     },
@@ -93,7 +93,8 @@ impl Worker for CounterWorker {
         random: &mut Random,
     ) -> impl Future<Output = Result<Completion>> + use<> {
         let index = self.sampler.sample_index(random);
-        let arguments = AddArguments { payload: create_payload(random) };
+        let payload = create_sized_payload(random, self.context.options.payload_bytes);
+        let arguments = AddArguments { payload };
         match &self.routes[index] {
             Route::Session { root, stream } => {
                 let call = stream.start_call(&arguments.payload);
