@@ -16,8 +16,9 @@ use crate::{count_ticks, peers::Peers};
 
 /// An unused route is forgotten, because the preferred leader is then the better guess.
 const IDLE_TICK_COUNT: u32 = count_ticks(Duration::from_secs(30));
-/// This long after forwarding a client's request, the node resets the clients' route. Clients thus
-/// learn the leader, and those that still wait for a response resend and restart this timer.
+/// This long after forwarding the first client request, and the last, the node resets the clients'
+/// route. Clients thus learn the leader, and those that still wait for a response resend and
+/// restart this timer.
 const FORWARDING_TICK_COUNT: u32 = count_ticks(Duration::from_secs(3));
 /// A relayed route is resolved again after this long, to find out whether a direct one works.
 const RELAY_TICK_COUNT: u32 = count_ticks(Duration::from_secs(2));
@@ -53,6 +54,8 @@ struct Route {
     relay_tick_count: u32,
     /// Ticks until the clients' route is reset. 0 if no client's request has been forwarded.
     forwarding_ticks_left: u32,
+    /// Whether a reset has told the clients of the target.
+    is_announced: bool,
 }
 
 #[derive(Default)]
@@ -90,7 +93,7 @@ impl Routes {
         });
         route.is_used = true;
         route.idle_tick_count = 0;
-        if is_client_request && route.forwarding_ticks_left == 0 {
+        if is_client_request && (route.is_announced || route.forwarding_ticks_left == 0) {
             route.forwarding_ticks_left = FORWARDING_TICK_COUNT;
         }
         route.target
@@ -109,6 +112,7 @@ impl Routes {
             route.term = term;
             route.idle_tick_count = 0;
             route.relay_tick_count = 0;
+            route.is_announced = true;
             self.reset_route(shard);
         }
     }
@@ -172,6 +176,7 @@ impl Routes {
                 Some(_) => {}
             }
             if route.forwarding_ticks_left == 1 {
+                route.is_announced = true;
                 self.pending_resets.entry(shard).or_insert(ResetScope::Clients);
             }
             route.forwarding_ticks_left = route.forwarding_ticks_left.saturating_sub(1);
