@@ -14,6 +14,7 @@ use hyper_util::{
 };
 use tokio::{
     net::{TcpListener, TcpStream},
+    runtime::Handle,
     sync::Notify,
     task::JoinSet,
     time::{sleep, timeout},
@@ -34,12 +35,14 @@ const MAX_STREAM_COUNT: u32 = 1024;
 impl Gateway {
     /// Serves gRPC, the HTTP API and `extra_routes`, each to holders of a valid token only.
     /// A handler finds its caller in the request extension `Principal`. Dropping the future closes
-    /// every connection.
+    /// every connection. Connections are spread over `runtimes`, or stay on the current runtime if
+    /// that is empty.
     pub async fn serve(
         &self,
         listener: TcpListener,
         mut tls: rustls::ServerConfig,
         extra_routes: Router,
+        runtimes: Vec<Handle>,
     ) -> io::Result<()> {
         tracing::info!(address = %listener.local_addr()?, "serving clients");
         tls.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
@@ -50,11 +53,15 @@ impl Gateway {
             router: router.merge(extra_routes),
         });
         let mut connections = JoinSet::new();
+        let mut runtimes = runtimes.into_iter().cycle();
         loop {
             tokio::select! {
                 Some(_) = connections.join_next() => {}
                 result = listener.accept(), if connections.len() < MAX_CONNECTION_COUNT => match result {
-                    Ok((stream, _)) => drop(connections.spawn(server.clone().run_connection(stream))),
+                    Ok((stream, _)) => {
+                        let runtime = runtimes.next().unwrap_or_else(Handle::current);
+                        connections.spawn_on(server.clone().run_connection(stream), &runtime);
+                    }
                     Err(error) => {
                         tracing::warn!(%error, "cannot accept a client connection");
                         sleep(ACCEPT_RETRY_DELAY).await;
@@ -89,6 +96,8 @@ impl Server {
         stream: TcpStream,
         authentication_signal: &Notify,
     ) -> Result<(), axum::BoxError> {
+        // This moves the socket from the listener's I/O driver to that of the current runtime.
+        let stream = TcpStream::from_std(stream.into_std()?)?;
         stream.set_nodelay(true)?;
         let stream = TokioIo::new(self.acceptor.accept(stream).await?);
         let mut builder = auto::Builder::new(TokioExecutor::new());

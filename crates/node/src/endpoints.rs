@@ -32,11 +32,16 @@ impl Backend for EventSender {
 /// The gateway requires a valid token for each of these routes.
 pub(crate) fn build_monitoring_routes(events: EventSender) -> Router {
     Router::new()
-        // The handler runs on the event loop's thread, so an answer shows that it is not blocked.
-        .route("/healthz", get(async || "ok\n"))
+        .route("/healthz", get(report_health))
         .route("/readyz", get(report_readiness))
         .route("/metrics", get(report_metrics))
         .with_state(events)
+}
+
+/// An answer shows that the event loop is not blocked.
+async fn report_health(State(events): State<EventSender>) -> &'static str {
+    events.fetch_status().await;
+    "ok\n"
 }
 
 async fn report_readiness(State(events): State<EventSender>) -> impl IntoResponse {

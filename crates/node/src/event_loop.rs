@@ -1,4 +1,4 @@
-//! Drives the host on the thread that also runs every socket and the gateway.
+//! Drives the host on the thread that also runs the peers' sockets.
 //!
 //! Each iteration gives the host all inputs that are ready, runs one turn, and queues the outputs.
 //! Batches therefore grow with load, and nothing waits for a batching timer.

@@ -7,6 +7,7 @@ mod config;
 mod endpoints;
 mod event;
 mod event_loop;
+mod gateway_thread;
 mod host_setup;
 mod logging;
 mod metrics;

@@ -16,6 +16,7 @@ use crate::{
     endpoints::build_monitoring_routes,
     event::{Event, EventSender, create_event_queue},
     event_loop::EventLoop,
+    gateway_thread::GatewayThread,
     host_setup::start_host,
     logging::install_logger,
     peer::{Authenticator, PeerLinks},
@@ -78,10 +79,12 @@ async fn serve_node(
     let mut event_loop =
         EventLoop { node, host, workers, store, links, gateway: gateway.clone(), events, clock };
     let routes = build_monitoring_routes(sender);
-    let gateway_task =
-        tokio::spawn(
-            async move { gateway.serve(client_listener, tls.inbound_client, routes).await },
-        );
+    let gateway_threads: Vec<_> =
+        (0..config.gateway_thread_count).map(GatewayThread::start).collect::<Result<_, _>>()?;
+    let runtimes = gateway_threads.iter().map(|thread| thread.runtime.clone()).collect();
+    let gateway_task = tokio::spawn(async move {
+        gateway.serve(client_listener, tls.inbound_client, routes, runtimes).await
+    });
     let NodeConfig { peer_address, client_address, worker_count, .. } = config;
     tracing::info!(%node, cluster_id = %cluster.cluster_id, %peer_address, %client_address, worker_count, "node started");
     tokio::select! {

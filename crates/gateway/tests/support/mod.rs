@@ -59,7 +59,7 @@ pub async fn start_gateway(grant: Grant) -> TestGateway {
         ..ClusterMap::default()
     }));
     let server = gateway.clone();
-    tokio::spawn(async move { server.serve(listener, tls, axum::Router::new()).await });
+    tokio::spawn(async move { server.serve(listener, tls, axum::Router::new(), Vec::new()).await });
     let config = ClientConfig {
         endpoints: vec![address],
         token: token.text,
