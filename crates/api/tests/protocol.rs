@@ -68,7 +68,7 @@ fn every_request_survives_encoding() {
     let bodies = [
         RequestBody::Shard(
             ShardId(2),
-            ShardRequest::OpenSession { key: "k".into(), idle_timeout_s: 9 },
+            ShardRequest::OpenSession { key: "k".into(), idle_timeout_s: 9, sheds_load: true },
         ),
         RequestBody::Shard(ShardId(3), ShardRequest::Inspect(Query::Statistics)),
         RequestBody::Control(ControlRequest::PutModule { wasm: vec![0, 255].into() }),
@@ -107,6 +107,7 @@ fn every_response_survives_encoding() {
     let errors = [
         RequestError::Overloaded { retry_after_ms: 0 },
         RequestError::OutOfSequence { expected: 2 },
+        RequestError::LoadShed,
         RequestError::UnknownSession { session },
         RequestError::NoStoredResult,
         RequestError::Invalid { message: "a".into() },

@@ -37,12 +37,22 @@ pub struct SessionOptions {
     /// The session expires this long after the client stops keeping it alive.
     pub idle_timeout: Duration,
     pub cleanup: Cleanup,
+    /// A message to an overloaded component fails with `LoadShed`, and so does not delay the
+    /// session's messages to others. Off by default, because later messages to that component may
+    /// then be delivered without it. Turn it on for independent calls (`journal/http-api.md`).
+    pub sheds_load: bool,
 }
 
 impl Default for SessionOptions {
     fn default() -> Self {
         let idle_timeout = Duration::from_secs(600);
-        Self { shard: None, key: None, idle_timeout, cleanup: Cleanup::Automatic }
+        Self {
+            shard: None,
+            key: None,
+            idle_timeout,
+            cleanup: Cleanup::Automatic,
+            sheds_load: false,
+        }
     }
 }
 

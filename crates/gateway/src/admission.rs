@@ -26,8 +26,17 @@ pub(crate) enum Import {
     Audited(Capability),
 }
 
+/// Who composed a stream's requests.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Origin {
+    Client,
+    /// This node's HTTP handlers, which import a root only after resolving a granted name.
+    Gateway,
+}
+
 pub(crate) fn admit_request(
     caller: &Caller,
+    origin: Origin,
     request: ClientRequest,
 ) -> Result<Admission, RequestError> {
     let body = match request {
@@ -42,8 +51,11 @@ pub(crate) fn admit_request(
             _,
             ShardRequest::Session { session, operation: SessionOperation::Import(capability) },
         ) => {
-            caller.check_operator()?;
-            if !matches!(capability, Capability::Root(_)) {
+            let is_root = matches!(capability, Capability::Root(_));
+            if !is_root || origin == Origin::Client {
+                caller.check_operator()?;
+            }
+            if !is_root {
                 return Ok(Admission::Prepare(*session, Import::Audited(*capability)));
             }
         }

@@ -23,7 +23,7 @@ use vatwork_types::{
 
 use crate::{
     Gateway, IngressPermit, RequestBatch,
-    admission::{Admission, Import, admit_request, prepare_import},
+    admission::{Admission, Import, Origin, admit_request, prepare_import},
     authentication::Caller,
     gateway::Tables,
     outbox::Outbox,
@@ -47,11 +47,13 @@ impl Gateway {
     pub(crate) fn exchange_frames(
         &self,
         caller: Arc<Caller>,
+        origin: Origin,
         frames: impl Stream<Item = Result<ClientFrame, Status>> + Send + 'static,
     ) -> ServerFrames {
         let connection_id = self.open_outbox(caller.principal.token);
         let ingress_bytes = Arc::new(Semaphore::new(MAX_INGRESS_BYTES));
-        let reader = FrameReader { gateway: self.clone(), caller, connection_id, ingress_bytes };
+        let reader =
+            FrameReader { gateway: self.clone(), caller, origin, connection_id, ingress_bytes };
         let reader = tokio::spawn(reader.read_frames(frames)).abort_handle();
         ServerFrames { gateway: self.clone(), connection_id, reader }
     }
@@ -82,6 +84,7 @@ impl Drop for ServerFrames {
 struct FrameReader {
     gateway: Gateway,
     caller: Arc<Caller>,
+    origin: Origin,
     connection_id: u64,
     ingress_bytes: Arc<Semaphore>,
 }
@@ -106,7 +109,7 @@ impl FrameReader {
         let mut byte_count = 0;
         for (request_id, request) in frame.requests {
             byte_count += request.estimate_size();
-            match admit_request(&self.caller, request) {
+            match admit_request(&self.caller, self.origin, request) {
                 Ok(Admission::Forward(body)) => requests.push(self.build_request(request_id, body)),
                 Ok(Admission::Prepare(..)) if imports.len() >= MAX_PENDING_IMPORT_COUNT => {
                     self.refuse_request(request_id, OVERLOADED);

@@ -9,7 +9,7 @@ use vatwork_api::{
     proto::{self, gateway_server},
 };
 
-use crate::{Gateway, authentication::Caller};
+use crate::{Gateway, admission::Origin, authentication::Caller};
 
 pub(crate) const PATH_PREFIX: &str = "/vatwork.v1.Gateway/";
 
@@ -34,7 +34,9 @@ impl gateway_server::Gateway for GrpcService {
             ClientFrame::try_from(frame?)
                 .map_err(|error| Status::invalid_argument(format!("{:.512}", error.to_string())))
         });
-        Ok(Response::new(self.0.exchange_frames(caller, frames).map_ok(Into::into).boxed()))
+        Ok(Response::new(
+            self.0.exchange_frames(caller, Origin::Client, frames).map_ok(Into::into).boxed(),
+        ))
     }
 
     async fn get_topology(

@@ -12,6 +12,7 @@ use vatwork_client::{
 
 use crate::{
     Gateway,
+    admission::Origin,
     authentication::{Caller, describe_invalid_token},
     exchange::OVERLOADED,
     gateway::GatewayState,
@@ -71,7 +72,11 @@ impl Transport for LocalTransport {
     ) -> BoxFuture<'a, Result<ServerFrames>> {
         let open_stream = || {
             let caller = self.caller.upgrade().ok_or_else(describe_invalid_token)?;
-            Ok(self.get_gateway()?.exchange_frames(caller, frames.map(Ok)).err_into().boxed())
+            Ok(self
+                .get_gateway()?
+                .exchange_frames(caller, Origin::Gateway, frames.map(Ok))
+                .err_into()
+                .boxed())
         };
         Box::pin(std::future::ready(open_stream()))
     }

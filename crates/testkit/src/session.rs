@@ -30,7 +30,11 @@ pub(crate) struct SavedCommand {
 
 impl TestCluster {
     pub(crate) fn open_session(&mut self) {
-        let request = ShardRequest::OpenSession { key: "testkit".into(), idle_timeout_s: u32::MAX };
+        let request = ShardRequest::OpenSession {
+            key: "testkit".into(),
+            idle_timeout_s: u32::MAX,
+            sheds_load: false,
+        };
         let request_id = self.run_session_request(request);
         match self.session.responses.remove(&request_id) {
             Some(Response::SessionOpened { session, .. }) => self.session.id = Some(session),

@@ -59,7 +59,9 @@ impl RequestBody {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ShardRequest {
     /// Opens a session, or returns the live one that this token opened with the same `key`.
-    OpenSession { key: String, idle_timeout_s: u32 },
+    /// With `sheds_load`, a numbered message to an overloaded target gets `LoadShed` instead of
+    /// `Overloaded`, and so delays no later command. A live session keeps its settings.
+    OpenSession { key: String, idle_timeout_s: u32, sheds_load: bool },
     /// Only the token that opened `session` can use it.
     Session { session: SessionId, operation: SessionOperation },
     /// Operators only.
@@ -111,4 +113,7 @@ pub enum RequestError {
     Conflict { message: String },
     #[error("permission denied: {message}")]
     PermissionDenied { message: String },
+    /// The sequence number is consumed and a resend gets the same error.
+    #[error("the target is overloaded, so the message was not sent")]
+    LoadShed,
 }

@@ -48,8 +48,8 @@ impl From<ClientRequest> for Body {
                 encode_session_request(session, Operation::ImportName(name))
             }
             ClientRequest::Routed(RequestBody::Shard(ShardId(shard), request)) => match request {
-                ShardRequest::OpenSession { key, idle_timeout_s } => {
-                    Self::OpenSession(proto::OpenSession { shard, key, idle_timeout_s })
+                ShardRequest::OpenSession { key, idle_timeout_s, sheds_load } => {
+                    Self::OpenSession(proto::OpenSession { shard, key, idle_timeout_s, sheds_load })
                 }
                 ShardRequest::Session { session, operation } => {
                     encode_session_request(session, operation.into())
@@ -82,10 +82,10 @@ impl TryFrom<Body> for ClientRequest {
     fn try_from(body: Body) -> Result<Self> {
         Ok(Self::Routed(match body {
             Body::Session(request) => return request.try_into(),
-            Body::OpenSession(proto::OpenSession { shard, key, idle_timeout_s }) => {
+            Body::OpenSession(proto::OpenSession { shard, key, idle_timeout_s, sheds_load }) => {
                 RequestBody::Shard(
                     ShardId(shard),
-                    ShardRequest::OpenSession { key, idle_timeout_s },
+                    ShardRequest::OpenSession { key, idle_timeout_s, sheds_load },
                 )
             }
             Body::Inspect(proto::Inspect { shard, query_json }) => {

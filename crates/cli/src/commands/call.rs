@@ -73,6 +73,7 @@ impl Arguments {
                     key: Some(format!("cli {name}")),
                     idle_timeout: NAMED_SESSION_IDLE_TIMEOUT,
                     cleanup: Cleanup::Manual,
+                    sheds_load: false,
                 };
                 operator.get_client().open_session(options).await?
             }

@@ -32,8 +32,7 @@ pub(super) async fn invoke_method<const IS_ONE_WAY: bool>(
     let target = local.targets.get_target(&local.client, &name).await?;
     let key = context.idempotency_key.clone();
     let is_keyed = key.is_some();
-    let root =
-        if is_keyed { target.get_keyed_root(&local.client, &name).await? } else { &target.root };
+    let root = if is_keyed { target.get_keyed_root(&local.client).await? } else { &target.root };
     let size = (REQUEST_OVERHEAD_BYTES + arguments.body.len()) as u32;
     let permit = target.unsaved_bytes.clone().try_acquire_many_owned(size).or(Err(OVERLOADED))?;
     let command = build_invocation(IS_ONE_WAY, root.get_name(), method, arguments);
@@ -47,7 +46,7 @@ pub(super) async fn fetch_result(Head(context, (name, key)): Head<(String, Strin
     context.caller.check_name(&name)?;
     let local = context.get_local_client().await?;
     let target = local.targets.get_target(&local.client, &name).await?;
-    let root = target.get_keyed_root(&local.client, &name).await?;
+    let root = target.get_keyed_root(&local.client).await?;
     let outcome = root.get_session().fetch_raw_outcome(CommandId::Key(key)).await?;
     release_and_render(root, true, outcome, None).await
 }

@@ -34,7 +34,9 @@ impl ApiError {
 impl From<RequestError> for ApiError {
     fn from(error: RequestError) -> Self {
         let (status, kind) = match error {
-            RequestError::Overloaded { .. } => (StatusCode::TOO_MANY_REQUESTS, "overloaded"),
+            RequestError::Overloaded { .. } | RequestError::LoadShed => {
+                (StatusCode::TOO_MANY_REQUESTS, "overloaded")
+            }
             RequestError::UnknownSession { .. } => (StatusCode::NOT_FOUND, "unknown_session"),
             RequestError::NoStoredResult => (StatusCode::NOT_FOUND, "no_stored_result"),
             RequestError::Invalid { .. } => (StatusCode::BAD_REQUEST, "invalid_request"),

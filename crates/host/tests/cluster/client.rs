@@ -35,6 +35,7 @@ pub struct Session {
 impl Session {
     pub fn open(cluster: &mut Cluster, node: NodeId, shard: ShardId) -> Self {
         let request = ShardRequest::OpenSession {
+            sheds_load: false,
             key: cluster.random.random::<u64>().to_string(),
             idle_timeout_s: 3600,
         };

@@ -35,6 +35,7 @@ enum Action {
     Watch(PromiseId),
     Answer(bool),
     Release(Vec<LocalName>),
+    Refuse(CommandState),
 }
 
 fn compute_fingerprint(command: &Command) -> [u8; 8] {
@@ -54,11 +55,10 @@ impl Kernel {
         if self.is_resend(session, &id, fingerprint)? {
             return self.report_result(reply_to, session, id);
         }
-        let action = self.validate_command(session, trace, command);
-        if self.is_overloaded(session, action.as_ref().ok()) {
-            self.statistics.overload_refusal_count += 1;
-            return Err(OVERLOADED);
-        }
+        let action = self
+            .validate_command(session, trace, command)
+            .unwrap_or_else(|message| Action::Refuse(CommandState::Invalid(message)));
+        let action = self.apply_backpressure(session, &id, action)?;
         let row = self.get_session_mut(session);
         row.next_sequence += u64::from(matches!(id, CommandId::Sequence(_)));
         row.result_count += 1;
@@ -69,13 +69,7 @@ impl Kernel {
             promise_name: None,
             alarm: None,
         };
-        let message = match action {
-            Ok(action) => self.perform_action(session, &id, action, &mut result),
-            Err(message) => {
-                result.state = CommandState::Invalid(message);
-                None
-            }
-        };
+        let message = self.perform_action(session, &id, action, &mut result);
         // Sending can settle the command, so its result must exist first.
         self.store_result(session, id.clone(), result);
         self.report_result(reply_to, session, id)?;
@@ -115,15 +109,27 @@ impl Kernel {
         }
     }
 
-    fn is_overloaded(&mut self, session: HolderId, action: Option<&Action>) -> bool {
-        if self.is_replication_congested()
-            || self.get_session(session).result_count >= MAX_RESULT_COUNT
-        {
-            return true;
+    fn apply_backpressure(
+        &mut self,
+        session: HolderId,
+        id: &CommandId,
+        action: Action,
+    ) -> Result<Action, RequestError> {
+        let can_store_result = !self.is_replication_congested()
+            && self.get_session(session).result_count < MAX_RESULT_COUNT;
+        if can_store_result && !self.has_overloaded_target(session, &action) {
+            return Ok(action);
         }
-        let Some(Action::Call { message, .. } | Action::Send(message)) = action else {
-            return false;
-        };
+        self.statistics.overload_refusal_count += 1;
+        // A refusal stored under an idempotency key would also answer every retry.
+        let is_shed = can_store_result
+            && matches!(id, CommandId::Sequence(_))
+            && self.get_session(session).sheds_load;
+        if is_shed { Ok(Action::Refuse(CommandState::Shed)) } else { Err(OVERLOADED) }
+    }
+
+    fn has_overloaded_target(&mut self, session: HolderId, action: &Action) -> bool {
+        let (Action::Call { message, .. } | Action::Send(message)) = action else { return false };
         // The queue of another shard's component is known only through that shard's throttling.
         let is_remote =
             matches!(message.target, Identity::Object(object) if object.owner.shard != self.shard);
@@ -224,6 +230,7 @@ impl Kernel {
             Action::Answer(flag) => {
                 result.state = CommandState::Settled(Ok(create_plain_value(&flag)))
             }
+            Action::Refuse(state) => result.state = state,
             Action::Release(names) => {
                 for name in names {
                     if self.get_name_count(session, name) == 1 {

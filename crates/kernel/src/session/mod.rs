@@ -57,8 +57,8 @@ impl Kernel {
     ) {
         self.store.add_cost(REQUEST_COST_NS);
         let result = match request {
-            ShardRequest::OpenSession { key, idle_timeout_s } => {
-                self.open_session(principal, key, idle_timeout_s).map(Some)
+            ShardRequest::OpenSession { key, idle_timeout_s, sheds_load } => {
+                self.open_session(principal, key, idle_timeout_s, sheds_load).map(Some)
             }
             ShardRequest::Session { session, operation } => self
                 .authorize_session(principal, session)
@@ -77,6 +77,7 @@ impl Kernel {
         principal: Principal,
         key: String,
         idle_timeout_s: u32,
+        sheds_load: bool,
     ) -> Result<Response, RequestError> {
         check_limit("session_key_bytes", key.len(), MAX_KEY_BYTES).map_err(create_invalid_error)?;
         if idle_timeout_s == 0 {
@@ -93,8 +94,15 @@ impl Kernel {
             let alarm = self.schedule_alarm(session, timeout, Alarm::CheckIdleSession);
             self.store.insert(SessionIndexKey(token, key.clone()), session);
             self.store.insert(UsageKey(session), Usage::default());
-            let row =
-                Session { token, key, idle_timeout_s, next_sequence: 1, result_count: 0, alarm };
+            let row = Session {
+                token,
+                key,
+                idle_timeout_s,
+                sheds_load,
+                next_sequence: 1,
+                result_count: 0,
+                alarm,
+            };
             self.store.insert(SessionKey(session), row);
             session
         });

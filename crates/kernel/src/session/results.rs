@@ -75,6 +75,7 @@ impl Kernel {
         let final_response = match &result.state {
             CommandState::Pending(_) => None,
             CommandState::Done => Some(Response::Done),
+            CommandState::Shed => Some(Response::Refused(RequestError::LoadShed)),
             CommandState::Settled(outcome) => Some(Response::Settled(outcome.clone())),
             CommandState::Invalid(message) => {
                 Some(Response::Refused(create_invalid_error(message.clone())))

@@ -300,6 +300,7 @@ pub struct Session {
     pub token: TokenId,
     pub key: String,
     pub idle_timeout_s: u32,
+    pub sheds_load: bool,
     pub next_sequence: u64,
     pub result_count: u64,
     pub alarm: AlarmHandle,
@@ -322,6 +323,7 @@ pub enum CommandState {
     Done,
     Settled(Outcome),
     Invalid(String),
+    Shed,
 }
 
 impl CommandResult {

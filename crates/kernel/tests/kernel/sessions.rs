@@ -181,3 +181,29 @@ fn jump_of_the_wall_clock_does_not_expire_an_idempotency_key() {
         assert_eq!(submit_with_id(&mut client, id, command), first_response);
     }
 }
+
+#[test]
+fn shed_call_delays_no_later_command_and_is_never_delivered() {
+    let config = KernelConfig { max_component_queue_length: 1, ..Default::default() };
+    let mut client = Client::with_config(1, config);
+    let request =
+        ShardRequest::OpenSession { key: "shed".into(), idle_timeout_s: 3600, sheds_load: true };
+    let Response::SessionOpened { session, .. } = client.run_request(1, request) else {
+        panic!("the session did not open");
+    };
+    client.session = session;
+    let service = client.spawn_service(1);
+    client.call_method::<()>(service.admin, SUSPEND, ());
+    client.submit_command(create_call(service.root, "add", 1));
+
+    let (id, call) =
+        (CommandId::Sequence(client.next_sequence), create_call(service.root, "add", 2));
+    assert_eq!(client.run_command(call.clone()), Response::Refused(RequestError::LoadShed));
+    let response = submit_with_id(&mut client, CommandId::Key("key".into()), call.clone());
+    assert!(matches!(response, Response::Refused(RequestError::Overloaded { .. })), "{response:?}");
+
+    client.call_method::<()>(service.admin, RESUME, ());
+    client.restart_leader(1);
+    assert_eq!(submit_with_id(&mut client, id, call), Response::Refused(RequestError::LoadShed));
+    assert_eq!(client.call_method::<u64>(service.root, "add", 0), 1);
+}

@@ -276,6 +276,10 @@ impl Workload {
 pub fn create_opening(shard: ShardId, key: impl ToString) -> RequestBody {
     RequestBody::Shard(
         shard,
-        ShardRequest::OpenSession { key: key.to_string(), idle_timeout_s: IDLE_TIMEOUT_S },
+        ShardRequest::OpenSession {
+            key: key.to_string(),
+            idle_timeout_s: IDLE_TIMEOUT_S,
+            sheds_load: false,
+        },
     )
 }

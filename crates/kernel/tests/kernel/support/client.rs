@@ -78,7 +78,11 @@ impl Client {
         let mut cluster = Cluster::new(shard_count, config);
         let service_module =
             cluster.engine.register_module(create_service_manifest(1), run_service);
-        let request = ShardRequest::OpenSession { key: "test".into(), idle_timeout_s: 3600 };
+        let request = ShardRequest::OpenSession {
+            key: "test".into(),
+            idle_timeout_s: 3600,
+            sheds_load: false,
+        };
         let Response::SessionOpened { session, next_sequence } = cluster.run_request(1, request)
         else {
             panic!("the session did not open");
