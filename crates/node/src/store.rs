@@ -19,7 +19,7 @@ use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use vatwork_host::Stores;
 use vatwork_storage::{
-    LogStore,
+    BufferedState, LogStore,
     rocks::{OpenError, OpenMode, RocksLog, RocksState, StateOptions},
 };
 use vatwork_types::NodeId;
@@ -27,6 +27,8 @@ use vatwork_types::NodeId;
 use crate::ClusterId;
 
 pub const STORE_DIRECTORY_NAME: &str = "store";
+/// For each shard. It holds the rows of about a thousand calls between shards.
+const WRITE_BUFFER_BYTES: usize = 2 << 20;
 const STAGING_DIRECTORY_NAME: &str = "store.new";
 const HEADER_FILE_NAME: &str = "store.toml";
 const FORMAT_VERSION: u32 = 1;
@@ -47,7 +49,7 @@ struct StoreHeader {
 
 pub(crate) struct Store {
     pub log: RocksLog,
-    state: Arc<RocksState>,
+    state: Arc<BufferedState>,
     /// The node once had data, so this store's emptiness does not show that the cluster is new.
     pub replaces_damaged_store: bool,
 }
@@ -105,6 +107,8 @@ impl Store {
         let (log, state) = open_databases(directory, OpenMode::Existing, options)?;
         // A crash can preserve snapshot rows whose replica record was not synced yet.
         state.retain_shards(&log.create_handle(|| ()).list_shards());
+        let state = BufferedState::new(Arc::new(state), WRITE_BUFFER_BYTES)
+            .expect("the writer thread must start");
         Ok(Self { log, state: Arc::new(state), replaces_damaged_store })
     }
 

@@ -4,6 +4,7 @@
 //! No method returns an error. An implementation that meets an I/O error or corruption after it
 //! has opened stops the process, because continuing could acknowledge a write that was lost.
 
+mod buffered_state;
 mod log;
 mod memory_log;
 mod memory_state;
@@ -11,6 +12,7 @@ mod memory_state;
 pub mod rocks;
 mod state;
 
+pub use buffered_state::BufferedState;
 pub use log::{EntryKind, LogEntry, LogRecord, LogSequence, LogStore, StoredReplica};
 pub use memory_log::MemoryLog;
 pub use memory_state::MemoryState;

@@ -44,6 +44,10 @@ impl ShardContents {
             Write::Put { key, value } => {
                 rows.insert(Bytes::copy_from_slice(key), Bytes::copy_from_slice(value));
             }
+            Write::Insert { key, value } => {
+                let old = rows.insert(Bytes::copy_from_slice(key), Bytes::copy_from_slice(value));
+                assert!(old.is_none(), "inserted key={key:?} was present");
+            }
             Write::Delete { key } => {
                 rows.remove(key);
             }

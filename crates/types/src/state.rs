@@ -1,8 +1,11 @@
 //! A shard's replicated key-value state. Keys are relative to the shard.
 
+mod layer;
+
 use std::ops::ControlFlow;
 
 use bytes::Bytes;
+pub use layer::{Layer, RowKey};
 use serde::{Deserialize, Serialize};
 
 /// Reads the writes that have been applied to one shard.
@@ -38,6 +41,13 @@ pub enum Write<'a> {
         start: &'a [u8],
         #[serde(with = "serde_bytes")]
         end: &'a [u8],
+    },
+    /// A `Put` of a key that is absent, so that a store can cancel it against a later `Delete`.
+    Insert {
+        #[serde(with = "serde_bytes")]
+        key: &'a [u8],
+        #[serde(with = "serde_bytes")]
+        value: &'a [u8],
     },
 }
 

@@ -3,16 +3,12 @@
 use std::{
     borrow::Cow,
     collections::{BTreeMap, VecDeque, btree_map::Entry},
-    ops::{Bound, ControlFlow},
-    rc::Rc,
 };
 
-use vatwork_types::state::{RowVisitor, StateReader, Write, WriteSet};
-
-type Key = Rc<[u8]>;
+use vatwork_types::state::{Layer, RowKey, RowVisitor, StateReader, Write, WriteSet};
 
 /// The newest unapplied write to one key.
-struct Row {
+pub struct Row {
     /// `None` is a deletion.
     value: Option<Vec<u8>>,
     status: RowStatus,
@@ -30,7 +26,7 @@ enum RowStatus {
 
 #[derive(Default)]
 struct BatchContents {
-    keys: Vec<Key>,
+    keys: Vec<RowKey>,
     deleted_ranges: Vec<(Vec<u8>, Vec<u8>)>,
     byte_count: usize,
 }
@@ -39,7 +35,7 @@ struct BatchContents {
 pub struct Overlay {
     store: Box<dyn StateReader>,
     /// A row here is newer than every deleted range that contains its key.
-    rows: BTreeMap<Key, Row>,
+    rows: BTreeMap<RowKey, Row>,
     unsealed: BatchContents,
     sealed: VecDeque<(u64, BatchContents)>,
     sealed_bytes: usize,
@@ -57,9 +53,8 @@ impl Overlay {
     }
 
     pub fn get(&self, key: &[u8]) -> Option<Cow<'_, [u8]>> {
-        match self.rows.get(key) {
-            Some(row) => row.value.as_deref().map(Cow::Borrowed),
-            None if self.find_deleted_range_end(key).is_some() => None,
+        match self.find_write(key) {
+            Some(value) => value.map(Cow::Borrowed),
             None => self.store.get(key).map(Cow::Owned),
         }
     }
@@ -84,7 +79,8 @@ impl Overlay {
         if start >= end {
             return;
         }
-        for (key, row) in self.rows.extract_if(Key::from(start)..Key::from(end), |_, _| true) {
+        for (key, row) in self.rows.extract_if(RowKey::from(start)..RowKey::from(end), |_, _| true)
+        {
             self.unsealed.byte_count -= row.get_unsealed_bytes(&key);
         }
         self.unsealed.byte_count += start.len() + end.len();
@@ -93,23 +89,7 @@ impl Overlay {
 
     /// Visits the rows with `start <= key < end` in key order, until `visit` breaks.
     pub fn scan(&self, start: &[u8], end: &[u8], visit: &mut RowVisitor<'_>) {
-        if start >= end {
-            return;
-        }
-        let bounds = (Bound::Included(start), Bound::Excluded(end));
-        let mut rows = self.rows.range::<[u8], _>(bounds).peekable();
-        let flow = self.scan_store(start, end, &mut |stored_key, stored_value| {
-            while let Some((key, row)) = rows.next_if(|(key, _)| &key[..] < stored_key) {
-                row.visit_value(key, visit)?;
-            }
-            match rows.next_if(|(key, _)| &key[..] == stored_key) {
-                Some((key, row)) => row.visit_value(key, visit),
-                None => visit(stored_key, stored_value),
-            }
-        });
-        if flow.is_continue() {
-            let _ = rows.try_for_each(|(key, row)| row.visit_value(key, visit));
-        }
+        self.scan_merged((start, end), |start, visit| self.store.scan(start, end, visit), visit);
     }
 
     /// Approximate size of the next write set. It is 0 exactly when that write set is empty.
@@ -133,8 +113,9 @@ impl Overlay {
         let status = RowStatus::Sealed { batch_number };
         for key in &batch.keys {
             if let Some(row) = self.rows.get_mut(key).filter(|row| row.status != status) {
-                row.status = status;
+                let is_inserted = std::mem::replace(&mut row.status, status) == RowStatus::Inserted;
                 write_set.push(match &row.value {
+                    Some(value) if is_inserted => Write::Insert { key, value },
                     Some(value) => Write::Put { key, value },
                     None => Write::Delete { key },
                 });
@@ -165,19 +146,19 @@ impl Overlay {
 
     /// `initial_status` applies if `key` has no unapplied write.
     fn write_row(&mut self, key: &[u8], value: Option<Vec<u8>>, initial_status: RowStatus) {
-        let Some(row) = self.rows.get_mut(key) else {
-            let (key, row) = (Key::from(key), Row { value, status: initial_status });
-            self.unsealed.byte_count += row.get_unsealed_bytes(&key);
-            self.unsealed.keys.push(key.clone());
-            self.rows.insert(key, row);
-            return;
-        };
-        self.unsealed.byte_count -= row.get_unsealed_bytes(key);
-        match row.status {
-            RowStatus::Inserted if value.is_none() => {
-                self.rows.remove(key);
+        let mut entry = match self.rows.entry(key.into()) {
+            Entry::Occupied(entry) => entry,
+            Entry::Vacant(entry) => {
+                self.unsealed.keys.push(entry.key().clone());
+                let row = entry.insert(Row { value, status: initial_status });
+                self.unsealed.byte_count += row.get_unsealed_bytes(key);
                 return;
             }
+        };
+        let row = entry.get_mut();
+        self.unsealed.byte_count -= row.get_unsealed_bytes(key);
+        match row.status {
+            RowStatus::Inserted if value.is_none() => return drop(entry.remove()),
             RowStatus::Sealed { .. } => {
                 row.status = RowStatus::Unsealed;
                 self.unsealed.keys.push(key.into());
@@ -187,22 +168,17 @@ impl Overlay {
         row.value = value;
         self.unsealed.byte_count += row.get_unsealed_bytes(key);
     }
+}
 
-    /// Scans the store, seeking past each unapplied range deletion.
-    fn scan_store(&self, start: &[u8], end: &[u8], visit: &mut RowVisitor<'_>) -> ControlFlow<()> {
-        let mut flow = ControlFlow::Continue(());
-        let mut next_start = Some(start);
-        while let Some(start) = next_start.take().filter(|start| *start < end) {
-            self.store.scan(start, end, &mut |key, value| {
-                next_start = self.find_deleted_range_end(key);
-                if next_start.is_some() {
-                    return ControlFlow::Break(());
-                }
-                flow = visit(key, value);
-                flow
-            });
-        }
-        flow
+impl Layer for Overlay {
+    type Row = Row;
+
+    fn get_rows(&self) -> &BTreeMap<RowKey, Row> {
+        &self.rows
+    }
+
+    fn get_value(row: &Row) -> Option<&[u8]> {
+        row.value.as_deref()
     }
 
     fn find_deleted_range_end(&self, key: &[u8]) -> Option<&[u8]> {
@@ -219,15 +195,11 @@ impl Row {
             _ => 1 + key.len() + self.value.as_ref().map_or(0, Vec::len),
         }
     }
-
-    fn visit_value(&self, key: &[u8], visit: &mut RowVisitor<'_>) -> ControlFlow<()> {
-        self.value.as_ref().map_or(ControlFlow::Continue(()), |value| visit(key, value))
-    }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::cell::RefCell;
+    use std::{cell::RefCell, ops::ControlFlow, rc::Rc};
 
     use proptest::{prelude::*, test_runner::RngSeed};
 
@@ -252,7 +224,9 @@ mod tests {
 
     fn apply_write(rows: &mut Rows, write: Write<'_>) {
         match write {
-            Write::Put { key, value } => drop(rows.insert(key.to_vec(), value.to_vec())),
+            Write::Put { key, value } | Write::Insert { key, value } => {
+                drop(rows.insert(key.to_vec(), value.to_vec()))
+            }
             Write::Delete { key } => drop(rows.remove(key)),
             Write::DeleteRange { start, end } => {
                 rows.retain(|key, _| !(start..end).contains(&&key[..]));

@@ -91,12 +91,15 @@ impl RocksState {
         let mut key_buffer = encode_key(shard, ROW_TAG, &[]);
         let mut add_write = |write: Write<'_>| {
             let (Write::Put { key, .. }
+            | Write::Insert { key, .. }
             | Write::Delete { key }
             | Write::DeleteRange { start: key, .. }) = write;
             key_buffer.truncate(PREFIX_BYTES);
             key_buffer.extend_from_slice(key);
             match write {
-                Write::Put { value, .. } => batch.put(&key_buffer, value),
+                Write::Put { value, .. } | Write::Insert { value, .. } => {
+                    batch.put(&key_buffer, value)
+                }
                 Write::Delete { .. } => batch.delete(&key_buffer),
                 Write::DeleteRange { start, end } if start < end => {
                     batch.delete_range(&key_buffer, &encode_key(shard, ROW_TAG, end));

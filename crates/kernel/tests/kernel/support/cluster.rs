@@ -221,7 +221,9 @@ fn apply_writes(state: &ShardState, write_set: &WriteSet, traffic: &mut Traffic)
     let result = WriteSet::visit_writes(write_set.as_bytes(), |write| {
         traffic.write_count += 1;
         match write {
-            Write::Put { key, value } => drop(rows.insert(key.to_vec(), value.to_vec())),
+            Write::Put { key, value } | Write::Insert { key, value } => {
+                drop(rows.insert(key.to_vec(), value.to_vec()))
+            }
             Write::Delete { key } => drop(rows.remove(key)),
             Write::DeleteRange { start, end } => {
                 rows.extract_if(start.to_vec()..end.to_vec(), |_, _| true).for_each(drop)
