@@ -6,7 +6,7 @@ use vatwork_types::{
     backup::BackupResponse,
     control::{ControlRequest, ControlResponse},
     request::{RequestBody, Response, ShardRequest},
-    session::{Command, SessionOperation},
+    session::SessionOperation,
 };
 
 /// Most requests in one [`ClientFrame`].
@@ -70,29 +70,13 @@ impl ClientRequest {
     /// An approximate size in bytes, for bounding frames and queues.
     pub fn estimate_size(&self) -> usize {
         let payload_bytes = match self {
-            Self::Routed(RequestBody::Shard(_, ShardRequest::Session { operation, .. })) => {
-                estimate_operation_size(operation)
-            }
+            Self::Routed(RequestBody::Shard(_, request)) => request.get_payload_size(),
             Self::Routed(RequestBody::Control(ControlRequest::PutModule { wasm })) => wasm.len(),
             Self::Routed(RequestBody::Backup(_, request)) => request.get_payload_size(),
             Self::ImportName { name, .. } => name.len(),
             Self::Routed(_) => 0,
         };
         ENVELOPE_BYTES + payload_bytes
-    }
-}
-
-fn estimate_operation_size(operation: &SessionOperation) -> usize {
-    match operation {
-        SessionOperation::Submit { command, .. } => match command {
-            Command::Call { method, arguments, .. } | Command::Send { method, arguments, .. } => {
-                method.len() + estimate_value_size(arguments)
-            }
-            Command::Release { names } => size_of_val(names.as_slice()),
-            _ => 0,
-        },
-        SessionOperation::DiscardResults(ranges) => size_of_val(ranges.as_slice()),
-        _ => 0,
     }
 }
 

@@ -11,8 +11,7 @@ use vatwork_types::{
     backup::CutId,
     cluster_map::{ClusterMap, NodeDescriptor},
     control::ControlRequest,
-    request::{ReplyAddress, Request, RequestBody, Response, ShardRequest},
-    session::{Command, SessionOperation},
+    request::{ReplyAddress, Request, RequestBody, Response},
 };
 
 /// No packet is larger. One exceeds 1 MiB only by its last message.
@@ -131,17 +130,7 @@ fn get_payload_size(body: &RequestBody) -> usize {
     match body {
         RequestBody::Control(ControlRequest::PutModule { wasm }) => wasm.len(),
         RequestBody::Backup(_, request) => request.get_payload_size(),
-        RequestBody::Shard(
-            _,
-            ShardRequest::Session {
-                operation:
-                    SessionOperation::Submit {
-                        command: Command::Call { arguments, .. } | Command::Send { arguments, .. },
-                        ..
-                    },
-                ..
-            },
-        ) => arguments.body.len() + size_of_val(&arguments.slots[..]),
+        RequestBody::Shard(_, request) => request.get_payload_size(),
         _ => 0,
     }
 }

@@ -42,10 +42,11 @@ impl Kernel {
     pub(crate) fn run_deliveries(&mut self, budget_ns: u64) {
         let cost_limit = self.store.get_cost_ns() + budget_ns;
         let mut turns = 0..self.config.max_slice_event_count;
+        self.ingress.begin_slice();
         while self.store.get_cost_ns() < cost_limit
             && turns.next().is_some()
             && self.unmeasured_pause.is_none()
-            && let Some(component) = self.scheduler.select_component()
+            && let Some(component) = self.select_component(cost_limit - budget_ns / 8)
         {
             let reserved_lane = self.claim_execution_slot(component);
             if let Some(delivery) = self.unpark_delivery(component) {
@@ -63,6 +64,12 @@ impl Kernel {
             self.sweeper.record_delivery_cost(self.store.get_cost_ns() - initial_cost);
             self.run_settlements(SETTLEMENT_BUDGET_NS);
         }
+    }
+
+    /// Admission ends before the slice does, so that what it admitted is delivered in the same batch.
+    fn select_component(&mut self, admission_limit_ns: u64) -> Option<HolderId> {
+        self.admit_requests(admission_limit_ns);
+        self.scheduler.select_component()
     }
 
     fn dispatch_event(&mut self, component: HolderId, lane: Lane) {

@@ -21,10 +21,11 @@ use crate::{
     channels::Channels,
     executions::Executions,
     identity::HolderId,
+    ingress::{Ingress, WaitingRequest},
     lifecycle::{modules::Modules, spawn::ShardDirectory, sweeper::Sweeper},
     names::NameAllocator,
     scheduler::Scheduler,
-    session::{OVERLOADED, SessionActivity},
+    session::SessionActivity,
     storage::{
         Store,
         schema::{HeaderKey, SCHEMA_VERSION},
@@ -36,14 +37,8 @@ const DELIVERY_BUDGET_NS: u64 = 800_000;
 const TASK_BUDGET_NS: u64 = 300_000;
 /// Writes that no output depends on are committed at once above this size.
 const MAX_LAZY_BYTES: usize = 64 << 10;
-const MAX_EARLY_INPUT_COUNT: usize = 16_384;
+const MAX_EARLY_FRAME_COUNT: usize = 16_384;
 const MIN_CLOCK_JUMP_US: u64 = 1_000_000;
-
-/// An input that arrived before the first epoch was committed.
-enum EarlyInput {
-    Request(ReplyAddress, Principal, ShardRequest),
-    Frame(ShardId, Bytes),
-}
 
 /// The leader logic of one shard. See [`LeaderStateMachine`] for how to drive it.
 pub struct Kernel {
@@ -63,6 +58,7 @@ pub struct Kernel {
     pub(crate) channels: Channels,
     pub(crate) directory: ShardDirectory,
     pub(crate) executions: Executions,
+    pub(crate) ingress: Ingress,
     pub(crate) modules: Modules,
     pub(crate) scheduler: Scheduler,
     pub(crate) sessions: FxHashMap<HolderId, SessionActivity>,
@@ -85,7 +81,8 @@ pub struct Kernel {
     generation: u32,
     /// The batch that holds an epoch not yet in use.
     epoch_batch_number: Option<u64>,
-    early_inputs: VecDeque<EarlyInput>,
+    /// Frames that arrived before the first epoch was committed.
+    early_frames: VecDeque<(ShardId, Bytes)>,
 }
 
 impl Kernel {
@@ -130,6 +127,7 @@ impl Kernel {
             channels: Channels::default(),
             directory: ShardDirectory::new(seed),
             executions: Executions::default(),
+            ingress: Ingress::default(),
             modules: Modules::default(),
             scheduler: Scheduler::default(),
             sessions: FxHashMap::default(),
@@ -142,7 +140,7 @@ impl Kernel {
             commit_deadline: Some(now.monotonic),
             generation,
             epoch_batch_number: None,
-            early_inputs: VecDeque::new(),
+            early_frames: VecDeque::new(),
         };
         kernel.propose_epoch();
         kernel.load_lanes();
@@ -160,13 +158,7 @@ impl Kernel {
         request: ShardRequest,
     ) {
         self.set_time(now);
-        if self.is_serving() {
-            self.serve_request(reply_to, principal, request);
-        } else if self.early_inputs.len() < MAX_EARLY_INPUT_COUNT {
-            self.early_inputs.push_back(EarlyInput::Request(reply_to, principal, request));
-        } else {
-            self.send_response(reply_to, Response::Refused(OVERLOADED));
-        }
+        self.receive_request(WaitingRequest { reply_to, principal, request });
     }
 
     /// Handles the payload of an [`Output::Frame`] of the shard `source`.
@@ -174,8 +166,8 @@ impl Kernel {
         self.set_time(now);
         if self.is_serving() {
             self.serve_frame(source, &payload);
-        } else if self.early_inputs.len() < MAX_EARLY_INPUT_COUNT {
-            self.early_inputs.push_back(EarlyInput::Frame(source, payload));
+        } else if self.early_frames.len() < MAX_EARLY_FRAME_COUNT {
+            self.early_frames.push_back((source, payload));
         }
     }
 
@@ -242,7 +234,7 @@ impl Kernel {
     }
 
     fn is_serving(&self) -> bool {
-        self.has_epoch() && self.early_inputs.is_empty()
+        self.has_epoch() && self.early_frames.is_empty()
     }
 
     /// While replication is far behind, frames are dropped; their senders repeat them.
@@ -253,19 +245,14 @@ impl Kernel {
         }
     }
 
-    fn serve_early_inputs(&mut self) {
+    fn serve_early_frames(&mut self) {
         let cost_limit = self.store.get_cost_ns() + DELIVERY_BUDGET_NS;
         while self.store.get_cost_ns() < cost_limit
-            && let Some(input) = self.early_inputs.pop_front()
+            && let Some((source, payload)) = self.early_frames.pop_front()
         {
-            match input {
-                EarlyInput::Request(reply_to, principal, request) => {
-                    self.serve_request(reply_to, principal, request);
-                }
-                EarlyInput::Frame(source, payload) => self.serve_frame(source, &payload),
-            }
-            if self.early_inputs.is_empty() {
-                self.early_inputs.shrink_to_fit();
+            self.serve_frame(source, &payload);
+            if self.early_frames.is_empty() {
+                self.early_frames.shrink_to_fit();
             }
         }
     }
@@ -304,7 +291,7 @@ impl LeaderStateMachine for Kernel {
         if self.names.needs_new_epoch() && self.epoch_batch_number.is_none() {
             self.propose_epoch();
         }
-        self.serve_early_inputs();
+        self.serve_early_frames();
         self.run_channel_tick();
         self.poll_modules();
         self.scheduler.wake_due_components(now.monotonic);
@@ -312,7 +299,8 @@ impl LeaderStateMachine for Kernel {
         self.run_sweeper(TASK_BUDGET_NS);
         self.run_settlements(TASK_BUDGET_NS);
         self.run_deliveries(DELIVERY_BUDGET_NS);
-        self.is_foreground_backlogged = self.scheduler.has_foreground_work();
+        self.is_foreground_backlogged =
+            self.scheduler.has_foreground_work() || !self.ingress.is_empty();
         let is_behind = self.is_garbage_backlogged();
         self.collect_garbage(if is_behind { DELIVERY_BUDGET_NS } else { TASK_BUDGET_NS });
         self.store.evict_rows(self.config.table_cache_bytes);
@@ -324,7 +312,8 @@ impl LeaderStateMachine for Kernel {
         }
         if self.scheduler.has_runnable_components()
             || self.garbage_count + self.settlement_count > 0
-            || !self.early_inputs.is_empty()
+            || !self.early_frames.is_empty()
+            || !self.ingress.is_empty()
         {
             return Some(self.now.monotonic);
         }

@@ -28,6 +28,7 @@ mod frame;
 mod garbage;
 mod identity;
 mod inbox;
+mod ingress;
 mod inspect;
 mod kernel;
 mod lifecycle;

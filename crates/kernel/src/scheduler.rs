@@ -176,7 +176,16 @@ impl Scheduler {
     }
 
     pub fn has_foreground_work(&self) -> bool {
-        !self.run_queues[Priority::Foreground as usize].members.is_empty()
+        self.count_foreground_components() > 0
+    }
+
+    pub fn count_foreground_components(&self) -> usize {
+        self.run_queues[Priority::Foreground as usize].members.len()
+    }
+
+    /// The number of events that share an inbox with an earlier one.
+    pub fn get_backlog_length(&self) -> u64 {
+        self.event_count - self.inboxes.len() as u64
     }
 
     pub fn select_component(&mut self) -> Option<HolderId> {

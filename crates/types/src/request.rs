@@ -68,6 +68,17 @@ pub enum ShardRequest {
     Inspect(Query),
 }
 
+impl ShardRequest {
+    /// The approximate size of the request's variable-length parts, for bounding queues.
+    pub fn get_payload_size(&self) -> usize {
+        match self {
+            Self::OpenSession { key, .. } => key.len(),
+            Self::Session { operation, .. } => operation.get_payload_size(),
+            Self::Inspect(_) => 0,
+        }
+    }
+}
+
 /// `Accepted` may be followed by `Settled`. Every other response is the request's last.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Response {

@@ -33,6 +33,18 @@ pub enum SessionOperation {
     Close,
 }
 
+impl SessionOperation {
+    pub(crate) fn get_payload_size(&self) -> usize {
+        let get_id_size = |id: &CommandId| if let CommandId::Key(key) = id { key.len() } else { 0 };
+        match self {
+            Self::Submit { id, command, .. } => get_id_size(id) + command.get_payload_size(),
+            Self::Fetch(id) => get_id_size(id),
+            Self::DiscardResults(ranges) => size_of_val(&ranges[..]),
+            _ => 0,
+        }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Capability {
     Root(ComponentId),
@@ -66,4 +78,16 @@ pub enum Command {
     /// in a result not yet discarded stays held, and a name that is not held is ignored. At most
     /// `MAX_SLOT_COUNT` names. Returns `Done`.
     Release { names: Vec<LocalName> },
+}
+
+impl Command {
+    fn get_payload_size(&self) -> usize {
+        match self {
+            Self::Call { method, arguments, .. } | Self::Send { method, arguments, .. } => {
+                method.len() + arguments.body.len() + size_of_val(&arguments.slots[..])
+            }
+            Self::Release { names } => size_of_val(&names[..]),
+            _ => 0,
+        }
+    }
 }

@@ -1,0 +1,143 @@
+//! Clients' requests that wait in memory until the shard can deliver them.
+//!
+//! A call that is delivered in the batch that admits it writes only its effects. One that stays in
+//! an inbox also writes and later deletes its message, promise and pending result, which triples its
+//! cost. So a busy shard admits requests no faster than it delivers them, and sessions take turns.
+//! A waiting request is unacknowledged, so losing it is safe. See `journal/ingress-queue.md`.
+
+use std::collections::VecDeque;
+
+use rustc_hash::FxHashMap;
+use vatwork_types::{
+    SessionId, TokenId,
+    request::{Principal, ReplyAddress, Response, ShardRequest},
+};
+
+use crate::{Kernel, session::OVERLOADED};
+
+/// Requests admitted in each slice however busy the shard is.
+const GUARANTEED_REQUEST_COUNT: usize = 8;
+/// Fewer runnable components than this do not delay a request to an idle one.
+const MAX_RUNNABLE_COMPONENT_COUNT: usize = 8;
+/// Beyond this, only sessions with short queues are accepted, and beyond twice this, none.
+const MAX_WAITING_BYTES: usize = 8 << 20;
+const SHORT_QUEUE_BYTES: usize = 32 << 10;
+
+/// The token keeps others from filling a session's queue with requests that it will refuse.
+type QueueKey = (TokenId, Option<SessionId>);
+
+pub struct WaitingRequest {
+    pub reply_to: ReplyAddress,
+    pub principal: Principal,
+    pub request: ShardRequest,
+}
+
+impl WaitingRequest {
+    fn get_queue_key(&self) -> QueueKey {
+        match self.request {
+            ShardRequest::Session { session, .. } => (self.principal.token, Some(session)),
+            _ => (self.principal.token, None),
+        }
+    }
+
+    fn estimate_size(&self) -> usize {
+        size_of::<Self>() + self.request.get_payload_size()
+    }
+}
+
+#[derive(Default)]
+struct SessionQueue {
+    requests: VecDeque<WaitingRequest>,
+    byte_count: usize,
+}
+
+#[derive(Default)]
+pub struct Ingress {
+    /// Only non-empty queues.
+    queues: FxHashMap<QueueKey, SessionQueue>,
+    /// The keys of `queues`, in the order of their turns.
+    turns: VecDeque<QueueKey>,
+    byte_count: usize,
+    /// What is left of [`GUARANTEED_REQUEST_COUNT`].
+    credit: usize,
+    /// The last admitted request joined an inbox that already had events.
+    is_paused: bool,
+}
+
+impl Ingress {
+    pub fn is_empty(&self) -> bool {
+        self.turns.is_empty()
+    }
+
+    pub fn begin_slice(&mut self) {
+        self.credit = GUARANTEED_REQUEST_COUNT;
+    }
+
+    fn has_room(&self, key: QueueKey) -> bool {
+        self.byte_count < MAX_WAITING_BYTES
+            || (self.byte_count < 2 * MAX_WAITING_BYTES
+                && self.queues.get(&key).is_none_or(|queue| queue.byte_count < SHORT_QUEUE_BYTES))
+    }
+
+    fn push_request(&mut self, request: WaitingRequest) {
+        let (key, size) = (request.get_queue_key(), request.estimate_size());
+        let queue = self.queues.entry(key).or_default();
+        if queue.requests.is_empty() {
+            self.turns.push_back(key);
+        }
+        queue.requests.push_back(request);
+        queue.byte_count += size;
+        self.byte_count += size;
+    }
+
+    fn pop_request(&mut self) -> Option<WaitingRequest> {
+        let key = self.turns.pop_front()?;
+        let queue = self.queues.get_mut(&key).expect("each turn has a queue");
+        let request = queue.requests.pop_front().expect("no queue is empty");
+        queue.byte_count -= request.estimate_size();
+        self.byte_count -= request.estimate_size();
+        match queue.requests.is_empty() {
+            true => drop(self.queues.remove(&key)),
+            false => self.turns.push_back(key),
+        }
+        Some(request)
+    }
+}
+
+impl Kernel {
+    pub(crate) fn receive_request(&mut self, request: WaitingRequest) {
+        if self.ingress.credit > 0 && self.ingress.is_empty() {
+            self.admit_request(request);
+        } else if self.ingress.has_room(request.get_queue_key()) {
+            self.ingress.push_request(request);
+        } else {
+            self.statistics.overload_refusal_count += 1;
+            self.send_response(request.reply_to, Response::Refused(OVERLOADED));
+        }
+    }
+
+    /// Admits waiting requests for as long as their deliveries would follow promptly.
+    pub(crate) fn admit_requests(&mut self, cost_limit_ns: u64) {
+        while !self.ingress.is_empty()
+            && self.should_admit(cost_limit_ns)
+            && let Some(request) = self.ingress.pop_request()
+        {
+            self.admit_request(request);
+        }
+    }
+
+    fn should_admit(&self, cost_limit_ns: u64) -> bool {
+        let has_capacity = match self.scheduler.count_foreground_components() {
+            0 => true,
+            count => count < MAX_RUNNABLE_COMPONENT_COUNT && !self.ingress.is_paused,
+        };
+        self.ingress.credit > 0 || (has_capacity && self.store.get_cost_ns() < cost_limit_ns)
+    }
+
+    fn admit_request(&mut self, WaitingRequest { reply_to, principal, request }: WaitingRequest) {
+        let backlog_length = self.scheduler.get_backlog_length();
+        self.serve_request(reply_to, principal, request);
+        self.ingress.credit = self.ingress.credit.saturating_sub(1);
+        self.ingress.is_paused = self.scheduler.get_backlog_length() > backlog_length;
+    }
+}
