@@ -32,12 +32,33 @@ impl ClientConfig {
     pub fn load(path: &Path) -> Result<Self, ConfigError> {
         let text = fs::read_to_string(path)
             .map_err(|source| ConfigError::Read { path: path.to_owned(), source })?;
-        toml::from_str(&text).map_err(|mut error| {
+        Self::parse_text(&text)
+            .and_then(|config| config.check_values().map(|()| config))
+            .map_err(|message| ConfigError::Parse { path: path.to_owned(), message })
+    }
+
+    fn parse_text(text: &str) -> Result<Self, String> {
+        toml::from_str(text).map_err(|mut error| {
             // The quoted line could contain the token. Without it, the message names the key.
             error.set_input(None);
             let message = error.to_string().trim().replace('\n', " ");
-            ConfigError::Parse { path: path.to_owned(), message }
+            let preceding_text = error.span().and_then(|span| text.get(..span.start));
+            format!("line {}: {message}", preceding_text.unwrap_or_default().split('\n').count())
         })
+    }
+
+    /// Catches the mistakes that would otherwise look like a fault of the network or the cluster.
+    fn check_values(&self) -> Result<(), String> {
+        for endpoint in &self.endpoints {
+            let port = endpoint.rsplit_once(':').and_then(|(_, port)| port.parse::<u16>().ok());
+            if port.is_none() || endpoint.contains(['/', ',', ' ']) {
+                return Err(format!("{endpoint:?} in `endpoints` is not of the form HOST:PORT"));
+            }
+        }
+        if self.token.is_empty() || !self.token.bytes().all(|byte| byte.is_ascii_graphic()) {
+            return Err("`token` is empty, or contains whitespace or a non-ASCII character".into());
+        }
+        Ok(())
     }
 
     /// Atomically replaces `path` with a file that only its owner can read.

@@ -29,5 +29,15 @@ fn invalid_configuration_names_the_file_key_and_value_but_not_the_token() {
     for expected in [file.path().to_str().unwrap(), "endpoints", "7400"] {
         assert!(message.contains(expected), "{message}");
     }
-    assert!(!load_text("token = \"vw_secret").contains("vw_secret"));
+    for (endpoint, token, expected) in [
+        ("alpha:7400", "'vw_secret", "line 3"),
+        ("alpha:7400", "'vw_secret '", "`token`"),
+        ("alpha:7400", "''", "`token`"),
+        ("https://alpha:7400", "'vw_secret'", "\"https://alpha:7400\" in `endpoints`"),
+        ("alpha", "'vw_secret'", "HOST:PORT"),
+    ] {
+        let message =
+            load_text(&format!("endpoints = ['{endpoint}']\nca_certificate = ''\ntoken = {token}"));
+        assert!(message.contains(expected) && !message.contains("vw_secret"), "{message}");
+    }
 }

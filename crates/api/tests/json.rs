@@ -151,3 +151,8 @@ fn rejection_keeps_its_kind_apart_from_its_causes() {
     assert!(json.starts_with(r#"{"kind":"failed""#), "{json}");
     assert!(json.contains(&format!(r#""value":{},"causes":[{{"kind":"terminated""#, u128::MAX)));
 }
+
+#[test]
+fn byte_order_mark_is_ignored() {
+    assert_eq!(parse_json(b"\xef\xbb\xbf[1]\r\n").unwrap(), parse_json(b"[1]").unwrap());
+}

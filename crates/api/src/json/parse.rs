@@ -22,6 +22,8 @@ type Result<T = ()> = std::result::Result<T, TranscodeError>;
 /// Converts `json` to a value whose slots are the texts of its `$ref` markers.
 pub fn parse_json(json: &[u8]) -> Result<Value<String>> {
     check_limit("json_bytes", json.len(), MAX_JSON_BYTES)?;
+    // Windows programs start UTF-8 files with a byte order mark.
+    let json = json.strip_prefix("\u{feff}".as_bytes()).unwrap_or(json);
     let document =
         JsonValue::parse(json, false).map_err(|error| InvalidJson(error.description(json)))?;
     let body = BufWriter::new(Vec::with_capacity(json.len()));
