@@ -3,10 +3,14 @@
 use std::{env, fs, path::PathBuf};
 
 /// Reads `NAME.wasm` from `$VATWORK_COMPONENT_DIR`, or else from the nearest `target/components` at
-/// or above the working directory. Panics if there is no such file.
+/// or above the working directory. A `name` that ends in `.wasm` is a path instead. Panics if there
+/// is no such file.
 #[track_caller]
 pub fn read_module(name: &str) -> Vec<u8> {
-    let path = find_component_directory().join(format!("{}.wasm", name.replace('-', "_")));
+    let path = match name.ends_with(".wasm") {
+        true => name.into(),
+        false => find_component_directory().join(format!("{}.wasm", name.replace('-', "_"))),
+    };
     match fs::read(&path) {
         Ok(wasm) => wasm,
         Err(error) => panic!("cannot read {path:?}: {error}; build the component first"),

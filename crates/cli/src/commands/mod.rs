@@ -15,6 +15,7 @@ mod lifecycle;
 mod list;
 mod logs;
 mod node;
+mod project;
 mod rollout;
 mod token;
 mod upgrade;
@@ -22,6 +23,12 @@ mod upgrade_impact;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
+    /// Create a component project with an upgrade test
+    New(project::new::Arguments),
+    /// Build the project in the working directory into target/components/
+    Build(project::build::Arguments),
+    /// Build the project in the working directory and run its tests
+    Test(project::build::TestArguments),
     /// Create a named component from a module
     Deploy(deploy::Arguments),
     /// Call a method and print its result as JSON
@@ -80,6 +87,9 @@ pub enum Command {
 
 pub fn run(command: Command) -> anyhow::Result<()> {
     match command {
+        Command::New(arguments) => project::new::run(arguments),
+        Command::Build(arguments) => project::build::run(arguments),
+        Command::Test(arguments) => project::build::run_test(arguments),
         Command::Deploy(arguments) => deploy::run(arguments),
         Command::Call(arguments) => call::run(arguments),
         Command::Upgrade(arguments) => upgrade::run(arguments),

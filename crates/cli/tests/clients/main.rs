@@ -6,5 +6,6 @@ mod cluster_commands;
 mod component_commands;
 mod http;
 mod library;
+mod projects;
 mod rollouts;
 mod support;

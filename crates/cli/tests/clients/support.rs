@@ -12,7 +12,7 @@ use tempfile::TempDir;
 use vatwork_client::{Client, ClientConfig};
 use vatwork_launcher::{ClusterOptions, LocalCluster};
 
-const BINARY: &str = env!("CARGO_BIN_EXE_vatwork");
+pub const BINARY: &str = env!("CARGO_BIN_EXE_vatwork");
 const CONDITION_TIMEOUT: Duration = Duration::from_secs(120);
 
 pub struct TestCluster {
