@@ -1,0 +1,10 @@
+"""A client for Vatwork clusters. docs/python.md is the manual."""
+
+from vatwork import errors
+from vatwork.client import Client
+from vatwork.config import ClientConfig
+from vatwork.pending import Pending
+from vatwork.reference import Reference
+from vatwork.session import Session
+
+__all__ = ["Client", "ClientConfig", "Pending", "Reference", "Session", "errors"]

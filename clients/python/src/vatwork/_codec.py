@@ -1,0 +1,109 @@
+"""Converts between Python objects and the protocol's values and rejections."""
+
+from __future__ import annotations
+
+import dataclasses
+import struct
+from collections.abc import Mapping
+from typing import TYPE_CHECKING, Any
+
+import cbor2
+
+from vatwork import errors
+from vatwork.reference import Reference
+from vatwork.v1.gateway_pb2 import Response
+from vatwork.v1.value_pb2 import LocalName, Reason, Value
+
+if TYPE_CHECKING:
+    from vatwork.session import Session
+
+MAX_BODY_BYTES = 1 << 20
+MAX_SLOT_COUNT = 4096
+MAX_IDENTIFIER_BYTES = 128
+
+# By default cbor2 tags sets and writes non-finite floats in 16 bits, which components refuse.
+ENCODERS: dict[type, Any] = {
+    float: lambda encoder, number: encoder.write(b"\xfb" + struct.pack(">d", number)),
+    set: lambda encoder, elements: encoder.encode(list(elements)),
+    frozenset: lambda encoder, elements: encoder.encode(list(elements)),
+}
+
+
+def check_limit(parameter: str, value: int, limit: int) -> None:
+    if value > limit:
+        raise errors.EncodeError(f"{parameter}={value} exceeds limit={limit}")
+
+
+def check_identifier(parameter: str, text: str) -> None:
+    check_limit(f"{parameter}_bytes", len(text.encode()), MAX_IDENTIFIER_BYTES)
+
+
+def encode_value(session: Session, value: object) -> Value:
+    slots: list[LocalName] = []
+
+    def encode_object(encoder: cbor2.CBOREncoder, item: object) -> None:
+        if isinstance(item, Reference):
+            encoder.encode({None: len(slots)})
+            slots.append(item._to_name(session))
+        elif dataclasses.is_dataclass(item):
+            fields = dataclasses.fields(item)
+            encoder.encode({field.name: getattr(item, field.name) for field in fields})
+        else:
+            raise errors.EncodeError(f"cannot encode type={type(item).__name__}")
+
+    try:
+        body = cbor2.dumps(value, default=encode_object, encoders=ENCODERS)
+    except (cbor2.CBORError, RecursionError, UnicodeError) as error:
+        raise errors.EncodeError(f"cannot encode the arguments: {error}") from error
+    check_limit("body_bytes", len(body), MAX_BODY_BYTES)
+    check_limit("slot_count", len(slots), MAX_SLOT_COUNT)
+    return Value(body=body, slots=slots)
+
+
+def decode_value(session: Session, value: Value) -> Any:
+    def decode_map(entries: Mapping[Any, Any], _is_immutable: bool) -> object:
+        index = entries.get(None)
+        if len(entries) == 1 and type(index) is int and 0 <= index < len(value.slots):
+            return Reference._from_name(session, value.slots[index])
+        return entries
+
+    try:
+        return cbor2.loads(value.body, object_hook=decode_map)
+    except cbor2.CBORError as error:
+        raise errors.DecodeError(f"cannot decode the result: {error}") from error
+
+
+def decode_outcome(session: Session, response: Response) -> Any:
+    """Returns the result of a command, or raises its rejection."""
+    if response.HasField("rejected"):
+        error = decode_reason(session, response.rejected.reason)
+        error.causes = tuple(decode_reason(session, cause) for cause in response.rejected.causes)
+        raise error
+    return decode_value(session, response.fulfilled) if response.HasField("fulfilled") else None
+
+
+def decode_reason(session: Session, reason: Reason) -> errors.RejectionError:
+    match reason.WhichOneof("kind"):
+        case "failed":
+            return errors.FailedError(decode_value(session, reason.failed))
+        case "trapped":
+            return errors.TrappedError(reason.trapped)
+        case "upgraded":
+            component = Reference._from_name(session, reason.upgraded.component)
+            return errors.UpgradedError(component, reason.upgraded.incarnation)
+        case "abandoned":
+            component = Reference._from_name(session, reason.abandoned.component)
+            return errors.AbandonedError(component, reason.abandoned.incarnation)
+        case "revoked":
+            return errors.RevokedError("the object has been revoked")
+        case "resolver_dropped":
+            return errors.ResolverDroppedError("the resolver was dropped; the outcome is unknown")
+        case "no_such_method":
+            details = reason.no_such_method
+            return errors.NoSuchMethodError(details.object_kind, details.method)
+        case "invalid_arguments":
+            return errors.InvalidArgumentsError(reason.invalid_arguments)
+        case "terminated":
+            return errors.TerminatedError(Reference._from_name(session, reason.terminated))
+        case _:
+            return errors.RejectionError("this client does not know the rejection's kind")

@@ -1,0 +1,134 @@
+"""The thread that runs a client's dispatcher over a stream to any reachable node."""
+
+import contextlib
+import random
+import threading
+import time
+from collections import deque
+from collections.abc import Callable
+from queue import Empty, SimpleQueue
+
+from vatwork._dispatcher import Dispatcher, Submission
+from vatwork._stream import Stream
+from vatwork.config import ClientConfig
+from vatwork.errors import ClientClosedError, UnreachableError, VatworkError
+from vatwork.pending import Pending
+from vatwork.v1.gateway_pb2 import Response, ServerFrame, Topology
+
+RECONNECT_DELAY_S = 0.1
+MAINTENANCE_INTERVAL_S = 0.25
+
+Event = Submission | tuple[Stream, ServerFrame | VatworkError] | None
+
+
+class Driver:
+    """Only the driver's thread uses the dispatcher. Other threads send it events."""
+
+    def __init__(self, config: ClientConfig, timeout_s: float) -> None:
+        self.timeout_s = timeout_s
+        self.maintenance_tasks: set[Callable[[float], None]] = set()
+        """Called periodically on the driver's thread, with the monotonic time."""
+        self._config = config
+        self._addresses = deque(random.sample(config.endpoints, len(config.endpoints)))
+        self._dispatcher = Dispatcher()
+        self._events: SimpleQueue[Event] = SimpleQueue()
+        self._is_closing = threading.Event()
+        # Once _final_error is set, no submission enters _events.
+        self._final_error: VatworkError | None = None
+        self._submission_lock = threading.Lock()
+        self._stream = self._open_stream()
+        self._thread = threading.Thread(target=self._run, name="vatwork-driver", daemon=True)
+        self._thread.start()
+
+    def get_topology(self) -> Topology:
+        return self._stream.topology
+
+    def submit_request(self, submission: Submission) -> None:
+        with self._submission_lock:
+            if self._final_error is None:
+                self._events.put(submission)
+                return
+        submission.set_error(self._final_error)
+
+    def perform_request(self, submission: Submission) -> Response:
+        self.submit_request(submission)
+        Pending(submission, lambda _: None, self.timeout_s).wait_for_result()
+        return submission.response.result()
+
+    def close(self) -> None:
+        self._is_closing.set()
+        self._events.put(None)
+        self._thread.join()
+
+    def _run(self) -> None:
+        final_error: VatworkError = ClientClosedError("the client is closed")
+        try:
+            self._exchange_frames()
+        except VatworkError as error:
+            final_error = error
+        finally:
+            self._stream.close()
+            with self._submission_lock:
+                self._final_error = final_error
+            for event in self._take_events(0):
+                if isinstance(event, Submission):
+                    event.set_error(final_error)
+            self._dispatcher.fail_submissions(final_error)
+
+    def _exchange_frames(self) -> None:
+        maintenance_time = 0.0
+        while not self._is_closing.is_set():
+            now = time.monotonic()
+            if maintenance_time <= now:
+                maintenance_time = now + MAINTENANCE_INTERVAL_S
+                for task in self.maintenance_tasks.copy():
+                    task(now)
+            self._stream.send_requests(self._dispatcher.take_requests(now))
+            deadline = min(maintenance_time, self._dispatcher.get_deadline())
+            for event in self._take_events(max(0, deadline - now)):
+                self._handle_event(event)
+            if self._dispatcher.is_stalled(time.monotonic()):
+                self._replace_stream()
+
+    def _take_events(self, timeout_s: float) -> list[Event]:
+        try:
+            first_event = self._events.get(timeout=timeout_s)
+        except Empty:
+            return []
+        return [first_event, *(self._events.get() for _ in range(self._events.qsize()))]
+
+    def _handle_event(self, event: Event) -> None:
+        if isinstance(event, Submission):
+            self._dispatcher.add_submission(event)
+        elif event is not None and event[0] is self._stream:
+            match event[1]:
+                case ServerFrame() as frame:
+                    self._dispatcher.handle_frame(frame, time.monotonic())
+                case UnreachableError():
+                    self._replace_stream()
+                case error:
+                    raise error
+
+    def _replace_stream(self) -> None:
+        self._stream.close()
+        self._dispatcher.handle_stream_loss(time.monotonic())
+        while not self._is_closing.wait(RECONNECT_DELAY_S):
+            with contextlib.suppress(UnreachableError):
+                self._stream = self._open_stream()
+                return
+
+    def _open_stream(self) -> Stream:
+        """Tries each known address once, the most recently used one last."""
+        failures = []
+        for address in list(self._addresses):
+            if self._is_closing.is_set():
+                break
+            self._addresses.rotate(-1)
+            try:
+                stream = Stream(self._config, address, self._events.put)
+            except UnreachableError as error:
+                failures.append(str(error))
+                continue
+            self._addresses.extendleft(set(stream.topology.nodes.values()) - set(self._addresses))
+            return stream
+        raise UnreachableError("; ".join(failures))

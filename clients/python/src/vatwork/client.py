@@ -1,0 +1,75 @@
+"""The handle to one cluster."""
+
+import json
+import os
+import random
+import uuid
+from typing import Self
+
+from vatwork._codec import check_identifier
+from vatwork._dispatcher import Submission
+from vatwork._driver import Driver
+from vatwork.config import ClientConfig
+from vatwork.session import Session
+from vatwork.v1.gateway_pb2 import Request
+from vatwork.v1.session_pb2 import OpenSession
+
+CONTROL_SHARD = 0
+FIRST_KERNEL_SHARD = 1
+
+
+class Client:
+    """A connection to any one node, replaced when it fails. Safe to share between threads.
+
+    `config` defaults to the file that VATWORK_CONFIG names. `timeout_s` limits each blocking
+    method, but not the resending of its request.
+    """
+
+    def __init__(
+        self, config: ClientConfig | str | os.PathLike[str] | None = None, *, timeout_s: float = 60
+    ) -> None:
+        if not isinstance(config, ClientConfig):
+            config = ClientConfig.from_file(config)
+        self._driver = Driver(config, timeout_s)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_exception: object) -> None:
+        self.close()
+
+    def open_session(
+        self, *, shard: int | None = None, key: str | None = None, idle_timeout_s: int = 600
+    ) -> Session:
+        """Opens a session, or returns to the live one that this token opened with `key` in `shard`.
+
+        The default `shard` is a random one, or with a `key` the first. The session expires
+        `idle_timeout_s` after the client stops keeping it alive.
+        """
+        if shard is None:
+            shard = self._choose_shard() if key is None else FIRST_KERNEL_SHARD
+        key = uuid.uuid4().hex if key is None else key
+        check_identifier("key", key)
+        operation = OpenSession(shard=shard, key=key, idle_timeout_s=idle_timeout_s)
+        response = self._driver.perform_request(Submission(Request(open_session=operation), shard))
+        return Session(self._driver, response.session_opened, idle_timeout_s)
+
+    def find_shard(self, name: str) -> int:
+        """Returns the shard of a named component. A call from a session there takes one commit."""
+        check_identifier("name", name)
+        request = Request(control_json=json.dumps({"resolve_name": {"name": name}}))
+        response = self._driver.perform_request(Submission(request, CONTROL_SHARD))
+        component_id = json.loads(response.control_json)["component"]
+        return int(component_id.removeprefix("c").partition(".")[0])
+
+    def close(self) -> None:
+        """Fails every unanswered request. Sessions that are still open remain until they expire."""
+        self._driver.close()
+
+    def _choose_shard(self) -> int:
+        shards = [
+            shard
+            for shard, route in self._driver.get_topology().shards.items()
+            if shard != CONTROL_SHARD and not (route.is_dedicated or route.is_forming)
+        ]
+        return random.choice(shards or [FIRST_KERNEL_SHARD])

@@ -1,0 +1,149 @@
+"""Why a request has no result."""
+
+from __future__ import annotations
+
+from typing import TYPE_CHECKING, Any
+
+if TYPE_CHECKING:
+    from vatwork.pending import Pending
+    from vatwork.reference import Reference
+
+
+class VatworkError(Exception):
+    """The base class of this package's exceptions."""
+
+
+class ConfigError(VatworkError):
+    """The client configuration is missing or invalid."""
+
+
+class UnreachableError(VatworkError):
+    """No endpoint answered while connecting. A connected client keeps retrying instead."""
+
+
+class UnauthenticatedError(VatworkError):
+    """The token is unknown or revoked. The outcome of a call in flight is unknown."""
+
+
+class ClientClosedError(VatworkError):
+    """The client was closed or has failed. The outcome of a call in flight is unknown."""
+
+
+class EncodeError(VatworkError):
+    """The request cannot be encoded or exceeds a limit. Nothing was sent."""
+
+
+class DecodeError(VatworkError):
+    """The call was performed, but its result is not valid CBOR."""
+
+
+class ResultTimeoutError(VatworkError, TimeoutError):
+    """The request is still being resent. Wait for `pending` instead of repeating the call."""
+
+    def __init__(self, timeout_s: float, pending: Pending) -> None:
+        super().__init__(f"no answer within timeout_s={timeout_s}; the request may take effect")
+        self.pending = pending
+
+
+class RefusedError(VatworkError):
+    """The cluster did not perform the request."""
+
+
+class InvalidRequestError(RefusedError):
+    """The request is invalid, for example because it uses a released reference."""
+
+
+class NotFoundError(RefusedError):
+    """The component, shard or stored result does not exist."""
+
+
+class ConflictError(RefusedError):
+    """The idempotency key or sequence number was used for a different command."""
+
+
+class PermissionDeniedError(RefusedError):
+    """The token does not grant the request."""
+
+
+class UnknownSessionError(VatworkError):
+    """The session has expired or is closed. The outcome of a call in flight is unknown."""
+
+
+class RejectionError(VatworkError):
+    """The call was saved and its promise was rejected. The kernel decides the subclass.
+
+    `causes` holds wrapped rejections, outermost first. They are only diagnostic, because a
+    component can supply them.
+    """
+
+    causes: tuple[RejectionError, ...] = ()
+
+    def __str__(self) -> str:
+        return "; caused by: ".join([super().__str__(), *map(str, self.causes)])
+
+
+class FailedError(RejectionError):
+    """The component returned the application error `error`, or the kernel wrapped a cause."""
+
+    def __init__(self, error: Any) -> None:
+        super().__init__(f"failed with error={error!r}")
+        self.error = error
+
+
+class TrappedError(RejectionError):
+    """The delivery trapped and was rolled back."""
+
+    def __init__(self, message: str) -> None:
+        super().__init__(f"trapped with message={message!r}")
+        self.message = message
+
+
+class UpgradedError(RejectionError):
+    """An upgrade ended the decider's `incarnation`. The outcome of the call is unknown."""
+
+    def __init__(self, component: Reference, incarnation: int) -> None:
+        super().__init__(f"an upgrade ended incarnation={incarnation}; the outcome is unknown")
+        self.component = component
+        self.incarnation = incarnation
+
+
+class AbandonedError(RejectionError):
+    """The target was a transient object of `incarnation`, which has ended."""
+
+    def __init__(self, component: Reference, incarnation: int) -> None:
+        super().__init__(f"the transient object ended with incarnation={incarnation}")
+        self.component = component
+        self.incarnation = incarnation
+
+
+class RevokedError(RejectionError):
+    """The target's owner has revoked it."""
+
+
+class ResolverDroppedError(RejectionError):
+    """Nobody can settle the promise any more. The outcome of the call is unknown."""
+
+
+class NoSuchMethodError(RejectionError):
+    """The current version of the target lacks `method`."""
+
+    def __init__(self, object_kind: str, method: str) -> None:
+        super().__init__(f"object_kind={object_kind!r} has no method={method!r}")
+        self.object_kind = object_kind
+        self.method = method
+
+
+class InvalidArgumentsError(RejectionError):
+    """The arguments do not match the method's parameters."""
+
+    def __init__(self, message: str) -> None:
+        super().__init__(f"invalid arguments: {message!r}")
+        self.message = message
+
+
+class TerminatedError(RejectionError):
+    """The target's owner has terminated. No other exception means that."""
+
+    def __init__(self, proof: Reference) -> None:
+        super().__init__("the component has terminated")
+        self.proof = proof

@@ -1,0 +1,129 @@
+"""A durable reference table and an ordered stream of commands."""
+
+import contextlib
+import functools
+import threading
+import time
+from collections.abc import Mapping
+from concurrent.futures import Future
+from typing import Self
+
+from vatwork import _codec
+from vatwork._dispatcher import Submission
+from vatwork._driver import Driver
+from vatwork.errors import ClientClosedError, UnauthenticatedError, UnknownSessionError
+from vatwork.pending import Pending
+from vatwork.reference import Reference
+from vatwork.v1.gateway_pb2 import Request, Response, SessionOpened
+from vatwork.v1.session_pb2 import DiscardResults, Invocation, Release, SessionRequest, Submit
+from vatwork.v1.value_pb2 import Empty
+
+KEEP_ALIVES_PER_IDLE_TIMEOUT = 5
+MAX_DISCARD_COUNT = 1 << 14
+
+
+class Session:
+    """Created by `Client.open_session`. It stays alive until it or its client is closed."""
+
+    def __init__(self, driver: Driver, opened: SessionOpened, idle_timeout_s: int) -> None:
+        self._driver = driver
+        self._id = opened.session
+        # Held while a command is queued, so that the queue is in sequence order.
+        self._lock = threading.Lock()
+        self._next_sequence = opened.next_sequence
+        # The commands whose result has arrived and is not known to be discarded.
+        self._answered_sequences: set[int] = set()
+        self._keep_alive_interval_s = idle_timeout_s / KEEP_ALIVES_PER_IDLE_TIMEOUT
+        self._keep_alive_time = time.monotonic() + self._keep_alive_interval_s
+        self._maintenance_response: Future[Response] | None = None
+        driver.maintenance_tasks.add(self._run_maintenance)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_exception: object) -> None:
+        self.close()
+
+    def import_name(self, name: str) -> Reference:
+        """Returns the root object of the component called `name`."""
+        _codec.check_identifier("name", name)
+        submission = self._create_submission(SessionRequest(import_name=name))
+        return Reference._from_name(self, self._driver.perform_request(submission).imported)
+
+    def release_references(self, *references: Reference) -> None:
+        """Lets the cluster free `references`. They and every equal reference become invalid."""
+        _codec.check_limit("reference_count", len(references), _codec.MAX_SLOT_COUNT)
+        release = Release(names=[reference._to_name(self) for reference in references])
+        # The cluster keeps a name for as long as a stored result mentions it.
+        for discard in self._create_discards():
+            self._driver.perform_request(discard)
+        self._submit_command(Submit(release=release)).wait_for_result()
+
+    def close(self) -> None:
+        """Waits until every submitted call is saved, then frees the references and results."""
+        self._driver.maintenance_tasks.discard(self._run_maintenance)
+        submission = self._create_submission(SessionRequest(close=Empty()))
+        submission.is_barrier = True
+        # In these cases the session has ended or will expire, and its calls have failed likewise.
+        with contextlib.suppress(UnknownSessionError, ClientClosedError, UnauthenticatedError):
+            self._driver.perform_request(submission)
+
+    def _encode_invocation(
+        self, target: Reference, method: str, arguments: Mapping[str, object]
+    ) -> Invocation:
+        _codec.check_identifier("method", method)
+        value = _codec.encode_value(self, arguments)
+        return Invocation(target=target._to_name(self), method=method, arguments=value)
+
+    def _create_submission(self, operation: SessionRequest) -> Submission:
+        operation.session.CopyFrom(self._id)
+        return Submission(Request(session=operation), self._id.shard, queue_key=self)
+
+    def _submit_command(self, command: Submit, idempotency_key: str | None = None) -> Pending:
+        submission = self._create_submission(SessionRequest(submit=command))
+        command_id = submission.request.session.submit.id
+        if idempotency_key is None:
+            with self._lock:
+                command_id.sequence = sequence = self._next_sequence
+                self._next_sequence += 1
+                submission.on_answer = lambda: self._answered_sequences.add(sequence)
+                self._driver.submit_request(submission)
+        else:
+            _codec.check_identifier("idempotency_key", idempotency_key)
+            command_id.key = idempotency_key
+            self._driver.submit_request(submission)
+        decode_response = functools.partial(_codec.decode_outcome, self)
+        return Pending(submission, decode_response, self._driver.timeout_s)
+
+    def _create_discards(self) -> list[Submission]:
+        sequences = sorted(self._answered_sequences.copy())
+        starts = range(0, len(sequences), MAX_DISCARD_COUNT)
+        return [
+            self._create_discard(sequences[start : start + MAX_DISCARD_COUNT]) for start in starts
+        ]
+
+    def _create_discard(self, sequences: list[int]) -> Submission:
+        discard = DiscardResults()
+        for sequence in sequences:
+            if not discard.ranges or discard.ranges[-1].end != sequence:
+                discard.ranges.add(start=sequence)
+            discard.ranges[-1].end = sequence + 1
+        submission = self._create_submission(SessionRequest(discard_results=discard))
+        submission.on_answer = lambda: self._answered_sequences.difference_update(sequences)
+        return submission
+
+    def _run_maintenance(self, now: float) -> None:
+        """Discards results or keeps the session alive, with one round in flight at a time."""
+        if (response := self._maintenance_response) is not None:
+            if not response.done():
+                return
+            if response.exception() is not None:
+                self._driver.maintenance_tasks.discard(self._run_maintenance)
+                return
+        submissions = self._create_discards()
+        if not submissions and self._keep_alive_time <= now:
+            submissions.append(self._create_submission(SessionRequest(keep_alive=Empty())))
+        for submission in submissions:
+            self._driver.submit_request(submission)
+            self._maintenance_response = submission.response
+            self._keep_alive_time = now + self._keep_alive_interval_s

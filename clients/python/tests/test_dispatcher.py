@@ -1,0 +1,53 @@
+"""The resend rules that a real cluster triggers only by chance."""
+
+from vatwork._dispatcher import FETCH_INTERVAL_S, WINDOW_SIZE, Dispatcher, Submission
+from vatwork.v1.gateway_pb2 import Request, Response, ServerFrame
+
+
+def create_dispatcher(command_count):
+    dispatcher = Dispatcher()
+    for sequence in range(1, command_count + 1):
+        request = Request(session={"submit": {"id": {"sequence": sequence}}})
+        dispatcher.add_submission(Submission(request, shard=1))
+    return dispatcher
+
+
+def take_attempts(dispatcher, now):
+    """Returns the request ID and the sequence number of each request."""
+    requests = dispatcher.take_requests(now)
+    return [(request.request_id, request.session.submit.id.sequence) for request in requests]
+
+
+def deliver_response(dispatcher, now, **fields):
+    dispatcher.handle_frame(ServerFrame(responses=[Response(**fields)]), now)
+
+
+def test_overload_resends_in_order_after_the_delay_and_stale_refusals_are_ignored():
+    dispatcher = create_dispatcher(3)
+    dispatcher.add_submission(Submission(Request(), shard=1, is_barrier=True))
+    assert take_attempts(dispatcher, 0) == [(1, 1), (2, 2), (3, 3)]
+    deliver_response(dispatcher, 0, request_id=1, accepted={})
+    deliver_response(dispatcher, 0, request_id=2, refused={"overloaded_retry_after_ms": 500})
+    assert take_attempts(dispatcher, 0.4) == []
+    assert dispatcher.get_deadline() == 0.5
+    assert take_attempts(dispatcher, 0.5) == [(4, 2), (5, 3)]
+    deliver_response(dispatcher, 0.5, request_id=3, refused={"out_of_sequence_expected": 2})
+    assert take_attempts(dispatcher, 1) == []
+
+
+def test_route_reset_resends_one_window_of_its_shard():
+    dispatcher = create_dispatcher(1000)
+    take_attempts(dispatcher, 0)
+    for shard, expected_sequences in [(2, []), (1, list(range(1, WINDOW_SIZE + 1)))]:
+        dispatcher.handle_frame(ServerFrame(route_updates=[{"shard": shard, "is_reset": True}]), 0)
+        assert [sequence for _, sequence in take_attempts(dispatcher, 1)] == expected_sequences
+
+
+def test_saved_command_is_fetched_periodically_and_silence_is_a_stall():
+    dispatcher = create_dispatcher(1)
+    take_attempts(dispatcher, 0)
+    deliver_response(dispatcher, 0, request_id=1, accepted={})
+    assert not dispatcher.is_stalled(100)
+    [request] = dispatcher.take_requests(FETCH_INTERVAL_S)
+    assert request.session.fetch.sequence == 1
+    assert dispatcher.is_stalled(100)
