@@ -1,0 +1,46 @@
+# Rollouts: stored by the control group, performed by clients
+
+## Problem
+
+Hundreds of upgrades must proceed in stages, stop when something is wrong, and survive the death of the command or of any node. An upgrade
+is not idempotent: a second one starts another incarnation and rejects the component's promises again.
+
+## Options
+
+Only the last was built. The others were reasoned about.
+
+| Option | Cost |
+|---|---|
+| The control group's leader performs the upgrades | It would continue without a command, but the controller would need sessions, resends and queries to every shard: a second client inside a sans-IO core. |
+| One command holds a lease | A paused holder still sends its requests, so fencing is needed anyway. Resuming after a crash waits for the lease. |
+| Commands claim single components | Two commands double the concurrency, and the claims of a dead one need a timeout. |
+| **One cursor, and `expected_incarnation` as the fence** | A batch waits for its slowest upgrade, and nothing advances without a command. |
+
+Every command derives the same batch from the cursor. Whoever loses the race gets `IncarnationMismatch`, and reads the component's history
+to tell the rollout's upgrade from another one. The same path recovers a batch that was performed and never recorded. State changes carry a
+revision, because a resent `Resume` would otherwise end a later halt.
+
+## Counting traps
+
+The first plan was to subtract a baseline from the component's total. A baseline read before the upgrade blames the new version for the old
+one's last traps, which halts exactly the rollout that fixes them. One read afterwards misses the first traps, and under
+`on_trap = suspend` the first is the only one. So the kernel keeps a second count, which the switch resets.
+
+A check lists every component. One after each batch would read 375 × 6,000 summaries for 6,000 components, so the next check waits four
+times as long as the quickest one took.
+
+## Measurements
+
+Release build, three local nodes, idle counters, one canary, no soak. Other work kept the 32 cores at a load average of 95-125, so these
+are upper bounds. Seconds for the whole command, with the configurations alternating:
+
+| Components | Concurrency | Runs |
+|---|---|---|
+| 300 | 1 | 7.3, 9.9, 11.6 |
+| 300 | 16 | 1.7, 2.0, 2.4 |
+| 300 | 256 | 1.1, 1.2, 1.8 |
+| 6,000 | 16 | 29.1, 35.8, 26.2 |
+| 6,000 | 256 | 3.9, 6.0, 3.2 |
+
+The time follows the number of batches. Each is a chain of at least five commits: the audit record for importing the `Admin`, the import,
+the audit record for the upgrade, the upgrade, and the outcomes. The chain was not shortened, since the default soak alone takes 30 s.
