@@ -217,6 +217,12 @@ mod tests {
     }
 
     #[test]
+    fn packaged_example_is_valid() {
+        let text = include_str!("../../../packaging/node.example.toml");
+        assert_eq!(load_text(text, NodeSettings::default()).1.unwrap().failure_domain, "rack-1");
+    }
+
+    #[test]
     fn relative_paths_are_resolved_against_the_file_directory() {
         let (directory, config) = load_text(REQUIRED_SETTINGS, NodeSettings::default());
         let config = config.unwrap();
