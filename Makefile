@@ -28,3 +28,20 @@ lint:
 	cargo clippy --workspace --all-targets -- --deny warnings
 	shellcheck .ci/run scripts/*
 	scripts/check-python lint
+
+# The dashboard's JavaScript. Building the binary needs none of this.
+.PHONY: dashboard-lint dashboard-test
+lint: dashboard-lint
+test: dashboard-test
+
+crates/dashboard/node_modules: crates/dashboard/package-lock.json
+	scripts/setup --node
+	npm --prefix crates/dashboard ci --no-audit --no-fund
+
+dashboard-lint: crates/dashboard/node_modules
+	npm --prefix crates/dashboard run lint
+
+dashboard-test: components crates/dashboard/node_modules
+	scripts/setup --browser
+	cargo build --workspace --tests
+	npm --prefix crates/dashboard test

@@ -25,6 +25,8 @@ const MAX_SERVER_FRAME_BYTES: usize = 64 << 20;
 pub(crate) struct GrpcTransport {
     tls: ClientTlsConfig,
     authorization: AsciiMetadataValue,
+    /// By address, so that polling a node costs no TLS handshake. A failed one is not put back.
+    status_channels: parking_lot::Mutex<std::collections::HashMap<String, GatewayClient<Channel>>>,
 }
 
 impl GrpcTransport {
@@ -35,7 +37,7 @@ impl GrpcTransport {
         let tls = ClientTlsConfig::new()
             .ca_certificate(Certificate::from_pem(&config.ca_certificate))
             .domain_name(TLS_SERVER_NAME);
-        Ok(Self { tls, authorization })
+        Ok(Self { tls, authorization, status_channels: Default::default() })
     }
 
     async fn open_channel(&self, address: &str) -> Result<GatewayClient<Channel>> {
@@ -83,7 +85,13 @@ impl Transport for GrpcTransport {
     fn get_node_status<'a>(&'a self, address: &'a str) -> BoxFuture<'a, Result<serde_json::Value>> {
         Box::pin(async move {
             let request = self.authorize_request(proto::Empty {});
-            let status = self.open_channel(address).await?.get_node_status(request).await?;
+            let open_channel = self.status_channels.lock().remove(address);
+            let mut channel = match open_channel {
+                Some(channel) => channel,
+                None => self.open_channel(address).await?,
+            };
+            let status = channel.get_node_status(request).await?;
+            self.status_channels.lock().insert(address.to_owned(), channel);
             serde_json::from_str(&status.get_ref().json)
                 .map_err(|error| Error::Protocol(error.to_string()))
         })

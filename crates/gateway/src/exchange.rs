@@ -167,6 +167,7 @@ impl FrameReader {
         let now = Instant::now();
         let Tables { outboxes, leaders, map, .. } = &mut *self.gateway.0.tables.lock();
         let Some(outbox) = outboxes.get_mut(&self.connection_id) else { return false };
+        outbox.call_timer.start_calls(now, requests);
         for run in
             requests.chunk_by(|first, second| first.body.get_shard() == second.body.get_shard())
         {

@@ -10,6 +10,7 @@ use vatwork_api::{ShardRoute, Topology};
 use vatwork_types::{
     NodeId, ShardId, TokenId,
     cluster_map::ClusterMap,
+    latency::LatencyHistogram,
     request::{ReplyAddress, Response},
 };
 
@@ -36,6 +37,7 @@ pub(crate) struct Tables {
     /// By connection ID.
     pub outboxes: FxHashMap<u64, Outbox>,
     pub leaders: FxHashMap<ShardId, NodeId>,
+    call_latency: LatencyHistogram,
     last_connection_id: u64,
 }
 
@@ -49,12 +51,19 @@ impl Gateway {
 
     /// Queues each response on its connection, if that is still open.
     pub fn deliver_responses(&self, responses: impl IntoIterator<Item = (ReplyAddress, Response)>) {
-        let Tables { outboxes, leaders, .. } = &mut *self.0.tables.lock();
+        let now = tokio::time::Instant::now();
+        let Tables { outboxes, leaders, call_latency, .. } = &mut *self.0.tables.lock();
         for (address, response) in responses {
             if let Some(outbox) = outboxes.get_mut(&address.connection_id) {
+                outbox.call_timer.handle_response(now, address.request_id, &response, call_latency);
                 outbox.push_response(address.request_id, response, leaders);
             }
         }
+    }
+
+    /// Covers every call that this node has accepted from a client and answered with its outcome.
+    pub fn get_call_latency(&self) -> LatencyHistogram {
+        self.0.tables.lock().call_latency.clone()
     }
 
     /// Tells the connections that have used `shard` to resend their unanswered requests.

@@ -1,12 +1,13 @@
 //! The servers on a node's client address: gRPC and HTTP/JSON on one TLS port.
 //!
 //! The gateway authenticates each caller against the cached cluster map, hands its requests to a
-//! [`Backend`] in batches, and returns the responses. It keeps no state per request: when something
-//! may have been lost, it tells the client to resend.
+//! [`Backend`] in batches, and returns the responses. It stores no request: when something may
+//! have been lost, it tells the client to resend.
 
 mod admission;
 mod authentication;
 mod backend;
+mod call_timer;
 mod exchange;
 mod gateway;
 mod grpc;
@@ -17,3 +18,5 @@ mod server;
 
 pub use backend::{Backend, IngressPermit, RequestBatch};
 pub use gateway::Gateway;
+pub use http::ApiError;
+pub use server::PUBLIC_PATH_PREFIX;

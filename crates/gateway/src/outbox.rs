@@ -13,6 +13,8 @@ use tonic::Status;
 use vatwork_api::{RouteUpdate, ServerFrame, TARGET_FRAME_BYTES, estimate_response_size};
 use vatwork_types::{NodeId, ShardId, TokenId, request::Response};
 
+use crate::call_timer::CallTimer;
+
 /// Responses beyond this are dropped, and the client is told to resend.
 const MAX_QUEUED_BYTES: usize = 16 << 20;
 /// How often a client is told that this node forwards its requests to another.
@@ -20,6 +22,7 @@ const LEADER_HINT_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) struct Outbox {
     pub token: TokenId,
+    pub call_timer: CallTimer,
     responses: VecDeque<(u64, Response)>,
     queued_bytes: usize,
     /// Whether responses were dropped since `route_updates` was last sent.
@@ -36,6 +39,7 @@ impl Outbox {
     pub fn new(token: TokenId) -> Self {
         Self {
             token,
+            call_timer: CallTimer::default(),
             responses: VecDeque::new(),
             queued_bytes: 0,
             has_overflowed: false,

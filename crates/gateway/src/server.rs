@@ -24,6 +24,8 @@ use tower_service::Service;
 
 use crate::{Gateway, grpc, http};
 
+/// Routes under this path need no token. They must serve only static files.
+pub const PUBLIC_PATH_PREFIX: &str = "/dashboard";
 const MAX_CONNECTION_COUNT: usize = 16_384;
 /// A connection that presents no valid token within this time is closed.
 const AUTHENTICATION_TIMEOUT: Duration = Duration::from_secs(30);
@@ -33,7 +35,9 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 const MAX_STREAM_COUNT: u32 = 1024;
 
 impl Gateway {
-    /// Serves gRPC, the HTTP API and `extra_routes`, each to holders of a valid token only.
+    /// Serves gRPC, the HTTP API and `extra_routes`, each to holders of a valid token only,
+    /// except under [`PUBLIC_PATH_PREFIX`].
+    ///
     /// A handler finds its caller in the request extension `Principal`. Dropping the future closes
     /// every connection. Connections are spread over `runtimes`, or stay on the current runtime if
     /// that is empty.
@@ -123,6 +127,9 @@ impl Server {
                 Ok(caller) => {
                     request.extensions_mut().insert(caller.principal);
                     request.extensions_mut().insert(caller);
+                    router.call(request).await
+                }
+                Err(_) if request.uri().path().starts_with(PUBLIC_PATH_PREFIX) => {
                     router.call(request).await
                 }
                 Err(status) if request.uri().path().starts_with(grpc::PATH_PREFIX) => {

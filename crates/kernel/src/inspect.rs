@@ -33,6 +33,8 @@ impl Kernel {
     pub(crate) fn answer_query(&mut self, query: Query) -> Result<Report, RequestError> {
         Ok(match query {
             Query::Statistics => Report::Statistics(self.get_statistics()),
+            Query::Upgrades => Report::Upgrades(self.list_upgrades()),
+            Query::Trace { trace, cursor } => Report::Trace(self.search_trace(trace, cursor)),
             Query::Components { after, limit } => {
                 Report::Components(self.list_components(after, limit))
             }

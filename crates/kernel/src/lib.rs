@@ -12,7 +12,7 @@
 //! | `delivery`, `executions`, `transaction` | Running guest code atomically. |
 //! | `lifecycle` | Modules, spawn, upgrade, migration, termination and the sweeper. |
 //! | `session` | Durable client sessions. |
-//! | `inspect`, `audit` | Read-only reports. |
+//! | `inspect`, `trace`, `audit` | Read-only reports. |
 //! | `backup` | Checking a consistent cut, and loading one. |
 
 mod alarms;
@@ -40,6 +40,7 @@ mod routing;
 mod scheduler;
 mod session;
 mod storage;
+mod trace;
 mod transaction;
 mod watchers;
 

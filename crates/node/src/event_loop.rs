@@ -91,8 +91,10 @@ impl EventLoop {
             Event::LogSynced => {}
             Event::StatusRequested(sender) => {
                 let process = ProcessStatus::collect(self.store.log.get_statistics(), &self.links);
+                let (node, call_latency) =
+                    (self.host.get_status(now), self.gateway.get_call_latency());
                 // This fails only if the client has disconnected.
-                let _ = sender.send(StatusReport { node: self.host.get_status(now), process });
+                let _ = sender.send(StatusReport { node, process, call_latency });
             }
             Event::ShutdownRequested => {
                 tracing::info!("handing leadership over before the exit");

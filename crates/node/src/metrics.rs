@@ -1,13 +1,16 @@
 //! Renders a status report in Prometheus's text format.
 //!
 //! Every numeric field becomes a metric, so a new counter in the host or kernel needs no code here.
-//! The only label is the shard number, so nothing needs escaping.
+//! Labels hold only numbers, so nothing needs escaping.
 
 use std::collections::BTreeMap;
 
 use serde::Serialize;
 use serde_json::{Value, json};
-use vatwork_types::status::ReplicaRole;
+use vatwork_types::{
+    latency::{BUCKET_BOUNDS_US, LatencyHistogram},
+    status::ReplicaRole,
+};
 
 use crate::status::StatusReport;
 
@@ -45,7 +48,7 @@ impl MetricFamilies {
 }
 
 pub(crate) fn render_metrics(report: &StatusReport) -> String {
-    let StatusReport { node, process } = report;
+    let StatusReport { node, process, call_latency } = report;
     let mut families = MetricFamilies::default();
     let node_gauges = json!({
         "is_ready": node.is_ready,
@@ -71,7 +74,19 @@ pub(crate) fn render_metrics(report: &StatusReport) -> String {
         families.add_fields(MetricKind::Gauge, "replica_", &labels, replica_gauges);
         families.add_fields(MetricKind::Gauge, "shard_", &labels, &replica.statistics);
     }
-    families.0.into_values().collect()
+    families.0.into_values().chain([render_call_latency(call_latency)]).collect()
+}
+
+fn render_call_latency(histogram: &LatencyHistogram) -> String {
+    const NAME: &str = "vatwork_call_latency_seconds";
+    let bounds = BUCKET_BOUNDS_US.map(|bound_us| (bound_us as f64 / 1e6).to_string());
+    let bounds = bounds.iter().map(String::as_str).chain(["+Inf"]);
+    let (mut text, mut total_count) = (format!("# TYPE {NAME} histogram\n"), 0);
+    for (bound, count) in bounds.zip(&histogram.bucket_counts) {
+        total_count += count;
+        text += &format!("{NAME}_bucket{{le=\"{bound}\"}} {total_count}\n");
+    }
+    text + &format!("{NAME}_sum {}\n{NAME}_count {total_count}\n", histogram.sum_us as f64 / 1e6)
 }
 
 #[cfg(test)]
@@ -79,6 +94,24 @@ mod tests {
     use vatwork_types::{ShardId, status::ReplicaSummary};
 
     use super::*;
+
+    #[test]
+    fn latency_buckets_are_cumulative_and_in_seconds() {
+        let mut report = StatusReport::default();
+        for latency_us in [150, 151, 100_000_000] {
+            report.call_latency.record_latency(std::time::Duration::from_micros(latency_us));
+        }
+        let text = render_metrics(&report);
+        for sample in [
+            r#"bucket{le="0.00015"} 1"#,
+            r#"bucket{le="80"} 2"#,
+            r#"bucket{le="+Inf"} 3"#,
+            "sum 100.000301",
+            "count 3",
+        ] {
+            assert!(text.contains(&format!("\nvatwork_call_latency_seconds_{sample}\n")), "{text}");
+        }
+    }
 
     #[test]
     fn samples_of_one_metric_follow_a_single_type_line() {

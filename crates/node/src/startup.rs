@@ -78,7 +78,10 @@ async fn serve_node(
     let gateway = Gateway::new(node, Arc::new(sender.clone()));
     let mut event_loop =
         EventLoop { node, host, workers, store, links, gateway: gateway.clone(), events, clock };
-    let routes = build_monitoring_routes(sender);
+    let ca_certificate = std::fs::read_to_string(&config.ca_certificate_file)?;
+    let dashboard =
+        vatwork_dashboard::build_routes(config.client_address.to_string(), ca_certificate);
+    let routes = build_monitoring_routes(sender).merge(dashboard);
     let gateway_threads: Vec<_> =
         (0..config.gateway_thread_count).map(GatewayThread::start).collect::<Result<_, _>>()?;
     let runtimes = gateway_threads.iter().map(|thread| thread.runtime.clone()).collect();

@@ -3,7 +3,7 @@
 use rustix::time::{ClockId, clock_gettime};
 use serde::Serialize;
 use vatwork_storage::rocks::LogStatistics;
-use vatwork_types::status::NodeStatus;
+use vatwork_types::{latency::LatencyHistogram, status::NodeStatus};
 
 use crate::peer::PeerLinks;
 
@@ -12,6 +12,7 @@ pub(crate) struct StatusReport {
     #[serde(flatten)]
     pub node: NodeStatus,
     pub process: ProcessStatus,
+    pub call_latency: LatencyHistogram,
 }
 
 #[derive(Default, Serialize)]

@@ -50,6 +50,13 @@ pub enum Query {
         incarnation: Incarnation,
         cursor: Option<Vec<u8>>,
     },
+    /// The latest upgrade attempts under the current leader, and those still being swept.
+    Upgrades,
+    /// What carries `trace` in the queried shard. Start with an empty `cursor`.
+    Trace {
+        trace: TraceId,
+        cursor: Vec<u8>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -63,6 +70,8 @@ pub enum Report {
     DecidedPromises(Vec<DecidedPromise>),
     Watchers(Vec<WatcherSummary>),
     TransientHolders(TransientHolders),
+    Upgrades(Vec<UpgradeProgress>),
+    Trace(TracePage),
 }
 
 /// Counters since the current leader took over, then current sizes.
@@ -74,6 +83,8 @@ pub struct ShardStatistics {
     pub message_count: u64,
     pub notification_count: u64,
     pub trap_count: u64,
+    /// Upgrade attempts, failed ones included.
+    pub upgrade_count: u64,
     pub upgrade_rejection_count: u64,
     pub overload_refusal_count: u64,
     /// Of `message_count`, those sent in response to a rejection.
@@ -206,4 +217,51 @@ pub struct TransientHolders {
     /// The objects on this page that each component or session holds, by its ID.
     pub reference_counts: BTreeMap<String, u64>,
     pub cursor: Option<Vec<u8>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UpgradeProgress {
+    pub component: ComponentId,
+    /// From the manifest of the module that runs after the attempt.
+    pub module_name: String,
+    pub record: UpgradeRecord,
+    /// The sweeper's work at the switch. A later leader knows only `pending`, and repeats it here.
+    pub total: SweepCounts,
+    pub pending: SweepCounts,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SweepCounts {
+    /// Promises to reject.
+    pub rejection_count: u64,
+    /// Transient objects and collection entries to free.
+    pub cleanup_count: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TracePage {
+    pub events: Vec<(ComponentId, TraceEvent)>,
+    /// `None` on the last page.
+    pub cursor: Option<Vec<u8>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum TraceEvent {
+    Log(LogRecord),
+    DeadLetter(DeadLetter),
+    /// A watcher or timer that has not run yet.
+    Waiting {
+        handler: String,
+    },
+}
+
+impl TraceEvent {
+    pub fn get_unix_time_us(&self) -> Option<u64> {
+        match self {
+            Self::Log(record) => Some(record.unix_time_us),
+            Self::DeadLetter(letter) => Some(letter.unix_time_us),
+            Self::Waiting { .. } => None,
+        }
+    }
 }

@@ -6,6 +6,7 @@ pub mod control;
 pub mod engine;
 mod ids;
 pub mod inspect;
+pub mod latency;
 pub mod request;
 pub mod rollout;
 pub mod session;

@@ -34,6 +34,9 @@ pub struct Arguments {
     /// Repeating the call with this key returns the first result; implies --session default
     #[arg(long, value_name = "KEY")]
     idempotency_key: Option<String>,
+    /// Print the ID for `vatwork trace` on standard error
+    #[arg(long)]
+    show_trace: bool,
     #[command(flatten)]
     output: OutputOptions,
     #[command(flatten)]
@@ -60,6 +63,9 @@ pub fn run(mut arguments: Arguments) -> Result<()> {
         let key = arguments.idempotency_key.clone();
         let key = key.or_else(|| arguments.session.is_some().then(generate_key));
         let pending = session.submit_raw_command(key, command);
+        if arguments.show_trace {
+            eprintln!("trace={}", pending.get_trace());
+        }
         arguments.print_outcome(pending.get_trace(), pending.await?)
     })
 }

@@ -18,6 +18,7 @@ mod node;
 mod project;
 mod rollout;
 mod token;
+mod trace;
 mod upgrade;
 mod upgrade_impact;
 
@@ -56,6 +57,8 @@ pub enum Command {
     Inspect(inspect::Arguments),
     /// Print a component's log
     Logs(logs::Arguments),
+    /// Follow one call across components: its log records, dead letters and pending handlers
+    Trace(trace::Arguments),
     /// List, redeliver or discard a component's failed one-way messages
     DeadLetters(dead_letters::Arguments),
     /// Create, list and revoke access tokens
@@ -103,6 +106,7 @@ pub fn run(command: Command) -> anyhow::Result<()> {
         Command::List(arguments) => list::run(arguments),
         Command::Inspect(arguments) => inspect::run(arguments),
         Command::Logs(arguments) => logs::run(arguments),
+        Command::Trace(arguments) => trace::run(arguments),
         Command::DeadLetters(arguments) => dead_letters::run(arguments),
         Command::Token(arguments) => token::run(arguments),
         Command::Audit(arguments) => audit::run(arguments),

@@ -6,6 +6,7 @@ mod cluster_commands;
 mod component_commands;
 mod http;
 mod library;
+mod monitoring;
 mod projects;
 mod rollouts;
 mod support;

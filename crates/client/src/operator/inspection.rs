@@ -6,10 +6,10 @@ use futures::future::try_join_all;
 use vatwork_abi::{Incarnation, LocalName};
 use vatwork_api::ClientRequest;
 use vatwork_types::{
-    ComponentId, ShardId,
+    ComponentId, ShardId, TraceId,
     inspect::{
         ComponentDetails, ComponentSummary, DeadLetter, DecidedPromise, LogRecord, Query, Report,
-        ShardStatistics, WatcherSummary,
+        ShardStatistics, TraceEvent, UpgradeProgress, WatcherSummary,
     },
     request::{RequestBody, Response, ShardRequest},
 };
@@ -46,7 +46,7 @@ impl Operator {
         Ok(try_join_all(lists).await?.concat())
     }
 
-    async fn list_shard_components(&self, shard: ShardId) -> Result<Vec<ComponentSummary>> {
+    pub async fn list_shard_components(&self, shard: ShardId) -> Result<Vec<ComponentSummary>> {
         collect_pages(usize::MAX, |last: Option<&ComponentSummary>| {
             let after = last.map(|summary| summary.component);
             async move {
@@ -109,6 +109,38 @@ impl Operator {
             Report::Watchers(watchers) => Ok(watchers),
             report => Err(Error::from_unexpected_response(report)),
         }
+    }
+
+    /// Returns the shard's latest upgrade attempts, and those still being swept.
+    pub async fn list_upgrades(&self, shard: ShardId) -> Result<Vec<UpgradeProgress>> {
+        match self.inspect(shard, Query::Upgrades).await? {
+            Report::Upgrades(upgrades) => Ok(upgrades),
+            report => Err(Error::from_unexpected_response(report)),
+        }
+    }
+
+    /// Returns what carries `trace` in any component, oldest first and pending watchers last.
+    pub async fn list_trace_events(
+        &self,
+        trace: TraceId,
+    ) -> Result<Vec<(ComponentId, TraceEvent)>> {
+        let search_shard = async |shard| {
+            let (mut events, mut next_cursor) = (Vec::new(), Some(Vec::new()));
+            while let Some(cursor) = next_cursor {
+                let page = match self.inspect(shard, Query::Trace { trace, cursor }).await? {
+                    Report::Trace(page) => page,
+                    report => return Err(Error::from_unexpected_response(report)),
+                };
+                events.extend(page.events);
+                next_cursor = page.cursor;
+            }
+            Ok(events)
+        };
+        let topology = self.client.refresh_topology().await?;
+        let mut events =
+            try_join_all(topology.iter_kernel_shards().map(search_shard)).await?.concat();
+        events.sort_by_key(|(_, event)| event.get_unix_time_us().unwrap_or(u64::MAX));
+        Ok(events)
     }
 
     /// Counts the transient objects of `owner`'s `incarnation` that each component or session

@@ -14,7 +14,7 @@ use vatwork_types::request::RequestError;
 
 /// Any failure other than the rejection of a saved command.
 #[derive(Debug, Serialize)]
-pub(crate) struct ApiError {
+pub struct ApiError {
     #[serde(skip)]
     status: StatusCode,
     kind: &'static str,

@@ -12,7 +12,7 @@ use axum::{
     http::{StatusCode, header::CONTENT_TYPE},
     routing::{delete, get, post},
 };
-pub(crate) use error::ApiError;
+pub use error::ApiError;
 pub(crate) use targets::Targets;
 use vatwork_api::json::MAX_JSON_BYTES;
 

@@ -4,6 +4,7 @@ mod admin;
 mod compatibility;
 mod migration;
 pub mod modules;
+mod progress;
 mod rejections;
 pub mod spawn;
 pub mod sweeper;

@@ -10,7 +10,7 @@ use rustc_hash::FxHashMap;
 use vatwork_abi::{Incarnation, NameKind};
 use vatwork_types::MonotonicTime;
 
-use super::rejections::RejectionWindow;
+use super::{progress::RecentUpgrades, rejections::RejectionWindow};
 use crate::{
     Kernel,
     channels::AcknowledgementStatus,
@@ -39,6 +39,7 @@ pub struct Sweeper {
     active_holders: RoundRobin<HolderId>,
     waiting_holders: BTreeSet<HolderId>,
     pub(super) windows: FxHashMap<HolderId, RejectionWindow>,
+    pub(super) recent_upgrades: RecentUpgrades,
     next_tick: MonotonicTime,
     /// Moving average, which turns a queue's length into its delay.
     pub(super) mean_delivery_cost_ns: u64,
@@ -73,6 +74,11 @@ impl Sweeper {
             self.jobs.remove(&holder);
             self.active_holders.members.remove(&holder);
         }
+    }
+
+    /// Components come before sessions.
+    pub fn iter_active_holders(&self) -> impl Iterator<Item = HolderId> {
+        self.active_holders.members.iter().copied()
     }
 
     /// The holder's jobs, in the order in which they run.

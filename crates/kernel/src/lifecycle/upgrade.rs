@@ -232,12 +232,14 @@ impl Kernel {
 
     fn append_history(&mut self, component: HolderId, module: ModuleHash, failure: Option<String>) {
         let incarnation = self.store.get_component(component).incarnation;
+        let unix_time_us = self.now.unix_us;
+        let record = UpgradeRecord { unix_time_us, module, incarnation, failure, pause_us: None };
+        self.note_upgrade(component, &record);
         let history = self.store.get_slot(HistoryKey(component)).get_or_insert_default();
         if history.len() == HISTORY_CAPACITY {
             history.remove(1);
         }
-        let unix_time_us = self.now.unix_us;
-        history.push(UpgradeRecord { unix_time_us, module, incarnation, failure, pause_us: None });
+        history.push(record);
     }
 
     pub(crate) fn record_pause(&mut self, component: HolderId, pause: Duration) {

@@ -42,6 +42,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let node_count = cluster.count_running_nodes();
     let client_config = cluster.get_client_config_path().display().to_string();
     // `cluster status` and the recovery commands need the nodes of a cluster that is not ready.
+    let address = cluster.get_client_address(cluster.get_node_ids()[0])?;
     cluster.detach();
     result.context("the cluster is not ready; the nodes that started are left running")?;
     if arguments.json {
@@ -49,6 +50,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     } else {
         println!("The {node_count}-node cluster is ready. To use it:");
         println!("  export VATWORK_CONFIG={}", shlex::try_quote(&client_config)?);
+        println!("Its dashboard is at https://{address}/dashboard");
     }
     Ok(())
 }

@@ -1,0 +1,234 @@
+//! Turns the counters that nodes report into rates, latency quantiles and health. A node answers
+//! from memory, so a sample costs no commit and needs no quorum.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::{Duration, UNIX_EPOCH},
+};
+
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+use tokio::time::timeout;
+use vatwork_client::{Operator, Result};
+use vatwork_types::{
+    NodeId, ShardId,
+    cluster_map::ClusterMap,
+    inspect::ShardStatistics,
+    latency::LatencyHistogram,
+    status::{NodeStatus, ReplicaRole, ShardSummary, summarize_shards},
+};
+
+use crate::{
+    observer::{Observer, apply_timeout},
+    upgrades::UpgradeTracker,
+};
+
+const MAX_SAMPLE_COUNT: usize = 180;
+/// Each of these many nodes adds a second to the interval between samples.
+const NODES_PER_SECOND: usize = 100;
+
+#[derive(Deserialize)]
+struct NodeReport {
+    #[serde(skip)]
+    status: NodeStatus,
+    process: ProcessReport,
+    call_latency: LatencyHistogram,
+}
+
+#[derive(Deserialize)]
+struct ProcessReport {
+    cpu_us: u64,
+    rss_bytes: u64,
+}
+
+impl NodeReport {
+    async fn fetch(operator: &Operator, node: NodeId) -> Option<(NodeId, Self)> {
+        let json = operator.get_node_status(node).await.ok()?;
+        let status = NodeStatus::deserialize(&json).ok()?;
+        Some((node, Self { status, ..Self::deserialize(&json).ok()? }))
+    }
+
+    fn find_statistics(&self, shard: ShardId) -> Option<&ShardStatistics> {
+        self.status.replicas.iter().find(|replica| replica.shard == shard)?.statistics.as_ref()
+    }
+}
+
+/// Two consecutive reports of one process.
+#[derive(Clone, Copy)]
+struct Interval<'a> {
+    earlier: &'a NodeReport,
+    later: &'a NodeReport,
+}
+
+impl Interval<'_> {
+    /// The increase of a counter per second, by the node's own clock.
+    fn compute_rate(self, get_counter: impl Fn(&NodeReport) -> Option<u64>) -> Option<f64> {
+        let increase = get_counter(self.later)?.checked_sub(get_counter(self.earlier)?)?;
+        let duration_ms = self.later.status.uptime_ms.checked_sub(self.earlier.status.uptime_ms)?;
+        Some(increase as f64 * 1000.0 / duration_ms.max(1) as f64)
+    }
+
+    fn compute_call_rate(self) -> Option<f64> {
+        self.compute_rate(|report| Some(report.call_latency.get_total_count()))
+    }
+}
+
+#[derive(Serialize)]
+struct Sample {
+    unix_time_us: u64,
+    p50_us: Option<f64>,
+    p99_us: Option<f64>,
+    call_rate: f64,
+    message_rate: f64,
+    rejection_rate: f64,
+}
+
+#[derive(Default)]
+pub struct Sampler {
+    map: ClusterMap,
+    /// Of the nodes that answered.
+    reports: BTreeMap<NodeId, NodeReport>,
+    earlier_reports: BTreeMap<NodeId, NodeReport>,
+    samples: VecDeque<Sample>,
+    upgrades: UpgradeTracker,
+}
+
+impl Sampler {
+    pub fn get_interval(&self) -> Duration {
+        Duration::from_secs(self.map.nodes.len().div_ceil(NODES_PER_SECOND).max(1) as u64)
+    }
+
+    /// Returns the overview page's data.
+    pub async fn take_sample(&mut self, observer: &Observer) -> Result<Value> {
+        apply_timeout(self.update_map(&observer.operator)).await?;
+        let unix_time_us = UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
+        self.fetch_reports(&observer.operator).await;
+        let statuses = self.reports.iter().map(|(&node, report)| (node, report.status.clone()));
+        let shards = summarize_shards(&self.map, &statuses.collect());
+        if !self.earlier_reports.is_empty() {
+            self.append_sample(unix_time_us, &shards);
+        }
+        self.update_upgrades(observer, unix_time_us, &shards).await;
+        Ok(json!({
+            "unix_time_us": unix_time_us,
+            "nodes": Vec::from_iter(self.map.nodes.keys().map(|&node| self.describe_node(node))),
+            "shards": Vec::from_iter(shards.iter().map(|shard| self.describe_shard(shard))),
+            "samples": self.samples,
+            "upgrades": self.upgrades.get_upgrades(),
+        }))
+    }
+
+    async fn update_map(&mut self, operator: &Operator) -> Result<()> {
+        let newest_version = self.reports.values().map(|report| report.status.map_version).max();
+        if newest_version.is_none_or(|version| version > self.map.version) {
+            operator.get_client().refresh_topology().await?;
+            self.map = operator.get_cluster_map().await?;
+        }
+        Ok(())
+    }
+
+    async fn fetch_reports(&mut self, operator: &Operator) {
+        let fetch_timeout = 2 * self.get_interval();
+        let fetch_report = |&node| timeout(fetch_timeout, NodeReport::fetch(operator, node));
+        let reports = join_all(self.map.nodes.keys().map(fetch_report)).await;
+        // A node that did not answer keeps its last report, so that its calls are counted later.
+        self.earlier_reports.append(&mut self.reports);
+        self.reports = reports.into_iter().flatten().flatten().collect();
+    }
+
+    async fn update_upgrades(
+        &mut self,
+        observer: &Observer,
+        unix_time_us: u64,
+        shards: &[ShardSummary],
+    ) {
+        for summary in shards {
+            if let Some(statistics) = self.find_statistics(summary).cloned() {
+                self.upgrades.start_query(&observer.operator, summary.shard, &statistics);
+            }
+        }
+        if self.upgrades.has_queries() {
+            observer.refresh_names();
+        }
+        let window_start_us = self.samples.front().map_or(0, |sample| sample.unix_time_us);
+        self.upgrades.collect_answers(unix_time_us, window_start_us).await;
+        self.upgrades.set_names(&observer.names.get_value().unwrap_or_default());
+    }
+
+    fn find_interval(&self, node: NodeId) -> Option<Interval<'_>> {
+        let (earlier, later) = (self.earlier_reports.get(&node)?, self.reports.get(&node)?);
+        (earlier.status.boot_id == later.status.boot_id).then_some(Interval { earlier, later })
+    }
+
+    fn find_statistics(&self, summary: &ShardSummary) -> Option<&ShardStatistics> {
+        self.reports.get(&summary.leader?)?.find_statistics(summary.shard)
+    }
+
+    fn compute_shard_rate(
+        &self,
+        summary: &ShardSummary,
+        get_counter: fn(&ShardStatistics) -> u64,
+    ) -> Option<f64> {
+        let epoch = self.find_statistics(summary)?.epoch;
+        self.find_interval(summary.leader?)?.compute_rate(|report| {
+            let statistics = report.find_statistics(summary.shard);
+            Some(statistics.filter(|statistics| statistics.epoch == epoch).map_or(0, get_counter))
+        })
+    }
+
+    fn append_sample(&mut self, unix_time_us: u64, shards: &[ShardSummary]) {
+        let intervals = self.reports.keys().filter_map(|&node| self.find_interval(node));
+        let mut latency = LatencyHistogram::default();
+        for Interval { earlier, later } in intervals.clone() {
+            latency.add_difference(&earlier.call_latency, &later.call_latency);
+        }
+        let sum_rates = |get_counter: fn(&ShardStatistics) -> u64| {
+            shards.iter().filter_map(|shard| self.compute_shard_rate(shard, get_counter)).sum()
+        };
+        let sample = Sample {
+            unix_time_us,
+            p50_us: latency.estimate_quantile_us(0.5),
+            p99_us: latency.estimate_quantile_us(0.99),
+            call_rate: intervals.filter_map(Interval::compute_call_rate).sum(),
+            message_rate: sum_rates(|statistics| statistics.message_count),
+            rejection_rate: sum_rates(|statistics| statistics.upgrade_rejection_count),
+        };
+        if self.samples.len() == MAX_SAMPLE_COUNT {
+            self.samples.pop_front();
+        }
+        self.samples.push_back(sample);
+    }
+
+    fn describe_node(&self, node: NodeId) -> Value {
+        let (report, interval) = (self.reports.get(&node), self.find_interval(node));
+        let state = match report {
+            None => "unreachable",
+            Some(_) if self.map.draining_nodes.contains(&node) => "draining",
+            Some(report) if report.status.is_ready => "ready",
+            Some(_) => "not ready",
+        };
+        let replicas = report.iter().flat_map(|report| &report.status.replicas);
+        let get_cpu_us = |report: &NodeReport| Some(report.process.cpu_us);
+        json!({
+            "node": node,
+            "descriptor": self.map.nodes[&node],
+            "state": state,
+            "replica_count": self.map.iter_node_shards(node).count(),
+            "leader_count": replicas.filter(|replica| replica.role == ReplicaRole::Leader).count(),
+            "uptime_ms": report.map(|report| report.status.uptime_ms),
+            "rss_bytes": report.map(|report| report.process.rss_bytes),
+            "cpu_us_per_s": interval.and_then(|interval| interval.compute_rate(get_cpu_us)),
+            "call_rate": interval.and_then(Interval::compute_call_rate),
+        })
+    }
+
+    fn describe_shard(&self, summary: &ShardSummary) -> Value {
+        json!({
+            "summary": summary,
+            "is_dedicated": self.map.shards[&summary.shard].is_dedicated,
+            "statistics": self.find_statistics(summary),
+            "message_rate": self.compute_shard_rate(summary, |statistics| statistics.message_count),
+        })
+    }
+}

@@ -1,0 +1,120 @@
+//! The data routes. Each runs on the observer of the caller's token.
+
+use std::{collections::HashMap, sync::Arc};
+
+use axum::{
+    Json, Router,
+    extract::{FromRequestParts, Path, Query},
+    http::{StatusCode, header, request::Parts},
+    response::{IntoResponse, Response},
+    routing::get,
+};
+use tokio::{runtime::Handle, sync::Mutex};
+use vatwork_client::{ClientConfig, Error};
+use vatwork_gateway::ApiError;
+use vatwork_types::{
+    TokenId,
+    request::{Principal, RequestError},
+};
+
+use crate::{
+    assets::build_asset_routes,
+    components::{SearchParameters, describe_component, search_components},
+    observer::{Observer, WeakObserver},
+};
+
+struct Dashboard {
+    client_address: String,
+    ca_certificate: String,
+    observers: Mutex<HashMap<TokenId, WeakObserver>>,
+}
+
+/// `client_address` is this node's own, and `ca_certificate` is PEM text.
+pub fn build_routes(client_address: String, ca_certificate: String) -> Router {
+    let dashboard = Dashboard { client_address, ca_certificate, observers: Mutex::default() };
+    Router::new()
+        .route("/v1/dashboard/overview", get(serve_overview))
+        .route("/v1/dashboard/components", get(serve_search))
+        .route("/v1/dashboard/components/{component}", get(serve_component))
+        .with_state(Arc::new(dashboard))
+        .merge(build_asset_routes())
+}
+
+/// An operator, and the observer of that operator's token.
+struct Viewer(Arc<Observer>);
+
+impl FromRequestParts<Arc<Dashboard>> for Viewer {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(
+        request: &mut Parts,
+        dashboard: &Arc<Dashboard>,
+    ) -> Result<Self, ApiError> {
+        let (token_id, token) = find_operator_token(request).ok_or_else(|| {
+            let message = "the dashboard requires an operator token".to_owned();
+            RequestError::PermissionDenied { message }
+        })?;
+        let mut observers = dashboard.observers.lock().await;
+        observers.retain(|_, observer| observer.strong_count() > 0);
+        let observer = match observers.get(&token_id).and_then(WeakObserver::upgrade) {
+            Some(observer) => observer,
+            None => {
+                let endpoints = vec![dashboard.client_address.clone()];
+                let ca_certificate = dashboard.ca_certificate.clone();
+                Observer::start(ClientConfig { endpoints, token, ca_certificate }).await?
+            }
+        };
+        observers.insert(token_id, Arc::downgrade(&observer));
+        observer.request_signal.notify_one();
+        Ok(Self(observer))
+    }
+}
+
+/// The gateway has authenticated the token.
+fn find_operator_token(request: &Parts) -> Option<(TokenId, String)> {
+    let principal = request.extensions.get::<Principal>().filter(|caller| caller.is_operator)?;
+    let (_, token) = request.headers.get(header::AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
+    Some((principal.token, token.to_owned()))
+}
+
+/// Keeps `task` and the encoding of its result off the node's event loop.
+async fn run_on_thread<T: IntoResponse>(
+    runtime: Handle,
+    task: impl Future<Output = Result<T, Error>> + Send + 'static,
+) -> Response {
+    let task = runtime.spawn(async { task.await.map_err(ApiError::from).into_response() });
+    let response = task
+        .await
+        .map_err(|error| ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "unavailable", error));
+    ([(header::CACHE_CONTROL, "no-store")], response).into_response()
+}
+
+async fn serve_overview(Viewer(observer): Viewer) -> Response {
+    run_on_thread(observer.runtime.clone(), async move {
+        Ok(([(header::CONTENT_TYPE, "application/json")], observer.get_overview().await?))
+    })
+    .await
+}
+
+async fn serve_search(
+    Viewer(observer): Viewer,
+    Query(search): Query<SearchParameters>,
+) -> Response {
+    run_on_thread(observer.runtime.clone(), async move {
+        Ok(Json(search_components(&observer, &search).await))
+    })
+    .await
+}
+
+async fn serve_component(
+    Viewer(observer): Viewer,
+    Path(component): Path<String>,
+) -> Result<Response, ApiError> {
+    let component = component.parse().map_err(ApiError::from_invalid_input)?;
+    let runtime = observer.runtime.clone();
+    Ok(run_on_thread(
+        runtime,
+        async move { describe_component(&observer, component).await.map(Json) },
+    )
+    .await)
+}

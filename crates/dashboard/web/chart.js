@@ -1,0 +1,124 @@
+/** A line chart over time, with the periods of upgrades marked. */
+
+/** @import { Overview, Sample, Upgrade } from "./types.js" */
+/** @typedef {{ title: string, className: string, key: keyof Sample }} Series */
+/** @typedef {(value: number) => number} Scale */
+
+import { createBlock, createSpan } from "./dom.js";
+import { formatTime } from "./format.js";
+
+const WIDTH = 860;
+const MARGIN = { top: 10, right: 8, bottom: 24, left: 56 };
+const MIN_SPAN_US = 30e6;
+const TIME_STEPS_US = [5e6, 10e6, 15e6, 30e6, 60e6, 120e6, 300e6];
+const MAX_TIME_TICK_COUNT = 8;
+const MAX_VALUE_STEP_COUNT = 4;
+
+/**
+ * @param {string} tag
+ * @param {Record<string, string | number>} attributes
+ * @param {...(Node | string)} children
+ */
+function createShape(tag, attributes, ...children) {
+  const shape = document.createElementNS("http://www.w3.org/2000/svg", tag);
+  for (const [name, value] of Object.entries(attributes)) shape.setAttribute(name, String(value));
+  shape.append(...children);
+  return shape;
+}
+
+/**
+ * Returns multiples of 1, 2 or 5 times a power of ten, from 0 to at least `maxValue`.
+ * @param {number} maxValue
+ */
+function listValueTicks(maxValue) {
+  const minStep = maxValue / MAX_VALUE_STEP_COUNT;
+  const power = 10 ** Math.floor(Math.log10(minStep));
+  const step = power * ([1, 2, 5].find((factor) => factor * power >= minStep) ?? 10);
+  return Array.from({ length: Math.ceil(maxValue / step) + 1 }, (_, index) => index * step);
+}
+
+/**
+ * @param {number} start
+ * @param {number} end
+ */
+function listTimeTicks(start, end) {
+  const step = TIME_STEPS_US.find((step) => (end - start) / step <= MAX_TIME_TICK_COUNT) ?? end - start;
+  const first = Math.ceil(start / step) * step;
+  return Array.from({ length: Math.floor((end - first) / step) + 1 }, (_, index) => first + index * step);
+}
+
+/**
+ * A sample without a value interrupts the line.
+ * @param {Sample[]} samples
+ * @param {Series} series
+ * @param {Scale} getX
+ * @param {Scale} getY
+ */
+function drawSeries(samples, { key, className }, getX, getY) {
+  const segments = samples.map((sample, index) => {
+    const value = sample[key];
+    if (value === null) return "";
+    const point = `${getX(sample.unix_time_us).toFixed(1)} ${getY(value).toFixed(1)}`;
+    return index === 0 || samples[index - 1][key] === null ? `M${point}h0.1` : `L${point}`;
+  });
+  return createShape("path", { class: `series ${className}`, d: segments.join("") });
+}
+
+/**
+ * A long upgrade is a band, and a quick one is a tick on the time axis.
+ * @param {Upgrade} upgrade
+ * @param {Scale} getX
+ * @param {number} bottom
+ */
+function drawUpgrade({ record, last_active_unix_us, name, component }, getX, bottom) {
+  const right = getX(last_active_unix_us ?? record.unix_time_us);
+  if (right < MARGIN.left) return [];
+  const x = Math.max(MARGIN.left, getX(record.unix_time_us));
+  const [className, y] = last_active_unix_us === null ? ["upgrade-tick", bottom - 6] : ["upgrade-band", MARGIN.top];
+  const attributes = { class: className, x, y, width: Math.max(2, right - x), height: bottom - y };
+  return [createShape("rect", attributes, createShape("title", {}, `Upgrade of ${name ?? component}`))];
+}
+
+/**
+ * @param {Overview} overview
+ * @param {Series[]} seriesList
+ * @param {(value: number) => string} formatValue
+ * @param {number} height
+ */
+export function createChart({ samples, upgrades, unix_time_us: end }, seriesList, formatValue, height) {
+  const start = Math.min(samples[0]?.unix_time_us ?? end, end - MIN_SPAN_US);
+  const values = samples.flatMap((sample) => seriesList.map(({ key }) => sample[key] ?? 0));
+  const valueTicks = listValueTicks(Math.max(MAX_VALUE_STEP_COUNT, ...values));
+  const [right, bottom] = [WIDTH - MARGIN.right, height - MARGIN.bottom];
+  /** @type {Scale} */
+  const getX = (time) => MARGIN.left + ((time - start) / (end - start)) * (right - MARGIN.left);
+  /** @type {Scale} */
+  const getY = (value) => bottom - (value / Math.max(...valueTicks)) * (bottom - MARGIN.top);
+
+  const valueAxis = valueTicks.flatMap((value) => [
+    createShape("line", { x1: MARGIN.left, x2: right, y1: getY(value), y2: getY(value) }),
+    createShape(
+      "text",
+      { x: MARGIN.left - 8, y: getY(value) + 4, "text-anchor": "end" },
+      value ? formatValue(value) : "0",
+    ),
+  ]);
+  const timeAxis = listTimeTicks(start, end).map((time) =>
+    createShape("text", { x: getX(time), y: height - 5, "text-anchor": "middle" }, formatTime(time)),
+  );
+  const marks = upgrades.flatMap((upgrade) => drawUpgrade(upgrade, getX, bottom));
+  const lines = seriesList.map((series) => drawSeries(samples, series, getX, getY));
+  const legend = seriesList.map(({ title, className }) => createSpan(className, title));
+  return createBlock(
+    "chart",
+    createBlock("legend", ...legend, createSpan("upgrade-key", "upgrade")),
+    createShape(
+      "svg",
+      { viewBox: `0 0 ${WIDTH} ${height}`, role: "img" },
+      ...valueAxis,
+      ...timeAxis,
+      ...marks,
+      ...lines,
+    ),
+  );
+}

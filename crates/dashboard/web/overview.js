@@ -1,0 +1,122 @@
+/** The page with latency, throughput, upgrades, nodes and shards. */
+
+/** @import { ClusterNode, Overview, Shard, View } from "./types.js" */
+/** @import { Series } from "./chart.js" */
+
+import { createChart } from "./chart.js";
+import { createBadge, createBlock, createPanel, createSpan, createTable, createTiles, updateChildren } from "./dom.js";
+import { formatCompactCount, formatCount, formatDuration, formatQuantity } from "./format.js";
+import { createUpgradePanel } from "./upgrades.js";
+
+/** @type {Series[]} */
+const LATENCY_SERIES = [
+  { title: "p99", className: "primary", key: "p99_us" },
+  { title: "p50", className: "secondary", key: "p50_us" },
+];
+/** @type {Series[]} */
+const RATE_SERIES = [
+  { title: "upgrade rejections", className: "tertiary", key: "rejection_rate" },
+  { title: "messages", className: "primary", key: "message_rate" },
+  { title: "client calls", className: "secondary", key: "call_rate" },
+];
+
+/** @param {ClusterNode} node */
+const isReady = (node) => node.state === "ready";
+/** @param {Shard} shard */
+const isHealthy = (shard) => shard.summary.health === "healthy";
+
+/**
+ * @template Row
+ * @param {Row[]} rows
+ * @param {(row: Row) => boolean} isNormal
+ */
+function sortProblemsFirst(rows, isNormal) {
+  return rows.toSorted((first, second) => Number(isNormal(first)) - Number(isNormal(second)));
+}
+
+/** @param {Overview} overview */
+function createSummary({ nodes, shards, samples }) {
+  const sample = samples.at(-1);
+  const queuedCount = shards.reduce((sum, shard) => sum + (shard.statistics?.queued_event_count ?? 0), 0);
+  return createTiles([
+    ["Nodes ready", `${nodes.filter(isReady).length} / ${nodes.length}`, nodes.every(isReady) ? "good" : "bad"],
+    [
+      "Shards healthy",
+      `${shards.filter(isHealthy).length} / ${shards.length}`,
+      shards.every(isHealthy) ? "good" : "bad",
+    ],
+    ["Messages per second", formatCount(sample?.message_rate)],
+    ["Queued events", formatCount(queuedCount)],
+    ["Call latency p50", formatDuration(sample?.p50_us)],
+    ["Call latency p99", formatDuration(sample?.p99_us)],
+  ]);
+}
+
+/** @param {ClusterNode[]} nodes */
+function createNodeTable(nodes) {
+  return createTable(sortProblemsFirst(nodes, isReady), [
+    ["Node", "", (node) => String(node.node)],
+    ["State", "", (node) => createBadge(node.state)],
+    ["Address", "code", (node) => node.descriptor.client_address],
+    ["Leads", "number", (node) => `${node.leader_count} of ${node.replica_count}`],
+    ["Calls/s", "number", (node) => formatCount(node.call_rate)],
+    ["CPU", "number", (node) => formatQuantity(node.cpu_us_per_s, 1e4, "%")],
+    ["Memory", "number", (node) => formatQuantity(node.rss_bytes, 1e6, " MB")],
+    ["Uptime", "number", (node) => formatDuration(node.uptime_ms && node.uptime_ms * 1000)],
+  ]);
+}
+
+/** @param {Shard} shard */
+function describeShard({ summary, is_dedicated }) {
+  const role = summary.shard === 0 ? " control" : is_dedicated ? " dedicated" : "";
+  return [String(summary.shard), createSpan("muted", role)];
+}
+
+/** @param {Shard} shard */
+function describeHealth({ summary }) {
+  return [createBadge(summary.health), ...summary.waiting_for.map((reason) => createBlock("muted small text", reason))];
+}
+
+/** @param {Shard[]} shards */
+function createShardTable(shards) {
+  return createTable(sortProblemsFirst(shards, isHealthy), [
+    ["Shard", "", describeShard],
+    ["Health", "", describeHealth],
+    ["Leader", "", ({ summary }) => String(summary.leader ?? "none")],
+    ["Replicas", "", ({ summary }) => summary.replicas.join(", ")],
+    ["Messages/s", "number", (shard) => formatCount(shard.message_rate)],
+    ["Queued", "number", (shard) => formatCount(shard.statistics?.queued_event_count)],
+    ["Outbox", "number", (shard) => formatCount(shard.statistics?.outbox_row_count)],
+  ]);
+}
+
+/** @param {Overview} overview */
+function createSections(overview) {
+  const charts = createBlock(
+    "stack",
+    createPanel("Call latency", createChart(overview, LATENCY_SERIES, formatDuration, 210)),
+    createPanel("Throughput per second", createChart(overview, RATE_SERIES, formatCompactCount, 150)),
+  );
+  const nodes = createPanel("Nodes", createNodeTable(overview.nodes));
+  const shards = createPanel("Shards", createShardTable(overview.shards));
+  return [
+    createSummary(overview),
+    createBlock("columns activity", charts, createUpgradePanel(overview.upgrades)),
+    createBlock("columns", nodes, shards),
+  ];
+}
+
+/** @returns {View<Overview>} */
+export function createOverviewView() {
+  const element = createBlock("stack");
+  let renderedTimeUs = 0;
+  return {
+    element,
+    refreshIntervalMs: 1000,
+    getPath: () => "overview",
+    render(overview) {
+      if (overview.unix_time_us !== renderedTimeUs) updateChildren(element, createSections(overview));
+      renderedTimeUs = overview.unix_time_us;
+    },
+  };
+}

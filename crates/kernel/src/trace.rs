@@ -1,0 +1,61 @@
+//! Finds the rows that carry a trace ID. No index is kept, so tracing costs deliveries nothing.
+
+use vatwork_types::{
+    TraceId,
+    inspect::{TraceEvent, TracePage},
+};
+
+use crate::{
+    Kernel,
+    storage::{
+        Key, KeyRange,
+        schema::{DeadLetterKey, LogKey, WatcherKey},
+    },
+    transaction::get_schema_name,
+};
+
+const PAGE_ROW_COUNT: usize = 1024;
+
+impl Kernel {
+    /// `cursor` is the next key to read, in one of three tables whose tags ascend.
+    pub(crate) fn search_trace(&mut self, trace: TraceId, cursor: Vec<u8>) -> TracePage {
+        let mut search = Search { cursor, is_page_full: false };
+        let mut events = Vec::new();
+        for (LogKey(holder, _), record) in search.read_rows(self) {
+            events.extend((record.trace == trace).then_some((holder, TraceEvent::Log(record))));
+        }
+        for (DeadLetterKey(holder, _), letter) in search.read_rows(self) {
+            if letter.summary.trace == trace {
+                events.push((holder, TraceEvent::DeadLetter(letter.summary)));
+            }
+        }
+        for (WatcherKey(holder, _), watcher) in search.read_rows(self) {
+            if watcher.trace == trace {
+                let schemas = &self.store.get_component(holder).schemas;
+                let handler = get_schema_name(schemas, watcher.handler).to_owned();
+                events.push((holder, TraceEvent::Waiting { handler }));
+            }
+        }
+        let events =
+            events.into_iter().map(|(holder, event)| (holder.to_component(self.shard), event));
+        TracePage { events: events.collect(), cursor: search.is_page_full.then_some(search.cursor) }
+    }
+}
+
+struct Search {
+    cursor: Vec<u8>,
+    is_page_full: bool,
+}
+
+impl Search {
+    fn read_rows<K: Key>(&mut self, kernel: &mut Kernel) -> Vec<(K, K::Row)> {
+        let mut range = KeyRange::from_prefix::<K>(());
+        range.start = range.start.max(self.cursor.clone());
+        if self.is_page_full || range.is_empty() {
+            return Vec::new();
+        }
+        let rows = kernel.store.scan_page(&mut range, PAGE_ROW_COUNT);
+        (self.is_page_full, self.cursor) = (!range.is_empty(), range.start);
+        rows
+    }
+}
