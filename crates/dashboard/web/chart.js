@@ -3,11 +3,13 @@
 /** @import { Overview, Sample, Upgrade } from "./types.js" */
 /** @typedef {{ title: string, className: string, key: keyof Sample }} Series */
 /** @typedef {(value: number) => number} Scale */
+/** @typedef {{ ticks: number[], getFraction: Scale, formatValue: (value: number) => string }} Axis */
 
 import { createBlock, createSpan } from "./dom.js";
-import { formatTime } from "./format.js";
+import { formatCompactCount, formatDuration, formatTime } from "./format.js";
 
-const WIDTH = 860;
+const MIN_WIDTH = 500;
+const MAX_WIDTH = 860;
 const MARGIN = { top: 10, right: 8, bottom: 24, left: 56 };
 const MIN_SPAN_US = 30e6;
 const TIME_STEPS_US = [5e6, 10e6, 15e6, 30e6, 60e6, 120e6, 300e6];
@@ -27,14 +29,36 @@ function createShape(tag, attributes, ...children) {
 }
 
 /**
- * Returns multiples of 1, 2 or 5 times a power of ten, from 0 to at least `maxValue`.
- * @param {number} maxValue
+ * The ticks are multiples of 1, 2 or 5 times a power of ten.
+ * @param {number[]} rates
+ * @returns {Axis}
  */
-function listValueTicks(maxValue) {
-  const minStep = maxValue / MAX_VALUE_STEP_COUNT;
+export function createRateAxis(rates) {
+  const maxRate = Math.max(MAX_VALUE_STEP_COUNT, ...rates);
+  const minStep = maxRate / MAX_VALUE_STEP_COUNT;
   const power = 10 ** Math.floor(Math.log10(minStep));
   const step = power * ([1, 2, 5].find((factor) => factor * power >= minStep) ?? 10);
-  return Array.from({ length: Math.ceil(maxValue / step) + 1 }, (_, index) => index * step);
+  const stepCount = Math.ceil(maxRate / step);
+  return {
+    ticks: Array.from({ length: stepCount + 1 }, (_, index) => index * step),
+    getFraction: (rate) => rate / (stepCount * step),
+    formatValue: formatCompactCount,
+  };
+}
+
+/**
+ * Logarithmic, so that one slow second does not flatten the rest of the plot.
+ * @param {number[]} latenciesUs
+ * @returns {Axis}
+ */
+export function createLatencyAxis(latenciesUs) {
+  const exponents = latenciesUs.map(Math.log10);
+  const [min, max] = [Math.floor(Math.min(3, ...exponents)), Math.ceil(Math.max(5, ...exponents))];
+  return {
+    ticks: Array.from({ length: max - min + 1 }, (_, index) => 10 ** (min + index)),
+    getFraction: (latencyUs) => (Math.log10(latencyUs) - min) / (max - min),
+    formatValue: formatDuration,
+  };
 }
 
 /**
@@ -82,26 +106,23 @@ function drawUpgrade({ record, last_active_unix_us, name, component }, getX, bot
 /**
  * @param {Overview} overview
  * @param {Series[]} seriesList
- * @param {(value: number) => string} formatValue
+ * @param {(values: number[]) => Axis} createAxis
  * @param {number} height
  */
-export function createChart({ samples, upgrades, unix_time_us: end }, seriesList, formatValue, height) {
+export function createChart({ samples, upgrades, unix_time_us: end }, seriesList, createAxis, height) {
   const start = Math.min(samples[0]?.unix_time_us ?? end, end - MIN_SPAN_US);
-  const values = samples.flatMap((sample) => seriesList.map(({ key }) => sample[key] ?? 0));
-  const valueTicks = listValueTicks(Math.max(MAX_VALUE_STEP_COUNT, ...values));
-  const [right, bottom] = [WIDTH - MARGIN.right, height - MARGIN.bottom];
+  const values = samples.flatMap((sample) => seriesList.flatMap(({ key }) => sample[key] ?? []));
+  const axis = createAxis(values);
+  const width = Math.min(MAX_WIDTH, Math.max(MIN_WIDTH, innerWidth));
+  const [right, bottom] = [width - MARGIN.right, height - MARGIN.bottom];
   /** @type {Scale} */
   const getX = (time) => MARGIN.left + ((time - start) / (end - start)) * (right - MARGIN.left);
   /** @type {Scale} */
-  const getY = (value) => bottom - (value / Math.max(...valueTicks)) * (bottom - MARGIN.top);
+  const getY = (value) => bottom - axis.getFraction(value) * (bottom - MARGIN.top);
 
-  const valueAxis = valueTicks.flatMap((value) => [
+  const valueAxis = axis.ticks.flatMap((value) => [
     createShape("line", { x1: MARGIN.left, x2: right, y1: getY(value), y2: getY(value) }),
-    createShape(
-      "text",
-      { x: MARGIN.left - 8, y: getY(value) + 4, "text-anchor": "end" },
-      value ? formatValue(value) : "0",
-    ),
+    createShape("text", { x: MARGIN.left - 8, y: getY(value) + 4, "text-anchor": "end" }, axis.formatValue(value)),
   ]);
   const timeAxis = listTimeTicks(start, end).map((time) =>
     createShape("text", { x: getX(time), y: height - 5, "text-anchor": "middle" }, formatTime(time)),
@@ -114,7 +135,7 @@ export function createChart({ samples, upgrades, unix_time_us: end }, seriesList
     createBlock("legend", ...legend, createSpan("upgrade-key", "upgrade")),
     createShape(
       "svg",
-      { viewBox: `0 0 ${WIDTH} ${height}`, role: "img" },
+      { viewBox: `0 0 ${width} ${height}`, role: "img" },
       ...valueAxis,
       ...timeAxis,
       ...marks,

@@ -3,9 +3,9 @@
 /** @import { ClusterNode, Overview, Shard, View } from "./types.js" */
 /** @import { Series } from "./chart.js" */
 
-import { createChart } from "./chart.js";
+import { createChart, createLatencyAxis, createRateAxis } from "./chart.js";
 import { createBadge, createBlock, createPanel, createSpan, createTable, createTiles, updateChildren } from "./dom.js";
-import { formatCompactCount, formatCount, formatDuration, formatQuantity } from "./format.js";
+import { formatCount, formatDuration, formatQuantity } from "./format.js";
 import { createUpgradePanel } from "./upgrades.js";
 
 /** @type {Series[]} */
@@ -94,8 +94,8 @@ function createShardTable(shards) {
 function createSections(overview) {
   const charts = createBlock(
     "stack",
-    createPanel("Call latency", createChart(overview, LATENCY_SERIES, formatDuration, 210)),
-    createPanel("Throughput per second", createChart(overview, RATE_SERIES, formatCompactCount, 150)),
+    createPanel("Call latency", createChart(overview, LATENCY_SERIES, createLatencyAxis, 210)),
+    createPanel("Throughput per second", createChart(overview, RATE_SERIES, createRateAxis, 150)),
   );
   const nodes = createPanel("Nodes", createNodeTable(overview.nodes));
   const shards = createPanel("Shards", createShardTable(overview.shards));
