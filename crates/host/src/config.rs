@@ -18,8 +18,8 @@ pub struct HostConfig {
     pub bootstrap: BootstrapConfig,
     /// Peer addresses of nodes other than the founders, for a node with an empty disk.
     pub seeds: BTreeMap<NodeId, String>,
-    /// Set once the node has discarded a damaged store. It then founds none of the initial groups,
-    /// which would otherwise restart empty if all of their founders lost their stores together.
+    /// Set if the node's store replaces a damaged or deleted one. The node then founds none of the
+    /// initial groups, which would otherwise restart empty if every node lost its store.
     pub has_lost_store: bool,
     /// Worker 0 is part of the host. If there are others, they share the kernel shards.
     pub worker_count: usize,

@@ -1,4 +1,4 @@
-//! Tunable limits of one kernel. None of them affects a guarantee.
+//! The settings of one kernel. No limit among them affects a guarantee.
 
 use std::time::Duration;
 
@@ -7,6 +7,8 @@ use vatwork_types::engine::ExecutionLimits;
 #[derive(Clone, Debug)]
 pub struct KernelConfig {
     pub execution_limits: ExecutionLimits,
+    /// The epochs of a shard without any state start after this number.
+    pub epoch_origin: u32,
     /// Most inbox events in one slice. Test drivers set 1 to step through deliveries.
     pub max_slice_event_count: usize,
     /// Most deliveries that stay in progress across slices. A further one restarts later.
@@ -51,6 +53,7 @@ impl Default for KernelConfig {
     fn default() -> Self {
         Self {
             execution_limits: ExecutionLimits::default(),
+            epoch_origin: 0,
             max_slice_event_count: usize::MAX,
             max_yielded_execution_count: 8,
             table_cache_bytes: 4 << 20,

@@ -104,7 +104,9 @@ impl Kernel {
             "shard={shard} has schema_version={}, but this build reads {SCHEMA_VERSION}",
             header.schema_version
         );
-        header.schema_version = SCHEMA_VERSION;
+        if is_new {
+            (header.schema_version, header.epoch) = (SCHEMA_VERSION, config.epoch_origin.into());
+        }
         // A restore stores its generation, which the caller's copy of the cluster map may lack.
         let generation = match (header.epoch >> 32) as u32 {
             0 => generation,

@@ -85,7 +85,7 @@ fn build_host_config(config: &NodeConfig, cluster: &ClusterFile, store: &Store) 
     replication.max_retained_bytes = u64::from(config.log_retention_mib.get()) << 20;
     replication.snapshot_bytes_per_second = u64::from(config.snapshot_mib_per_s.get()) << 20;
     host_config.seeds = config.seeds.0.clone();
-    host_config.has_lost_store = store.replaces_damaged_store;
+    host_config.has_lost_store = store.replaces_lost_store;
     host_config.control.replacement_timeout =
         Duration::from_secs(config.replacement_timeout_s.get().into());
     host_config

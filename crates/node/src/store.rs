@@ -4,6 +4,7 @@
 //! store/store.toml     format version, cluster ID and node ID
 //! store/log/           Raft logs of all shards
 //! store/state/         applied state of all shards
+//! store.created        marks a directory that has held a store
 //! store.new/           a store under construction; renamed once complete
 //! store.damaged-N/     a store that failed to open; only an operator deletes it
 //! ```
@@ -30,6 +31,7 @@ pub const STORE_DIRECTORY_NAME: &str = "store";
 /// For each shard. It holds the rows of about a thousand calls between shards.
 const WRITE_BUFFER_BYTES: usize = 2 << 20;
 const STAGING_DIRECTORY_NAME: &str = "store.new";
+const MARKER_FILE_NAME: &str = "store.created";
 const HEADER_FILE_NAME: &str = "store.toml";
 const FORMAT_VERSION: u32 = 1;
 
@@ -44,14 +46,14 @@ struct StoreHeader {
     format_version: u32,
     cluster_id: ClusterId,
     node_id: NodeId,
-    replaces_damaged_store: bool,
+    replaces_lost_store: bool,
 }
 
 pub(crate) struct Store {
     pub log: RocksLog,
     state: Arc<BufferedState>,
     /// The node once had data, so this store's emptiness does not show that the cluster is new.
-    pub replaces_damaged_store: bool,
+    pub replaces_lost_store: bool,
 }
 
 impl Store {
@@ -69,7 +71,7 @@ impl Store {
             format_version: FORMAT_VERSION,
             cluster_id,
             node_id,
-            replaces_damaged_store: false,
+            replaces_lost_store: false,
         };
         if directory.try_exists()? {
             let error = match Self::open_existing(&directory, &header, options) {
@@ -84,7 +86,13 @@ impl Store {
                 .with_context(|| format!("{error}, and cannot be moved to {destination:?}"))?;
             tracing::error!(%error, ?destination, "moved the damaged store; rejoining as empty");
         }
-        header.replaces_damaged_store = get_damaged_path(1).exists();
+        header.replaces_lost_store =
+            get_damaged_path(1).exists() || data_directory.join(MARKER_FILE_NAME).try_exists()?;
+        if header.replaces_lost_store {
+            tracing::warn!(
+                "the store is lost; a shard with no replica elsewhere stays unavailable"
+            );
+        }
         create_store(data_directory, &header, options)
             .with_context(|| format!("cannot create a store in data_dir={data_directory:?}"))?;
         Self::open_existing(&directory, &header, options)
@@ -95,8 +103,7 @@ impl Store {
         expected: &StoreHeader,
         options: StateOptions,
     ) -> Result<Self> {
-        let StoreHeader { cluster_id, node_id, replaces_damaged_store, .. } =
-            read_header(directory)?;
+        let StoreHeader { cluster_id, node_id, replaces_lost_store, .. } = read_header(directory)?;
         ensure!(
             (cluster_id, node_id) == (expected.cluster_id, expected.node_id),
             "store at directory={directory:?} belongs to node_id={node_id} of cluster_id={cluster_id}, \
@@ -109,7 +116,7 @@ impl Store {
         state.retain_shards(&log.create_handle(|| ()).list_shards());
         let state = BufferedState::new(Arc::new(state), WRITE_BUFFER_BYTES)
             .expect("the writer thread must start");
-        Ok(Self { log, state: Arc::new(state), replaces_damaged_store })
+        Ok(Self { log, state: Arc::new(state), replaces_lost_store })
     }
 
     /// The stores for one thread, which `on_sync` wakes when one of its log batches is durable.
@@ -158,6 +165,8 @@ fn create_store(data_directory: &Path, header: &StoreHeader, options: StateOptio
     header_file.sync_all()?;
     File::open(&staging_directory)?.sync_all()?;
     fs::rename(staging_directory, data_directory.join(STORE_DIRECTORY_NAME))?;
+    File::open(data_directory)?.sync_all()?;
+    File::create(data_directory.join(MARKER_FILE_NAME))?;
     Ok(File::open(data_directory)?.sync_all()?)
 }
 
@@ -185,13 +194,23 @@ mod tests {
     }
 
     #[test]
+    fn deleted_store_is_recognised_as_lost() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path();
+        open_store(path, 1, 1).unwrap();
+        assert!(!open_store(path, 1, 1).unwrap().replaces_lost_store);
+        fs::remove_dir_all(path.join(STORE_DIRECTORY_NAME)).unwrap();
+        assert!(open_store(path, 1, 1).unwrap().replaces_lost_store);
+    }
+
+    #[test]
     fn each_damaged_store_is_preserved_and_replaced() {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path();
-        assert!(!open_store(path, 1, 1).unwrap().replaces_damaged_store);
+        assert!(!open_store(path, 1, 1).unwrap().replaces_lost_store);
         for (number, file) in [(1, "store.toml"), (2, "log/CURRENT"), (3, "state/DAMAGED")] {
             fs::write(path.join("store").join(file), b"\xFF").unwrap();
-            assert!(open_store(path, 1, 1).unwrap().replaces_damaged_store);
+            assert!(open_store(path, 1, 1).unwrap().replaces_lost_store);
             let preserved_file = path.join(format!("store.damaged-{number}/{file}"));
             assert_eq!(fs::read(preserved_file).unwrap(), b"\xFF");
         }

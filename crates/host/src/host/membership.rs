@@ -20,7 +20,6 @@ use crate::{
     delivery_rates::SAMPLE_TICK_COUNT,
     map_cache::MapCache,
     wire::{LeaderInput, PeerMessage},
-    worker::Command,
 };
 
 /// The period of probes to gossip neighbours, and of storing a changed map.
@@ -55,11 +54,11 @@ impl Host {
         if peer_version > version && now.monotonic >= self.map_request_deadline {
             self.map_request_deadline = now.monotonic + MAP_REQUEST_TIMEOUT;
             self.peers.send_message(from, &PeerMessage::MapRequest { version });
-        } else if version == INITIAL_MAP_VERSION
-            && peer_version == version
-            && !self.map_cache.has_stored_map()
-        {
-            self.apply_map(now);
+        } else if version == INITIAL_MAP_VERSION && peer_version == version {
+            if !self.map_cache.has_stored_map() {
+                self.apply_map(now);
+            }
+            self.confirm_witness(now, from);
         }
     }
 
@@ -98,13 +97,7 @@ impl Host {
         let map = self.map_cache.get_map();
         self.outputs.cluster_map = Some(map.clone());
         self.workers.set_map(now, map);
-        for (&shard, placement) in &map.shards {
-            let may_found =
-                !(self.config.has_lost_store && self.config.bootstrap.is_initial_shard(shard));
-            if may_found && placement.founders.contains(&self.config.node) {
-                self.workers.send_command(now, shard, Command::BootstrapGroup(shard));
-            }
-        }
+        self.found_groups(now);
     }
 
     /// Recomputes the peers that follow from the map, and tells the neighbours its version.
@@ -126,6 +119,7 @@ impl Host {
 
     pub(super) fn handle_membership_tick(&mut self, now: Now) {
         self.send_join();
+        self.probe_witnesses();
         if self.tick_count.is_multiple_of(GOSSIP_TICK_COUNT) {
             self.gossip_neighbours.iter().for_each(|&node| self.peers.expect_reply(node));
             if self.map_cache.has_stored_map() {

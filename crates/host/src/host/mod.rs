@@ -1,5 +1,6 @@
 //! The part of a node that faces peers and clients, and the turn that drives everything else.
 
+mod founding;
 mod membership;
 mod routing;
 mod status;
@@ -64,6 +65,8 @@ pub struct Host {
     /// Peers whose inputs for a shard were dropped in this turn.
     misrouted_inputs: BTreeSet<(NodeId, ShardId)>,
     gossip_neighbours: BTreeSet<NodeId>,
+    /// The founders that have yet to show that the cluster is new.
+    unconfirmed_witnesses: BTreeSet<NodeId>,
     /// Lets a removed node that is still running learn of its removal.
     removed_node_addresses: BTreeMap<NodeId, String>,
     /// No other map is requested before this time, unless the requested one arrives.
@@ -97,6 +100,7 @@ impl Host {
             ),
             peers: Peers::default(),
             routes: Routes::default(),
+            unconfirmed_witnesses: founding::select_witnesses(&config, map_cache.get_map()),
             map_cache,
             control_client: ControlClient::new(config.node, config.boot_id),
             rate_meter: RateMeter::default(),

@@ -27,7 +27,7 @@ use module_observer::ModuleObserver;
 pub(crate) use protocol::{Command, Event, WorkerSummary};
 pub use protocol::{WorkerInput, WorkerOutput};
 use vatwork_control::Controller;
-use vatwork_kernel::{Kernel, ShardLoader, visit_stored_modules};
+use vatwork_kernel::{Kernel, KernelConfig, ShardLoader, visit_stored_modules};
 use vatwork_replication::{Event as ReplicationEvent, Replicator};
 use vatwork_storage::StateStore;
 use vatwork_types::{
@@ -42,6 +42,9 @@ use crate::{HostConfig, Stores, control_client::FetchedModule, wire::LeaderInput
 
 /// Bounds a turn to a few milliseconds, however many busy shards the worker leads.
 const MAX_FULL_SLICES_PER_TURN: u32 = 2;
+/// A shard's epochs start at a random number, so that a cluster that is installed again on empty
+/// machines does not repeat its names. Epochs then take 4 bytes: `journal/founding.md`.
+const EPOCH_ORIGIN_COUNT: u64 = 1 << 28;
 
 pub struct Worker {
     index: usize,
@@ -367,11 +370,12 @@ impl Worker {
             return Machine::Loader(Box::new(loader));
         }
         let seed = config.boot_id ^ (u64::from(shard.0) << 32) ^ term;
+        let epoch_origin = (config.boot_id % EPOCH_ORIGIN_COUNT) as u32;
         let engine = self.engine.clone();
         let mut kernel = Kernel::new(
             shard,
             self.map.generation,
-            config.kernel.clone(),
+            KernelConfig { epoch_origin, ..config.kernel.clone() },
             reader,
             engine,
             seed,

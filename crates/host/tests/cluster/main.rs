@@ -3,6 +3,7 @@
 mod client;
 mod efficiency;
 mod failures;
+mod founding;
 mod membership;
 mod requests;
 mod setup;
