@@ -14,6 +14,7 @@ use crate::{
     Event, Message, OpenError, ReplicaStatus, ReplicationConfig,
     bootstrap::Bootstrap,
     environment::Environment,
+    record::ReplicaRecord,
     replica::Replica,
     slot::{Slot, SlotState},
 };
@@ -84,6 +85,14 @@ impl Replicator {
         if slot.is_empty() {
             let bootstrap = Bootstrap::new(environment, shard, initial_nodes, preferred_leader);
             slot.state = SlotState::Bootstrapping(bootstrap);
+        }
+    }
+
+    /// Deletes the local replica of a group that will never be used, or ends its bootstrap.
+    pub fn abandon_group(&mut self, now: MonotonicTime, shard: ShardId) {
+        self.environment.now = now;
+        if let Some(slot) = self.slots.get_mut(&shard) {
+            slot.delete_replica(&mut self.environment, ReplicaRecord::default());
         }
     }
 

@@ -241,11 +241,17 @@ impl Slot {
             return;
         }
         tracing::info!(%shard, "deleting a replica that was removed from its group");
-        replica.step_down(environment);
         let (serial, term) = (replica.address.serial, replica.get_term());
         let tombstone = ReplicaRecord { serial, term, membership, ..ReplicaRecord::default() };
+        self.delete_replica(environment, tombstone);
+    }
+
+    pub fn delete_replica(&mut self, environment: &mut Environment, tombstone: ReplicaRecord) {
+        if let Some(replica) = self.get_replica_mut() {
+            replica.step_down(environment);
+        }
         self.write_tombstone(environment, tombstone);
-        environment.events.push_back(Event::ReplicaRemoved { shard });
+        environment.events.push_back(Event::ReplicaRemoved { shard: self.shard });
     }
 
     fn write_tombstone(&mut self, environment: &mut Environment, tombstone: ReplicaRecord) {

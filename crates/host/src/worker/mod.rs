@@ -221,8 +221,14 @@ impl Worker {
     }
 
     fn set_map(&mut self, now: Now, map: Arc<ClusterMap>) {
-        self.map = map;
+        let previous_map = mem::replace(&mut self.map, map);
+        // Shard IDs only rise, so a missing shard up to this one is abandoned, not new.
+        let last_shard =
+            previous_map.shards.keys().next_back().max(self.map.shards.keys().next_back()).copied();
         for shard in self.replicator.list_shards() {
+            if !self.map.shards.contains_key(&shard) && Some(shard) <= last_shard {
+                self.replicator.abandon_group(now.monotonic, shard);
+            }
             self.set_target_nodes(now, shard);
         }
         for kernel in iter_kernels(&mut self.leaders) {

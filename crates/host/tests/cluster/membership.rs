@@ -140,3 +140,18 @@ fn a_spawn_is_not_placed_in_a_shard_that_can_still_be_abandoned() {
     cluster.wait_until(|cluster| cluster.get_map().shards.contains_key(&ShardId(7)));
     assert!(session.spawn_component(&mut cluster, module, ShardId(7)).is_err());
 }
+
+#[test]
+fn an_abandoned_shard_leaves_no_replica_on_its_other_founders() {
+    let mut cluster = start_cluster(3);
+    cluster.crash_node(NodeId(3));
+    let request = ControlRequest::AddShard { key: "hub".into(), is_dedicated: true };
+    cluster.submit_request(NodeId(1), OPERATOR, RequestBody::Control(request));
+    let has_replica = |cluster: &vatwork_sim::cluster::Cluster| {
+        let mut replicas = cluster.get_statuses().into_values().flat_map(|status| status.replicas);
+        replicas.any(|replica| replica.shard == ShardId(4))
+    };
+    cluster.wait_until(has_replica);
+    cluster.wait_until(|cluster| !has_replica(cluster));
+    assert!(!cluster.get_map().shards.contains_key(&ShardId(4)));
+}
