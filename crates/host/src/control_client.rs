@@ -8,6 +8,7 @@ use vatwork_types::{
     abi::ModuleHash,
     control::{ControlRequest, ControlResponse},
     request::{Principal, ReplyAddress, Request, RequestBody, RequestError, Response},
+    state_machine::AdminRecord,
 };
 
 /// The connection ID in the reply address of these requests. No client connection has it.
@@ -24,11 +25,10 @@ struct PendingRequest {
     send_time: MonotonicTime,
 }
 
-/// The registry's answer for one kernel.
-pub struct FetchedModule {
-    pub shard: ShardId,
-    pub module: ModuleHash,
-    pub wasm: Option<Bytes>,
+/// The control group's answer for a kernel.
+pub enum ControlAnswer {
+    Module { module: ModuleHash, wasm: Option<Bytes> },
+    ActionRecorded { key: String },
 }
 
 pub struct ControlClient {
@@ -47,7 +47,13 @@ impl ControlClient {
         self.add_request(ControlRequest::GetModule { module }, HOST_PRINCIPAL, Some(shard));
     }
 
-    pub fn cancel_fetches(&mut self, shard: ShardId) {
+    pub fn record_admin_action(&mut self, shard: ShardId, record: AdminRecord) {
+        let AdminRecord { token, key, action } = record;
+        let principal = Principal { token, ..HOST_PRINCIPAL };
+        self.add_request(ControlRequest::RecordAction { key, action }, principal, Some(shard));
+    }
+
+    pub fn cancel_requests(&mut self, shard: ShardId) {
         self.requests.retain(|_, pending| pending.shard != Some(shard));
     }
 
@@ -79,14 +85,21 @@ impl ControlClient {
         now: MonotonicTime,
         request_id: u64,
         response: Response,
-    ) -> Option<FetchedModule> {
+    ) -> Option<(ShardId, ControlAnswer)> {
         if let Response::Refused(RequestError::Overloaded { retry_after_ms }) = response {
             self.requests.get_mut(&request_id)?.send_time =
                 now + Duration::from_millis(retry_after_ms.into());
             return None;
         }
         let pending = self.requests.remove(&request_id)?;
-        let ControlRequest::GetModule { module } = pending.request else { return None };
+        let shard = pending.shard?;
+        let module = match pending.request {
+            ControlRequest::GetModule { module } => module,
+            ControlRequest::RecordAction { key, .. } => {
+                return Some((shard, ControlAnswer::ActionRecorded { key }));
+            }
+            _ => return None,
+        };
         let wasm = if let Response::Control(response) = response
             && let ControlResponse::Module(wasm) = *response
         {
@@ -94,7 +107,7 @@ impl ControlClient {
         } else {
             None
         };
-        Some(FetchedModule { shard: pending.shard?, module, wasm })
+        Some((shard, ControlAnswer::Module { module, wasm }))
     }
 
     pub fn get_next_deadline(&self) -> Option<MonotonicTime> {

@@ -149,6 +149,7 @@ impl Kernel {
         kernel.load_channels();
         kernel.load_sweeps();
         kernel.load_module_uses();
+        kernel.report_admin_record();
         kernel
     }
 

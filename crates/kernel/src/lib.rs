@@ -13,8 +13,10 @@
 //! | `lifecycle` | Modules, spawn, upgrade, migration, termination and the sweeper. |
 //! | `session` | Durable client sessions. |
 //! | `inspect`, `trace`, `audit` | Read-only reports. |
+//! | `admin_records` | What sessions ask of `Admin` objects, for the audit log. |
 //! | `backup` | Checking a consistent cut, and loading one. |
 
+mod admin_records;
 mod alarms;
 mod audit;
 mod backpressure;

@@ -41,6 +41,10 @@ impl Kernel {
         let shard = match message.target {
             Identity::Promise(promise) => return self.pipeline_message(promise, message),
             Identity::Spawner => self.place_component(&message),
+            Identity::Admin(component) if message.sender.holder.is_session => {
+                self.queue_admin_record(component, &message);
+                Ok(component.shard)
+            }
             target => Ok(target.get_component().expect("target is an object").shard),
         };
         match shard {

@@ -212,6 +212,7 @@ impl TestCluster {
                 Output::Frame { destination, payload, .. } => {
                     self.frames.push(Frame { link: (shard.id, destination), payload });
                 }
+                Output::RecordAction(record) => shard.kernel.handle_recorded_action(&record.key),
                 Output::FetchModule(module) => {
                     shard.kernel.handle_module(now, module, self.registry.get(&module).cloned());
                 }

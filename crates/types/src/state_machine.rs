@@ -5,10 +5,11 @@
 //! withholds its outputs. Followers only apply write sets.
 
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 use vatwork_abi::ModuleHash;
 
 use crate::{
-    MonotonicTime, Now, ShardId,
+    MonotonicTime, Now, ShardId, TokenId,
     request::{ReplyAddress, Response},
     state::WriteSet,
 };
@@ -59,4 +60,15 @@ pub enum Output {
     },
     /// Asks the host to fetch a module from the registry. The host retries until it has an answer.
     FetchModule(ModuleHash),
+    /// Asks the host to add a record to the audit log. The host retries until it has an answer.
+    RecordAction(AdminRecord),
+}
+
+/// A session's request to an `Admin`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AdminRecord {
+    pub token: TokenId,
+    /// Makes the recording idempotent.
+    pub key: String,
+    pub action: String,
 }

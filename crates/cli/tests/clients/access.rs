@@ -1,9 +1,9 @@
 //! Tokens and the audit log.
 
 use vatwork_client::{Error, NoArguments, SessionOptions};
-use vatwork_types::request::RequestError;
+use vatwork_types::{request::RequestError, session::Capability};
 
-use crate::support::{TestCluster, assert_contains};
+use crate::support::{TestCluster, assert_contains, wait_until};
 
 #[test]
 fn client_token_reaches_only_its_named_roots() {
@@ -64,9 +64,30 @@ fn audit_log_records_who_upgraded_and_terminated() {
     let module = cluster.run("upload counter_v2.wasm");
     cluster.run("upgrade counter counter_v2.wasm");
     cluster.run("terminate counter --reason retired");
+    wait_until(|| cluster.run("audit").contains("retired"));
     let log = cluster.run("audit");
     assert_contains(&log, &format!("(alice) import admin={component}"));
     assert_contains(&log, &format!("(alice) upgrade component={component} module={module}"));
     assert_contains(&log, &format!("(alice) terminate component={component} reason=\"retired\""));
     assert!(!log.contains(&token));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn direct_call_of_an_admin_is_recorded_once_despite_a_crash() {
+    let cluster = TestCluster::start(1);
+    cluster.run("deploy counter counter_v1.wasm");
+    let client = cluster.connect().await;
+    let component = client.resolve_name("counter").await.unwrap();
+    let session = client.open_session(SessionOptions::default()).await.unwrap();
+    let admin = session.import(Capability::Admin(component)).await.unwrap();
+    let () = admin.call("suspend", &NoArguments {}).await.unwrap();
+    let node = cluster.nodes.get_node_ids()[0];
+    cluster.nodes.kill_node(node).unwrap();
+    cluster.nodes.start_all_nodes().unwrap();
+    let () = admin.call("terminate", &serde_json::json!({"reason": "direct"})).await.unwrap();
+
+    let session = session.get_id();
+    let expected = format!("terminate component={component} reason=\"direct\" session={session}");
+    wait_until(|| cluster.run("audit").contains(&expected));
+    assert_eq!(cluster.run("audit").matches("(operator) suspend component=").count(), 1);
 }

@@ -16,7 +16,7 @@ use vatwork_types::{
 };
 
 use super::{MAP_POLL_INTERVAL, Operator};
-use crate::{Error, NoArguments, Reference, Result, Session, generate_key};
+use crate::{Error, NoArguments, Reference, Result, Session};
 
 #[derive(Clone, Debug, Default)]
 pub struct SpawnOptions {
@@ -149,54 +149,45 @@ impl Operator {
     ) -> Result<UpgradeReport> {
         let arguments =
             arguments.encode_arguments(&self.pool.get_session(component.shard).await?)?;
-        let target = module.map_or("previous".to_owned(), |module| module.to_string());
-        let details = format!("module={target} dry_run={}", options.dry_run);
         let arguments = UpgradeArguments { module, arguments, options };
-        self.call_admin(component, services::UPGRADE, &arguments, &details).await
+        self.call_admin(component, services::UPGRADE, &arguments).await
     }
 
     pub async fn terminate(&self, component: ComponentId, reason: &str) -> Result<()> {
-        let details = format!("reason={:?}", format!("{reason:.64}"));
         let arguments = TerminateArguments { reason: reason.to_owned() };
-        self.call_admin(component, services::TERMINATE, &arguments, &details).await
+        self.call_admin(component, services::TERMINATE, &arguments).await
     }
 
     pub async fn suspend(&self, component: ComponentId) -> Result<()> {
-        self.call_admin(component, services::SUSPEND, &NoArguments {}, "").await
+        self.call_admin(component, services::SUSPEND, &NoArguments {}).await
     }
 
     pub async fn resume(&self, component: ComponentId) -> Result<()> {
-        self.call_admin(component, services::RESUME, &NoArguments {}, "").await
+        self.call_admin(component, services::RESUME, &NoArguments {}).await
     }
 
     /// Migrates every record of an older schema version, and returns their count.
     pub async fn migrate(&self, component: ComponentId) -> Result<u64> {
-        self.call_admin(component, services::MIGRATE, &NoArguments {}, "").await
+        self.call_admin(component, services::MIGRATE, &NoArguments {}).await
     }
 
     pub async fn redeliver_dead_letter(&self, component: ComponentId, sequence: u64) -> Result<()> {
-        let (arguments, details) =
-            (DeadLetterArguments { sequence }, format!("sequence={sequence}"));
-        self.call_admin(component, services::REDELIVER_DEAD_LETTER, &arguments, &details).await
+        let arguments = DeadLetterArguments { sequence };
+        self.call_admin(component, services::REDELIVER_DEAD_LETTER, &arguments).await
     }
 
     pub async fn discard_dead_letter(&self, component: ComponentId, sequence: u64) -> Result<()> {
-        let (arguments, details) =
-            (DeadLetterArguments { sequence }, format!("sequence={sequence}"));
-        self.call_admin(component, services::DISCARD_DEAD_LETTER, &arguments, &details).await
+        let arguments = DeadLetterArguments { sequence };
+        self.call_admin(component, services::DISCARD_DEAD_LETTER, &arguments).await
     }
 
-    /// The audit record comes first, so that a crash cannot leave an action unrecorded.
     async fn call_admin<R: DeserializeOwned>(
         &self,
         component: ComponentId,
         method: &str,
         arguments: &impl Serialize,
-        details: &str,
     ) -> Result<R> {
         let admin = self.pool.get_admin(component).await?;
-        let action = format!("{method} component={component} {details}").trim_end().to_owned();
-        self.send_control(ControlRequest::RecordAction { key: generate_key(), action }).await?;
         call_service(&admin, method, arguments).await
     }
 }

@@ -150,6 +150,7 @@ impl Host {
                     LeaderInput::Frame { source, payload, expects_reply, cuts: cuts.to_vec() },
                 );
             }
+            Output::RecordAction(record) => self.control_client.record_admin_action(source, record),
             Output::FetchModule(module) => self.control_client.fetch_module(source, module),
         }
     }
@@ -163,10 +164,10 @@ impl Host {
             self.peers.send_message(next_hop, &PeerMessage::Response { reply_to, response });
         } else if reply_to.connection_id != HOST_CONNECTION_ID {
             self.outputs.responses.push((reply_to, response));
-        } else if let Some(fetched) =
+        } else if let Some((shard, answer)) =
             self.control_client.handle_response(now.monotonic, reply_to.request_id, response)
         {
-            self.workers.send_command(now, fetched.shard, Command::DeliverModule(fetched));
+            self.workers.send_command(now, shard, Command::DeliverAnswer { shard, answer });
         }
     }
 
@@ -220,7 +221,7 @@ impl Host {
     pub(super) fn handle_leadership_lost(&mut self, shard: ShardId) {
         tracing::info!(%shard, "lost the leadership");
         self.routes.handle_leadership_lost(shard);
-        self.control_client.cancel_fetches(shard);
+        self.control_client.cancel_requests(shard);
         self.peers.broadcast_message(&PeerMessage::NotLeader { shard });
     }
 

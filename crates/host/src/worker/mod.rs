@@ -38,7 +38,7 @@ use vatwork_types::{
     request::{Request, RequestBody},
 };
 
-use crate::{HostConfig, Stores, control_client::FetchedModule, wire::LeaderInput};
+use crate::{HostConfig, Stores, control_client::ControlAnswer, wire::LeaderInput};
 
 /// Bounds a turn to a few milliseconds, however many busy shards the worker leads.
 const MAX_FULL_SLICES_PER_TURN: u32 = 2;
@@ -185,9 +185,16 @@ impl Worker {
                 self.is_summary_stale = true;
             }
             Command::SetLiveness { peer, boot_id } => self.set_liveness(now, peer, boot_id),
-            Command::DeliverModule(FetchedModule { shard, module, wasm }) => {
+            Command::DeliverAnswer { shard, answer } => {
                 if let Some(Machine::Kernel(kernel)) = self.find_machine(shard) {
-                    kernel.handle_module(now, module, wasm);
+                    match answer {
+                        ControlAnswer::Module { module, wasm } => {
+                            kernel.handle_module(now, module, wasm)
+                        }
+                        ControlAnswer::ActionRecorded { key } => {
+                            kernel.handle_recorded_action(&key)
+                        }
+                    }
                 }
             }
             Command::ResetRoute(shard) => iter_kernels(&mut self.leaders)

@@ -9,7 +9,7 @@ use vatwork_types::{
 };
 
 use super::Backlog;
-use crate::{control_client::FetchedModule, wire::LeaderInput};
+use crate::{control_client::ControlAnswer, wire::LeaderInput};
 
 /// An opaque message from the host to a worker thread.
 pub struct WorkerInput(pub(crate) Command);
@@ -40,7 +40,10 @@ pub enum Command {
         shard: ShardId,
         input: LeaderInput,
     },
-    DeliverModule(FetchedModule),
+    DeliverAnswer {
+        shard: ShardId,
+        answer: ControlAnswer,
+    },
     ResetRoute(ShardId),
     VouchForDisk,
     ForceSoleVoter(ShardId),

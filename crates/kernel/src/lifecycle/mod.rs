@@ -1,6 +1,6 @@
 //! The life of a component: its modules, spawn, upgrades, migrations, termination and clean-up.
 
-mod admin;
+pub mod admin;
 mod compatibility;
 mod migration;
 pub mod modules;

@@ -37,6 +37,7 @@ pub struct ShardHeader {
     pub epoch: u64,
     pub settlements: QueueBounds,
     pub garbage: QueueBounds,
+    pub admin_records: QueueBounds,
 }
 
 /// A position in [`Component::schemas`].

@@ -14,6 +14,7 @@ use vatwork_types::{
     backup::RestoreProgress,
     inspect::{LogRecord, UpgradeRecord},
     session::CommandId,
+    state_machine::AdminRecord,
 };
 
 use super::{
@@ -89,7 +90,7 @@ macro_rules! define_tables {
 }
 
 define_tables! {
-    /// The schema version, the newest epoch and the bounds of the two task queues.
+    /// The schema version, the newest epoch and the bounds of the shard-wide queues.
     0 RESIDENT header: HeaderKey(unit: ()) => ShardHeader;
 
     /// The bytes of each module that a component runs or can roll back to.
@@ -159,4 +160,6 @@ define_tables! {
 
     /// Present if the shard is restored from a backup.
     29 LAZY restore: RestoreKey(unit: ()) => RestoreProgress;
+    /// Queue of records that the control group has yet to add to the audit log.
+    30 LAZY admin_records: AdminRecordKey(index: u64) => AdminRecord;
 }

@@ -1,0 +1,83 @@
+//! Records each request of a client session to an `Admin` in the cluster's audit log.
+//!
+//! The record commits with the message, so no client can omit it. It stays in a queue in this shard
+//! until the control group has it. Records are reported one at a time, in order.
+
+use vatwork_abi::services::{self, DeadLetterArguments, TerminateArguments, UpgradeArguments};
+use vatwork_types::{
+    ComponentId, TokenId,
+    state_machine::{AdminRecord, Output},
+};
+
+use crate::{
+    Kernel,
+    identity::Message,
+    lifecycle::admin::decode_arguments,
+    storage::{
+        rows::push_index,
+        schema::{AdminRecordKey, SessionKey},
+    },
+};
+
+/// `None` if the request will be rejected without any effect.
+fn describe_arguments(request: &Message) -> Option<String> {
+    Some(match request.method.as_str() {
+        services::UPGRADE => {
+            let UpgradeArguments { module, options, .. } = decode_arguments(request).ok()?;
+            let module = module.map_or("previous".to_owned(), |module| module.to_string());
+            format!(" module={module} dry_run={}", options.dry_run)
+        }
+        services::TERMINATE => {
+            let TerminateArguments { reason } = decode_arguments(request).ok()?;
+            format!(" reason={:?}", format!("{reason:.64}"))
+        }
+        services::REDELIVER_DEAD_LETTER | services::DISCARD_DEAD_LETTER => {
+            let DeadLetterArguments { sequence } = decode_arguments(request).ok()?;
+            format!(" sequence={sequence}")
+        }
+        services::SUSPEND | services::RESUME | services::MIGRATE => String::new(),
+        _ => return None,
+    })
+}
+
+impl Kernel {
+    /// `request` is from a session to the `Admin` of `component`.
+    pub(crate) fn queue_admin_record(&mut self, component: ComponentId, request: &Message) {
+        let Some(arguments) = describe_arguments(request) else { return };
+        let Message { sender, method, .. } = request;
+        // A session can close while its message waits for a promise, and a session of another shard
+        // can redeliver a dead letter.
+        let row = self.store.get(SessionKey(sender.holder)).filter(|_| sender.shard == self.shard);
+        let token = row.map_or(TokenId(0), |row| row.token);
+        let bounds = &mut self.store.get_header_mut().admin_records;
+        let index = push_index(bounds);
+        let is_first = index == bounds.start;
+        let key = format!("admin {}.{}.{index}", self.shard, self.names.get_epoch());
+        let action = format!("{method} component={component}{arguments} session={sender}");
+        self.store.insert(AdminRecordKey(index), AdminRecord { token, key, action });
+        if is_first {
+            self.report_admin_record();
+        }
+    }
+
+    /// The audit log holds the record of the [`Output::RecordAction`] with `key`.
+    pub fn handle_recorded_action(&mut self, key: &str) {
+        if self.find_first_admin_record().is_some_and(|record| record.key == key)
+            && let Some(index) = self.store.get_header_mut().admin_records.next()
+        {
+            self.store.delete(AdminRecordKey(index));
+            self.report_admin_record();
+        }
+    }
+
+    pub(crate) fn report_admin_record(&mut self) {
+        if let Some(record) = self.find_first_admin_record().cloned() {
+            self.outputs.push(Some(Output::RecordAction(record)));
+        }
+    }
+
+    fn find_first_admin_record(&mut self) -> Option<&AdminRecord> {
+        let index = self.store.get_header_mut().admin_records.clone().next()?;
+        self.store.get(AdminRecordKey(index))
+    }
+}
