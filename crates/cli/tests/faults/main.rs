@@ -7,3 +7,5 @@ mod fixture;
 mod load;
 mod membership;
 mod network;
+#[cfg(target_os = "linux")]
+mod syncs;
