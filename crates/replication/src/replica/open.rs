@@ -11,7 +11,7 @@ use crate::{
     Event, OpenError,
     entry_log::EntryLog,
     environment::Environment,
-    membership::{Address, Membership, Position, Serial},
+    membership::{Address, MemberRole, Membership, Position, Serial},
     message::StateDescriptor,
     record::{ReplicaRecord, decode_applied_state},
 };
@@ -24,10 +24,23 @@ const MAX_UNKNOWN_TERM_COUNT: u64 = 1 << 20;
 /// A leader appends a membership only after the previous one is committed. Counting that one as
 /// committed keeps a restarted replica within one change of the newest membership in its log,
 /// which single-step changes need for their quorums to overlap.
-fn infer_commit_index(log: &EntryLog, membership: &Membership, applied_index: u64) -> u64 {
+///
+/// A learner receives only committed entries, so its own promotion is committed too. It must know
+/// that, because the entries after the promotion can make its log the only electable one.
+fn infer_commit_index(
+    log: &EntryLog,
+    address: Address,
+    membership: &Membership,
+    applied_index: u64,
+) -> u64 {
     let previous_membership = log.get_memberships().iter().nth_back(1);
-    let positions = previous_membership.into_iter().chain([membership]).map(|next| next.position);
-    positions
+    let is_learner =
+        membership.get_member(address).is_some_and(|member| member.role == MemberRole::Learner);
+    let promotion = log.get_memberships().iter().find(|next| is_learner && next.is_voter(address));
+    [previous_membership, promotion, Some(membership)]
+        .into_iter()
+        .flatten()
+        .map(|next| next.position)
         .filter(|&position| log.contains(position))
         .fold(applied_index, |commit_index, position| commit_index.max(position.index))
 }
@@ -38,12 +51,13 @@ fn create_raft(
     mut log: EntryLog,
     applied_index: u64,
 ) -> Raft<EntryLog> {
-    let commit = infer_commit_index(&log, &record.membership, applied_index);
+    let address = Address { node: environment.node, serial: record.serial };
+    let commit = infer_commit_index(&log, address, &record.membership, applied_index);
     let hard_state =
         HardState { term: record.term, vote: record.vote, commit, ..HardState::default() };
     log.initial_state = RaftState::new(hard_state, record.membership.to_conf_state());
     let config = raft::Config {
-        id: Address { node: environment.node, serial: record.serial }.to_raft_id(),
+        id: address.to_raft_id(),
         applied: applied_index,
         max_size_per_msg: environment.config.max_message_bytes as u64,
         max_inflight_msgs: MAX_INFLIGHT_APPENDS,
@@ -165,5 +179,46 @@ impl Replica {
         if record != previous_record {
             self.write_replica_record(environment);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use vatwork_storage::{EntryKind, LogEntry, LogStore, MemoryLog, MemoryState};
+    use vatwork_types::{MonotonicTime, NodeId};
+
+    use super::*;
+    use crate::{Replicator, record::encode_value};
+
+    #[test]
+    fn restarted_learner_applies_the_promotion_in_its_log() {
+        let (shard, node, now) = (ShardId(1), NodeId(2), MonotonicTime::default());
+        let mut membership = Membership::from_initial_nodes(&[NodeId(1)].into());
+        membership.add_learner(node, None);
+        membership.position = Position { term: 1, index: 1 };
+        let mut promotion = membership.clone();
+        promotion.members.get_mut(&node).unwrap().role = MemberRole::Voter;
+        promotion.position.index = 2;
+        let entries = [&membership, &promotion].map(|membership| LogEntry {
+            term: 1,
+            kind: EntryKind::Membership,
+            payload: encode_value(membership),
+        });
+        let serial = membership.members[&node].serial;
+        let record = ReplicaRecord { serial, term: 1, membership, ..ReplicaRecord::default() };
+        let log = Arc::<MemoryLog>::default();
+        log.submit_batch(vec![
+            LogRecord::SetReplicaRecord { shard, record: encode_value(&record) },
+            LogRecord::Append { shard, first_index: 1, entries: entries.into() },
+        ]);
+        log.sync_all();
+
+        let state = Arc::<MemoryState>::default();
+        let mut replicator = Replicator::new(Default::default(), node, 1, log, state);
+        replicator.open_replica(now, shard).unwrap();
+        replicator.run_step(now);
+        assert!(replicator.get_status(shard).unwrap().voters.contains(&node));
     }
 }
