@@ -19,6 +19,7 @@ mod replica;
 mod replicator;
 mod slot;
 mod status;
+mod validation;
 
 pub use config::ReplicationConfig;
 pub use event::Event;

@@ -96,6 +96,15 @@ impl Membership {
         self.last_serial.0 += MAX_UNKNOWN_SERIAL_COUNT;
     }
 
+    /// Whether raft-rs can use it, and serials remain for its successors.
+    pub fn is_valid(&self) -> bool {
+        let serials = Serial::INITIAL..=self.last_serial;
+        self.position.is_valid()
+            && self.last_serial.0 <= u32::MAX / 2
+            && self.iter_voters().next().is_some()
+            && self.members.values().all(|member| serials.contains(&member.serial))
+    }
+
     pub fn get_member(&self, address: Address) -> Option<&Member> {
         self.members.get(&address.node).filter(|member| member.serial == address.serial)
     }

@@ -175,6 +175,9 @@ impl Replicator {
     pub fn handle_message(&mut self, now: MonotonicTime, from: NodeId, message: Message) {
         self.environment.now = now;
         let shard = message.shard;
+        if !message.is_valid() {
+            return tracing::warn!(%shard, %from, "dropped an invalid replication message");
+        }
         let slot = self.slots.entry(shard).or_insert_with(|| Slot::new(shard));
         slot.handle_message(&mut self.environment, from, message);
         if slot.is_empty() {

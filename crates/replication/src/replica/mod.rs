@@ -154,6 +154,12 @@ impl Replica {
                 self.follow_leader(environment, sender, message.term, boot_id);
                 self.admit_append(environment, sender)
             }
+            // A leader's log only grows within its term.
+            RaftBody::AppendAck { index } | RaftBody::AppendRejection { index, .. }
+                if message.term == self.raft.term && index > self.raft.raft_log.last_index() =>
+            {
+                false
+            }
             RaftBody::AppendAck { .. } | RaftBody::AppendRejection { .. } => {
                 self.observe_append_response(&environment.config, sender, &message);
                 true
