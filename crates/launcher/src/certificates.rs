@@ -3,9 +3,12 @@
 use anyhow::Result;
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
-    KeyUsagePurpose,
+    KeyUsagePurpose, SignatureAlgorithm,
 };
 use vatwork_node::{ClusterId, Member, format_node_tls_name};
+
+/// In a large cluster a node makes hundreds of handshakes, and P-384 takes over ten times the CPU.
+static KEY_ALGORITHM: &SignatureAlgorithm = &rcgen::PKCS_ECDSA_P256_SHA256;
 
 pub(crate) struct CertificateAuthority {
     parameters: CertificateParams,
@@ -21,7 +24,7 @@ pub(crate) struct Identity {
 impl CertificateAuthority {
     /// Generates the key and self-signed certificate of a new authority.
     pub(crate) fn generate_identity(cluster_id: ClusterId) -> Result<Identity> {
-        let key = KeyPair::generate()?;
+        let key = KeyPair::generate_for(KEY_ALGORITHM)?;
         let certificate = build_authority_parameters(cluster_id).self_signed(&key)?.pem();
         Ok(Identity { certificate, private_key: key.serialize_pem() })
     }
@@ -42,7 +45,7 @@ impl CertificateAuthority {
         parameters.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         parameters.extended_key_usages =
             vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
-        let key = KeyPair::generate()?;
+        let key = KeyPair::generate_for(KEY_ALGORITHM)?;
         let issuer = Issuer::from_params(&self.parameters, &self.key);
         let certificate = parameters.signed_by(&key, &issuer)?.pem();
         Ok(Identity { certificate, private_key: key.serialize_pem() })
