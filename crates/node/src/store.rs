@@ -21,7 +21,8 @@ use serde::{Deserialize, Serialize};
 use vatwork_host::Stores;
 use vatwork_storage::{
     BufferedState, LogStore,
-    rocks::{OpenError, OpenMode, RocksLog, RocksState, StateOptions},
+    rocks::{OpenError, OpenMode, RocksState, StateOptions},
+    segmented_log::{DEFAULT_SEGMENT_BYTES, SegmentedLog},
 };
 use vatwork_types::NodeId;
 
@@ -50,8 +51,8 @@ struct StoreHeader {
 }
 
 pub(crate) struct Store {
-    pub log: RocksLog,
     state: Arc<BufferedState>,
+    pub log: SegmentedLog,
     /// The node once had data, so this store's emptiness does not show that the cluster is new.
     pub replaces_lost_store: bool,
 }
@@ -129,8 +130,8 @@ fn open_databases(
     directory: &Path,
     mode: OpenMode,
     options: StateOptions,
-) -> Result<(RocksLog, RocksState), OpenError> {
-    let log = RocksLog::open(&directory.join("log"), mode)?;
+) -> Result<(SegmentedLog, RocksState), OpenError> {
+    let log = SegmentedLog::open(&directory.join("log"), mode, DEFAULT_SEGMENT_BYTES)?;
     Ok((log, RocksState::open(&directory.join("state"), mode, options)?))
 }
 
@@ -208,7 +209,9 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path();
         assert!(!open_store(path, 1, 1).unwrap().replaces_lost_store);
-        for (number, file) in [(1, "store.toml"), (2, "log/CURRENT"), (3, "state/DAMAGED")] {
+        for (number, file) in
+            [(1, "store.toml"), (2, "state/CURRENT"), (3, "state/DAMAGED"), (4, "log/DAMAGED")]
+        {
             fs::write(path.join("store").join(file), b"\xFF").unwrap();
             assert!(open_store(path, 1, 1).unwrap().replaces_lost_store);
             let preserved_file = path.join(format!("store.damaged-{number}/{file}"));

@@ -10,6 +10,8 @@ mod memory_log;
 mod memory_state;
 #[cfg(feature = "rocksdb")]
 pub mod rocks;
+#[cfg(feature = "rocksdb")]
+pub mod segmented_log;
 mod state;
 
 pub use buffered_state::BufferedState;

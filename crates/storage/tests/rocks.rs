@@ -1,10 +1,9 @@
-//! Compares the RocksDB stores with the in-memory ones, and damages their files.
+//! Compares the RocksDB state store with the in-memory one, and damages its files.
 
 use std::{
     fs,
     ops::ControlFlow,
-    path::{Path, PathBuf},
-    sync::mpsc,
+    path::Path,
     thread,
     time::{Duration, Instant},
 };
@@ -14,8 +13,8 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tempfile::{TempDir, tempdir};
 use vatwork_storage::{
-    AppliedState, EntryKind, LogEntry, LogRecord, LogStore, MemoryLog, MemoryState, StateStore,
-    rocks::{OpenError, OpenMode, RocksLog, RocksState, StateOptions},
+    AppliedState, MemoryState, StateStore,
+    rocks::{OpenError, OpenMode, RocksState, StateOptions},
 };
 use vatwork_types::{
     ShardId,
@@ -28,69 +27,6 @@ const TIMEOUT: Duration = Duration::from_secs(60);
 
 fn generate_bytes(random: &mut ChaCha8Rng) -> Bytes {
     (0..random.random_range(0..4)).map(|_| [0, 1, 255][random.random_range(0..3)]).collect()
-}
-
-fn generate_record(random: &mut ChaCha8Rng, model: &MemoryLog) -> LogRecord {
-    let shard = SHARDS[random.random_range(0..SHARDS.len())];
-    let Some(replica) = model.load_replica(shard) else {
-        return LogRecord::SetReplicaRecord { shard, record: generate_bytes(random) };
-    };
-    let indexes = replica.entry_indexes;
-    let first_index = match random.random_range(0..10) {
-        0 => return LogRecord::ClearEntries { shard },
-        1 => {
-            return LogRecord::SetMetadata { key: "map".to_owned(), value: generate_bytes(random) };
-        }
-        2 => {
-            let first_index = random.random_range(indexes.start.saturating_sub(2)..indexes.end + 2);
-            return LogRecord::TruncatePrefix { shard, first_index };
-        }
-        _ if indexes.is_empty() => random.random_range(1..300),
-        3 => random.random_range(indexes),
-        _ => indexes.end,
-    };
-    let entries = (0..random.random_range(1..5))
-        .map(|term| LogEntry { term, kind: EntryKind::WriteSet, payload: generate_bytes(random) })
-        .collect();
-    LogRecord::Append { shard, first_index, entries }
-}
-
-fn assert_equal_logs(actual: &dyn LogStore, expected: &dyn LogStore) {
-    assert_eq!(actual.list_shards(), expected.list_shards());
-    assert_eq!(actual.get_metadata("map"), expected.get_metadata("map"));
-    for shard in SHARDS {
-        let replica = expected.load_replica(shard);
-        assert_eq!(actual.load_replica(shard), replica);
-        let indexes = replica.map(|replica| replica.entry_indexes).unwrap_or_default();
-        for max_bytes in [0, 5, usize::MAX].into_iter().filter(|_| !indexes.is_empty()) {
-            let read_entries =
-                |log: &dyn LogStore| log.read_entries(shard, indexes.clone(), max_bytes);
-            assert_eq!(read_entries(actual), read_entries(expected));
-        }
-    }
-}
-
-#[test]
-fn log_matches_the_model_across_group_commits_and_restarts() {
-    let (directory, model) = (tempdir().unwrap(), MemoryLog::default());
-    let mut random = ChaCha8Rng::seed_from_u64(1);
-    for _ in 0..8 {
-        let log = RocksLog::open(directory.path(), OpenMode::Create).unwrap();
-        let (sender, syncs) = mpsc::channel();
-        let handle = log.create_handle(move || sender.send(()).unwrap_or_default());
-        for _ in 0..40 {
-            assert_equal_logs(&handle, &model);
-            let submit_record = |_| {
-                let record = generate_record(&mut random, &model);
-                model.sync_through(model.submit_batch(vec![record.clone()]));
-                handle.submit_batch(vec![record])
-            };
-            let sequence = (0..5).map(submit_record).max().unwrap();
-            while handle.get_durable_sequence() < sequence {
-                syncs.recv_timeout(TIMEOUT).unwrap();
-            }
-        }
-    }
 }
 
 fn generate_write_set(random: &mut ChaCha8Rng) -> Bytes {
@@ -192,71 +128,17 @@ fn flushed_index_is_what_a_crash_preserves() {
     assert_eq!(recovered.get_applied_state(shard).unwrap().index, 5);
 }
 
-/// Returns a closed log with entries 1 to 100 in separate records, and its write-ahead log file.
-fn create_filled_log() -> (TempDir, PathBuf) {
-    let (directory, shard) = (tempdir().unwrap(), ShardId(1));
-    let log = RocksLog::open(directory.path(), OpenMode::Create).unwrap();
-    let (sender, syncs) = mpsc::channel();
-    let handle = log.create_handle(move || sender.send(()).unwrap());
-    for first_index in 1..=100 {
-        let entry = LogEntry { term: 1, kind: EntryKind::WriteSet, payload: vec![7; 1000].into() };
-        handle.submit_batch(vec![
-            LogRecord::SetReplicaRecord { shard, record: Bytes::new() },
-            LogRecord::Append { shard, first_index, entries: vec![entry] },
-        ]);
-        syncs.recv_timeout(TIMEOUT).unwrap();
-    }
-    let log_file = find_file(directory.path(), ".log");
-    (directory, log_file)
-}
-
-fn find_file(directory: &Path, pattern: &str) -> PathBuf {
-    let mut entries = fs::read_dir(directory).unwrap().map(Result::unwrap);
-    entries.find(|entry| entry.file_name().to_str().unwrap().contains(pattern)).unwrap().path()
-}
-
-#[test]
-fn batch_is_in_the_log_file_before_it_is_reported_durable() {
-    let directory = tempdir().unwrap();
-    let log = RocksLog::open(directory.path(), OpenMode::Create).unwrap();
-    let log_file = find_file(directory.path(), ".log");
-    let (sender, file_sizes) = mpsc::channel();
-    // The writer thread cannot write while it runs this callback.
-    let handle =
-        log.create_handle(move || sender.send(log_file.metadata().unwrap().len()).unwrap());
-    handle.submit_batch(vec![LogRecord::SetMetadata {
-        key: "map".to_owned(),
-        value: vec![7; 5000].into(),
-    }]);
-    assert!(file_sizes.recv_timeout(TIMEOUT).unwrap() > 5000);
-}
-
-#[test]
-fn torn_last_record_loses_only_that_record() {
-    let (directory, log_file) = create_filled_log();
-    let contents = fs::read(&log_file).unwrap();
-    fs::write(&log_file, &contents[..contents.len() - 100]).unwrap();
-    let log = RocksLog::open(directory.path(), OpenMode::Existing).unwrap();
-    assert_eq!(log.create_handle(|| ()).load_replica(ShardId(1)).unwrap().entry_indexes, 1..100);
-}
-
-#[test]
-fn corruption_before_the_tail_is_reported_as_damage() {
-    let (directory, log_file) = create_filled_log();
-    let mut contents = fs::read(&log_file).unwrap();
-    contents[30_000..30_512].fill(0xAB);
-    fs::write(&log_file, contents).unwrap();
-    let result = RocksLog::open(directory.path(), OpenMode::Existing);
-    assert!(matches!(result, Err(OpenError::Damaged { .. })));
-}
-
 #[test]
 fn missing_file_is_reported_as_damage() {
     for pattern in ["CURRENT", "MANIFEST", ".sst"] {
-        let (directory, _) = create_filled_log();
-        drop(RocksLog::open(directory.path(), OpenMode::Existing).unwrap());
-        fs::remove_file(find_file(directory.path(), pattern)).unwrap();
-        let error = RocksLog::open(directory.path(), OpenMode::Existing).err();
+        let directory = tempdir().unwrap();
+        let state = RocksState::open(directory.path(), OpenMode::Create, STATE_OPTIONS).unwrap();
+        state.apply_write_sets(SHARDS[1], &[], &AppliedState { index: 1, metadata: Bytes::new() });
+        drop(state);
+        let mut entries = fs::read_dir(directory.path()).unwrap().map(Result::unwrap);
+        let entry = entries.find(|entry| entry.file_name().to_str().unwrap().contains(pattern));
+        fs::remove_file(entry.unwrap().path()).unwrap();
+        let error = RocksState::open(directory.path(), OpenMode::Existing, STATE_OPTIONS).err();
         assert!(matches!(error, Some(OpenError::Damaged { .. })), "{pattern}: {error:?}");
     }
 }
@@ -264,7 +146,7 @@ fn missing_file_is_reported_as_damage() {
 #[test]
 fn locked_database_is_not_reported_as_damage() {
     let directory = tempdir().unwrap();
-    let _log = RocksLog::open(directory.path(), OpenMode::Create).unwrap();
-    let result = RocksLog::open(directory.path(), OpenMode::Existing);
+    let _state = RocksState::open(directory.path(), OpenMode::Create, STATE_OPTIONS).unwrap();
+    let result = RocksState::open(directory.path(), OpenMode::Existing, STATE_OPTIONS);
     assert!(matches!(result, Err(OpenError::Unavailable { .. })));
 }

@@ -61,7 +61,7 @@ fn damaged_store_is_preserved_and_the_node_rejoins() {
     fixture.cluster.kill_node(FAULTY_NODE).unwrap();
     let log_directory = fixture.cluster.get_store_directory(FAULTY_NODE).join("log");
     let paths = fs::read_dir(log_directory).unwrap().map(|entry| entry.unwrap().path());
-    let log_file = paths.filter(|path| path.extension() == Some("log".as_ref())).max().unwrap();
+    let log_file = paths.filter(|path| path.extension() == Some("log".as_ref())).min().unwrap();
     let mut contents = fs::read(&log_file).unwrap();
     contents[1000..1512].fill(0xAB);
     fs::write(&log_file, &contents).unwrap();

@@ -1,4 +1,4 @@
-//! What the log and the state store share: options, background threads, opening and iteration.
+//! Access to RocksDB: options, background threads, opening and iteration.
 
 use std::{
     ops::{ControlFlow, Range},

@@ -26,28 +26,28 @@ pub fn exit_immediately(exit_code: i32) -> ! {
 
 pub(super) fn unwrap_or_exit<T>(database: &DB, result: Result<T, rocksdb::Error>) -> T {
     result.unwrap_or_else(|error| match error.kind() {
-        ErrorKind::Corruption => exit_on_corruption(database, error),
-        _ => exit_on_failure(database, error),
+        ErrorKind::Corruption => exit_on_corruption(database.path(), error),
+        _ => exit_on_failure(database.path(), error),
     })
 }
 
-pub(super) fn exit_on_corruption(database: &DB, error: impl Display) -> ! {
-    if let Err(error) = mark_damaged(database, &error.to_string()) {
+pub(crate) fn exit_on_corruption(directory: &Path, error: impl Display) -> ! {
+    if let Err(error) = mark_damaged(directory, &error.to_string()) {
         tracing::error!(%error, "cannot mark the store as damaged");
     }
-    exit_on_failure(database, error)
+    exit_on_failure(directory, error)
 }
 
-pub(super) fn mark_damaged(database: &DB, message: &str) -> std::io::Result<()> {
-    fs::write(database.path().join(DAMAGE_MARKER_FILE), message)
+pub(crate) fn mark_damaged(directory: &Path, message: &str) -> std::io::Result<()> {
+    fs::write(directory.join(DAMAGE_MARKER_FILE), message)
 }
 
-fn exit_on_failure(database: &DB, error: impl Display) -> ! {
-    tracing::error!(directory = ?database.path(), %error, "stopping after a storage failure");
+pub(crate) fn exit_on_failure(directory: &Path, error: impl Display) -> ! {
+    tracing::error!(?directory, %error, "stopping after a storage failure");
     exit_immediately(STORAGE_FAILURE_EXIT_CODE)
 }
 
 /// The corruption that an earlier process found in the database at `directory`.
-pub(super) fn read_damage_marker(directory: &Path) -> Option<String> {
+pub(crate) fn read_damage_marker(directory: &Path) -> Option<String> {
     Some(fs::read(directory.join(DAMAGE_MARKER_FILE)).ok()?.escape_ascii().to_string())
 }

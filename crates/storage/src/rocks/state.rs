@@ -109,7 +109,7 @@ impl RocksState {
         };
         for write_set in write_sets {
             if let Err(error) = WriteSet::visit_writes(write_set.as_ref(), &mut add_write) {
-                exit_on_corruption(&self.database, error);
+                exit_on_corruption(self.database.path(), error);
             }
         }
         batch
@@ -124,7 +124,7 @@ impl RocksState {
         options.set_read_tier(tier);
         let result = self.database.get_pinned_opt(encode_key(shard, APPLIED_TAG, &[]), &options);
         let applied = postcard::from_bytes(&unwrap_or_exit(&self.database, result)?);
-        Some(applied.unwrap_or_else(|error| exit_on_corruption(&self.database, error)))
+        Some(applied.unwrap_or_else(|error| exit_on_corruption(self.database.path(), error)))
     }
 }
 

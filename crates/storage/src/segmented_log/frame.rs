@@ -1,0 +1,109 @@
+//! The format of a segment: frames without padding, then zeros or bytes from the file's earlier use.
+//!
+//! | Bytes | Field, little-endian |
+//! |---|---|
+//! | 8 | the segment's salt |
+//! | 4 | CRC-32 of the frame's offset and of all the following fields |
+//! | 8 | length of the operations |
+//! | 8 | number of the oldest segment that the log still needs |
+//! | 1 | 1 if the log continues in the next segment |
+//! | | operations, in postcard |
+//!
+//! The salt is random and changes when a file is reused, so neither old frames nor a payload can
+//! be taken for a frame. The format's version is the store's.
+
+use std::ops::Range;
+
+use bytes::{Buf, BufMut, Bytes};
+use serde::{Deserialize, Serialize};
+use vatwork_types::ShardId;
+
+use crate::{EntryKind, LogEntry, LogRecord};
+
+pub(super) const HEADER_BYTES: usize = 29;
+const CHECKSUM_FIELD: Range<usize> = 8..12;
+
+/// `P` is owned when encoding, and borrowed when decoding.
+#[derive(Serialize, Deserialize)]
+pub(super) enum Operation<P> {
+    PutEntry { shard: ShardId, index: u64, term: u64, kind: EntryKind, payload: P },
+    PutReplicaRecord { shard: ShardId, record: P },
+    PutMetadata { key: String, value: P },
+    RetainEntries { shard: ShardId, indexes: Range<u64> },
+}
+
+#[derive(Clone, Copy, Default)]
+pub(super) struct FrameHeader {
+    pub first_segment_number: u64,
+    pub ends_segment: bool,
+}
+
+pub(super) fn encode_record(record: LogRecord, frame: &mut Vec<u8>) {
+    let mut push_operation = |operation: Operation<Bytes>| {
+        postcard::to_io(&operation, &mut *frame).expect("writing to a Vec cannot fail");
+    };
+    match record {
+        LogRecord::Append { shard, first_index, entries } => {
+            push_operation(Operation::RetainEntries { shard, indexes: 0..first_index });
+            for (index, LogEntry { term, kind, payload }) in (first_index..).zip(entries) {
+                push_operation(Operation::PutEntry { shard, index, term, kind, payload });
+            }
+        }
+        LogRecord::TruncatePrefix { shard, first_index } => {
+            push_operation(Operation::RetainEntries { shard, indexes: first_index..u64::MAX });
+        }
+        LogRecord::ClearEntries { shard } => {
+            push_operation(Operation::RetainEntries { shard, indexes: 0..0 });
+        }
+        LogRecord::SetReplicaRecord { shard, record } => {
+            push_operation(Operation::PutReplicaRecord { shard, record });
+        }
+        LogRecord::SetMetadata { key, value } => {
+            push_operation(Operation::PutMetadata { key, value });
+        }
+    }
+}
+
+/// Fills the first [`HEADER_BYTES`] of `frame`, which will be written at `offset`.
+pub(super) fn encode_header(frame: &mut [u8], salt: u64, offset: u64, header: FrameHeader) {
+    let (mut fields, operations) = frame.split_at_mut(HEADER_BYTES);
+    fields.put_u64_le(salt);
+    fields.put_u32_le(0);
+    fields.put_u64_le(operations.len() as u64);
+    fields.put_u64_le(header.first_segment_number);
+    fields.put_u8(header.ends_segment.into());
+    let checksum = compute_checksum(frame, offset);
+    frame[CHECKSUM_FIELD].copy_from_slice(&checksum.to_le_bytes());
+}
+
+fn compute_checksum(frame: &[u8], offset: u64) -> u32 {
+    let mut hasher = crc32fast::Hasher::new();
+    hasher.update(&offset.to_le_bytes());
+    hasher.update(&frame[CHECKSUM_FIELD.end..]);
+    hasher.finalize()
+}
+
+/// Returns the header and all the bytes of the frame at `offset`, if an intact one is there.
+pub(super) fn decode_frame(
+    contents: &[u8],
+    salt: u64,
+    offset: usize,
+) -> Option<(FrameHeader, &[u8])> {
+    let mut fields = contents.get(offset..offset + HEADER_BYTES)?;
+    if fields.get_u64_le() != salt {
+        return None;
+    }
+    let checksum = fields.get_u32_le();
+    let length = usize::try_from(fields.get_u64_le()).ok()?.checked_add(HEADER_BYTES)?;
+    let frame = contents[offset..].get(..length)?;
+    let header = FrameHeader {
+        first_segment_number: fields.get_u64_le(),
+        ends_segment: fields.get_u8() == 1,
+    };
+    (compute_checksum(frame, offset as u64) == checksum).then_some((header, frame))
+}
+
+/// Whether a frame, intact or not, starts anywhere in `bytes`.
+pub(super) fn contains_frame_start(bytes: &[u8], salt: u64) -> bool {
+    memchr::memmem::find(bytes, &salt.to_le_bytes()).is_some()
+}

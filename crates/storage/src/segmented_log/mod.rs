@@ -1,0 +1,220 @@
+//! The production [`LogStore`]: segment files that are written with zeros in advance, overwritten,
+//! and reused. A sync then changes no file system metadata, which makes it several times cheaper
+//! than the sync of an append. See `journal/segmented-log.md`.
+
+mod frame;
+mod index;
+mod queue;
+mod recovery;
+mod segment;
+mod writer;
+
+use std::{
+    fs::{self, File},
+    io::{self, ErrorKind},
+    ops::Range,
+    path::{Path, PathBuf},
+    sync::{Arc, mpsc},
+    thread::{self, JoinHandle},
+};
+
+use bytes::Bytes;
+use parking_lot::{Mutex, RwLock};
+use vatwork_types::ShardId;
+
+pub use self::writer::LogStatistics;
+use self::{
+    frame::Operation,
+    index::{Location, LogIndex, create_damage_error},
+    queue::{CommitQueue, SyncCallback},
+    recovery::recover_log,
+    segment::{Segment, SegmentAllocator},
+    writer::LogWriter,
+};
+use crate::{
+    LogEntry, LogRecord, LogSequence, LogStore, StoredReplica,
+    rocks::{
+        OpenError, OpenMode,
+        failure::{exit_on_corruption, exit_on_failure, mark_damaged, read_damage_marker},
+    },
+};
+
+pub const DEFAULT_SEGMENT_BYTES: u64 = 8 << 20;
+
+/// Owns the log's threads. Dropping it syncs every submitted batch and stops them.
+pub struct SegmentedLog {
+    shared: Arc<SharedLog>,
+    threads: Vec<JoinHandle<()>>,
+    _directory_lock: File,
+}
+
+/// One submitter's access to a [`SegmentedLog`].
+pub struct SegmentedLogHandle {
+    shared: Arc<SharedLog>,
+    on_sync: SyncCallback,
+}
+
+/// What the writer thread shares with submitters and readers.
+struct SharedLog {
+    directory: PathBuf,
+    queue: CommitQueue,
+    /// Readers hold the lock while they read a file, so that it is not reused meanwhile.
+    index: RwLock<LogIndex>,
+    statistics: Mutex<LogStatistics>,
+}
+
+fn is_damage(error: &io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::InvalidData | ErrorKind::NotFound | ErrorKind::UnexpectedEof)
+}
+
+impl SharedLog {
+    fn unwrap_or_exit<T>(&self, result: io::Result<T>) -> T {
+        result.unwrap_or_else(|error| match is_damage(&error) {
+            true => exit_on_corruption(&self.directory, error),
+            false => exit_on_failure(&self.directory, error),
+        })
+    }
+
+    fn spawn_thread(
+        self: &Arc<Self>,
+        name: &str,
+        task: impl FnOnce(&Path) -> io::Result<()> + Send + 'static,
+    ) -> JoinHandle<()> {
+        let shared = self.clone();
+        thread::Builder::new()
+            .name(name.to_owned())
+            .spawn(move || shared.unwrap_or_exit(task(&shared.directory)))
+            .expect("a thread of the log must start")
+    }
+}
+
+impl SegmentedLog {
+    /// `segment_bytes` is the size of new segments, and may differ between runs.
+    pub fn open(directory: &Path, mode: OpenMode, segment_bytes: u64) -> Result<Self, OpenError> {
+        Self::open_directory(directory, mode, segment_bytes).map_err(|error| {
+            let (directory, message) = (directory.to_owned(), error.to_string());
+            match is_damage(&error) {
+                true => OpenError::Damaged { directory, message },
+                false => OpenError::Unavailable { directory, message },
+            }
+        })
+    }
+
+    fn open_directory(directory: &Path, mode: OpenMode, segment_bytes: u64) -> io::Result<Self> {
+        if let Some(message) = read_damage_marker(directory) {
+            return Err(create_damage_error(message));
+        }
+        if mode == OpenMode::Create {
+            fs::create_dir_all(directory)?;
+        }
+        let directory_lock = File::open(directory)?;
+        directory_lock.try_lock()?;
+        if mode == OpenMode::Create && fs::read_dir(directory)?.next().is_none() {
+            Segment::create(directory, 0, segment_bytes)?;
+        }
+        let (index, spares) = recover_log(directory)?;
+        let (event_sender, events) = mpsc::channel();
+        let (spare_sender, spare_receiver) = mpsc::channel();
+        let allocator = SegmentAllocator {
+            full_bytes: segment_bytes,
+            next_number: index.get_write_position().0.name.number + spares.len() as u64 + 1,
+            spare_count: spares.len(),
+            events,
+            spares: spare_sender,
+        };
+        for spare in spares {
+            assert!(allocator.spares.send(spare).is_ok(), "the receiver exists");
+        }
+        let shared = Arc::new(SharedLog {
+            directory: directory.to_owned(),
+            queue: CommitQueue::default(),
+            index: RwLock::new(index),
+            statistics: Mutex::default(),
+        });
+        let writer = LogWriter::new(shared.clone(), segment_bytes, event_sender, spare_receiver);
+        let threads = vec![
+            shared.spawn_thread("log-writer", |_| writer.write_groups()),
+            shared.spawn_thread("log-allocator", |directory| allocator.serve_writer(directory)),
+        ];
+        Ok(Self { shared, threads, _directory_lock: directory_lock })
+    }
+
+    /// The writer thread calls `on_sync`, which must not block, after each sync that covered a
+    /// batch of this handle.
+    pub fn create_handle(&self, on_sync: impl Fn() + Send + Sync + 'static) -> SegmentedLogHandle {
+        SegmentedLogHandle { shared: self.shared.clone(), on_sync: Arc::new(on_sync) }
+    }
+
+    /// Makes every later `open` fail with [`OpenError::Damaged`] and this `message`.
+    pub fn mark_damaged(&self, message: &str) -> io::Result<()> {
+        mark_damaged(&self.shared.directory, message)
+    }
+
+    pub fn get_statistics(&self) -> LogStatistics {
+        *self.shared.statistics.lock()
+    }
+}
+
+impl Drop for SegmentedLog {
+    fn drop(&mut self) {
+        self.shared.queue.close();
+        for thread in self.threads.drain(..) {
+            thread.join().expect("a thread of the log must not panic");
+        }
+    }
+}
+
+impl SegmentedLogHandle {
+    fn read_value(&self, index: &LogIndex, location: Location) -> Bytes {
+        match self.shared.unwrap_or_exit(index.read_operation(location, &mut Vec::new())) {
+            Operation::PutReplicaRecord { record: value, .. }
+            | Operation::PutMetadata { value, .. } => Bytes::copy_from_slice(value),
+            _ => unreachable!("the location is that of a replica record or of metadata"),
+        }
+    }
+}
+
+impl LogStore for SegmentedLogHandle {
+    fn submit_batch(&self, records: Vec<LogRecord>) -> LogSequence {
+        self.shared.queue.enqueue_batch(records, &self.on_sync)
+    }
+
+    fn get_durable_sequence(&self) -> LogSequence {
+        self.shared.queue.get_durable_sequence()
+    }
+
+    fn list_shards(&self) -> Vec<ShardId> {
+        self.shared.index.read().replica_records.keys().copied().collect()
+    }
+
+    fn load_replica(&self, shard: ShardId) -> Option<StoredReplica> {
+        let index = self.shared.index.read();
+        let record = self.read_value(&index, *index.replica_records.get(&shard)?);
+        Some(StoredReplica { record, entry_indexes: index.get_entry_indexes(shard) })
+    }
+
+    fn read_entries(&self, shard: ShardId, indexes: Range<u64>, max_bytes: usize) -> Vec<LogEntry> {
+        let (mut entries, mut buffer, mut byte_count) = (Vec::new(), Vec::new(), 0);
+        for entry_index in indexes {
+            // Locked for each entry, so that the writer waits for one read at most.
+            let index = self.shared.index.read();
+            let operation = index.read_operation(index.entries[&shard][&entry_index], &mut buffer);
+            let Operation::PutEntry { term, kind, payload, .. } =
+                self.shared.unwrap_or_exit(operation)
+            else {
+                unreachable!("the location is that of an entry");
+            };
+            entries.push(LogEntry { term, kind, payload: Bytes::copy_from_slice(payload) });
+            byte_count += payload.len();
+            if byte_count >= max_bytes {
+                break;
+            }
+        }
+        entries
+    }
+
+    fn get_metadata(&self, key: &str) -> Option<Bytes> {
+        let index = self.shared.index.read();
+        Some(self.read_value(&index, *index.metadata.get(key)?))
+    }
+}

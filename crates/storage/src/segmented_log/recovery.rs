@@ -1,0 +1,86 @@
+//! Rebuilds the index from the segment files, and tells a torn write from damage.
+//!
+//! Each sync covers one frame, and the next frame is written only after it. A crash can therefore
+//! tear only the last frame: an invalid frame with the start of another after it is damage.
+//! Damage to the last frame alone looks like a torn write. The log is then an older copy of itself,
+//! which replication's recovery rule covers.
+
+use std::{
+    fs,
+    io::{self, Read},
+    path::Path,
+};
+
+use super::{
+    frame::{FrameHeader, contains_frame_start, decode_frame},
+    index::{LogIndex, create_damage_error},
+    segment::{Segment, SegmentName, sync_directory},
+};
+
+/// Returns the index, and the empty segments that follow its last one.
+pub(super) fn recover_log(directory: &Path) -> io::Result<(LogIndex, Vec<Segment>)> {
+    sync_directory(directory)?;
+    let names = list_segment_names(directory)?;
+    let (mut index, mut spares) = (LogIndex::default(), Vec::new());
+    let mut last_header = FrameHeader { first_segment_number: 0, ends_segment: true };
+    for &name in &names {
+        let segment = Segment::open(directory, name)?;
+        let contents = read_durable_contents(&segment)?;
+        let (mut end_offset, mut search_offset) = (0, 0);
+        if std::mem::take(&mut last_header.ends_segment) {
+            index.push_segment(segment);
+            while let Some((header, frame)) = decode_frame(&contents, name.salt, end_offset) {
+                index.apply_frame(frame)?;
+                (last_header, end_offset) = (header, end_offset + frame.len());
+            }
+            search_offset = contents.len().min(end_offset + 1);
+        } else {
+            spares.push(segment);
+        }
+        if contains_frame_start(&contents[search_offset..], name.salt) {
+            let (segment, offset) = index.get_write_position();
+            return Err(create_damage_error(format!(
+                "the frame at offset={offset} of segment={} is invalid, and is not the last",
+                segment.name.number
+            )));
+        }
+    }
+    if last_header.ends_segment {
+        return Err(describe_missing_segment(names.last().map_or(0, |name| name.number + 1)));
+    }
+    if names[0].number > last_header.first_segment_number {
+        return Err(describe_missing_segment(last_header.first_segment_number));
+    }
+    Ok((index, spares))
+}
+
+fn describe_missing_segment(number: u64) -> io::Error {
+    create_damage_error(format!("segment={number} is missing"))
+}
+
+/// The result has consecutive numbers.
+fn list_segment_names(directory: &Path) -> io::Result<Vec<SegmentName>> {
+    let mut names = Vec::new();
+    for entry in fs::read_dir(directory)? {
+        names.extend(entry?.file_name().to_str().and_then(SegmentName::parse));
+    }
+    names.sort_unstable();
+    match names.windows(2).find(|pair| pair[1].number - pair[0].number != 1) {
+        Some(pair) => Err(create_damage_error(format!(
+            "segment={} is followed by segment={}",
+            pair[0].number, pair[1].number
+        ))),
+        None => Ok(names),
+    }
+}
+
+/// A killed process leaves unsynced pages in the cache, and a failed sync leaves pages that count
+/// as clean although the disk lacks them. Neither may be taken for durable.
+fn read_durable_contents(segment: &Segment) -> io::Result<Vec<u8>> {
+    segment.file.sync_data()?;
+    #[cfg(target_os = "linux")]
+    rustix::fs::fadvise(&segment.file, 0, None, rustix::fs::Advice::DontNeed)?;
+    let mut contents = Vec::new();
+    (&segment.file).read_to_end(&mut contents)?;
+    Ok(contents)
+}

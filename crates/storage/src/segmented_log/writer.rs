@@ -1,0 +1,158 @@
+//! The log's only writing thread. It combines every waiting batch into one frame and one sync.
+//!
+//! Segments are released oldest first. An idle shard's few entries would retain an old segment for
+//! ever, so while the log is mostly garbage, each frame also copies some of the oldest live values.
+
+use std::{
+    io,
+    os::unix::fs::FileExt,
+    sync::{
+        Arc,
+        mpsc::{Receiver, Sender},
+    },
+    time::{Duration, Instant},
+};
+
+use super::{
+    SharedLog,
+    frame::{FrameHeader, HEADER_BYTES, encode_header, encode_record},
+    index::Location,
+    index::LogIndex,
+    segment::{AllocatorEvent, Segment},
+};
+
+/// Copying starts when garbage exceeds the live bytes by this many full segments.
+const GARBAGE_SEGMENT_COUNT: u64 = 4;
+/// A frame copies this fraction of a full segment, plus twice the size of the previous new records.
+const COPY_STEPS_PER_SEGMENT: u64 = 128;
+const MAX_RETAINED_BUFFER_BYTES: usize = 1 << 20;
+
+/// Totals since the log was opened.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct LogStatistics {
+    pub sync_count: u64,
+    pub written_bytes: u64,
+    pub write_duration: Duration,
+}
+
+pub(super) struct LogWriter {
+    shared: Arc<SharedLog>,
+    segment_bytes: u64,
+    allocator: Sender<AllocatorEvent>,
+    spares: Receiver<Segment>,
+    frame: Vec<u8>,
+    /// The values of one segment that were live when its copying began, and are not copied yet.
+    pending_copies: Vec<Location>,
+    copied_segment_number: u64,
+}
+
+impl LogWriter {
+    pub fn new(
+        shared: Arc<SharedLog>,
+        segment_bytes: u64,
+        allocator: Sender<AllocatorEvent>,
+        spares: Receiver<Segment>,
+    ) -> Self {
+        let (frame, pending_copies, copied_segment_number) = Default::default();
+        Self {
+            shared,
+            segment_bytes,
+            allocator,
+            spares,
+            frame,
+            pending_copies,
+            copied_segment_number,
+        }
+    }
+
+    /// Returns once the queue is closed and empty.
+    pub fn write_groups(mut self) -> io::Result<()> {
+        let mut record_bytes = 0;
+        while let Some(mut group) = self.shared.queue.wait_for_group() {
+            self.frame.resize(HEADER_BYTES, 0);
+            self.frame.shrink_to(MAX_RETAINED_BUFFER_BYTES);
+            let first_segment_number = find_first_needed_segment(&self.shared.index.read());
+            // Copies go first, because the new records may replace or discard their values.
+            self.copy_live_values(first_segment_number, 2 * record_bytes)?;
+            let records_offset = self.frame.len();
+            for record in group.batches.drain(..).flatten() {
+                encode_record(record, &mut self.frame);
+            }
+            record_bytes = self.frame.len() - records_offset;
+            self.write_frame(first_segment_number)?;
+            self.shared.queue.report_durable(group);
+        }
+        Ok(())
+    }
+
+    fn copy_live_values(&mut self, segment_number: u64, extra_bytes: usize) -> io::Result<()> {
+        let index = self.shared.index.read();
+        let usages = index.segments.range(segment_number..).map(|(_, usage)| usage);
+        let live_bytes: u64 = usages.clone().map(|usage| usage.live_bytes).sum();
+        let closed_bytes: u64 = usages.rev().skip(1).map(|usage| usage.written_bytes).sum();
+        if closed_bytes <= 2 * live_bytes + GARBAGE_SEGMENT_COUNT * self.segment_bytes {
+            return Ok(());
+        }
+        if self.copied_segment_number != segment_number || self.pending_copies.is_empty() {
+            self.copied_segment_number = segment_number;
+            self.pending_copies = index.list_live_locations(segment_number);
+        }
+        let mut budget_bytes =
+            self.segment_bytes.div_ceil(COPY_STEPS_PER_SEGMENT) as usize + extra_bytes;
+        let mut buffer = Vec::new();
+        while budget_bytes > 0
+            && let Some(location) = self.pending_copies.pop()
+        {
+            if index.find_location(&index.read_operation(location, &mut buffer)?) == Some(location)
+            {
+                self.frame.extend_from_slice(&buffer);
+            }
+            budget_bytes = budget_bytes.saturating_sub(buffer.len());
+        }
+        Ok(())
+    }
+
+    /// A frame is never split, and the writer never waits for a spare: the file grows instead.
+    fn write_frame(&mut self, first_segment_number: u64) -> io::Result<()> {
+        let (segment, offset) = self.shared.index.read().get_write_position();
+        // Leaves room for one more frame of this size, so that the last one rarely grows the file.
+        let is_full = offset + 2 * self.frame.len() as u64 >= segment.capacity_bytes;
+        let next_segment = if is_full { self.spares.try_recv().ok() } else { None };
+        let header = FrameHeader { first_segment_number, ends_segment: next_segment.is_some() };
+        encode_header(&mut self.frame, segment.name.salt, offset, header);
+        let start_time = Instant::now();
+        segment.file.write_all_at(&self.frame, offset)?;
+        segment.file.sync_data()?;
+        self.record_sync(start_time.elapsed());
+
+        let mut index = self.shared.index.write();
+        index.apply_frame(&self.frame)?;
+        while let Some(oldest) = index.segments.first_entry()
+            && *oldest.key() < first_segment_number
+        {
+            let segment = Arc::into_inner(oldest.remove().segment).expect("readers hold the lock");
+            self.notify_allocator(AllocatorEvent::Released(segment));
+        }
+        if let Some(next_segment) = next_segment {
+            index.push_segment(next_segment);
+            self.notify_allocator(AllocatorEvent::SpareTaken);
+        }
+        Ok(())
+    }
+
+    fn notify_allocator(&self, event: AllocatorEvent) {
+        assert!(self.allocator.send(event).is_ok(), "the allocator outlives the writer");
+    }
+
+    fn record_sync(&self, duration: Duration) {
+        let mut statistics = self.shared.statistics.lock();
+        statistics.sync_count += 1;
+        statistics.written_bytes += self.frame.len() as u64;
+        statistics.write_duration += duration;
+    }
+}
+
+fn find_first_needed_segment(index: &LogIndex) -> u64 {
+    let first_live = index.segments.iter().find(|(_, usage)| usage.live_bytes > 0);
+    *first_live.or(index.segments.last_key_value()).expect("an open log has a segment").0
+}

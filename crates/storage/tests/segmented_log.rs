@@ -1,0 +1,268 @@
+//! Compares the segmented log with the in-memory one, across restarts, torn writes and damage.
+
+use std::{collections::BTreeMap, ffi::OsString, fs, path::Path, sync::mpsc, time::Duration};
+
+use bytes::Bytes;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tempfile::{TempDir, tempdir, tempdir_in};
+use vatwork_storage::{
+    EntryKind, LogEntry, LogRecord, LogStore, MemoryLog,
+    rocks::{OpenError, OpenMode},
+    segmented_log::SegmentedLog,
+};
+use vatwork_types::ShardId;
+
+const SEGMENT_BYTES: u64 = 4096;
+const SHARDS: [ShardId; 3] = [ShardId(0), ShardId(1), ShardId(u32::MAX)];
+const TIMEOUT: Duration = Duration::from_secs(60);
+
+type Files = BTreeMap<OsString, Vec<u8>>;
+
+/// Prefers a file system in memory: the tests make thousands of syncs, and depend on none.
+fn create_directory() -> TempDir {
+    tempdir_in("/dev/shm").or_else(|_| tempdir()).unwrap()
+}
+
+fn open_log(directory: &Path) -> SegmentedLog {
+    SegmentedLog::open(directory, OpenMode::Create, SEGMENT_BYTES).unwrap()
+}
+
+fn read_files(directory: &Path) -> Files {
+    let entries = fs::read_dir(directory).unwrap().map(Result::unwrap);
+    entries.map(|entry| (entry.file_name(), fs::read(entry.path()).unwrap())).collect()
+}
+
+fn write_files(files: &Files) -> TempDir {
+    let directory = create_directory();
+    files.iter().for_each(|(name, bytes)| fs::write(directory.path().join(name), bytes).unwrap());
+    directory
+}
+
+fn is_reported_as_damaged(files: &Files) -> bool {
+    let directory = write_files(files);
+    let result = SegmentedLog::open(directory.path(), OpenMode::Existing, SEGMENT_BYTES);
+    matches!(result, Err(OpenError::Damaged { .. }))
+}
+
+/// Returns once all of `batches` are durable.
+fn commit_batches(log: &SegmentedLog, batches: impl IntoIterator<Item = Vec<LogRecord>>) {
+    let (sender, syncs) = mpsc::channel();
+    let handle = log.create_handle(move || sender.send(()).unwrap_or_default());
+    let sequence = batches.into_iter().map(|batch| handle.submit_batch(batch)).max().unwrap();
+    while handle.get_durable_sequence() < sequence {
+        syncs.recv_timeout(TIMEOUT).unwrap();
+    }
+}
+
+fn apply_to_model(model: &MemoryLog, batch: Vec<LogRecord>) -> Vec<LogRecord> {
+    model.sync_through(model.submit_batch(batch.clone()));
+    batch
+}
+
+fn generate_bytes(random: &mut ChaCha8Rng) -> Bytes {
+    let max_length = [3, 300, 300, 3000][random.random_range(0..4)];
+    (0..random.random_range(0..max_length)).map(|_| random.random::<u8>()).collect()
+}
+
+fn generate_record(random: &mut ChaCha8Rng, model: &MemoryLog) -> LogRecord {
+    let shard = SHARDS[random.random_range(0..SHARDS.len())];
+    let Some(replica) = model.load_replica(shard) else {
+        return LogRecord::SetReplicaRecord { shard, record: generate_bytes(random) };
+    };
+    let indexes = replica.entry_indexes;
+    let first_index = match random.random_range(0..10) {
+        0 => return LogRecord::ClearEntries { shard },
+        1 => {
+            return LogRecord::SetMetadata { key: "map".to_owned(), value: generate_bytes(random) };
+        }
+        2 => {
+            let first_index = random.random_range(indexes.start.saturating_sub(2)..indexes.end + 2);
+            return LogRecord::TruncatePrefix { shard, first_index };
+        }
+        _ if indexes.is_empty() => random.random_range(1..300),
+        3 => random.random_range(indexes),
+        _ => indexes.end,
+    };
+    let entries = (0..random.random_range(1..5))
+        .map(|term| LogEntry { term, kind: EntryKind::WriteSet, payload: generate_bytes(random) })
+        .collect();
+    LogRecord::Append { shard, first_index, entries }
+}
+
+fn assert_equal_logs(actual: &dyn LogStore, expected: &dyn LogStore) {
+    assert_eq!(actual.list_shards(), expected.list_shards());
+    assert_eq!(actual.get_metadata("map"), expected.get_metadata("map"));
+    for shard in SHARDS {
+        let replica = expected.load_replica(shard);
+        assert_eq!(actual.load_replica(shard), replica);
+        let indexes = replica.map(|replica| replica.entry_indexes).unwrap_or_default();
+        for max_bytes in [0, 5, usize::MAX].into_iter().filter(|_| !indexes.is_empty()) {
+            let read_entries =
+                |log: &dyn LogStore| log.read_entries(shard, indexes.clone(), max_bytes);
+            assert_eq!(read_entries(actual), read_entries(expected));
+        }
+    }
+}
+
+fn generate_batch(random: &mut ChaCha8Rng, model: &MemoryLog) -> Vec<LogRecord> {
+    (0..3).flat_map(|_| apply_to_model(model, vec![generate_record(random, model)])).collect()
+}
+
+fn create_append_batch(shard: ShardId, first_index: u64) -> Vec<LogRecord> {
+    let payload = vec![first_index as u8; 300].into();
+    let entries = vec![LogEntry { term: 1, kind: EntryKind::WriteSet, payload }];
+    vec![
+        LogRecord::SetReplicaRecord { shard, record: Bytes::new() },
+        LogRecord::Append { shard, first_index, entries },
+    ]
+}
+
+/// Returns the files of a log that has at least three segments with frames, and no dead entry.
+fn create_filled_log() -> Files {
+    let directory = create_directory();
+    for first_index in 1..=60 {
+        commit_batches(&open_log(directory.path()), [create_append_batch(SHARDS[1], first_index)]);
+    }
+    let files = read_files(directory.path());
+    assert!(files.len() >= 5, "file_count={}", files.len());
+    files
+}
+
+#[test]
+fn log_matches_the_model_across_group_commits_and_restarts() {
+    let (directory, model) = (create_directory(), MemoryLog::default());
+    let random = &mut ChaCha8Rng::seed_from_u64(1);
+    for _ in 0..30 {
+        let log = open_log(directory.path());
+        for _ in 0..20 {
+            assert_equal_logs(&log.create_handle(|| ()), &model);
+            commit_batches(&log, (0..2).map(|_| generate_batch(random, &model)));
+        }
+    }
+}
+
+#[test]
+fn torn_frame_loses_only_its_own_batch_and_the_log_continues() {
+    const SECTOR_BYTES: usize = 64;
+    let (mut directory, mut model) = (create_directory(), MemoryLog::default());
+    let random = &mut ChaCha8Rng::seed_from_u64(2);
+    let mut torn_count = 0;
+    for _ in 0..300 {
+        assert_equal_logs(&open_log(directory.path()).create_handle(|| ()), &model);
+        let (mut files, next_model) = (read_files(directory.path()), model.clone_durable());
+        commit_batches(&open_log(directory.path()), [generate_batch(random, &next_model)]);
+
+        // The crash keeps some sectors of the frame, and none of the later changes to the directory.
+        let (loss_probability, mut is_torn) = ([0.0, 0.05, 0.5][random.random_range(0..3)], false);
+        for (name, new_contents) in read_files(directory.path()) {
+            let Some(contents) = files.get_mut(&name) else { continue };
+            let old_length = contents.len();
+            contents.resize(new_contents.len(), 0);
+            for (old, new) in
+                contents.chunks_mut(SECTOR_BYTES).zip(new_contents.chunks(SECTOR_BYTES))
+            {
+                if !random.random_bool(loss_probability) {
+                    old.copy_from_slice(new);
+                }
+            }
+            if random.random_bool(loss_probability) {
+                contents.truncate(old_length);
+            }
+            is_torn |= *contents != new_contents;
+        }
+        directory = write_files(&files);
+        torn_count += u32::from(is_torn);
+        if !is_torn {
+            model = next_model;
+        }
+    }
+    assert!((50..250).contains(&torn_count), "torn_count={torn_count}");
+}
+
+#[test]
+fn idle_shard_keeps_its_entries_without_retaining_old_segments() {
+    let (directory, model) = (create_directory(), MemoryLog::default());
+    let [idle_shard, shard, _] = SHARDS;
+    let metadata = LogRecord::SetMetadata { key: "map".to_owned(), value: vec![7; 100].into() };
+    let batches = (1..=30).map(|index| create_append_batch(idle_shard, index));
+    let batches = batches.chain([vec![metadata]]).map(|batch| apply_to_model(&model, batch));
+    batches.for_each(|batch| commit_batches(&open_log(directory.path()), [batch]));
+    for round in 0..100 {
+        let log = open_log(directory.path());
+        for first_index in (1..=10).map(|index| 10 * round + index) {
+            assert_equal_logs(&log.create_handle(|| ()), &model);
+            let mut batch = create_append_batch(shard, first_index);
+            batch.push(LogRecord::TruncatePrefix { shard, first_index });
+            commit_batches(&log, [apply_to_model(&model, batch)]);
+        }
+    }
+    let byte_count: usize = read_files(directory.path()).values().map(Vec::len).sum();
+    assert!(byte_count < 25 * SEGMENT_BYTES as usize, "byte_count={byte_count}");
+}
+
+#[test]
+fn batch_is_in_a_segment_before_it_is_reported_durable() {
+    let directory = create_directory();
+    let (log, path) = (open_log(directory.path()), directory.path().to_owned());
+    let (sender, copies) = mpsc::channel();
+    // The writer thread cannot write while it runs this callback.
+    let handle = log.create_handle(move || sender.send(read_files(&path)).unwrap());
+    handle.submit_batch(create_append_batch(SHARDS[1], 1));
+    let copy = write_files(&copies.recv_timeout(TIMEOUT).unwrap());
+    assert_eq!(open_log(copy.path()).create_handle(|| ()).list_shards(), [SHARDS[1]]);
+}
+
+#[test]
+fn corruption_before_the_last_frame_is_reported_as_damage() {
+    let directory = create_directory();
+    let log = open_log(directory.path());
+    (1..=2).for_each(|index| commit_batches(&log, [create_append_batch(SHARDS[1], index)]));
+    let last_frame_offset = log.get_statistics().written_bytes as usize;
+    commit_batches(&log, [create_append_batch(SHARDS[1], 3)]);
+    drop(log);
+    for offset in (0..last_frame_offset).step_by(3) {
+        let mut files = read_files(directory.path());
+        files.first_entry().unwrap().get_mut()[offset] ^= 1 << (offset % 8);
+        assert!(is_reported_as_damaged(&files), "offset={offset}");
+    }
+}
+
+#[test]
+fn truncated_zeroed_or_missing_segment_is_reported_as_damage() {
+    let intact_files = create_filled_log();
+    let faults: [fn(&mut Files, &OsString); 4] = [
+        |files, name| files.get_mut(name).unwrap().truncate(2000),
+        |files, name| files.get_mut(name).unwrap().fill(0),
+        |files, name| drop(files.remove(name)),
+        |files, name| drop(files.split_off(name)),
+    ];
+    for name in intact_files.keys().take(3) {
+        for (fault_index, inject_fault) in faults.iter().enumerate() {
+            let mut files = intact_files.clone();
+            inject_fault(&mut files, name);
+            assert!(is_reported_as_damaged(&files), "name={name:?} fault_index={fault_index}");
+        }
+    }
+}
+
+#[test]
+fn partly_prepared_spare_segment_is_usable() {
+    let mut files = create_filled_log();
+    files.last_entry().unwrap().get_mut().clear();
+    let directory = write_files(&files);
+    let log = open_log(directory.path());
+    (61..=100).for_each(|index| commit_batches(&log, [create_append_batch(SHARDS[1], index)]));
+    drop(log);
+    let handle = open_log(directory.path()).create_handle(|| ());
+    let entries = handle.read_entries(SHARDS[1], 1..101, usize::MAX);
+    assert!(entries.iter().map(|entry| entry.payload[0]).eq(1..=100));
+}
+
+#[test]
+fn locked_log_is_not_reported_as_damage() {
+    let directory = create_directory();
+    let _log = open_log(directory.path());
+    let result = SegmentedLog::open(directory.path(), OpenMode::Existing, SEGMENT_BYTES);
+    assert!(matches!(result, Err(OpenError::Unavailable { .. })));
+}
