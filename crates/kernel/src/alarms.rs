@@ -80,8 +80,8 @@ impl Kernel {
     }
 
     pub(crate) fn fire_alarms(&mut self, budget_ns: u64) {
-        let cost_limit = self.store.get_cost_ns() + budget_ns;
-        while self.store.get_cost_ns() < cost_limit
+        let end_ns = self.read_clock_ns() + budget_ns;
+        while self.read_clock_ns() < end_ns
             && let Some((unix_us, holder, name)) = self.pop_due_alarm()
         {
             let alarm = self.store.remove(AlarmKey(unix_us, holder, name));

@@ -11,6 +11,7 @@ use vatwork_types::{MonotonicTime, ShardId, state_machine::Output};
 
 use crate::{
     Kernel,
+    deferral::{MAX_DEFERRABLE_SEGMENT_LENGTH, is_deferrable},
     frame::{Frame, Item, Signals, decode_items},
     identity::HolderId,
     references::is_counted,
@@ -35,6 +36,7 @@ const ITEM_COST_NS: u64 = 500;
 struct OpenSegment {
     payload: Vec<u8>,
     summary: SegmentSummary,
+    deferrable_item_count: u64,
 }
 
 /// The volatile state of the channel with one peer.
@@ -77,6 +79,10 @@ impl Channels {
 
     pub fn get_deadline(&self) -> Option<MonotonicTime> {
         self.next_tick
+    }
+
+    pub fn schedule_urgent_frame(&mut self, peer: ShardId) {
+        self.urgent_peers.insert(peer);
     }
 
     /// The signals of the frame that `peer` gets with the next batch.
@@ -135,7 +141,9 @@ impl Kernel {
         if let Item::Message(message) = &item {
             summary.targets.extend(Some(message.target).filter(is_counted));
         }
+        segment.deferrable_item_count += u64::from(is_deferrable(&item));
         let is_full = segment.payload.len() >= MAX_SEGMENT_BYTES
+            || segment.deferrable_item_count >= MAX_DEFERRABLE_SEGMENT_LENGTH
             || summary.item_count >= MAX_SEGMENT_ITEM_COUNT;
         if is_full && let Some(segment) = self.channels.open_segments.remove(&peer) {
             self.store_segment(peer, segment);
@@ -157,7 +165,7 @@ impl Kernel {
         }
     }
 
-    fn store_segment(&mut self, peer: ShardId, OpenSegment { payload, summary }: OpenSegment) {
+    fn store_segment(&mut self, peer: ShardId, OpenSegment { payload, summary, .. }: OpenSegment) {
         self.channels.outbox_item_count += summary.item_count;
         let channel = self.get_channel_mut(peer);
         channel.outbox_item_count += summary.item_count;
@@ -288,7 +296,8 @@ impl Kernel {
     }
 
     fn receive_segment(&mut self, peer: ShardId, sequence: u64, payload: &[u8]) {
-        let expected = self.get_channel_mut(peer).next_inbound_sequence;
+        let expected = self.get_channel_mut(peer).next_inbound_sequence
+            + self.deferred.get_segment_count(peer);
         let link = self.channels.get_link_mut(peer);
         if sequence > expected {
             if link.reported_gap.replace(expected) != Some(expected) {
@@ -303,10 +312,14 @@ impl Kernel {
         if sequence == expected
             && let Ok(items) = decode_items(payload)
         {
-            self.get_channel_mut(peer).next_inbound_sequence += 1;
-            self.schedule_lazy_frame(peer);
-            items.into_iter().for_each(|item| self.receive_item(peer, item));
+            self.defer_or_apply_segment(peer, items);
         }
+    }
+
+    pub(crate) fn apply_segment(&mut self, peer: ShardId, items: Vec<Item>) {
+        self.get_channel_mut(peer).next_inbound_sequence += 1;
+        self.schedule_lazy_frame(peer);
+        items.into_iter().for_each(|item| self.receive_item(peer, item));
     }
 
     fn receive_item(&mut self, peer: ShardId, item: Item) {

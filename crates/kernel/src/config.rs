@@ -9,6 +9,9 @@ pub struct KernelConfig {
     pub execution_limits: ExecutionLimits,
     /// The epochs of a shard without any state start after this number.
     pub epoch_origin: u32,
+    /// A monotonic clock in nanoseconds that bounds each slice, so that cold reads and a slow
+    /// processor shorten it. `None` uses estimated costs, which keeps the kernel deterministic.
+    pub slice_clock: Option<fn() -> u64>,
     /// Most inbox events in one slice. Test drivers set 1 to step through deliveries.
     pub max_slice_event_count: usize,
     /// Most deliveries that stay in progress across slices. A further one restarts later.
@@ -44,6 +47,8 @@ pub struct KernelConfig {
     pub max_rejection_rate: u64,
     /// The queue delay of an upgraded component at which its rejections slow to the floor.
     pub max_retry_queue_delay: Duration,
+    /// The unacknowledged items to one shard at which rejections to it slow to the floor.
+    pub max_unacknowledged_rejection_count: u64,
     /// Floor and ceiling of the rows that the sweeper frees per second.
     pub min_cleanup_rate: u64,
     pub max_cleanup_rate: u64,
@@ -54,6 +59,7 @@ impl Default for KernelConfig {
         Self {
             execution_limits: ExecutionLimits::default(),
             epoch_origin: 0,
+            slice_clock: None,
             max_slice_event_count: usize::MAX,
             max_yielded_execution_count: 8,
             table_cache_bytes: 4 << 20,
@@ -67,9 +73,10 @@ impl Default for KernelConfig {
             throttle_delay: Duration::from_micros(500),
             deprioritizes_retries: true,
             max_rejection_backoff: Duration::from_secs(1),
-            min_rejection_rate: 2_000,
+            min_rejection_rate: 1_000,
             max_rejection_rate: 100_000,
             max_retry_queue_delay: Duration::from_millis(20),
+            max_unacknowledged_rejection_count: 384,
             min_cleanup_rate: 50_000,
             max_cleanup_rate: 200_000,
         }

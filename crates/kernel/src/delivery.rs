@@ -20,6 +20,8 @@ use crate::{
 
 const DELIVERY_COST_NS: u64 = 3000;
 const FUEL_PER_NS: u64 = 2;
+/// The part of a slice in which a deferred segment can be applied. The rest is for its deliveries.
+const DEFERRED_BUDGET_NS: u64 = 700_000;
 pub const SETTLEMENT_BUDGET_NS: u64 = 200_000;
 
 /// What a delivery's result is used for.
@@ -40,13 +42,16 @@ pub struct ActiveDelivery {
 
 impl Kernel {
     pub(crate) fn run_deliveries(&mut self, budget_ns: u64) {
-        let cost_limit = self.store.get_cost_ns() + budget_ns;
+        let start_ns = self.read_clock_ns();
+        let mut elapsed_ns = 0;
         let mut turns = 0..self.config.max_slice_event_count;
         self.ingress.begin_slice();
-        while self.store.get_cost_ns() < cost_limit
+        // Admission ends before the slice does, so that what it admitted is delivered in the same batch.
+        let admission_end_ns = start_ns + budget_ns / 8 * 7;
+        while elapsed_ns < budget_ns
             && turns.next().is_some()
             && self.unmeasured_pause.is_none()
-            && let Some(component) = self.select_component(cost_limit - budget_ns / 8)
+            && let Some(component) = self.select_component(elapsed_ns, admission_end_ns)
         {
             let reserved_lane = self.claim_execution_slot(component);
             if let Some(delivery) = self.unpark_delivery(component) {
@@ -54,21 +59,33 @@ impl Kernel {
                 // The slice ends, so that postponed garbage is freed before the next delivery.
                 return self.reserve_execution_slots();
             }
-            let initial_cost = self.store.get_cost_ns();
             self.store.add_cost(DELIVERY_COST_NS);
             match reserved_lane.unwrap_or_else(|| self.scheduler.select_lane(component)) {
                 Lane::Admin => self.run_admin_request(component),
                 lane => self.dispatch_event(component, lane),
             }
             self.reserve_execution_slots();
-            self.sweeper.record_delivery_cost(self.store.get_cost_ns() - initial_cost);
             self.run_settlements(SETTLEMENT_BUDGET_NS);
+            let previous_ns = std::mem::replace(&mut elapsed_ns, self.read_clock_ns() - start_ns);
+            self.sweeper.record_delivery_cost(elapsed_ns - previous_ns);
         }
     }
 
-    /// Admission ends before the slice does, so that what it admitted is delivered in the same batch.
-    fn select_component(&mut self, admission_limit_ns: u64) -> Option<HolderId> {
-        self.admit_requests(admission_limit_ns);
+    /// `None` ends the slice, whose deliveries have taken `elapsed_ns` so far.
+    fn select_component(&mut self, elapsed_ns: u64, admission_end_ns: u64) -> Option<HolderId> {
+        self.admit_requests(admission_end_ns);
+        if !self.scheduler.has_foreground_work() {
+            if self.is_thread_backlogged {
+                // One delivery in each slice keeps background work from starving.
+                return (elapsed_ns == 0).then(|| self.scheduler.select_component())?;
+            }
+            if self.deferred.get_item_count() > 0
+                && elapsed_ns < DEFERRED_BUDGET_NS
+                && self.scheduler.count_background_components() <= self.executions.yielded.len()
+            {
+                self.apply_deferred_segment(0);
+            }
+        }
         self.scheduler.select_component()
     }
 

@@ -31,9 +31,9 @@ impl Kernel {
     }
 
     pub(crate) fn collect_garbage(&mut self, budget_ns: u64) {
-        let cost_limit = self.store.get_cost_ns() + budget_ns;
+        let end_ns = self.read_clock_ns() + budget_ns;
         let mut postponed_count = 0;
-        while self.garbage_count > postponed_count && self.store.get_cost_ns() < cost_limit {
+        while self.garbage_count > postponed_count && self.read_clock_ns() < end_ns {
             let index = pop_reusable_index(&mut self.store.get_header_mut().garbage);
             let garbage = index.and_then(|index| self.store.remove(GarbageKey(index)));
             self.garbage_count -= 1;

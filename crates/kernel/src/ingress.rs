@@ -117,21 +117,21 @@ impl Kernel {
     }
 
     /// Admits waiting requests for as long as their deliveries would follow promptly.
-    pub(crate) fn admit_requests(&mut self, cost_limit_ns: u64) {
+    pub(crate) fn admit_requests(&mut self, end_ns: u64) {
         while !self.ingress.is_empty()
-            && self.should_admit(cost_limit_ns)
+            && self.should_admit(end_ns)
             && let Some(request) = self.ingress.pop_request()
         {
             self.admit_request(request);
         }
     }
 
-    fn should_admit(&self, cost_limit_ns: u64) -> bool {
+    fn should_admit(&self, end_ns: u64) -> bool {
         let has_capacity = match self.scheduler.count_foreground_components() {
             0 => true,
             count => count < MAX_RUNNABLE_COMPONENT_COUNT && !self.ingress.is_paused,
         };
-        self.ingress.credit > 0 || (has_capacity && self.store.get_cost_ns() < cost_limit_ns)
+        self.ingress.credit > 0 || (has_capacity && self.read_clock_ns() < end_ns)
     }
 
     fn admit_request(&mut self, WaitingRequest { reply_to, principal, request }: WaitingRequest) {

@@ -19,6 +19,7 @@ use crate::{
     alarms::AlarmIndex,
     backpressure::Backpressure,
     channels::Channels,
+    deferral::DeferredSegments,
     executions::Executions,
     identity::HolderId,
     ingress::{Ingress, WaitingRequest},
@@ -32,9 +33,9 @@ use crate::{
     },
 };
 
-/// Estimated CPU time of one slice's deliveries, and of each other kind of work in it.
-const DELIVERY_BUDGET_NS: u64 = 800_000;
-const TASK_BUDGET_NS: u64 = 300_000;
+/// The time for one slice's deliveries, and for each other kind of work in it.
+const DELIVERY_BUDGET_NS: u64 = 1_500_000;
+const TASK_BUDGET_NS: u64 = 400_000;
 /// Writes that no output depends on are committed at once above this size.
 const MAX_LAZY_BYTES: usize = 64 << 10;
 const MAX_EARLY_FRAME_COUNT: usize = 16_384;
@@ -56,6 +57,7 @@ pub struct Kernel {
     pub(crate) alarms: AlarmIndex,
     pub(crate) backpressure: Backpressure,
     pub(crate) channels: Channels,
+    pub(crate) deferred: DeferredSegments,
     pub(crate) directory: ShardDirectory,
     pub(crate) executions: Executions,
     pub(crate) ingress: Ingress,
@@ -66,8 +68,9 @@ pub struct Kernel {
     /// The lengths of the two task queues.
     pub(crate) garbage_count: u64,
     pub(crate) settlement_count: u64,
-    /// The previous slice left foreground deliveries waiting.
-    pub(crate) is_foreground_backlogged: bool,
+    /// The previous slice of this kernel, or of any on its thread, left foreground work waiting.
+    is_foreground_backlogged: bool,
+    pub(crate) is_thread_backlogged: bool,
     pub(crate) statistics: ShardStatistics,
     /// A component that was just upgraded, and when its pause began. The next clock reading ends it.
     pub(crate) unmeasured_pause: Option<(HolderId, MonotonicTime)>,
@@ -122,11 +125,13 @@ impl Kernel {
             start_time: now.monotonic,
             clock_reference: now,
             is_foreground_backlogged: false,
+            is_thread_backlogged: false,
             store,
             names: NameAllocator::default(),
             alarms: AlarmIndex::default(),
             backpressure: Backpressure::default(),
             channels: Channels::default(),
+            deferred: DeferredSegments::default(),
             directory: ShardDirectory::new(seed),
             executions: Executions::default(),
             ingress: Ingress::default(),
@@ -192,6 +197,16 @@ impl Kernel {
         self.directory.set_shards(shards);
     }
 
+    /// Whether the previous slice left foreground deliveries waiting.
+    pub fn is_foreground_backlogged(&self) -> bool {
+        self.is_foreground_backlogged
+    }
+
+    /// While any kernel on this thread is backlogged, background work runs at its minimum rate.
+    pub fn set_thread_backlogged(&mut self, is_backlogged: bool) {
+        self.is_thread_backlogged = is_backlogged;
+    }
+
     pub fn get_statistics(&self) -> ShardStatistics {
         ShardStatistics {
             epoch: self.names.get_epoch(),
@@ -205,6 +220,11 @@ impl Kernel {
     /// Releases `response` with the next batch.
     pub fn send_response(&mut self, reply_to: ReplyAddress, response: Response) {
         self.outputs.push(Some(Output::Response { reply_to, response }));
+    }
+
+    /// The clock of slice budgets. Only differences between readings have a meaning.
+    pub(crate) fn read_clock_ns(&self) -> u64 {
+        self.config.slice_clock.map_or_else(|| self.store.get_cost_ns(), |read_clock| read_clock())
     }
 
     fn set_time(&mut self, now: Now) {
@@ -249,8 +269,8 @@ impl Kernel {
     }
 
     fn serve_early_frames(&mut self) {
-        let cost_limit = self.store.get_cost_ns() + DELIVERY_BUDGET_NS;
-        while self.store.get_cost_ns() < cost_limit
+        let end_ns = self.read_clock_ns() + DELIVERY_BUDGET_NS;
+        while self.read_clock_ns() < end_ns
             && let Some((source, payload)) = self.early_frames.pop_front()
         {
             self.serve_frame(source, &payload);
@@ -300,6 +320,7 @@ impl LeaderStateMachine for Kernel {
         self.scheduler.wake_due_components(now.monotonic);
         self.fire_alarms(TASK_BUDGET_NS);
         self.run_sweeper(TASK_BUDGET_NS);
+        self.apply_overdue_segments(TASK_BUDGET_NS);
         self.run_settlements(TASK_BUDGET_NS);
         self.run_deliveries(DELIVERY_BUDGET_NS);
         self.is_foreground_backlogged =
@@ -314,7 +335,7 @@ impl LeaderStateMachine for Kernel {
             return self.commit_deadline;
         }
         if self.scheduler.has_runnable_components()
-            || self.garbage_count + self.settlement_count > 0
+            || self.garbage_count + self.settlement_count + self.deferred.get_item_count() > 0
             || !self.early_frames.is_empty()
             || !self.ingress.is_empty()
         {

@@ -24,6 +24,7 @@ mod backup;
 mod channels;
 mod config;
 mod dead_letters;
+mod deferral;
 mod delivery;
 mod executions;
 mod frame;

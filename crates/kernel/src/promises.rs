@@ -189,6 +189,7 @@ impl Kernel {
         }
     }
 
+    /// `budget_ns` is in estimated cost, so that a preemption cannot reorder a commit's messages.
     pub(crate) fn run_settlements(&mut self, budget_ns: u64) {
         let cost_limit = self.store.get_cost_ns() + budget_ns;
         while self.settlement_count > 0 && self.store.get_cost_ns() < cost_limit {

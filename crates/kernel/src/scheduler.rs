@@ -188,6 +188,10 @@ impl Scheduler {
         self.event_count - self.inboxes.len() as u64
     }
 
+    pub fn count_background_components(&self) -> usize {
+        self.run_queues[Priority::Background as usize].members.len()
+    }
+
     pub fn select_component(&mut self) -> Option<HolderId> {
         self.turn += 1;
         let order = match self.turn % BACKGROUND_PERIOD {

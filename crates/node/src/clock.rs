@@ -1,8 +1,17 @@
 //! The clock that all threads of a node share.
 
-use std::time::{Duration, Instant, SystemTime};
+use std::{
+    sync::LazyLock,
+    time::{Duration, Instant, SystemTime},
+};
 
 use vatwork_types::{MonotonicTime, Now};
+
+/// Monotonic nanoseconds since the first call.
+pub(crate) fn read_slice_clock() -> u64 {
+    static ORIGIN: LazyLock<Instant> = LazyLock::new(Instant::now);
+    ORIGIN.elapsed().as_nanos() as u64
+}
 
 #[derive(Clone, Copy)]
 pub(crate) struct Clock {

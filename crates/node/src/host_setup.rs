@@ -10,7 +10,7 @@ use vatwork_storage::rocks::StateOptions;
 
 use crate::{
     ClusterFile, NodeConfig,
-    clock::Clock,
+    clock::{Clock, read_slice_clock},
     event::{Event, EventSender},
     store::Store,
     worker_thread::WorkerThread,
@@ -80,6 +80,7 @@ fn build_host_config(config: &NodeConfig, cluster: &ClusterFile, store: &Store) 
         cluster.to_bootstrap_config(),
     );
     host_config.worker_count = config.worker_count.get().into();
+    host_config.kernel.slice_clock = Some(read_slice_clock);
     let replication = &mut host_config.replication;
     replication.max_log_bytes = u64::from(config.log_truncation_mib.get()) << 20;
     replication.max_retained_bytes = u64::from(config.log_retention_mib.get()) << 20;

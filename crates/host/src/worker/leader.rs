@@ -157,11 +157,20 @@ impl Leader {
         self.machine.as_dyn().get_next_deadline()
     }
 
+    /// Whether foreground deliveries wait for this thread, and not for a commit.
+    pub fn is_foreground_backlogged(&self) -> bool {
+        matches!(&self.machine, Machine::Kernel(kernel) if kernel.is_foreground_backlogged())
+            && self.get_slice_deadline().is_some()
+    }
+
     /// Runs a slice if one is due. Returns whether it was full: it ended with work remaining.
-    pub fn run_slice(&mut self, now: Now) -> bool {
+    pub fn run_slice(&mut self, now: Now, is_thread_backlogged: bool) -> bool {
         let is_due = |deadline| deadline <= now.monotonic;
         if !self.get_slice_deadline().is_some_and(is_due) {
             return false;
+        }
+        if let Machine::Kernel(kernel) = &mut self.machine {
+            kernel.set_thread_backlogged(is_thread_backlogged);
         }
         let machine = self.get_machine_mut().as_dyn_mut();
         machine.run_slice(now);

@@ -279,6 +279,7 @@ impl Worker {
 
     /// Runs at most one slice of each leader, round-robin across turns.
     fn run_slices(&mut self, now: Now) {
+        let is_backlogged = self.leaders.values().any(Leader::is_foreground_backlogged);
         let last_shard = self.last_scheduled_shard;
         let mut full_slice_count = 0;
         for range in [
@@ -286,7 +287,7 @@ impl Worker {
             (Bound::Unbounded, Bound::Included(last_shard)),
         ] {
             for (&shard, leader) in self.leaders.range_mut(range) {
-                full_slice_count += u32::from(leader.run_slice(now));
+                full_slice_count += u32::from(leader.run_slice(now, is_backlogged));
                 if full_slice_count == MAX_FULL_SLICES_PER_TURN {
                     self.last_scheduled_shard = shard;
                     return;

@@ -1,8 +1,9 @@
 //! Rejects the promises that an ended incarnation or component was deciding, without causing a storm.
 //!
 //! The rate falls as the component's queue delay rises, and retries are what raises that delay, so
-//! waiters are told as fast as the component can serve their retries. Resolvers are read ahead and
-//! released one destination shard at a time, so each frame and each commit there carries many.
+//! waiters are told as fast as the component can serve their retries. It also falls while the
+//! waiters' shard defers earlier rejections. Resolvers are read ahead and released one destination
+//! shard at a time, so each frame and each commit there carries many.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -17,13 +18,13 @@ use crate::{
     storage::{
         KeyRange, Store,
         rows::{HeldResolver, Referent, Sweep},
-        schema::EntryKey,
+        schema::{ChannelKey, EntryKey},
     },
 };
 
-const PAGE_ROW_COUNT: usize = 512;
+const PAGE_ROW_COUNT: usize = 256;
 /// Reading ahead stops at this many rows for each destination, or at the maximum.
-const ROWS_PER_DESTINATION: usize = 128;
+const ROWS_PER_DESTINATION: usize = 64;
 const MAX_WINDOW_ROW_COUNT: usize = 16_384;
 
 /// Resolvers between a job's durable cursor and `unread`. A new leader reads the rest again.
@@ -69,12 +70,24 @@ impl RejectionWindow {
 
 impl Kernel {
     /// Rejections per second.
-    pub(super) fn get_rejection_rate(&self, component: HolderId) -> u64 {
-        let delay_ns =
-            self.scheduler.get_queue_length(component) * self.sweeper.mean_delivery_cost_ns;
-        let headroom = 1.0 - delay_ns as f64 / self.config.max_retry_queue_delay.as_nanos() as f64;
-        ((self.config.max_rejection_rate as f64 * headroom) as u64)
-            .max(self.config.min_rejection_rate)
+    pub(super) fn get_rejection_rate(&mut self, component: HolderId) -> u64 {
+        let queue_length =
+            self.scheduler.get_queue_length(component) + self.deferred.get_item_count();
+        let delay_ns = queue_length * self.sweeper.mean_delivery_cost_ns;
+        let unacknowledged_count = self.count_unacknowledged_items(component).unwrap_or(0);
+        let config = &self.config;
+        let utilization = f64::max(
+            delay_ns as f64 / config.max_retry_queue_delay.as_nanos() as f64,
+            unacknowledged_count as f64 / config.max_unacknowledged_rejection_count as f64,
+        );
+        ((config.max_rejection_rate as f64 * (1.0 - utilization)) as u64)
+            .max(config.min_rejection_rate)
+    }
+
+    /// The outbox length of the shard that the component's next rejection goes to.
+    fn count_unacknowledged_items(&mut self, component: HolderId) -> Option<u64> {
+        let destination = *self.sweeper.windows.get(&component)?.resolvers.keys().next()?;
+        Some(self.store.get(ChannelKey(destination))?.outbox_item_count)
     }
 
     /// Returns how many promises it rejected.

@@ -30,7 +30,7 @@ const TICK: Duration = Duration::from_millis(2);
 const MAX_CREDIT: Duration = Duration::from_millis(4);
 /// What a step is charged even if it handles no row.
 const MIN_STEP_TIME: Duration = Duration::from_micros(50);
-const MAX_STEP_ROW_COUNT: usize = 1024;
+const MAX_STEP_ROW_COUNT: usize = 256;
 
 #[derive(Default)]
 pub struct Sweeper {
@@ -198,9 +198,9 @@ impl Kernel {
         }
         let mut credit = (now.duration_since(self.sweeper.next_tick) + TICK).min(MAX_CREDIT);
         self.sweeper.next_tick = now + TICK;
-        let cost_limit = self.store.get_cost_ns() + budget_ns;
+        let end_ns = self.read_clock_ns() + budget_ns;
         while !credit.is_zero()
-            && self.store.get_cost_ns() < cost_limit
+            && self.read_clock_ns() < end_ns
             && let Some(holder) = self.sweeper.active_holders.select_next()
         {
             let key = self.sweeper.iter_job_keys(holder).next().expect("active holder has a job");
@@ -213,10 +213,13 @@ impl Kernel {
     }
 
     /// Rows per second.
-    fn get_sweep_rate(&self, SweepKey(holder, phase, _): &SweepKey) -> u64 {
+    fn get_sweep_rate(&mut self, SweepKey(holder, phase, _): &SweepKey) -> u64 {
         if *phase == SweepPhase::Resolvers {
             self.get_rejection_rate(*holder)
-        } else if self.is_garbage_backlogged() || self.is_foreground_backlogged {
+        } else if self.is_garbage_backlogged()
+            || self.is_foreground_backlogged()
+            || self.is_thread_backlogged
+        {
             self.config.min_cleanup_rate
         } else {
             self.config.max_cleanup_rate

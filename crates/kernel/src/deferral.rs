@@ -1,0 +1,97 @@
+//! Holds inbound segments of upgrade rejections and their retries in memory until they can run.
+//!
+//! An event that is delivered in the batch that receives it is never written to the inbox. A
+//! deferred segment is not acknowledged, so deferral is equivalent to network delay: the sender's
+//! outbox keeps the segment across a crash, and its length tells the sender to slow down. Any other
+//! segment of the same peer ends the deferral, which keeps the channel FIFO and delays nothing else.
+
+use std::{collections::VecDeque, time::Duration};
+
+use rustc_hash::FxHashMap;
+use vatwork_abi::{Reason, Rejection};
+use vatwork_types::{MonotonicTime, ShardId};
+
+use crate::{Kernel, frame::Item};
+
+/// A deferrable segment ends at this length, so that one slice can deliver all of its events.
+pub const MAX_DEFERRABLE_SEGMENT_LENGTH: u64 = 16;
+const MAX_DEFERRED_ITEM_COUNT: u64 = 8192;
+/// Well below the default `retransmit_timeout`.
+const MAX_DEFERRAL: Duration = Duration::from_millis(150);
+
+struct DeferredSegment {
+    peer: ShardId,
+    items: Vec<Item>,
+    deadline: MonotonicTime,
+}
+
+#[derive(Default)]
+pub struct DeferredSegments {
+    /// In arrival order.
+    queue: VecDeque<DeferredSegment>,
+    segment_counts: FxHashMap<ShardId, u64>,
+    item_count: u64,
+}
+
+impl DeferredSegments {
+    pub fn get_item_count(&self) -> u64 {
+        self.item_count
+    }
+
+    pub fn get_segment_count(&self, peer: ShardId) -> u64 {
+        self.segment_counts.get(&peer).copied().unwrap_or(0)
+    }
+}
+
+/// Whether `item` is an upgrade rejection, or a message sent in response to one.
+pub fn is_deferrable(item: &Item) -> bool {
+    match item {
+        Item::Settle(_, Err(Rejection { reason: Reason::Upgraded { .. }, .. })) => true,
+        Item::Message(message) => message.retry.incarnation > 0,
+        _ => false,
+    }
+}
+
+impl Kernel {
+    /// `items` are those of the segment that follows every applied and deferred one of `peer`.
+    pub(crate) fn defer_or_apply_segment(&mut self, peer: ShardId, items: Vec<Item>) {
+        let can_wait = |item| is_deferrable(item) || matches!(item, Item::Decrement(_));
+        if self.config.deprioritizes_retries
+            && self.deferred.item_count < MAX_DEFERRED_ITEM_COUNT
+            && items.iter().all(can_wait)
+            && items.iter().any(is_deferrable)
+        {
+            self.deferred.item_count += items.len() as u64;
+            *self.deferred.segment_counts.entry(peer).or_default() += 1;
+            let deadline = self.now.monotonic + MAX_DEFERRAL;
+            return self.deferred.queue.push_back(DeferredSegment { peer, items, deadline });
+        }
+        while self.deferred.get_segment_count(peer) > 0 {
+            let index = self.deferred.queue.iter().position(|segment| segment.peer == peer);
+            self.apply_deferred_segment(index.expect("counted segment is queued"));
+        }
+        self.apply_segment(peer, items);
+    }
+
+    pub(crate) fn apply_overdue_segments(&mut self, budget_ns: u64) {
+        let end_ns = self.read_clock_ns() + budget_ns;
+        while self.deferred.queue.front().is_some_and(|next| next.deadline <= self.now.monotonic)
+            && self.read_clock_ns() < end_ns
+        {
+            self.apply_deferred_segment(0);
+        }
+    }
+
+    /// `index` must be that of its peer's oldest deferred segment.
+    pub(crate) fn apply_deferred_segment(&mut self, index: usize) {
+        let DeferredSegment { peer, items, .. } =
+            self.deferred.queue.remove(index).expect("index is in the queue");
+        self.deferred.item_count -= items.len() as u64;
+        *self.deferred.segment_counts.entry(peer).or_default() -= 1;
+        // The acknowledgement paces further rejections, even if no waiter retries.
+        if items.iter().any(|item| matches!(item, Item::Settle(..))) {
+            self.channels.schedule_urgent_frame(peer);
+        }
+        self.apply_segment(peer, items);
+    }
+}
