@@ -3,7 +3,7 @@
 //! A row that is inserted and removed between two flushes is never encoded, and a row whose
 //! encoding did not change is not written.
 
-use std::collections::hash_map;
+use std::collections::{VecDeque, hash_map};
 
 use rustc_hash::FxHashMap;
 
@@ -13,6 +13,11 @@ use super::{Key, decode, encode_into, overlay::Overlay};
 const READ_COST_NS: u64 = 4000;
 /// Estimated cost of encoding, replicating and applying a row.
 const WRITE_COST_NS: u64 = 300;
+
+/// A created row of a bulk table leaves the cache after this many later ones.
+const MAX_CREATED_ROW_COUNT: usize = 1024;
+/// Evicted rows are freed in steps of at least this many, because each costs CPU cache misses.
+const FREED_ROWS_PER_STEP: usize = 128;
 
 /// What all caches share.
 pub struct Backend {
@@ -68,19 +73,23 @@ impl<R: serde::de::DeserializeOwned> CachedRow<R> {
 }
 
 /// Rows live in two generations. Eviction drops the older one, and a use moves a row to the newer.
-/// Dirty rows are always in the newer.
+/// Dirty rows are always in the newer. Most created rows of a bulk table are not read for a long
+/// time, so they leave early and displace nothing.
 pub struct TableCache<K: Key> {
     newer: FxHashMap<K, CachedRow<K::Row>>,
     older: FxHashMap<K, CachedRow<K::Row>>,
     newer_heap_bytes: usize,
     /// May hold keys that are no longer dirty.
     dirty_keys: Vec<K>,
+    /// Oldest first. May hold keys that are no longer cached.
+    created_keys: VecDeque<K>,
+    evicted_rows: hash_map::IntoIter<K, CachedRow<K::Row>>,
 }
 
 impl<K: Key> Default for TableCache<K> {
     fn default() -> Self {
-        let (newer, older) = Default::default();
-        Self { newer, older, newer_heap_bytes: 0, dirty_keys: Vec::new() }
+        let (newer, older, dirty_keys, created_keys, evicted_rows) = Default::default();
+        Self { newer, older, newer_heap_bytes: 0, dirty_keys, created_keys, evicted_rows }
     }
 }
 
@@ -164,22 +173,35 @@ impl<K: Key> TableCache<K> {
         for key in self.dirty_keys.drain(..) {
             if let Some(cached) = self.newer.get_mut(&key).filter(|cached| cached.is_dirty) {
                 self.newer_heap_bytes -= cached.get_heap_bytes();
+                let is_created = cached.stored.is_none();
                 write_back(backend, &key, cached);
                 self.newer_heap_bytes += cached.get_heap_bytes();
+                if K::IS_BULK && is_created {
+                    self.created_keys.push_back(key);
+                }
             }
+        }
+        while self.created_keys.len() > MAX_CREATED_ROW_COUNT
+            && let Some(key) = self.created_keys.pop_front()
+        {
+            self.take_cached(&key);
         }
     }
 
     pub fn evict(&mut self, backend: &mut Backend, limit_bytes: usize) {
+        self.evicted_rows.by_ref().take(FREED_ROWS_PER_STEP).for_each(drop);
+        if self.evicted_rows.len() == 0 {
+            self.evicted_rows = Default::default();
+        }
         let slot_bytes = size_of::<(K, CachedRow<K::Row>)>();
         let newer_bytes = self.newer_heap_bytes + self.newer.len() * slot_bytes;
         if K::IS_RESIDENT || newer_bytes <= limit_bytes / 2 {
             return;
         }
         self.flush(backend);
-        self.older.clear();
-        self.older.shrink_to(limit_bytes / 2 / slot_bytes);
-        std::mem::swap(&mut self.newer, &mut self.older);
+        self.evicted_rows = std::mem::take(&mut self.older).into_iter();
+        self.older = std::mem::take(&mut self.newer);
+        self.newer.reserve(self.older.len().min(limit_bytes / 2 / slot_bytes));
         self.newer_heap_bytes = 0;
     }
 }

@@ -32,6 +32,7 @@ pub const MAX_PAGE_BYTES: usize = 256 << 10;
 pub trait Key: KeyPart + Clone + Debug + Eq + Hash + 'static {
     const TAG: u8;
     const IS_RESIDENT: bool;
+    const IS_BULK: bool;
     type Row: Serialize + DeserializeOwned;
 
     fn select_cache(caches: &mut Caches) -> &mut TableCache<Self>;

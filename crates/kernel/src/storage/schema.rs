@@ -27,8 +27,12 @@ use crate::identity::{HolderId, Identity, Message, ObjectId, PromiseId};
 
 pub const SCHEMA_VERSION: u8 = 1;
 
-const RESIDENT: bool = true;
-const LAZY: bool = false;
+enum Residency {
+    Resident,
+    Lazy,
+    /// Lazy, with rows that are created in large numbers and rarely read soon afterwards.
+    Bulk,
+}
 
 macro_rules! define_tables {
     ($(
@@ -54,7 +58,8 @@ macro_rules! define_tables {
 
             impl Key for $key {
                 const TAG: u8 = $tag;
-                const IS_RESIDENT: bool = $residency;
+                const IS_RESIDENT: bool = matches!(Residency::$residency, Residency::Resident);
+                const IS_BULK: bool = matches!(Residency::$residency, Residency::Bulk);
                 type Row = $row;
 
                 fn select_cache(caches: &mut Caches) -> &mut TableCache<Self> {
@@ -91,75 +96,75 @@ macro_rules! define_tables {
 
 define_tables! {
     /// The schema version, the newest epoch and the bounds of the shard-wide queues.
-    0 RESIDENT header: HeaderKey(unit: ()) => ShardHeader;
+    0 Resident header: HeaderKey(unit: ()) => ShardHeader;
 
     /// The bytes of each module that a component runs or can roll back to.
-    1 LAZY module_bytes: ModuleBytesKey(module: ModuleHash) => Bytes;
+    1 Lazy module_bytes: ModuleBytesKey(module: ModuleHash) => Bytes;
     /// How many components run a stored module or can roll back to it.
-    2 LAZY module_uses: ModuleUseKey(module: ModuleHash) => u64;
+    2 Lazy module_uses: ModuleUseKey(module: ModuleHash) => u64;
     /// The manifest of each module that ever ran here, for inspection.
-    3 LAZY manifests: ManifestKey(module: ModuleHash) => Manifest;
+    3 Lazy manifests: ManifestKey(module: ModuleHash) => Manifest;
 
     /// Components. The row of a terminated component is its permanent exit record.
-    4 LAZY components: ComponentKey(component: HolderId) => Component;
+    4 Lazy components: ComponentKey(component: HolderId) => Component;
     /// Live counts, so that an upgrade is checked without reading any table.
-    5 LAZY usage: UsageKey(holder: HolderId) => Usage;
+    5 Lazy usage: UsageKey(holder: HolderId) => Usage;
     /// The spawn and the most recent upgrade attempts.
-    6 LAZY history: HistoryKey(component: HolderId) => Vec<UpgradeRecord>;
+    6 Lazy history: HistoryKey(component: HolderId) => Vec<UpgradeRecord>;
     /// The most recent log records.
-    7 LAZY logs: LogKey(component: HolderId, sequence: u64) => LogRecord;
-    8 LAZY dead_letters: DeadLetterKey(component: HolderId, sequence: u64) => StoredDeadLetter;
+    7 Lazy logs: LogKey(component: HolderId, sequence: u64) => LogRecord;
+    8 Lazy dead_letters: DeadLetterKey(component: HolderId, sequence: u64) => StoredDeadLetter;
 
     /// Reference tables. An own object's entry includes its record.
-    9 LAZY entries: EntryKey(holder: HolderId, name: LocalName) => Entry;
+    9 Bulk entries: EntryKey(holder: HolderId, name: LocalName) => Entry;
     /// The reverse of each [`Referent::Import`] entry.
-    10 LAZY import_names: ImportNameKey(identity: Identity, holder: HolderId) => LocalName;
+    10 Bulk import_names: ImportNameKey(identity: Identity, holder: HolderId) => LocalName;
     /// This shard's counts of objects that other shards own.
-    11 LAZY remote_objects: RemoteObjectKey(object: ObjectId) => RemoteObject;
+    11 Bulk remote_objects: RemoteObjectKey(object: ObjectId) => RemoteObject;
     /// The contents of collections. `lifetime` is 0 for a durable collection, and otherwise the
     /// incarnation that wrote the element.
-    12 LAZY elements: ElementKey(
+    12 Bulk elements: ElementKey(
         component: HolderId, lifetime: Incarnation, collection: LocalName, key: Vec<u8>
     ) => Record;
 
     /// This shard's promises, and its proxies of other shards' promises.
-    13 LAZY promises: PromiseKey(promise: PromiseId) => Promise;
+    13 Lazy promises: PromiseKey(promise: PromiseId) => Promise;
     /// A promise's subscribers after the first.
-    14 LAZY subscribers: SubscriberKey(promise: PromiseId, index: u64) => Subscriber;
+    14 Lazy subscribers: SubscriberKey(promise: PromiseId, index: u64) => Subscriber;
     /// Messages sent to a promise from this shard.
-    15 LAZY pipelined_messages: PipelinedKey(promise: PromiseId, index: u64) => Box<Message>;
+    15 Lazy pipelined_messages: PipelinedKey(promise: PromiseId, index: u64) => Box<Message>;
     /// Continuations: watches, joins and timers.
-    16 LAZY watchers: WatcherKey(component: HolderId, name: LocalName) => Watcher;
+    16 Lazy watchers: WatcherKey(component: HolderId, name: LocalName) => Watcher;
     /// Everything that is due at a wall-clock time.
-    17 LAZY alarms: AlarmKey(unix_us: u64, holder: HolderId, name: LocalName) => Alarm;
+    17 Lazy alarms: AlarmKey(unix_us: u64, holder: HolderId, name: LocalName) => Alarm;
 
     /// The non-empty lanes of every inbox.
-    18 RESIDENT lanes: LaneKey(component: HolderId, lane: Lane) => LaneBounds;
-    19 LAZY events: EventKey(component: HolderId, lane: Lane, index: u64) => Event;
+    18 Resident lanes: LaneKey(component: HolderId, lane: Lane) => LaneBounds;
+    19 Lazy events: EventKey(component: HolderId, lane: Lane, index: u64) => Event;
     /// Both directions of the channel with each peer shard.
-    20 RESIDENT channels: ChannelKey(peer: ShardId) => Channel;
+    20 Resident channels: ChannelKey(peer: ShardId) => Channel;
     /// The outbox: unacknowledged channel data, normally one row for each batch and peer.
-    21 LAZY segments: SegmentKey(peer: ShardId, sequence: u64) => Segment;
+    21 Lazy segments: SegmentKey(peer: ShardId, sequence: u64) => Segment;
 
-    22 LAZY sessions: SessionKey(session: HolderId) => Session;
+    22 Lazy sessions: SessionKey(session: HolderId) => Session;
     /// Finds the session that a token opened with a key.
-    23 LAZY session_index: SessionIndexKey(token: TokenId, key: String) => HolderId;
-    24 LAZY results: ResultKey(session: HolderId, command: CommandId) => CommandResult;
+    23 Lazy session_index: SessionIndexKey(token: TokenId, key: String) => HolderId;
+    24 Lazy results: ResultKey(session: HolderId, command: CommandId) => CommandResult;
     /// The part of an entry's count that comes from results with idempotency keys. A client cannot
     /// discard those, so they do not prevent the release of the name.
-    25 LAZY keyed_uses: KeyedUseKey(session: HolderId, name: LocalName) => u64;
+    25 Lazy keyed_uses: KeyedUseKey(session: HolderId, name: LocalName) => u64;
 
     /// Queue of settled promises that have messages to forward or subscribers to notify.
-    26 LAZY settlements: SettlementKey(index: u64) => PromiseId;
+    26 Lazy settlements: SettlementKey(index: u64) => PromiseId;
     /// Queue of things to free, which bounds the work of one step of a cascade.
-    27 LAZY garbage: GarbageKey(index: u64) => Garbage;
+    27 Lazy garbage: GarbageKey(index: u64) => Garbage;
     /// The sweeper's jobs. `incarnation` is the one that ended, or 0 if the holder did.
-    28 RESIDENT sweeps: SweepKey(
+    28 Resident sweeps: SweepKey(
         holder: HolderId, phase: SweepPhase, incarnation: Incarnation
     ) => Sweep;
 
     /// Present if the shard is restored from a backup.
-    29 LAZY restore: RestoreKey(unit: ()) => RestoreProgress;
+    29 Lazy restore: RestoreKey(unit: ()) => RestoreProgress;
     /// Queue of records that the control group has yet to add to the audit log.
-    30 LAZY admin_records: AdminRecordKey(index: u64) => AdminRecord;
+    30 Lazy admin_records: AdminRecordKey(index: u64) => AdminRecord;
 }
