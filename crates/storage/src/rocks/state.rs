@@ -140,8 +140,11 @@ impl Drop for RocksState {
 fn build_options(sizes: StateOptions) -> Options {
     let mut options = build_common_options();
     options.set_write_buffer_size(sizes.memtable_bytes);
-    options.set_target_file_size_base(32 << 20);
-    options.set_max_bytes_for_level_base(4 * sizes.memtable_bytes as u64);
+    // Each flush spans all tables, so each compaction of level 0 rewrites the whole base level.
+    // Small files let deeper compactions skip the ranges in which nothing changed.
+    options.set_target_file_size_base(4 << 20);
+    options.set_target_file_size_multiplier(2);
+    options.set_max_bytes_for_level_base(sizes.memtable_bytes as u64);
     options.set_memtable_prefix_bloom_ratio(0.02);
     options.set_memtable_whole_key_filtering(true);
     // Level 0 is short-lived; the last element applies to every deeper level.
