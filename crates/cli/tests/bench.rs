@@ -184,3 +184,12 @@ fn settlement_reports_one_retry_for_each_rejection_with_its_other_options() {
         }
     }
 }
+
+#[test]
+fn terminating_the_settlement_hub_rejects_each_subscription_once() {
+    let directory = tempdir().unwrap();
+    let arguments = format!("bench settlement {SMALL_RUN} --nodes 1 --terminate-hub");
+    let report = parse_report(run_command(directory.path(), &arguments));
+    assert_eq!(get_verdict(&report, "G6")["status"], "passed");
+    assert_eq!(report["termination_rejection_count"], 1_000);
+}

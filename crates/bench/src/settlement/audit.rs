@@ -75,7 +75,7 @@ pub async fn audit_run(controller: &Controller, timeline: &Timeline) -> Result<F
     controller.operator.get_pool().close_sessions().await?;
 
     let to_milliseconds = |duration_us: u64| duration_us as f64 / 1e3;
-    let mut figures = upgrade.compute_figures(timeline);
+    let mut figures = upgrade.times.compute_figures(timeline);
     let entries = [
         ("hub_references", json!(options.hub_references)),
         ("retry", json!(options.retry)),
@@ -96,21 +96,40 @@ pub async fn audit_run(controller: &Controller, timeline: &Timeline) -> Result<F
 
 /// Records each running component's final version and delivery count. Returns the hub's pause.
 async fn record_summaries(controller: &Controller) -> Result<Option<u64>> {
-    let record_summary = async |component| {
-        let audit_log = controller.get_object(component, "get_audit_log").await?;
-        let summary: AuditSummary = audit_log.call("get_summary", &NoArguments {}).await?;
-        let (count, version) =
-            (summary.receipt_count.try_into()?, convert_version(summary.version));
-        controller.record_event(Event::DeliveryCount { target: component, count });
-        controller.record_event(Event::VersionObserved { component, version, is_final: true });
-        Ok(summary.pause_us)
-    };
+    let record_member = async |member| record_summary(controller, member).await;
     let members = controller
         .layout
         .list_components()
         .filter(|id| *id != HUB && !controller.layout.terminated_contracts.contains(id));
-    run_concurrently(members, REQUEST_CONCURRENCY, record_summary).await?;
-    record_summary(HUB).await
+    run_concurrently(members, REQUEST_CONCURRENCY, record_member).await?;
+    record_summary(controller, HUB).await
+}
+
+/// Returns the pause of the component's last upgrade.
+pub async fn record_summary(controller: &Controller, component: MemberId) -> Result<Option<u64>> {
+    let audit_log = controller.get_object(component, "get_audit_log").await?;
+    let summary: AuditSummary = audit_log.call("get_summary", &NoArguments {}).await?;
+    let (count, version) = (summary.receipt_count.try_into()?, convert_version(summary.version));
+    controller.record_event(Event::DeliveryCount { target: component, count });
+    controller.record_event(Event::VersionObserved { component, version, is_final: true });
+    Ok(summary.pause_us)
+}
+
+/// Empties the audit log of `observer`.
+pub async fn take_observations(
+    controller: &Controller,
+    observer: MemberId,
+) -> Result<Vec<Observation>> {
+    let audit_log = controller.get_object(observer, "get_audit_log").await?;
+    let mut observations = Vec::new();
+    loop {
+        let page: Vec<Observation> = audit_log.call("take_observations", &NoArguments {}).await?;
+        let is_last_page = page.len() < OBSERVATION_PAGE_SIZE;
+        observations.extend(page);
+        if is_last_page {
+            return Ok(observations);
+        }
+    }
 }
 
 /// Empties every audit log into `evidence` and the history.
@@ -118,18 +137,10 @@ async fn collect_observations(controller: &Controller, evidence: Evidence) -> Re
     let evidence = RefCell::new(evidence);
     let observers = [HUB].into_iter().chain(controller.layout.accounts.clone());
     run_concurrently(observers, REQUEST_CONCURRENCY, async |observer| {
-        let audit_log = controller.get_object(observer, "get_audit_log").await?;
-        loop {
-            let page: Vec<Observation> =
-                audit_log.call("take_observations", &NoArguments {}).await?;
-            let is_last_page = page.len() < OBSERVATION_PAGE_SIZE;
-            for observation in page {
-                evidence.borrow_mut().record_observation(controller, observer, observation)?;
-            }
-            if is_last_page {
-                return Ok(());
-            }
+        for observation in take_observations(controller, observer).await? {
+            evidence.borrow_mut().record_observation(controller, observer, observation)?;
         }
+        Ok(())
     })
     .await?;
     Ok(evidence.into_inner())
@@ -164,7 +175,7 @@ impl Evidence {
 }
 
 /// Every trade has ended by now, so no funds may be locked.
-async fn record_balances(controller: &Controller) -> Result<()> {
+pub async fn record_balances(controller: &Controller) -> Result<()> {
     run_concurrently(controller.layout.accounts.clone(), REQUEST_CONCURRENCY, async |account| {
         let Statement { available, locked, .. } =
             controller.call_member(account, "get_statement", NoArguments {}).await?;

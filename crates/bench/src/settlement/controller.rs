@@ -12,7 +12,10 @@ use vatwork_client::{NoArguments, Operator, Reference};
 use vatwork_types::{ComponentId, inspect::ComponentDetails};
 
 use super::{
-    SettlementOptions, deployment::Modules, hub_upgrade::HubUpgrade, layout::Layout,
+    SettlementOptions,
+    deployment::Modules,
+    hub_upgrade::{HubTimes, HubUpgrade},
+    layout::Layout,
     permits::PermitSample,
 };
 use crate::workload::Context;
@@ -33,6 +36,7 @@ pub struct Controller {
     pub(super) components: Vec<ComponentId>,
     pub(super) permit_samples: Vec<PermitSample>,
     pub(super) hub_upgrade: Option<HubUpgrade>,
+    pub(super) hub_termination: Option<HubTimes>,
 }
 
 impl Controller {

@@ -91,6 +91,7 @@ pub async fn deploy_components(
         components: vec![hub],
         permit_samples: Vec::new(),
         hub_upgrade: None,
+        hub_termination: None,
     };
 
     context.report_progress(format!("Creating {} components", layout.list_components().len()));

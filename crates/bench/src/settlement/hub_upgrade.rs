@@ -23,15 +23,19 @@ use crate::workload::{Figures, Timeline};
 /// The resolution of `hub_pause_ms` when the load calls the hub less often than this.
 const PROBE_INTERVAL: Duration = Duration::from_millis(1);
 
-/// The times at which the operator learned of each step.
 pub struct HubUpgrade {
-    requested_us: u64,
-    committed_us: u64,
-    /// Every orphaned waiter had subscribed again.
-    recovered_us: u64,
-    /// The sweeper had freed every entry of the old incarnation.
-    cleaned_us: u64,
+    pub times: HubTimes,
     pub report: UpgradeReport,
+}
+
+/// The times at which the operator learned of each step of the hub's upgrade or termination.
+pub struct HubTimes {
+    pub requested_us: u64,
+    pub committed_us: u64,
+    /// Every orphaned waiter had subscribed again.
+    pub recovered_us: u64,
+    /// The sweeper had freed every entry of the old incarnation.
+    pub cleaned_us: u64,
 }
 
 /// Upgrades the hub, and waits until its rejections, retries and clean-up have finished.
@@ -60,27 +64,30 @@ pub async fn upgrade_hub(controller: &Controller) -> Result<HubUpgrade> {
         .await?;
         anyhow::Ok(context.add_marker("waiters resubscribed"))
     };
-    let cleanup = async {
-        wait_for_value(
-            "the hub's (pending_rejection_count, pending_cleanup_count)",
-            (0, 0),
-            async || {
-                let summary = controller.inspect_member(HUB).await?.summary;
-                Ok((summary.pending_rejection_count, summary.pending_cleanup_count))
-            },
-        )
-        .await?;
-        anyhow::Ok(context.add_marker("hub clean-up finished"))
-    };
-    let (recovered_us, cleaned_us) = try_join!(recovery, cleanup)?;
-    Ok(HubUpgrade { requested_us, committed_us, recovered_us, cleaned_us, report })
+    let (recovered_us, cleaned_us) = try_join!(recovery, wait_for_cleanup(controller))?;
+    let times = HubTimes { requested_us, committed_us, recovered_us, cleaned_us };
+    Ok(HubUpgrade { times, report })
+}
+
+/// Returns the time at which the sweeper had finished.
+pub async fn wait_for_cleanup(controller: &Controller) -> Result<u64> {
+    wait_for_value(
+        "the hub's (pending_rejection_count, pending_cleanup_count)",
+        (0, 0),
+        async || {
+            let summary = controller.inspect_member(HUB).await?.summary;
+            Ok((summary.pending_rejection_count, summary.pending_cleanup_count))
+        },
+    )
+    .await?;
+    Ok(controller.context.add_marker("hub clean-up finished"))
 }
 
 /// Calls the hub at every `PROBE_INTERVAL` until the upgrade is answered, and returns that time.
 async fn request_upgrade(controller: &Controller) -> Result<(UpgradeReport, u64)> {
     let Controller { context, operator, components, v2_modules, layout, .. } = controller;
     let sender = context.allocate_session_actor();
-    let stream = CallStream::new(&context.recorder, sender, HUB, controller.get_root(HUB).await?);
+    let stream = CallStream::new(context, sender, HUB, controller.get_root(HUB).await?);
     let (hub, options) = (components[HUB as usize], UpgradeOptions::default());
     let upgrade = operator.upgrade(hub, Some(v2_modules.hub), &NoArguments {}, options);
     tokio::pin!(upgrade);
@@ -107,7 +114,7 @@ pub async fn count_retries(controller: &Controller, exit_notifier: &Reference) -
     Ok(subscription_count.saturating_sub(controller.layout.approval_count))
 }
 
-impl HubUpgrade {
+impl HubTimes {
     /// Durations from the request, and the worst windows both after it and before it.
     pub fn compute_figures(&self, timeline: &Timeline) -> Figures {
         let baseline_us = timeline.get_range_us().start..self.requested_us;

@@ -6,6 +6,7 @@
 mod audit;
 mod controller;
 mod deployment;
+mod hub_termination;
 mod hub_upgrade;
 mod layout;
 mod lifecycle;
@@ -32,6 +33,9 @@ pub struct SettlementOptions {
     /// How waiters keep their subscriptions across an upgrade
     #[arg(long, value_enum, default_value_t)]
     pub retry: RetryMode,
+    /// Terminate the hub instead of upgrading it, and skip the steps that need it afterwards
+    #[arg(long)]
+    pub terminate_hub: bool,
 }
 
 #[derive(clap::ValueEnum, Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize)]
@@ -116,6 +120,10 @@ impl Workload for Settlement {
         controller: &mut Controller,
     ) -> Result<()> {
         tokio::time::sleep(context.options.duration.mul_f64(BASELINE_FRACTION)).await;
+        if self.options.terminate_hub {
+            controller.hub_termination = Some(hub_termination::terminate_hub(controller).await?);
+            return Ok(());
+        }
         controller.hub_upgrade = Some(hub_upgrade::upgrade_hub(controller).await?);
         lifecycle::upgrade_members(controller).await?;
         lifecycle::terminate_contracts(controller).await
@@ -128,6 +136,9 @@ impl Workload for Settlement {
         controller: Controller,
         timeline: &Timeline,
     ) -> Result<Figures> {
-        audit::audit_run(&controller, timeline).await
+        match &controller.hub_termination {
+            Some(times) => hub_termination::audit_termination(&controller, times, timeline).await,
+            None => audit::audit_run(&controller, timeline).await,
+        }
     }
 }

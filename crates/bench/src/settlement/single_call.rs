@@ -8,15 +8,20 @@ use settlement::{
     MemberId,
     audit::{CodeVersion, Receipt},
 };
+use vatwork_abi::Reason;
 use vatwork_checker::{Actor, Event, MessageId, Version};
-use vatwork_client::Reference;
+use vatwork_client::{Error, Reference};
 
 use super::layout::HUB;
-use crate::workload::Recorder;
+use crate::{
+    clock::Clock,
+    workload::{Context, Recorder},
+};
 
 /// The numbered calls from one session to one component.
 pub struct CallStream {
     recorder: Recorder,
+    clock: Clock,
     sender: Actor,
     target: MemberId,
     pub root: Reference,
@@ -38,9 +43,10 @@ struct CallResult {
 }
 
 impl CallStream {
-    pub fn new(recorder: &Recorder, sender: Actor, target: MemberId, root: Reference) -> Rc<Self> {
+    pub fn new(context: &Context, sender: Actor, target: MemberId, root: Reference) -> Rc<Self> {
         Rc::new(Self {
-            recorder: recorder.clone(),
+            recorder: context.recorder.clone(),
+            clock: context.clock,
             sender,
             target,
             root,
@@ -63,11 +69,23 @@ impl CallStream {
         let sequence = self.submitted_count.get();
         let (stream, sent_length) = (self.clone(), memo.len() as u64);
         async move {
-            let CallResult { receipt: Receipt { position, version, memo_length, .. } } =
-                reply.await?;
+            let message = MessageId { sender: stream.sender, target: stream.target, sequence };
+            let receipt = match reply.await {
+                Ok(CallResult { receipt }) => Some(receipt),
+                Err(Error::Rejected(rejection))
+                    if matches!(rejection.reason, Reason::Terminated { .. }) =>
+                {
+                    None
+                }
+                Err(error) => return Err(error.into()),
+            };
             stream.acknowledged_count.update(|count| count.max(sequence));
+            let Some(Receipt { position, version, memo_length }) = receipt else {
+                stream.record_terminated_target(message);
+                return Ok(());
+            };
             stream.recorder.record(Event::Delivered {
-                message: MessageId { sender: stream.sender, target: stream.target, sequence },
+                message,
                 position: position.try_into()?,
                 version: convert_version(version),
             });
@@ -77,6 +95,13 @@ impl CallStream {
             );
             Ok(())
         }
+    }
+
+    /// The checker reports this unless the target's termination had been requested.
+    fn record_terminated_target(&self, message: MessageId) {
+        let (observer, component, time_us) = (self.sender, self.target, self.clock.get_time_us());
+        self.recorder.record(Event::Unconfirmed { message, may_be_delivered: false });
+        self.recorder.record(Event::TerminationObserved { observer, component, time_us });
     }
 
     /// Call once, after the last reply.

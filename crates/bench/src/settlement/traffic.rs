@@ -61,7 +61,7 @@ impl TrafficWorker {
         let sender = context.allocate_session_actor();
         let streams = map_concurrently(layout.list_components(), async |member| {
             let root = pool.get_root(deployment.components[member as usize]).await?;
-            Ok(CallStream::new(&context.recorder, sender, member, root))
+            Ok(CallStream::new(context, sender, member, root))
         })
         .await?;
         let market_size = layout.accounts.len().div_ceil(layout.registries.len());
