@@ -105,7 +105,8 @@ impl Kernel {
     }
 
     fn free_elements(&mut self, holder: HolderId, collection: Collection, mut range: KeyRange) {
-        for (key, record) in self.store.scan_page::<ElementKey>(&mut range, PAGE_ROW_COUNT) {
+        for (key, record) in self.store.scan_bounded_page::<ElementKey>(&mut range, PAGE_ROW_COUNT)
+        {
             self.store.delete(key);
             self.recount_record(holder, collection.get_element_role(), Some(&record), None);
         }

@@ -202,6 +202,10 @@ impl StateReader for BufferedReader {
         }
     }
 
+    fn find_scan_end(&self, start: &[u8], end: &[u8], row_count: usize) -> Option<Vec<u8>> {
+        self.store.find_scan_end(start, end, row_count)
+    }
+
     fn scan(&self, start: &[u8], end: &[u8], visit: &mut RowVisitor<'_>) {
         self.scan_buffers(self.buffers.read_recursive().iter_buffers(), (start, end), visit);
     }

@@ -150,3 +150,29 @@ fn locked_database_is_not_reported_as_damage() {
     let result = RocksState::open(directory.path(), OpenMode::Existing, STATE_OPTIONS);
     assert!(matches!(result, Err(OpenError::Unavailable { .. })));
 }
+
+#[test]
+fn scan_ends_divide_a_long_run_of_tombstones_into_short_ones() {
+    let directory = tempdir().unwrap();
+    let options = StateOptions { memtable_bytes: 64 << 20, ..STATE_OPTIONS };
+    let state = RocksState::open(directory.path(), OpenMode::Create, options).unwrap();
+    let keys = Vec::from_iter((0..200_000_u64).map(|index| (index * 3).to_be_bytes()));
+    let deleted_keys = &keys[5..keys.len() - 5];
+    let mut writes = WriteSet::default();
+    keys.iter().for_each(|key| writes.push(Write::Put { key, value: b"value" }));
+    deleted_keys.iter().for_each(|key| writes.push(Write::Delete { key }));
+    let applied = AppliedState { index: 1, metadata: Bytes::new() };
+    state.apply_write_sets(SHARDS[1], &[writes.into_bytes()], &applied);
+
+    let reader = state.create_reader(SHARDS[1]);
+    let mut bounds = vec![Vec::new()];
+    while let Some(end) = reader.find_scan_end(bounds.last().unwrap(), &[1], 100) {
+        assert!(bounds.len() < 2_000, "the scan does not advance from end={end:?}");
+        bounds.push(end);
+    }
+    bounds.push(vec![1]);
+    for [start, end] in bounds.array_windows() {
+        let count_before = |bound: &[u8]| deleted_keys.partition_point(|key| &key[..] < bound);
+        assert!(start < end && count_before(end) - count_before(start) <= 512);
+    }
+}

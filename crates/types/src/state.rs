@@ -17,6 +17,12 @@ pub trait StateReader {
 
     /// Visits the rows with `start <= key < end` in key order, until `visit` breaks.
     fn scan(&self, start: &[u8], end: &[u8], visit: &mut RowVisitor<'_>);
+
+    /// A key between `start` and `end` at which a scan of up to `row_count` rows should stop, if it
+    /// would otherwise spend a long time skipping deleted rows.
+    fn find_scan_end(&self, _start: &[u8], _end: &[u8], _row_count: usize) -> Option<Vec<u8>> {
+        None
+    }
 }
 
 /// Receives a key and its value.

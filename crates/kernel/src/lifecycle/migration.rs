@@ -72,7 +72,7 @@ fn search_page<K: Key>(
     range: &mut KeyRange,
     extract_record: impl Fn(&mut Store, K, K::Row) -> Option<FoundRecord>,
 ) -> Option<(MigrationTarget, Record)> {
-    store.scan_page::<K>(range, PAGE_ROW_COUNT).into_iter().find_map(|(key, row)| {
+    store.scan_bounded_page::<K>(range, PAGE_ROW_COUNT).into_iter().find_map(|(key, row)| {
         let (location, schema, record) = extract_record(store, key.clone(), row)?;
         let current_version = version.manifest.find_schema(&version.schemas[schema.0])?.version;
         (record.schema_version != current_version).then(|| {

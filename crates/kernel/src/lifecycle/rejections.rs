@@ -42,7 +42,7 @@ impl RejectionWindow {
 
     fn read_page(&mut self, store: &mut Store, includes_durable: bool) {
         for (EntryKey(_, name), entry) in
-            store.scan_page::<EntryKey>(&mut self.unread, PAGE_ROW_COUNT)
+            store.scan_bounded_page::<EntryKey>(&mut self.unread, PAGE_ROW_COUNT)
         {
             self.read_count += 1;
             if let Referent::Resolver(held) = entry.referent

@@ -291,7 +291,7 @@ impl Kernel {
         limit: usize,
         mut visit: impl FnMut(&mut Self, K, K::Row),
     ) -> usize {
-        let rows = self.store.scan_page::<K>(&mut job.remaining, limit);
+        let rows = self.store.scan_bounded_page::<K>(&mut job.remaining, limit);
         let row_count = rows.len();
         rows.into_iter().for_each(|(key, row)| visit(self, key, row));
         row_count

@@ -160,6 +160,23 @@ impl Store {
         rows
     }
 
+    /// Like [`Self::scan_page`], but also bounds the deleted rows that it skips, so the page can be
+    /// empty while `range` is not.
+    pub fn scan_bounded_page<K: Key>(
+        &mut self,
+        range: &mut KeyRange,
+        limit: usize,
+    ) -> Vec<(K, K::Row)> {
+        let Some(page_end) = self.backend.overlay.find_scan_end(&range.start, &range.end, limit)
+        else {
+            return self.scan_page(range, limit);
+        };
+        let end = std::mem::replace(&mut range.end, page_end);
+        let rows = self.scan_page(range, limit);
+        range.end = end;
+        rows
+    }
+
     /// Estimated CPU time that this kernel has used.
     pub fn get_cost_ns(&self) -> u64 {
         self.backend.cost_ns

@@ -92,6 +92,11 @@ impl Overlay {
         self.scan_merged((start, end), |start, visit| self.store.scan(start, end, visit), visit);
     }
 
+    /// See [`StateReader::find_scan_end`].
+    pub fn find_scan_end(&self, start: &[u8], end: &[u8], row_count: usize) -> Option<Vec<u8>> {
+        self.store.find_scan_end(start, end, row_count)
+    }
+
     /// Approximate size of the next write set. It is 0 exactly when that write set is empty.
     pub fn get_unsealed_bytes(&self) -> usize {
         self.unsealed.byte_count

@@ -3,6 +3,7 @@
 mod database;
 pub(crate) mod failure;
 mod state;
+mod tombstones;
 
 pub use database::{OpenError, OpenMode};
 pub use failure::{STORAGE_FAILURE_EXIT_CODE, exit_immediately};

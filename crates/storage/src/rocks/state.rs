@@ -29,6 +29,7 @@ use vatwork_types::{
 use super::{
     database::{OpenError, OpenMode, build_common_options, open_database, scan_rows},
     failure::{exit_on_corruption, unwrap_or_exit},
+    tombstones::find_scan_end,
 };
 use crate::{AppliedState, SnapshotReader, StateStore};
 
@@ -228,6 +229,13 @@ impl StateReader for RocksReader {
     fn get(&self, key: &[u8]) -> Option<Vec<u8>> {
         let result = self.database.get_opt(encode_key(self.shard, ROW_TAG, key), &self.options);
         unwrap_or_exit(&self.database, result)
+    }
+
+    fn find_scan_end(&self, start: &[u8], end: &[u8], row_count: usize) -> Option<Vec<u8>> {
+        let [start, end] = [start, end].map(|key| encode_key(self.shard, ROW_TAG, key));
+        Some(
+            find_scan_end(&self.database, &start[..]..&end[..], row_count)?.split_off(PREFIX_BYTES),
+        )
     }
 
     fn scan(&self, start: &[u8], end: &[u8], visit: &mut RowVisitor<'_>) {
