@@ -92,6 +92,13 @@ impl Timeline {
         self.buckets.resize(bucket_count as usize, Bucket::default());
     }
 
+    /// The buckets that end by `end_us`.
+    pub(crate) fn copy_until(&self, end_us: u64) -> Self {
+        let mut copy = Self { range_us: self.range_us.clone(), buckets: self.buckets.clone() };
+        copy.set_end(end_us - end_us.saturating_sub(self.range_us.start) % BUCKET_US);
+        copy
+    }
+
     /// Adds the samples of `other`, which has the same start.
     pub(crate) fn merge(&mut self, other: Self) {
         self.set_end(self.range_us.end.max(other.range_us.end));

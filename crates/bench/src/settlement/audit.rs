@@ -8,7 +8,7 @@ use serde_json::json;
 use settlement::{
     MemberId,
     audit::{AuditSummary, OBSERVATION_PAGE_SIZE, Observation},
-    escrow::Statement,
+    escrow::{Leg, Statement},
     funds::{Asset, Funds},
 };
 use vatwork_checker::Event;
@@ -158,10 +158,7 @@ impl Evidence {
                 let id = SubscriptionId { waiter: observer, topic, index };
                 self.subscriptions.record_outcome(controller, id, outcome);
             }
-            Observation::Committed { leg } => {
-                let trade = leg.audit_id.context("a recorded leg has no audit_id")?;
-                record_leg(&controller.context, trade, observer, leg, true);
-            }
+            Observation::Committed { leg } => record_committed_leg(controller, observer, leg)?,
             Observation::Released { contract_id, .. } => {
                 self.released_leg_count += 1;
                 record_termination(&controller.context, observer, contract_id);
@@ -172,6 +169,12 @@ impl Evidence {
         }
         Ok(())
     }
+}
+
+pub fn record_committed_leg(controller: &Controller, payer: MemberId, leg: Leg) -> Result<()> {
+    let trade = leg.audit_id.context("a recorded leg has no audit_id")?;
+    record_leg(&controller.context, trade, payer, leg, true);
+    Ok(())
 }
 
 /// Every trade has ended by now, so no funds may be locked.

@@ -1,11 +1,11 @@
 //! The termination of the admin hub under load, in place of its upgrade, and its audit.
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use serde_json::json;
 use settlement::audit::{Observation, OutcomeKind, Topic};
 
 use super::{
-    audit::{record_balances, record_summary, take_observations},
+    audit::{record_balances, record_committed_leg, record_summary, take_observations},
     controller::{Controller, REQUEST_CONCURRENCY, run_concurrently, wait_for_value},
     hub_upgrade::{HubTimes, wait_for_cleanup},
     layout::HUB,
@@ -39,18 +39,20 @@ pub async fn audit_termination(
     controller.wait_until_idle().await?;
     let counts = run_concurrently(layout.accounts.clone(), REQUEST_CONCURRENCY, async |account| {
         record_summary(controller, account).await?;
-        let get_rejected_index = |observation| match observation {
-            Observation::Settled {
-                topic: Topic::Exit,
-                index,
-                outcome: OutcomeKind::Terminated,
-            } => Some(u64::from(index)),
-            _ => None,
-        };
-        let observations = take_observations(controller, account).await?;
-        let mut indexes: Vec<_> = observations.into_iter().map(get_rejected_index).collect();
+        let mut indexes = Vec::new();
+        for observation in take_observations(controller, account).await? {
+            match observation {
+                Observation::Settled {
+                    topic: Topic::Exit,
+                    index,
+                    outcome: OutcomeKind::Terminated,
+                } => indexes.push(u64::from(index)),
+                Observation::Committed { leg } => record_committed_leg(controller, account, leg)?,
+                _ => bail!("account={account} recorded unexpected observation={observation:?}"),
+            }
+        }
         indexes.sort_unstable();
-        let expected = (0..layout.get_account_share(account, layout.approval_count)).map(Some);
+        let expected = 0..layout.get_account_share(account, layout.approval_count);
         let name = format!("rejected subscriptions of account={account}");
         controller.check_value(&name, &indexes, &expected.collect());
         Ok(indexes.len())

@@ -117,11 +117,12 @@ pub async fn count_retries(controller: &Controller, exit_notifier: &Reference) -
 impl HubTimes {
     /// Durations from the request, and the worst windows both after it and before it.
     pub fn compute_figures(&self, timeline: &Timeline) -> Figures {
-        let baseline_us = timeline.get_range_us().start..self.requested_us;
+        // A copy, so that no widened window includes samples of the upgrade.
+        let baseline = timeline.copy_until(self.requested_us);
         let upgrade_us = self.requested_us..self.recovered_us.max(self.cleaned_us);
         let mut figures = Figures::new();
         for (name, range_us) in [
-            ("no_upgrade_period_s", baseline_us.clone()),
+            ("no_upgrade_period_s", baseline.get_range_us()),
             ("hub_upgrade_s", self.requested_us..self.committed_us),
             ("storm_recovery_s", self.requested_us..self.recovered_us),
             ("cleanup_s", self.requested_us..self.cleaned_us),
@@ -135,10 +136,10 @@ impl HubTimes {
             ("hub_caller", &[HUB_CALLER_CLASS]),
             ("trade", &[TRADE_CLASS]),
         ] {
-            for (prefix, range_us) in [("", &upgrade_us), ("no_upgrade_", &baseline_us)] {
-                let worst_p99_ms = timeline.get_worst_p99_ms(classes, range_us.clone());
-                figures.insert(format!("{prefix}{name}_worst_p99_ms"), worst_p99_ms.into());
-            }
+            let worst_p99_ms = timeline.get_worst_p99_ms(classes, upgrade_us.clone());
+            figures.insert(format!("{name}_worst_p99_ms"), worst_p99_ms.into());
+            let worst_p99_ms = baseline.get_worst_p99_ms(classes, baseline.get_range_us());
+            figures.insert(format!("no_upgrade_{name}_worst_p99_ms"), worst_p99_ms.into());
         }
         figures
     }
