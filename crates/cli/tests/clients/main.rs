@@ -8,5 +8,6 @@ mod http;
 mod library;
 mod monitoring;
 mod projects;
+mod resource_bounds;
 mod rollouts;
 mod support;

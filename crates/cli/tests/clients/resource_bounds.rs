@@ -1,0 +1,47 @@
+//! Components that retry or churn without end leave the cluster's state bounded.
+
+use std::time::Instant;
+
+use crate::support::{TestCluster, wait_until};
+
+fn start_cluster() -> TestCluster {
+    let cluster = TestCluster::start(3);
+    cluster.run("deploy owner churner.wasm --shard 1");
+    cluster.run("deploy peer churner.wasm --shard 2");
+    cluster
+}
+
+/// The rows of all shards. The command fails if a reference count is wrong.
+fn count_rows(cluster: &TestCluster) -> u64 {
+    cluster.run_json("recount")["row_count"].as_u64().unwrap()
+}
+
+/// Back-off limits a rate, so a slow machine only makes the bound easier to meet.
+#[test]
+fn endless_and_multiplying_retries_add_a_few_rows_a_second_at_most() {
+    let cluster = start_cluster();
+    cluster.run("deploy neighbor counter_v1.wasm --shard 1");
+    let (initial_row_count, start_time) = (count_rows(&cluster), Instant::now());
+    cluster.run(r#"call peer retry_for_ever {"target":{"$ref":"root:owner"},"call_count":1}"#);
+    cluster.run(r#"call owner retry_for_ever {"target":{"$ref":"root:peer"},"call_count":2}"#);
+    wait_until(|| count_rows(&cluster) > initial_row_count + 300);
+    for expected_total in 1..=20 {
+        assert_eq!(cluster.run_json(r#"call neighbor increment {"amount":1}"#), expected_total);
+    }
+    let added_row_count = count_rows(&cluster) - initial_row_count;
+    // Beyond 512 watchers of three rows each, rejections are at least 64 ms apart.
+    let limit = 2_000 + 50 * start_time.elapsed().as_secs();
+    assert!(added_row_count < limit, "added_row_count={added_row_count} exceeds limit={limit}");
+}
+
+#[test]
+fn row_count_returns_to_its_baseline_after_churn_and_upgrades() {
+    let cluster = start_cluster();
+    let initial_row_count = count_rows(&cluster);
+    for _ in 0..5 {
+        cluster.run(r#"call owner run_rounds {"peer":{"$ref":"root:peer"},"round_count":400}"#);
+        cluster.run("upgrade owner churner.wasm");
+    }
+    // The last 100 bundles remain, each with 5 rows at the owner and 10 at the peer.
+    wait_until(|| count_rows(&cluster) == initial_row_count + 1_500);
+}
