@@ -1,5 +1,6 @@
 //! The production state store: one RocksDB database per node.
 
+mod compaction_pacer;
 mod database;
 pub(crate) mod failure;
 mod state;

@@ -27,6 +27,7 @@ use vatwork_types::{
 };
 
 use super::{
+    compaction_pacer::pace_compactions,
     database::{OpenError, OpenMode, build_common_options, open_database, scan_rows},
     failure::{exit_on_corruption, unwrap_or_exit},
     tombstones::find_scan_end,
@@ -146,6 +147,7 @@ fn build_options(sizes: StateOptions) -> Options {
     options.set_target_file_size_base(4 << 20);
     options.set_target_file_size_multiplier(2);
     options.set_max_bytes_for_level_base(sizes.memtable_bytes as u64);
+    pace_compactions(&mut options);
     options.set_memtable_prefix_bloom_ratio(0.02);
     options.set_memtable_whole_key_filtering(true);
     // Level 0 is short-lived; the last element applies to every deeper level.
