@@ -95,7 +95,10 @@ fn crash_at_every_step_of_an_upgrade_never_repeats_a_name() {
         assert_eq!(cluster.inspect(issuer).summary.incarnation, 2);
     });
     // The crashes fell outside `start`, in the middle of it, and between its end and its commit.
-    assert_eq!(lost_name_counts, [0, NAME_COUNT_PER_ACTION, 2 * NAME_COUNT_PER_ACTION].into());
+    // A slice of fuel can also end inside an action, which adds another count.
+    let expected_counts = [0, NAME_COUNT_PER_ACTION, 2 * NAME_COUNT_PER_ACTION].into();
+    assert!(lost_name_counts.is_superset(&expected_counts), "{lost_name_counts:?}");
+    assert_eq!(lost_name_counts.last(), expected_counts.last());
 }
 
 #[test]
