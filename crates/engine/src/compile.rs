@@ -20,6 +20,7 @@ use crate::{
     instance::{EntryPoint, GuestInstance},
     instrument::instrument_module,
     manifest::decode_manifest,
+    memory_image::MemoryImage,
 };
 
 const MAX_WASM_STACK_BYTES: usize = 512 << 10;
@@ -30,7 +31,6 @@ static LINKER: LazyLock<Linker<GuestContext>> = LazyLock::new(|| {
         .consume_fuel(true)
         .max_wasm_stack(MAX_WASM_STACK_BYTES)
         .async_stack_size(2 * MAX_WASM_STACK_BYTES)
-        .wasm_multi_memory(false)
         .wasm_memory64(false)
         .wasm_relaxed_simd(false)
         .wasm_backtrace_max_frames(None)
@@ -54,7 +54,7 @@ pub(crate) struct LinkedModule {
     pub template: InstancePre<GuestContext>,
     pub global_names: Vec<String>,
     /// Captured from the first instance.
-    pub initial_memory: OnceLock<Arc<[u8]>>,
+    pub initial_memory: OnceLock<Arc<MemoryImage>>,
 }
 
 impl LinkedModule {
@@ -69,7 +69,8 @@ impl LinkedModule {
 
     pub fn get_resident_bytes(&self) -> usize {
         let code = self.template.module().image_range();
-        code.end.addr() - code.start.addr() + self.initial_memory.get().map_or(0, |data| data.len())
+        code.end.addr() - code.start.addr()
+            + self.initial_memory.get().map_or(0, |image| image.data.len())
     }
 }
 
@@ -96,7 +97,6 @@ fn link_module(wasm: &[u8]) -> Result<LinkedModule> {
     if !wasmparser::Parser::is_core_wasm(wasm) {
         bail!("not a WebAssembly module: the header is missing");
     }
-    Module::validate(LINKER.engine(), wasm)?;
     let instrumented = instrument_module(wasm)?;
     Ok(LinkedModule {
         hash: hash_module(wasm),

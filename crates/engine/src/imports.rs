@@ -9,6 +9,8 @@ use vatwork_abi::{
 };
 use wasmtime::{Caller, Linker, Memory, ResourceLimiter, Result, bail, format_err};
 
+use crate::write_barrier::mark_cards;
+
 /// Leaves room for slots and names around the largest body.
 const MAX_ENVELOPE_BYTES: usize = 2 * MAX_BODY_BYTES;
 const MAX_TABLE_ELEMENTS: usize = 100_000;
@@ -30,6 +32,7 @@ pub(crate) struct SharedBuffers {
 pub(crate) struct GuestContext {
     pub buffers: Arc<Mutex<SharedBuffers>>,
     pub memory: Option<Memory>,
+    pub card_table: Option<Memory>,
     pub memory_limit_bytes: usize,
 }
 
@@ -72,6 +75,9 @@ fn read_input(mut caller: Caller<'_, GuestContext>, pointer: u32) -> Result<()> 
     let mut buffers = context.buffers.lock();
     destination.copy_from_slice(&buffers.input);
     buffers.input.clear();
+    drop(buffers);
+    let card_table = context.card_table.expect("no guest code runs during instantiation");
+    mark_cards(card_table.data_mut(&mut caller), pointer as usize..pointer as usize + length);
     Ok(())
 }
 

@@ -1,6 +1,6 @@
 //! Reusable instances and the pool of idle ones.
 
-use std::{cell::RefCell, collections::VecDeque, sync::Arc};
+use std::{cell::RefCell, collections::VecDeque, ops::Range, sync::Arc};
 
 use parking_lot::Mutex;
 use vatwork_abi::ModuleHash;
@@ -10,6 +10,8 @@ use wasmtime::{Global, Memory, Result, Store, TypedFunc, Val, error::Context, fo
 use crate::{
     compile::LinkedModule,
     imports::{GuestContext, SharedBuffers},
+    memory_image::MemoryImage,
+    write_barrier::{CARD_TABLE_NAME, drain_dirty_ranges},
 };
 
 const MAX_IDLE_INSTANCE_COUNT: usize = 32;
@@ -29,7 +31,10 @@ pub(crate) struct GuestInstance {
     describe: TypedFunc<(), ()>,
     deliver: TypedFunc<u32, ()>,
     memory: Memory,
-    initial_memory: Arc<[u8]>,
+    card_table: Memory,
+    /// Empty between resets.
+    dirty_ranges: Vec<Range<usize>>,
+    initial_memory: Arc<MemoryImage>,
     initial_globals: Vec<(Global, Val)>,
 }
 
@@ -43,7 +48,10 @@ impl GuestInstance {
         let memory = instance
             .get_memory(&mut store, "memory")
             .ok_or_else(|| format_err!("the module does not export `memory`"))?;
+        let card_table =
+            instance.get_memory(&mut store, CARD_TABLE_NAME).expect("added by instrumentation");
         store.data_mut().memory = Some(memory);
+        store.data_mut().card_table = Some(card_table);
         let initial_globals = module.global_names.iter().map(|name| {
             let global = instance.get_global(&mut store, name).expect("added by instrumentation");
             (global, global.get(&mut store))
@@ -53,7 +61,7 @@ impl GuestInstance {
             initial_globals: initial_globals.collect(),
             initial_memory: module
                 .initial_memory
-                .get_or_init(|| memory.data(&store).into())
+                .get_or_init(|| MemoryImage::from_memory(memory.data(&store)).into())
                 .clone(),
             describe: instance
                 .get_typed_func(&mut store, "vatwork_describe")
@@ -62,6 +70,8 @@ impl GuestInstance {
                 .get_typed_func(&mut store, "vatwork_deliver")
                 .context("the module must export `vatwork_deliver(i32)`")?,
             memory,
+            card_table,
+            dirty_ranges: Vec::new(),
             store,
         }))
     }
@@ -92,11 +102,16 @@ impl GuestInstance {
 
     /// Restores the state after instantiation. Returns false if memory grew, which Wasm cannot undo.
     fn reset_state(&mut self) -> bool {
-        let memory = self.memory.data_mut(&mut self.store);
-        if memory.len() != self.initial_memory.len() {
+        let memory_bytes = self.memory.data_size(&self.store);
+        if memory_bytes != self.initial_memory.memory_bytes {
             return false;
         }
-        memory.copy_from_slice(&self.initial_memory);
+        let cards = self.card_table.data_mut(&mut self.store);
+        self.dirty_ranges.extend(drain_dirty_ranges(cards, memory_bytes));
+        let memory = self.memory.data_mut(&mut self.store);
+        for range in self.dirty_ranges.drain(..) {
+            self.initial_memory.restore_range(memory, range);
+        }
         for (global, value) in &self.initial_globals {
             global.set(&mut self.store, *value).expect("the value came from this mutable global");
         }

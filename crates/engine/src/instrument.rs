@@ -1,10 +1,14 @@
 //! Makes all mutable state of a module reachable by the host, so that an instance can be reset.
 
-use wasm_encoder::{ExportKind, ExportSection, RawSection};
-use wasmparser::{FunctionBody, Operator, Parser, Payload};
+use wasm_encoder::{CodeSection, ExportKind, ExportSection, MemorySection, RawSection};
+use wasmparser::{FunctionBody, MemorySectionReader, Operator, Parser, Payload, Validator};
 use wasmtime::{Result, bail};
 
-/// The reset copies the initial memory once for each delivery.
+use crate::write_barrier::{
+    CARD_TABLE_INDEX, CARD_TABLE_NAME, CARD_TABLE_TYPE, GUEST_FEATURES, insert_barriers,
+};
+
+/// Bounds the time of one reset, and the memory of an idle instance.
 const MAX_INITIAL_MEMORY_PAGES: u64 = 64;
 const MAX_MUTABLE_GLOBAL_COUNT: usize = 1024;
 
@@ -14,9 +18,12 @@ pub(crate) struct InstrumentedModule {
     pub global_names: Vec<String>,
 }
 
-/// Exports every mutable global of the valid module `wasm`, and refuses state that no reset can
-/// restore. Global indexes start at 0 because a module that imports a global fails to link.
+/// Validates `wasm`, exports every mutable global, adds write barriers, and refuses state that no
+/// reset can restore. Global and memory indexes start at 0 because importing either fails to link.
 pub(crate) fn instrument_module(wasm: &[u8]) -> Result<InstrumentedModule> {
+    let types = Validator::new_with_features(GUEST_FEATURES).validate_all(wasm)?;
+    let types = types.as_ref();
+    let (mut code, mut function_index) = (CodeSection::new(), 0);
     let mut output = wasm_encoder::Module::new();
     let mut mutable_globals = Vec::new();
     for payload in Parser::new(0).parse_all(wasm) {
@@ -24,17 +31,22 @@ pub(crate) fn instrument_module(wasm: &[u8]) -> Result<InstrumentedModule> {
         let section = payload.as_section();
         match payload {
             Payload::StartSection { .. } => bail!("a Wasm start function is not allowed"),
-            Payload::CodeSectionEntry(body) => check_function(&body)?,
-            Payload::MemorySection(memories) => {
-                for memory in memories {
-                    let page_count = memory?.initial;
-                    if page_count > MAX_INITIAL_MEMORY_PAGES {
-                        bail!(
-                            "initial memory has page_count={page_count}, above the limit of \
-                             {MAX_INITIAL_MEMORY_PAGES}"
-                        );
-                    }
+            Payload::CodeSectionStart { count, .. } => {
+                function_index = types.function_count() - count;
+                continue;
+            }
+            Payload::CodeSectionEntry(body) => {
+                check_function(&body)?;
+                let signature = types[types.core_function_at(function_index)].unwrap_func();
+                code.function(&insert_barriers(&body, signature.params().len() as u32)?);
+                function_index += 1;
+                if function_index == types.function_count() {
+                    output.section(&code);
                 }
+            }
+            Payload::MemorySection(memories) => {
+                output.section(&append_card_table(memories)?);
+                continue;
             }
             Payload::GlobalSection(globals) => {
                 for (index, global) in (0..).zip(globals) {
@@ -55,6 +67,9 @@ pub(crate) fn instrument_module(wasm: &[u8]) -> Result<InstrumentedModule> {
                 for (name, index) in &mutable_globals {
                     exports.export(name, ExportKind::Global, *index);
                 }
+                if types.memory_count() > 0 {
+                    exports.export(CARD_TABLE_NAME, ExportKind::Memory, CARD_TABLE_INDEX);
+                }
                 output.section(&exports);
                 continue;
             }
@@ -66,6 +81,22 @@ pub(crate) fn instrument_module(wasm: &[u8]) -> Result<InstrumentedModule> {
     }
     let global_names = mutable_globals.into_iter().map(|(name, _)| name).collect();
     Ok(InstrumentedModule { wasm: output.finish(), global_names })
+}
+
+fn append_card_table(memories: MemorySectionReader<'_>) -> Result<MemorySection> {
+    let mut section = MemorySection::new();
+    for memory in memories {
+        let memory = memory?;
+        if memory.initial > MAX_INITIAL_MEMORY_PAGES {
+            bail!(
+                "initial memory has page_count={}, above the limit of {MAX_INITIAL_MEMORY_PAGES}",
+                memory.initial
+            );
+        }
+        section.memory(memory.into());
+    }
+    section.memory(CARD_TABLE_TYPE);
+    Ok(section)
 }
 
 fn check_function(body: &FunctionBody<'_>) -> Result<()> {

@@ -12,6 +12,8 @@ mod imports;
 mod instance;
 mod instrument;
 mod manifest;
+mod memory_image;
+mod write_barrier;
 
 pub use cache::{CompileMode, ModuleCache};
 pub use compile::{InvalidModule, describe_module};

@@ -124,6 +124,45 @@ fn memory_and_globals_carry_nothing_after_a_return_a_trap_or_growth() {
 }
 
 #[test]
+fn every_kind_of_write_is_undone_wherever_it_lands() {
+    let (integer, vector) = ("(i64.const -1)", "(v128.const i64x2 -1 -1)");
+    let stores = [
+        ("i32.store i32.store8 i32.store16", "", "(i32.const -1)"),
+        ("i64.store i64.store8 i64.store16 i64.store32", "", integer),
+        ("f32.store", "", "(f32.const -0.1)"),
+        ("f64.store", "", "(f64.const -0.1)"),
+        ("v128.store", "", vector),
+        ("v128.store8_lane v128.store16_lane v128.store32_lane v128.store64_lane", "0", vector),
+    ];
+    let address = "(local.get $length)";
+    let mut writes = vec![format!("(call $read_input {address})")];
+    for size in [0, 240, 242, 256, 258, 1026, 5000] {
+        for (names, lane, value) in stores {
+            let create_store = |name| format!("({name} offset={size} {lane} {address} {value})");
+            writes.extend(names.split(' ').map(create_store));
+        }
+        for name in ["memory.fill", "memory.copy", "memory.init $passive"] {
+            writes.push(format!("({name} {address} (i32.const 9001) (i32.const {size}))"));
+        }
+    }
+    let text = "x".repeat(15_000);
+    let definitions = format!(r#"(data $passive "{text}") (data (i32.const 9000) "{text}")"#);
+    for write in writes {
+        let body = format!(
+            "(if (local.get $length) (then {write} unreachable))
+             (call $write_output (i32.const 0) (i32.const 65536))"
+        );
+        let module = load_module(&definitions, &body);
+        let initial_memory = run_delivery(&*module, b"").unwrap();
+        for address in [1, 1023, 1024, 3071, 8999, 23_999, 65_535] {
+            run_delivery(&*module, &vec![1; address]).unwrap_err();
+            let memory = run_delivery(&*module, b"").unwrap();
+            assert!(memory == initial_memory, "write={write} address={address}");
+        }
+    }
+}
+
+#[test]
 fn endless_loops_yield_and_then_run_out_of_fuel() {
     for iteration in [
         "",
@@ -180,6 +219,9 @@ fn each_refused_module_names_its_cause() {
         (assemble_module(&valid, "(func $init) (start $init)", ""), "start function"),
         (assemble_module(&valid, "(table 1 funcref)", set_table), "table.set"),
         (assemble_module(&valid, "", "(data.drop 0)"), "data.drop"),
+        (assemble_module(&valid, "(memory 1)", ""), "multiple memories"),
+        (assemble_module(&valid, "", "(drop (i32.atomic.load (i32.const 0)))"), "threads"),
+        (assemble_module(&valid, "", "(i32.store8 1 (i32.const 0) (i32.const 0))"), "alignment"),
         (assemble_module(&rootless, "", ""), "root_kind=\"Missing\""),
         (assemble_module(&repeated, "", ""), "kind \"Root\" twice"),
     ] {

@@ -12,7 +12,7 @@ use std::{
     ptr,
 };
 
-const INITIAL_HEAP_BYTES: usize = 40 << 10;
+const INITIAL_HEAP_BYTES: usize = 1 << 20;
 const PAGE_BYTES: usize = 1 << 16;
 /// The least size and alignment of a block.
 const MIN_BLOCK_BYTES: usize = 16;
