@@ -2,6 +2,7 @@
 
 mod channels;
 mod garbage_collection;
+mod ingress;
 mod random_faults;
 mod random_guest;
 mod scheduling;

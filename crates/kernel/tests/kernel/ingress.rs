@@ -1,0 +1,42 @@
+//! Requests that arrive faster than their shard delivers them.
+
+use vatwork_abi::codec::Slot;
+use vatwork_types::request::*;
+
+use crate::support::*;
+
+fn submit_additions(client: &mut Client, counter: Slot, count: u64) -> Vec<u64> {
+    (0..count).map(|_| client.submit_command(create_call(counter, "add", 1))).collect()
+}
+
+#[test]
+fn burst_of_calls_is_delivered_in_order_without_inbox_writes() {
+    let mut client = Client::new(1);
+    let counter = client.spawn_service(1).root;
+    client.run_until_idle();
+    client.traffic = Traffic::default();
+    for (total, request_id) in (1..).zip(submit_additions(&mut client, counter, 4000)) {
+        assert_eq!(client.wait_for_response(request_id), Response::Settled(Ok(to_value(total))));
+    }
+    assert!(client.traffic.write_count < 4400, "write_count={}", client.traffic.write_count);
+}
+
+#[test]
+fn flooding_session_is_refused_while_another_is_served_at_once() {
+    let mut client = Client::new(1);
+    let counter = client.spawn_service(1).root;
+    let flood = submit_additions(&mut client, counter, 100_000);
+    let request =
+        ShardRequest::OpenSession { key: "other".into(), idle_timeout_s: 60, sheds_load: false };
+    let request_id = client.send_request(1, OPERATOR, request);
+    client.run_round();
+
+    let response = client.find_final_response(request_id);
+    assert!(matches!(response, Some(Response::SessionOpened { .. })), "{response:?}");
+    assert_eq!(client.find_final_response(flood[10_000]), None);
+    let response = client.find_final_response(flood[99_999]);
+    assert!(
+        matches!(response, Some(Response::Refused(RequestError::Overloaded { .. }))),
+        "{response:?}"
+    );
+}
