@@ -1,11 +1,13 @@
 //! A shard's replicated key-value state. Keys are relative to the shard.
 
 mod layer;
+mod row_map;
 
 use std::ops::ControlFlow;
 
 use bytes::Bytes;
-pub use layer::{Layer, RowKey};
+pub use layer::Layer;
+pub use row_map::{RowKey, RowMap};
 use serde::{Deserialize, Serialize};
 
 /// Reads the writes that have been applied to one shard.

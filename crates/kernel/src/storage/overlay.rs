@@ -1,11 +1,8 @@
 //! The leader's view of shard state: writes that are not yet applied, on top of the state store.
 
-use std::{
-    borrow::Cow,
-    collections::{BTreeMap, VecDeque, btree_map::Entry},
-};
+use std::{borrow::Cow, collections::VecDeque};
 
-use vatwork_types::state::{Layer, RowKey, RowVisitor, StateReader, Write, WriteSet};
+use vatwork_types::state::{Layer, RowKey, RowMap, RowVisitor, StateReader, Write, WriteSet};
 
 /// The newest unapplied write to one key.
 pub struct Row {
@@ -35,7 +32,7 @@ struct BatchContents {
 pub struct Overlay {
     store: Box<dyn StateReader>,
     /// A row here is newer than every deleted range that contains its key.
-    rows: BTreeMap<RowKey, Row>,
+    rows: RowMap<Row>,
     unsealed: BatchContents,
     sealed: VecDeque<(u64, BatchContents)>,
     sealed_bytes: usize,
@@ -45,7 +42,7 @@ impl Overlay {
     pub fn new(store: Box<dyn StateReader>) -> Self {
         Self {
             store,
-            rows: BTreeMap::new(),
+            rows: RowMap::default(),
             unsealed: BatchContents::default(),
             sealed: VecDeque::new(),
             sealed_bytes: 0,
@@ -79,8 +76,7 @@ impl Overlay {
         if start >= end {
             return;
         }
-        for (key, row) in self.rows.extract_if(RowKey::from(start)..RowKey::from(end), |_, _| true)
-        {
+        for (key, row) in self.rows.remove_range(start, end) {
             self.unsealed.byte_count -= row.get_unsealed_bytes(&key);
         }
         self.unsealed.byte_count += start.len() + end.len();
@@ -107,14 +103,13 @@ impl Overlay {
         self.unsealed.byte_count + self.sealed_bytes
     }
 
-    /// Returns the writes since the previous batch: range deletions, then rows in key order.
+    /// Returns the writes since the previous batch: range deletions, then rows.
     pub fn seal_batch(&mut self, batch_number: u64) -> WriteSet {
-        let mut batch = std::mem::take(&mut self.unsealed);
+        let batch = std::mem::take(&mut self.unsealed);
         let mut write_set = WriteSet::default();
         for (start, end) in &batch.deleted_ranges {
             write_set.push(Write::DeleteRange { start, end });
         }
-        batch.keys.sort_unstable();
         let status = RowStatus::Sealed { batch_number };
         for key in &batch.keys {
             if let Some(row) = self.rows.get_mut(key).filter(|row| row.status != status) {
@@ -140,10 +135,9 @@ impl Overlay {
         {
             self.sealed_bytes -= batch.byte_count;
             for key in batch.keys {
-                if let Entry::Occupied(row) = self.rows.entry(key)
-                    && row.get().status == (RowStatus::Sealed { batch_number })
-                {
-                    row.remove();
+                let status = RowStatus::Sealed { batch_number };
+                if self.rows.get(&key).is_some_and(|row| row.status == status) {
+                    self.rows.remove(&key);
                 }
             }
         }
@@ -151,22 +145,18 @@ impl Overlay {
 
     /// `initial_status` applies if `key` has no unapplied write.
     fn write_row(&mut self, key: &[u8], value: Option<Vec<u8>>, initial_status: RowStatus) {
-        let mut entry = match self.rows.entry(key.into()) {
-            Entry::Occupied(entry) => entry,
-            Entry::Vacant(entry) => {
-                self.unsealed.keys.push(entry.key().clone());
-                let row = entry.insert(Row { value, status: initial_status });
-                self.unsealed.byte_count += row.get_unsealed_bytes(key);
-                return;
-            }
+        let Some(row) = self.rows.get_mut(key) else {
+            let row = Row { value, status: initial_status };
+            self.unsealed.byte_count += row.get_unsealed_bytes(key);
+            self.unsealed.keys.push(RowKey::from_slice(key));
+            return self.rows.insert(key, row);
         };
-        let row = entry.get_mut();
         self.unsealed.byte_count -= row.get_unsealed_bytes(key);
         match row.status {
-            RowStatus::Inserted if value.is_none() => return drop(entry.remove()),
+            RowStatus::Inserted if value.is_none() => return drop(self.rows.remove(key)),
             RowStatus::Sealed { .. } => {
                 row.status = RowStatus::Unsealed;
-                self.unsealed.keys.push(key.into());
+                self.unsealed.keys.push(RowKey::from_slice(key));
             }
             RowStatus::Inserted | RowStatus::Unsealed => {}
         }
@@ -178,7 +168,7 @@ impl Overlay {
 impl Layer for Overlay {
     type Row = Row;
 
-    fn get_rows(&self) -> &BTreeMap<RowKey, Row> {
+    fn get_rows(&self) -> &RowMap<Row> {
         &self.rows
     }
 
@@ -204,7 +194,7 @@ impl Row {
 
 #[cfg(test)]
 mod tests {
-    use std::{cell::RefCell, ops::ControlFlow, rc::Rc};
+    use std::{cell::RefCell, collections::BTreeMap, ops::ControlFlow, rc::Rc};
 
     use proptest::{prelude::*, test_runner::RngSeed};
 
@@ -301,7 +291,7 @@ mod tests {
             }
             overlay.seal_batch(u64::MAX);
             overlay.handle_applied(u64::MAX);
-            assert_eq!((overlay.rows.len(), overlay.get_unapplied_bytes()), (0, 0));
+            assert_eq!((overlay.rows.is_empty(), overlay.get_unapplied_bytes()), (true, 0));
         }
     }
 

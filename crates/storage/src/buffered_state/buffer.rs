@@ -1,8 +1,6 @@
 //! The net effect of consecutive write sets.
 
-use std::collections::{BTreeMap, btree_map::Entry};
-
-use vatwork_types::state::{Layer, RowKey, Write, WriteSet};
+use vatwork_types::state::{Layer, RowMap, Write, WriteSet};
 
 /// Estimated memory of a row apart from its key and value.
 const ROW_OVERHEAD_BYTES: usize = 100;
@@ -24,7 +22,7 @@ impl Row {
 
 #[derive(Default)]
 pub(super) struct WriteBuffer {
-    rows: BTreeMap<RowKey, Row>,
+    rows: RowMap<Row>,
     deleted_ranges: Vec<(Vec<u8>, Vec<u8>)>,
     byte_count: usize,
 }
@@ -45,17 +43,15 @@ impl WriteBuffer {
     }
 
     fn write_row(&mut self, key: &[u8], value: Option<&[u8]>, is_inserted: bool) {
-        let row = match self.rows.entry(key.into()) {
-            Entry::Vacant(entry) => entry.insert(Row { value: None, is_inserted }),
-            Entry::Occupied(entry) => {
-                self.byte_count -= entry.get().estimate_size(key);
-                if value.is_none() && entry.get().is_inserted {
-                    entry.remove();
-                    return;
-                }
-                entry.into_mut()
-            }
+        let Some(row) = self.rows.get_mut(key) else {
+            let row = Row { value: value.map(Vec::from), is_inserted };
+            self.byte_count += row.estimate_size(key);
+            return self.rows.insert(key, row);
         };
+        self.byte_count -= row.estimate_size(key);
+        if value.is_none() && row.is_inserted {
+            return drop(self.rows.remove(key));
+        }
         match (&mut row.value, value) {
             (Some(old), Some(new)) if old.len() == new.len() => old.copy_from_slice(new),
             (old, new) => *old = new.map(Vec::from),
@@ -64,7 +60,7 @@ impl WriteBuffer {
     }
 
     fn delete_range(&mut self, start: &[u8], end: &[u8]) {
-        for (key, row) in self.rows.extract_if(RowKey::from(start)..end.into(), |_, _| true) {
+        for (key, row) in self.rows.remove_range(start, end) {
             self.byte_count -= row.estimate_size(&key);
         }
         self.byte_count += RANGE_OVERHEAD_BYTES;
@@ -76,7 +72,7 @@ impl WriteBuffer {
         for (start, end) in &self.deleted_ranges {
             write_set.push(Write::DeleteRange { start, end });
         }
-        for (key, row) in &self.rows {
+        for (key, row) in self.rows.iter() {
             write_set.push(match &row.value {
                 Some(value) => Write::Put { key, value },
                 None => Write::Delete { key },
@@ -89,7 +85,7 @@ impl WriteBuffer {
 impl Layer for WriteBuffer {
     type Row = Row;
 
-    fn get_rows(&self) -> &BTreeMap<RowKey, Row> {
+    fn get_rows(&self) -> &RowMap<Row> {
         &self.rows
     }
 

@@ -1,46 +1,14 @@
 //! Support for in-memory writes that lie on top of other rows.
 
-use std::{
-    collections::BTreeMap,
-    ops::{ControlFlow, Deref},
-};
+use std::ops::ControlFlow;
 
-use smallvec::SmallVec;
-
-use super::RowVisitor;
-
-/// A key that sorts as its bytes do. Most keys need no allocation, and most comparisons no `memcmp`.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct RowKey {
-    /// The first 16 bytes, padded with zeros, as big-endian integers.
-    prefix: (u64, u64),
-    bytes: SmallVec<[u8; 24]>,
-}
-
-impl From<&[u8]> for RowKey {
-    #[inline]
-    fn from(key: &[u8]) -> Self {
-        let (mut padded, length) = ([0; 16], key.len().min(16));
-        padded[..length].copy_from_slice(&key[..length]);
-        let prefix = u128::from_be_bytes(padded);
-        Self { prefix: ((prefix >> 64) as u64, prefix as u64), bytes: SmallVec::from_slice(key) }
-    }
-}
-
-impl Deref for RowKey {
-    type Target = [u8];
-
-    #[inline]
-    fn deref(&self) -> &[u8] {
-        &self.bytes
-    }
-}
+use super::{RowMap, RowVisitor};
 
 /// Writes that hide the rows below them. A row is newer than every deleted range that contains it.
 pub trait Layer {
     type Row;
 
-    fn get_rows(&self) -> &BTreeMap<RowKey, Self::Row>;
+    fn get_rows(&self) -> &RowMap<Self::Row>;
 
     /// `None` is a deletion.
     fn get_value(row: &Self::Row) -> Option<&[u8]>;
@@ -50,7 +18,7 @@ pub trait Layer {
 
     /// Returns `None` if the rows below decide the value.
     fn find_write(&self, key: &[u8]) -> Option<Option<&[u8]>> {
-        match self.get_rows().get(&key.into()) {
+        match self.get_rows().get(key) {
             Some(row) => Some(Self::get_value(row)),
             None => self.find_deleted_range_end(key).map(|_| None),
         }
@@ -67,15 +35,15 @@ pub trait Layer {
         if start >= end {
             return;
         }
-        let mut rows = self.get_rows().range(RowKey::from(start)..end.into()).peekable();
+        let mut rows = self.get_rows().iter_range(start, end).peekable();
         let mut visit_present = |key: &[u8], value: Option<&[u8]>| {
             value.map_or(ControlFlow::Continue(()), |value| visit(key, value))
         };
         let mut merge_row = |lower_key: &[u8], lower_value: Option<&[u8]>| {
-            while let Some((key, row)) = rows.next_if(|(key, _)| &key[..] < lower_key) {
+            while let Some((key, row)) = rows.next_if(|(key, _)| *key < lower_key) {
                 visit_present(key, Self::get_value(row))?;
             }
-            let row = rows.next_if(|(key, _)| &key[..] == lower_key);
+            let row = rows.next_if(|(key, _)| *key == lower_key);
             visit_present(lower_key, row.map_or(lower_value, |(_, row)| Self::get_value(row)))
         };
         let mut flow = ControlFlow::Continue(());
