@@ -2,8 +2,8 @@
 
 use rustix::time::{ClockId, clock_gettime};
 use serde::Serialize;
-use vatwork_types::{latency::LatencyHistogram, status::NodeStatus};
 use vatwork_storage::segmented_log::LogStatistics;
+use vatwork_types::{latency::LatencyHistogram, status::NodeStatus};
 
 use crate::peer::PeerLinks;
 

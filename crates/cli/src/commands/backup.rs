@@ -39,7 +39,13 @@ pub struct RecountArguments {
 }
 
 pub fn run_backup(ArchiveArguments { file, output, connection }: ArchiveArguments) -> Result<()> {
-    let summary = run_transfer(&connection, async |cluster| write_backup(cluster, &file).await)?;
+    let summary = run_transfer(&connection, async |cluster| {
+        // Dropping the unfinished backup deletes its temporary file.
+        tokio::select! {
+            result = write_backup(cluster, &file) => result,
+            Ok(()) = tokio::signal::ctrl_c() => anyhow::bail!("interrupted; no file was written"),
+        }
+    })?;
     let text = format!("Saved {} to {}", describe_archive(&summary), file.display());
     output.print_summary(&summary, text)
 }

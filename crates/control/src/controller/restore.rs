@@ -65,6 +65,8 @@ impl Controller {
     fn restore_row(&mut self, row @ (key, value): Row<'_>) -> Result<(), RequestError> {
         if Table::AuditRecords.contains_key(key) {
             self.store_audit_record(parse_value(row)?);
+        } else if Table::ActionKeys.contains_key(key) {
+            Table::ActionKeys.put_row(&mut self.state, &key[1..], &parse_value::<u64>(row)?);
         } else if Table::ModuleBytes.contains_key(key) {
             self.store_module(hash_module(value), value.to_vec());
         } else if Table::MapElements.contains_key(key) {
