@@ -1,0 +1,68 @@
+# Backup and restore
+
+Shards commit independently. Snapshots taken one after another can hold a message's effect without its send, or neither
+the message nor its effect. A backup needs a consistent cut, and an exchange cannot pause for one.
+
+Times below are from a 32-core machine with a load average of 80 to 150.
+
+## Taking the cut
+
+| Option | Outcome |
+|---|---|
+| Pause all shards, then take snapshots | Reasoned only. Every caller would wait for the slowest shard. |
+| Replicate a cut number in each shard's log | Reasoned only. It would survive a change of leader, but every follower would hold a snapshot, and the kernel would have to seal a batch at the cut. |
+| Keep the cut in the leader's memory and name it in frames | Built. |
+
+The kernel runs ahead of commit, which at first suggested that it must take part. It need not. The applied state is
+already a state that a crash could leave, and a frame is released only after its writes are applied. So the host takes a
+snapshot of the applied state, marks every frame released after that, and takes its own snapshot before it hands a marked
+frame to its kernel. Acknowledgements travel in the same frames, so an outbox row cannot vanish early either. Outside a
+backup the cost is one byte per frame.
+
+A cut is first *prepared* on every shard. Without that step a new leader would capture on seeing an old mark, and marks
+would have no end. The preparation also takes a log entry, which keeps a deposed leader from serving an old state.
+
+One case remains: a leader is deposed after its capture without knowing it, and its successor sends unmarked frames. The
+protocol does not prevent this; the client detects it. Channels are the only coupling between shards, so a cut is
+consistent exactly if each receiver's cursor lies within its sender's outbox. That check runs on the rows of every cut and
+every archive.
+
+The control group has no channel, and no single time for its capture works. Before the shards, it can lack the module of
+a queued upgrade. After them, it can name a component that the cut lacks. It is captured twice.
+
+**A test that proved less than it seemed to.** The test with 32 concurrent traders takes six cuts. With the marks removed
+from frames it still passed: on one machine the capture requests arrive almost together. A second test now captures one
+shard, sends a call through it, and only then captures the other. It fails without the marks.
+
+## Restoring
+
+Writing each node's store offline was considered and not built: it needs the archive on every machine, and a way to found
+a Raft group on existing state. Loading through the logs of a running, empty cluster needs neither, and gets replication
+and crash recovery for nothing. A small loader leads each shard instead of its kernel until the last chunk is committed.
+
+Two restores of one archive share no state, so a counter cannot give them different generations, and a clock would make a
+guarantee depend on clocks. The generation is random, excluding those in the archive. It is stored in each shard's header
+as well as in the cluster map, because a kernel can start on a node whose map is out of date. Shards that the archive lacks
+get it too, since the original cluster may have created them after the backup.
+
+Sessions are closed by the existing idle check: the restore moves its alarm to time 0, and the check closes any session
+of another generation. No second clean-up path exists.
+
+## Measurements
+
+`settlement --scale 1 --rate 5000`, three nodes, 14.4 million rows, 8.4 bytes per row after LZ4. Seven backups ran during
+one run, whose history passed the checker.
+
+- Backup took 19 to 34 s, of which the command used about 3.5 s of CPU in three of the four timed runs. One 64 KiB chunk per shard is in flight, so the
+  hub shard's round trips probably set the time. Larger chunks were not tried, because each blocks a leader while it is read.
+- Restore took 39, 46 and 69 s on 1, 3 and 5 nodes.
+- One backup was cut in the middle of the hub's sweep. On five nodes, the sweep's remaining 1.7 million entries were
+  freed, the hub again decided exactly 200,000 promises, and a recount found no mismatch.
+- The recount needs 6.5 GB for 3 million references. It would need about ten times that at scale 10; its graph would have
+  to be made compact first.
+
+The effect on latency could not be separated from the machine's noise. In alternating periods, the median 1-second p99 over
+all calls was 1,305, 461 and 397 ms without a backup, and 599, 597 and 1,189 ms with one. The run's worst second, a p99 of
+13 s, fell within an earlier backup and is unexplained. This needs measuring on dedicated machines.
+
+A change of leader restarts the whole backup, which will hurt a cluster that changes leaders more often than a backup lasts.

@@ -1,0 +1,42 @@
+# Dashboard and call latency
+
+The dashboard is open exactly when the cluster is under stress, so it must add no load and work without a quorum.
+Times below are from a 32-core machine with a load average near 100.
+
+## Where the data comes from
+
+A query to a shard is linearizable, so it costs a log entry and an fsync on three nodes. Polling each shard every second
+would keep idle shards from ever being silent; this was rejected by reasoning. A node's status comes from memory and
+already holds its leaders' counters, so the overview uses only that. A new `upgrade_count` in it tells the dashboard
+which shards to ask about upgrades.
+
+The collector is the ordinary client library with the viewer's token, so it needs no new trust or peer message. It has its
+own thread, because a search of 60,000 components takes tens of milliseconds, which on the node's event loop would be
+added to calls. The client opened a TLS connection for each status request, and now keeps one.
+
+On the serving node of an idle three-node cluster, over one period of 15 s each:
+
+| | CPU | fsyncs | Resident memory |
+|---|---|---|---|
+| No viewer | 0.35% of a core | 0 | 30.9 MB |
+| Collector running | 0.48% | 0 | 33.2 MB |
+
+The component list is about 320 bytes of JSON per row, so 60,000 rows would be 19 MB for each refresh. The node searches a
+cached list and returns 100 rows instead: 7 to 14 ms per search at 6,000 components and 23 to 65 ms at 60,000, as the
+browser measured them. The scan took 0.6 s (during a hub upgrade) and 1.1 s (idle).
+
+## Measuring latency
+
+A timer in the kernel would need no table of its own, but would miss the wait before the kernel and any forwarding. The
+gateway keeps a start time for each pending call instead, and reads the clock once per frame and once per batch of responses.
+A separate microbenchmark of the same operations, with 1,024 calls pending and 16 per frame, took 24 to 58 ns per call. The
+cost was not measured end to end.
+
+A fixed table indexed by request ID would be cheaper, but would overwrite precisely the slow calls. Two generations of a
+hash map bound the memory that lost requests take, and forget a call only after 16,384 later ones are pending.
+
+## What the screenshots changed
+
+The first latency plot was linear. One spike to 13 s flattened the other three minutes, the upgrade included, onto the
+axis. It is now logarithmic. At a width of 420 px the axis labels were unreadable, so the plot's coordinate width now
+follows the window.
