@@ -3,6 +3,9 @@
 //! A batch's items for one peer form a numbered segment, which commits with the deliveries that
 //! produced it. The receiver's cursor commits with the segment's effects. Acknowledgements are
 //! cumulative, and lost frames are repaired by go-back-N retransmission.
+//!
+//! A deposed leader can receive frames that follow from its successor's work. It can commit nothing,
+//! but their items would contradict its reference counts, so it recognises and drops them.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -224,6 +227,7 @@ impl Kernel {
         let channel = self.get_channel_mut(peer);
         let (outbox, next_inbound_sequence) =
             (channel.outbox.clone(), channel.next_inbound_sequence);
+        let (receiver_epoch, sender_epoch) = (channel.peer_epoch, self.names.get_epoch() as u32);
         let link = self.channels.links.entry(peer).or_default();
         link.unacknowledged_bytes = 0;
         let first_sequence = outbox.start + link.in_transit.len() as u64;
@@ -247,12 +251,22 @@ impl Kernel {
             link.retransmit_time.get_or_insert(self.now.monotonic + self.config.retransmit_timeout);
             self.schedule_channel_tick();
         }
-        Frame { next_inbound_sequence, signals, first_sequence, segments }
+        Frame {
+            next_inbound_sequence,
+            sender_epoch,
+            receiver_epoch,
+            signals,
+            first_sequence,
+            segments,
+        }
     }
 
     /// A malformed frame is treated as lost.
     pub(crate) fn receive_frame(&mut self, peer: ShardId, bytes: &[u8]) {
         let Some(frame) = Frame::from_bytes(bytes) else { return };
+        if frame.receiver_epoch > self.names.get_epoch() as u32 {
+            return;
+        }
         self.receive_acknowledgement(peer, frame.next_inbound_sequence);
         if frame.signals.has_gap {
             self.channels.restart_transmission(peer);
@@ -264,7 +278,7 @@ impl Kernel {
             self.add_throttle_delay(sender);
         }
         for (sequence, payload) in (frame.first_sequence..u64::MAX).zip(frame.segments) {
-            self.receive_segment(peer, sequence, payload);
+            self.receive_segment(peer, frame.sender_epoch, sequence, payload);
         }
     }
 
@@ -295,9 +309,12 @@ impl Kernel {
         self.sweeper.resume_waiting_jobs();
     }
 
-    fn receive_segment(&mut self, peer: ShardId, sequence: u64, payload: &[u8]) {
-        let expected = self.get_channel_mut(peer).next_inbound_sequence
-            + self.deferred.get_segment_count(peer);
+    pub(crate) fn get_expected_sequence(&mut self, peer: ShardId) -> u64 {
+        self.get_channel_mut(peer).next_inbound_sequence + self.deferred.get_segment_count(peer)
+    }
+
+    fn receive_segment(&mut self, peer: ShardId, epoch: u32, sequence: u64, payload: &[u8]) {
+        let expected = self.get_expected_sequence(peer);
         let link = self.channels.get_link_mut(peer);
         if sequence > expected {
             if link.reported_gap.replace(expected) != Some(expected) {
@@ -312,14 +329,20 @@ impl Kernel {
         if sequence == expected
             && let Ok(items) = decode_items(payload)
         {
+            let channel = self.get_channel_mut(peer);
+            channel.peer_epoch = channel.peer_epoch.max(epoch);
             self.defer_or_apply_segment(peer, items);
         }
     }
 
     pub(crate) fn apply_segment(&mut self, peer: ShardId, items: Vec<Item>) {
+        let Some(promises) = self.retain_mentioned_promises(&items) else {
+            return self.deferred.drop_segments(peer);
+        };
         self.get_channel_mut(peer).next_inbound_sequence += 1;
         self.schedule_lazy_frame(peer);
         items.into_iter().for_each(|item| self.receive_item(peer, item));
+        self.release_identities(&promises);
     }
 
     fn receive_item(&mut self, peer: ShardId, item: Item) {

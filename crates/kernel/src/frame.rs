@@ -23,6 +23,15 @@ pub enum Item {
 }
 
 impl Item {
+    /// What a message or a subscription is addressed to, in the receiving shard.
+    pub fn get_target(&self) -> Option<Identity> {
+        match self {
+            Self::Message(message) => Some(message.target),
+            Self::Subscribe(promise) => Some(Identity::Promise(*promise)),
+            Self::Settle(..) | Self::Decrement(_) => None,
+        }
+    }
+
     /// The identities that the sending shard keeps counting on the receiver's behalf.
     pub fn iter_slots(&self) -> impl Iterator<Item = &Identity> {
         let (arguments, outcome) = match self {
@@ -50,6 +59,9 @@ pub fn decode_items(mut payload: &[u8]) -> postcard::Result<Vec<Item>> {
 pub struct Frame<P> {
     /// Cumulative acknowledgement: the sender has committed every segment before this one.
     pub next_inbound_sequence: u64,
+    /// The sequence numbers of the sender's epoch, and of its `Channel::peer_epoch`.
+    pub sender_epoch: u32,
+    pub receiver_epoch: u32,
     pub signals: Signals,
     /// The sequence number of `segments[0]`.
     pub first_sequence: u64,

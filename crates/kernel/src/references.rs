@@ -12,10 +12,10 @@ use crate::{
     Kernel,
     frame::Item,
     identity::{Identity, ObjectId, iter_outcome_slots},
-    names::is_root,
+    names::{has_ended, is_root},
     storage::{
         rows::{Promise, RemoteObject, adjust_count},
-        schema::{PromiseKey, RemoteObjectKey},
+        schema::{EntryKey, PromiseKey, RemoteObjectKey},
     },
 };
 
@@ -68,6 +68,46 @@ impl Kernel {
         if let RemoteObject { reference_count: 0, parent } = *row {
             self.store.delete(RemoteObjectKey(object));
             self.send_item(parent, Item::Decrement(Identity::Object(object)));
+        }
+    }
+
+    /// Returns `None` if `items` mention an object or a promise of this shard that has no row: a
+    /// later leader has given it to a third shard. Otherwise the promises get a count, so that no
+    /// item frees one that a following item mentions.
+    pub(crate) fn retain_mentioned_promises(&mut self, items: &[Item]) -> Option<Vec<Identity>> {
+        let mut promises = Vec::new();
+        for identity in
+            items.iter().flat_map(|item| item.iter_slots().copied().chain(item.get_target()))
+        {
+            match identity {
+                Identity::Object(object)
+                    if object.owner.shard == self.shard && !self.is_known_object(object) =>
+                {
+                    return None;
+                }
+                Identity::Promise(promise)
+                    if promise.shard == self.shard && !promise.is_monitor =>
+                {
+                    self.store.get(PromiseKey(promise))?;
+                    promises.push(identity);
+                }
+                _ => {}
+            }
+        }
+        self.retain_identities(&promises);
+        Some(promises)
+    }
+
+    fn is_known_object(&mut self, ObjectId { owner, name }: ObjectId) -> bool {
+        if is_root(name) {
+            return true;
+        }
+        match self.store.get_live_incarnation(owner.into()) {
+            Some(incarnation) => {
+                has_ended(name, incarnation)
+                    || self.store.get(EntryKey(owner.into(), name)).is_some()
+            }
+            None => self.store.find_component(owner.into()).is_some(),
         }
     }
 

@@ -277,6 +277,8 @@ pub struct Channel {
     pub outbox_item_count: u64,
     /// Every segment of the peer before this sequence number has taken effect.
     pub next_inbound_sequence: u64,
+    /// The sequence number of the newest epoch in which the peer has sent one of those segments.
+    pub peer_epoch: u32,
 }
 
 /// Consecutive channel items that are sent, received and acknowledged as a unit.

@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use vatwork_abi::{codec::Slot, services::*};
-use vatwork_types::{ShardId, inspect::*};
+use vatwork_abi::{codec::Slot, services::*, *};
+use vatwork_kernel::Kernel;
+use vatwork_types::{ShardId, inspect::*, state_machine::LeaderStateMachine};
 
 use crate::support::*;
 
@@ -101,4 +102,49 @@ fn proof_waits_behind_final_messages_in_the_receivers_inbox() {
     client.call_method::<()>(receiver.admin, RESUME, ());
     client.run_until_idle();
     assert_eq!(read_log(&mut client, receiver.root), ["50"]);
+}
+
+/// Also passes each frame for shard 1 to `deposed`.
+fn run_with_deposed_leader(client: &mut Client, deposed: &mut Kernel) {
+    for _ in 0..500 {
+        client.run_round();
+        for (source, _, payload) in client.frames.iter().filter(|frame| frame.1 == 1) {
+            deposed.handle_frame(client.now, ShardId(*source), payload.clone());
+            deposed.run_slice(client.now);
+        }
+    }
+}
+
+#[test]
+fn deposed_leader_ignores_frames_about_objects_of_its_successor() {
+    // Shard 2 returns a decrement. Shard 3 gets the object from shard 2, and sends a message to it.
+    let mut client = Client::new(3);
+    let module = client.engine.register_module(create_service_manifest(1), |guest, event| {
+        let Event::Message { record, arguments: Value { mut slots, .. }, .. } = event else {
+            return run_service(guest, event);
+        };
+        if slots.last() == Some(&guest.root) {
+            slots[2] =
+                guest.obtain_name(Syscall::CreateObject { kind: "durable".into(), record })?;
+        }
+        if let Some((&target, route)) = slots.split_first() {
+            let arguments = Value { body: Vec::new(), slots: route.into() };
+            guest.run_syscall(Syscall::Send {
+                target,
+                method: "keep".into(),
+                arguments,
+                reply: ReplyMode::OneWay,
+            })?;
+        }
+        Ok(Completion::Return(Value::null()))
+    });
+    let [first, second, third] = [1, 2, 3]
+        .map(|shard| from_value::<Spawned>(&client.try_spawn(shard, module, ()).unwrap()).root);
+    client.run_until_idle();
+
+    let mut deposed = client.depose_leader(1);
+    client.submit_command(create_call(first, "keep", (second, third, first)));
+    run_with_deposed_leader(&mut client, &mut deposed);
+    assert_eq!(client.get_statistics(1).message_count, 2);
+    assert_eq!(deposed.get_statistics().message_count, 0);
 }

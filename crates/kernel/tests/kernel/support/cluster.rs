@@ -101,12 +101,24 @@ impl Cluster {
     /// Loses the kernel's memory and its uncommitted batches.
     pub fn restart_leader(&mut self, shard: u32) {
         let state = self.shards.remove(&shard).map(|shard| shard.state).unwrap_or_default();
+        self.start_leader(shard, state);
+    }
+
+    fn start_leader(&mut self, shard: u32, state: Rc<ShardState>) {
         self.engine.clear_cache();
         let (reader, engine) = (Box::new(StateHandle(state.clone())), self.engine.clone());
         let mut kernel =
             Kernel::new(ShardId(shard), 0, self.config.clone(), reader, engine, 0, self.now);
         kernel.set_shards((1..=self.shard_count).map(|shard| (ShardId(shard), false)));
         self.shards.insert(shard, Shard { kernel, state, uncommitted: VecDeque::new() });
+    }
+
+    /// Starts a new leader on a copy of the state, and returns the old one, which does not know.
+    pub fn depose_leader(&mut self, shard: u32) -> Kernel {
+        let rows = self.get_shard(shard).state.rows.clone();
+        let deposed = self.shards.remove(&shard).unwrap().kernel;
+        self.start_leader(shard, Rc::new(ShardState { rows, ..ShardState::default() }));
+        deposed
     }
 
     pub fn advance_time(&mut self, duration: Duration) {
