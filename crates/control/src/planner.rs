@@ -161,14 +161,18 @@ impl<'a> Planner<'a> {
     ) -> Option<ShardPlacement> {
         let mut next = placement.clone();
         // Redirecting a move is always allowed, so moves cannot wait for each other in a cycle.
-        if !placement.is_moving() {
-            if !self.can_start_move
-                || self.load.nodes[&incoming].incoming_move_count >= MAX_INCOMING_MOVE_COUNT
-            {
-                return None;
-            }
-            next.previous_replicas = placement.replicas.clone();
+        let is_within_limits = self.can_start_move
+            && self.load.nodes[&incoming].incoming_move_count < MAX_INCOMING_MOVE_COUNT;
+        if !placement.is_moving() && !is_within_limits {
+            return None;
         }
+        // The target that a redirection gives up may have become a voter already.
+        next.previous_replicas.extend(
+            placement
+                .replicas
+                .iter()
+                .filter(|node| !placement.is_moving() || !members.contains(node)),
+        );
         members.insert(incoming);
         if !members.contains(&next.preferred_leader) {
             next.preferred_leader = self.load.choose_leader(&members)?;

@@ -58,7 +58,8 @@ pub struct NodeDescriptor {
 pub struct ShardPlacement {
     /// The target membership. The group's leader moves the actual membership toward it.
     pub replicas: BTreeSet<NodeId>,
-    /// The membership before the move in progress. Empty if there is no move.
+    /// The membership before the move in progress, and the targets that the move has given up.
+    /// Empty if there is no move.
     pub previous_replicas: BTreeSet<NodeId>,
     /// The nodes that create the group. Empty once it has had a leader.
     pub founders: BTreeSet<NodeId>,

@@ -175,3 +175,21 @@ fn dedicated_shards_get_idle_nodes_as_leaders() {
     }
     assert_eq!(count_leaders(&fixture.map), [1; 6]);
 }
+
+#[test]
+fn the_former_target_of_a_redirected_move_cannot_be_removed_before_the_move_ends() {
+    let mut fixture = Fixture::new(create_bootstrap(1..=3, 1));
+    let (source, target) = (NodeId(3), NodeId(4));
+    fixture.send_report(target, |_| {});
+    fixture.complete_moves();
+    for (node, is_draining) in [(source, true), (source, false), (target, true)] {
+        fixture.execute_request(ControlRequest::SetDraining { node, is_draining });
+        fixture.run_for(Duration::from_secs(1));
+    }
+    fixture.execute_request(ControlRequest::RemoveNode { node: target });
+    assert!(fixture.map.nodes.contains_key(&target));
+
+    fixture.complete_moves();
+    fixture.execute_request(ControlRequest::RemoveNode { node: target });
+    assert!(!fixture.map.nodes.contains_key(&target));
+}
