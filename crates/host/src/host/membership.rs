@@ -80,8 +80,10 @@ impl Host {
                 previous_map.nodes.get(&node).map(|descriptor| descriptor.peer_address.clone());
             self.removed_node_addresses.extend(address.map(|address| (node, address)));
         }
-        // Other changes are stored periodically, because losing them costs only time.
+        // The control group cannot restart without the addresses of its voters. Other changes are
+        // stored periodically, because losing them costs only time.
         if map.revoked_tokens != previous_map.revoked_tokens
+            || map.nodes != previous_map.nodes
             || map.removed_nodes != previous_map.removed_nodes
         {
             self.map_cache.store_map();

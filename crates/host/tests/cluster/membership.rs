@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use vatwork_sim::cluster::OPERATOR;
+use vatwork_sim::cluster::{Cluster, OPERATOR};
 use vatwork_types::{
     NodeId, ShardId,
     control::{ControlRequest, ControlResponse},
@@ -154,4 +154,18 @@ fn an_abandoned_shard_leaves_no_replica_on_its_other_founders() {
     cluster.wait_until(has_replica);
     cluster.wait_until(|cluster| !has_replica(cluster));
     assert!(!cluster.get_map().shards.contains_key(&ShardId(4)));
+}
+
+#[test]
+fn the_address_of_a_node_that_has_just_joined_survives_a_power_loss() {
+    let mut cluster = start_cluster(3);
+    let knows_new_node = |cluster: &Cluster| {
+        cluster.processes[&NodeId(1)].host.get_peer_address(NodeId(4)).is_some()
+    };
+    cluster.start_node(NodeId(4));
+    cluster.wait_until(knows_new_node);
+    cluster.run_for(Duration::from_millis(10));
+    (1..=4).for_each(|node| cluster.crash_node(NodeId(node)));
+    cluster.start_node(NodeId(1));
+    assert!(knows_new_node(&cluster));
 }
