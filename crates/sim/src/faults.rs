@@ -14,8 +14,8 @@ use crate::{
     scenario::{Scenario, choose_weighted},
 };
 
-pub const MAX_NODE_ID: u32 = 10;
-pub const MAX_SHARD_COUNT: u32 = 6;
+const MAX_NODE_ID: u32 = 10;
+const MAX_SHARD_COUNT: u32 = 6;
 /// Longer than the idle timeout of the sessions.
 const MAX_CLOCK_OFFSET_US: i64 = 24 * 3_600_000_000;
 

@@ -46,10 +46,11 @@ pub fn list_stored_messages(cluster: &Cluster) -> FxHashSet<u32> {
 
 /// Describes rows that should be freed, once every component and session has ended.
 pub fn find_leak(cluster: &Cluster, has_promise_cycle: bool) -> Option<String> {
-    let mut row_counts = audit_reference_counts(cluster).table_row_counts;
+    let AuditReport { table_row_counts: mut row_counts, cycles, .. } =
+        audit_reference_counts(cluster);
     row_counts.retain(|table, _| !PERMANENT_TABLES.contains(table));
     row_counts.retain(|table, _| !(has_promise_cycle && PROMISE_TABLES.contains(table)));
-    (!row_counts.is_empty()).then(|| format!("leaked row_counts={row_counts:?}"))
+    (!row_counts.is_empty()).then(|| format!("leaked row_counts={row_counts:?} cycles={cycles:?}"))
 }
 
 /// Describes a replica whose rows differ from the committed ones, or a former one that keeps rows.

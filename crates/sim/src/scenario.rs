@@ -13,7 +13,7 @@ use vatwork_types::NodeId;
 
 use crate::{
     cluster::{Delay, Timing},
-    faults::{Fault, MAX_NODE_ID},
+    faults::Fault,
     program::ProgramConfig,
     workload::OPERATION_COUNT,
 };
@@ -110,8 +110,10 @@ impl Scenario {
         config.kernel = self.kernel.clone();
         config.replication = self.replication.clone();
         config.control = self.control.clone();
-        let peers = (1..=MAX_NODE_ID).map(NodeId).filter(|peer| *peer != config.node);
-        config.seeds = peers.map(|peer| (peer, format!("peer-{peer}"))).collect();
+        if !config.bootstrap.nodes.contains_key(&config.node) {
+            let older_nodes = (1..config.node.0).map(NodeId);
+            config.seeds = older_nodes.map(|peer| (peer, format!("peer-{peer}"))).collect();
+        }
     }
 }
 

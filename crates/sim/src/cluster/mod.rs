@@ -222,7 +222,7 @@ impl Cluster {
         }
         for (receiver, payload) in outputs.packets {
             (time, node, receiver, &payload).hash(&mut self.packet_hasher);
-            if process.host.get_peer_address(receiver).is_some() {
+            if process.can_reach_peer(receiver) {
                 let packet = Packet { sender: node, receiver, payload };
                 self.network.send_packet(packet, time + timing.link.sample(random), random);
             }

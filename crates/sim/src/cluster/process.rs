@@ -1,6 +1,6 @@
 //! One running node: its host, its worker threads, its clock and the I/O in progress on its disk.
 
-use std::{mem, rc::Rc, sync::Arc};
+use std::{collections::BTreeSet, mem, rc::Rc, sync::Arc};
 
 use rand::Rng;
 use vatwork_host::{Host, HostConfig, Outputs, Stores, Worker, WorkerInput};
@@ -86,6 +86,8 @@ pub struct Process {
     pub(super) deadline: MonotonicTime,
     turn_end_time: MonotonicTime,
     inputs: Vec<Input>,
+    /// Their connections carry replies even if the host lacks their addresses.
+    connected_peers: BTreeSet<NodeId>,
     threads: Vec<WorkerThread>,
     /// The end of the sync in progress, and what it covers.
     sync: Option<(MonotonicTime, LogSequence)>,
@@ -116,10 +118,15 @@ impl Process {
             turn_end_time: clock.start_time,
             clock,
             inputs: Vec::new(),
+            connected_peers: BTreeSet::new(),
             threads,
             sync: None,
             flush_end_time: None,
         }
+    }
+
+    pub(super) fn can_reach_peer(&self, peer: NodeId) -> bool {
+        self.connected_peers.contains(&peer) || self.host.get_peer_address(peer).is_some()
     }
 
     pub(super) fn schedule_turn(&mut self) {
@@ -143,6 +150,7 @@ impl Process {
         for input in self.inputs.drain(..) {
             match input {
                 Input::Packet(Packet { sender, payload, .. }) => {
+                    self.connected_peers.insert(sender);
                     self.host.handle_packet(now, sender, payload).expect("packet is well-formed");
                 }
                 Input::Request(request) => self.host.handle_request(now, *request),

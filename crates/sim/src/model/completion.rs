@@ -68,6 +68,13 @@ impl Model {
             |slot: &Identity| if let Identity::Promise(held) = slot { Some(*held) } else { None };
         match &self.promises[holder].state {
             PromiseState::Following(followed) => vec![*followed],
+            // Its rejection has that of its target as a cause.
+            PromiseState::AwaitingDelivery(index) => {
+                match self.find_destination(self.messages[*index].target) {
+                    Destination::Promise(target) => vec![target],
+                    Destination::Object(_) | Destination::Invalid => Vec::new(),
+                }
+            }
             PromiseState::Resolved { outcome: Ok(value), .. } => {
                 value.slots.iter().filter_map(as_promise).collect()
             }

@@ -67,13 +67,14 @@ pub enum Task {
     Spawn,
     /// The first slot is an `Admin`.
     Upgrade,
-    /// Sends a message to a new promise, has a peer `Monitor` this component, and then exits.
+    /// Sends a message to a new promise, has the first slot `Monitor` this component, and then
+    /// exits with final messages to the second slot.
     AnnounceExit,
-    /// Monitors the first slot, and on its termination performs `Resolve` with the second.
+    /// Monitors the first slot, and on its termination performs `Resolve` with the others.
     Monitor,
-    /// Resolves the first slot to the root object.
+    /// Resolves the first slot to the root object, and passes proofs on to the second.
     Resolve,
-    /// May send many messages to the first slot before it exits.
+    /// Sends final messages to the first slot, if that is an object, and exits.
     Exit,
 }
 

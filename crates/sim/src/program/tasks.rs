@@ -3,7 +3,7 @@
 use rand::Rng;
 use vatwork_abi::{
     LocalName,
-    NameKind::Object,
+    NameKind::{Object, Proof},
     ReplyMode, Resolution, Syscall, SyscallResult, Value,
     services::{SPAWN, UPGRADE},
 };
@@ -20,42 +20,44 @@ impl Program<'_, '_> {
                 (0..self.random.random_range(5..40)).try_for_each(|_| self.guest.yield_thread())
             }
             Task::Flood => {
-                let target = self.choose_target();
-                self.send_flood(target)
+                let (target, count) = (self.choose_target(), self.random.random_range(5..40));
+                self.send_flood(target, count)
             }
             Task::Retry { remaining_count } => self.retry_call(remaining_count - 1),
             Task::Spawn | Task::Upgrade => self.call_service(task, slots[0]),
-            Task::AnnounceExit => self.announce_exit(),
+            Task::AnnounceExit => self.announce_exit(slots[0], slots[1]),
             Task::Monitor => {
                 self.watch_result(Syscall::Monitor { object: slots[0] }, Task::Resolve, &slots[1..])
             }
             Task::Resolve => {
+                let proofs = self.choose_names(&[Proof], 3);
+                let send = self.create_send(slots[1], Task::Idle, proofs, ReplyMode::OneWay);
+                self.run_syscall(send)?;
                 let resolution = Resolution::Fulfill(Value::from_slot(self.guest.root));
                 self.run_syscall(Syscall::Resolve { resolver: slots[0], resolution }).map(drop)
             }
             Task::Exit => {
-                if let Some(peer) = slots.first().filter(|name| name.kind == Object)
-                    && self.random.random_bool(0.3)
-                {
-                    self.send_flood(*peer)?;
+                if let Some(peer) = slots.first().filter(|name| name.kind == Object) {
+                    let count = if self.random.random_bool(0.2) { 20 } else { 2 };
+                    self.send_flood(*peer, count)?;
                 }
                 self.run_syscall(Syscall::Exit { reason: "intentional".into() }).map(drop)
             }
         }
     }
 
-    fn send_flood(&mut self, target: LocalName) -> GuestResult<()> {
+    fn send_flood(&mut self, target: LocalName, count: u32) -> GuestResult<()> {
         let (task, reply) = match self.random.random() {
             true => (Task::Subscribe, ReplyMode::Promise),
             false => (Task::Idle, ReplyMode::OneWay),
         };
-        (0..self.random.random_range(5..40)).try_for_each(|_| {
+        (0..count).try_for_each(|_| {
             let send = self.create_send(target, task, Vec::new(), reply);
             self.watch_result(send, Task::Idle, &[])
         })
     }
 
-    fn announce_exit(&mut self) -> GuestResult<()> {
+    fn announce_exit(&mut self, observer: LocalName, receiver: LocalName) -> GuestResult<()> {
         let SyscallResult::Promise { promise, resolver } =
             *self.run_syscall(Syscall::CreatePromise)?
         else {
@@ -63,14 +65,14 @@ impl Program<'_, '_> {
         };
         let pipelined = self.create_send(promise, Task::Idle, Vec::new(), ReplyMode::OneWay);
         self.run_syscall(pipelined)?;
-        let peer = self.choose_name(&[Object]).expect("the root is an object");
+
         let call = self.create_send(
-            peer,
+            observer,
             Task::Monitor,
-            vec![self.guest.root, resolver],
+            vec![self.guest.root, resolver, receiver],
             ReplyMode::Promise,
         );
-        self.watch_result(call, Task::Exit, &[peer])
+        self.watch_result(call, Task::Exit, &[receiver])
     }
 
     fn create_send(

@@ -196,7 +196,9 @@ impl Workload {
             )
         } else if self.cluster.random.random() {
             let task = if self.cluster.random.random() { Task::Exit } else { Task::AnnounceExit };
-            (self.choose_root(session)?, STEP, self.create_arguments(session, task))
+            let mut arguments = self.create_arguments(session, task);
+            arguments.slots.splice(..0, [self.choose_root(session)?, self.choose_root(session)?]);
+            (self.choose_root(session)?, STEP, arguments)
         } else {
             (
                 self.choose_admin(session)?,
