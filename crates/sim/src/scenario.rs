@@ -67,7 +67,7 @@ impl Scenario {
         let replica_count = choose_value(random, [3, 3, 3, 5]);
         Self {
             node_count: replica_count + choose_value(random, [0, 0, 1, 2, 3]),
-            shard_count: random.random_range(1..=4),
+            shard_count: choose_value(random, [1, 2, 3, 3, 4]),
             replica_count,
             timing: generate_timing(random),
             max_worker_count: choose_value(random, [1, 1, 3]),
@@ -120,6 +120,7 @@ impl Scenario {
 fn generate_timing(random: &mut impl Rng) -> Timing {
     Timing {
         link: Delay::from_micros(100, choose_value(random, [200, 2000, 30_000])),
+        slow_link: choose_duration(random, [0, 0, 60]),
         log_sync: Delay::from_micros(100, choose_value(random, [200, 5000, 50_000])),
         state_flush: Delay::from_micros(1000, choose_value(random, [2000, 500_000])),
         turn: Delay::from_micros(0, choose_value(random, [0, 3000])),

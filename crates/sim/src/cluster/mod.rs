@@ -224,7 +224,8 @@ impl Cluster {
             (time, node, receiver, &payload).hash(&mut self.packet_hasher);
             if process.can_reach_peer(receiver) {
                 let packet = Packet { sender: node, receiver, payload };
-                self.network.send_packet(packet, time + timing.link.sample(random), random);
+                let delay = timing.sample_link_delay(node, receiver, random);
+                self.network.send_packet(packet, time + delay, random);
             }
         }
         for (reply_to, response) in outputs.responses {

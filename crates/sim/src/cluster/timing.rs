@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use rand::Rng;
+use vatwork_types::NodeId;
 
 /// A distribution of durations in which each order of magnitude is about equally likely.
 #[derive(Clone, Copy, Debug)]
@@ -33,6 +34,8 @@ impl Delay {
 #[derive(Clone, Copy, Debug)]
 pub struct Timing {
     pub link: Delay,
+    /// Added on a third of the links, in one direction, so that an indirect route can be faster.
+    pub slow_link: Duration,
     pub log_sync: Delay,
     pub state_flush: Delay,
     /// The time after a turn during which a host only accumulates inputs.
@@ -43,11 +46,24 @@ pub struct Timing {
     pub max_clock_drift_percent: u64,
 }
 
+impl Timing {
+    pub(super) fn sample_link_delay(
+        &self,
+        sender: NodeId,
+        receiver: NodeId,
+        random: &mut impl Rng,
+    ) -> Duration {
+        let is_slow = (sender.0 + 1) % 3 == receiver.0 % 3;
+        self.link.sample(random) + self.slow_link * u32::from(is_slow)
+    }
+}
+
 impl Default for Timing {
     /// Constant delays, and computation that takes no time.
     fn default() -> Self {
         Self {
             link: Delay::from_micros(500, 500),
+            slow_link: Duration::ZERO,
             log_sync: Delay::from_micros(1000, 1000),
             state_flush: Delay::ZERO,
             turn: Delay::ZERO,

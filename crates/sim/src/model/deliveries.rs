@@ -31,7 +31,8 @@ impl Model {
             }
             Event::Migration { .. } => self.coverage.add_count("delivery: migration", 1),
         }
-        let current = &self.components[&component];
+        let current = self.get_component_mut(component);
+        current.delivery_count += 1;
         assert!(!current.is_termination_proven, "G6: component={component} ran after its proof");
         assert_eq!(
             version.incarnation, current.incarnation,
@@ -86,6 +87,7 @@ impl Model {
         state.objects.insert(root, ObjectState::Live(Durability::Durable, Value::null()));
         let component = Component {
             incarnation: 0,
+            delivery_count: 0,
             is_termination_requested: false,
             is_termination_proven: false,
             modules: Vec::new(),

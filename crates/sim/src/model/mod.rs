@@ -57,6 +57,8 @@ impl Identity {
 
 pub struct Component {
     pub incarnation: Incarnation,
+    /// Each committed delivery writes one log record.
+    pub delivery_count: u64,
     /// Its `Exit` has committed, or a client has submitted a `terminate`.
     pub is_termination_requested: bool,
     /// A proof has been seen, so no delivery can follow.

@@ -100,7 +100,7 @@ impl Program<'_, '_> {
         }
     }
 
-    fn watch_promises(
+    pub fn watch_promises(
         &mut self,
         promises: Vec<LocalName>,
         task: Task,

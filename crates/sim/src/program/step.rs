@@ -59,6 +59,10 @@ pub enum Task {
     Slow,
     /// Sends many messages to one target.
     Flood,
+    /// Sends very many messages to a new promise, resolves it, and performs `Send` when notified.
+    Pipeline,
+    /// Sends one message to the first slot.
+    Send,
     /// Makes a call that fails, and repeats it after each rejection.
     Retry {
         remaining_count: u8,

@@ -11,6 +11,9 @@ use vatwork_native_engine::GuestResult;
 
 use super::{FailureMode, STEP, Step, Task, actions::SENDABLE_KINDS, guest::Program};
 
+/// More than the kernel forwards between two deliveries.
+const PIPELINED_MESSAGE_COUNT: u32 = 400;
+
 impl Program<'_, '_> {
     pub fn run_task(&mut self, task: Task, slots: &[LocalName]) -> GuestResult<()> {
         match task {
@@ -23,6 +26,8 @@ impl Program<'_, '_> {
                 let (target, count) = (self.choose_target(), self.random.random_range(5..40));
                 self.send_flood(target, count)
             }
+            Task::Pipeline => self.flood_promise(),
+            Task::Send => self.send_idle_message(slots[0], Vec::new()),
             Task::Retry { remaining_count } => self.retry_call(remaining_count - 1),
             Task::Spawn | Task::Upgrade => self.call_service(task, slots[0]),
             Task::AnnounceExit => self.announce_exit(slots[0], slots[1]),
@@ -31,8 +36,7 @@ impl Program<'_, '_> {
             }
             Task::Resolve => {
                 let proofs = self.choose_names(&[Proof], 3);
-                let send = self.create_send(slots[1], Task::Idle, proofs, ReplyMode::OneWay);
-                self.run_syscall(send)?;
+                self.send_idle_message(slots[1], proofs)?;
                 let resolution = Resolution::Fulfill(Value::from_slot(self.guest.root));
                 self.run_syscall(Syscall::Resolve { resolver: slots[0], resolution }).map(drop)
             }
@@ -58,13 +62,8 @@ impl Program<'_, '_> {
     }
 
     fn announce_exit(&mut self, observer: LocalName, receiver: LocalName) -> GuestResult<()> {
-        let SyscallResult::Promise { promise, resolver } =
-            *self.run_syscall(Syscall::CreatePromise)?
-        else {
-            panic!("CreatePromise returned no promise");
-        };
-        let pipelined = self.create_send(promise, Task::Idle, Vec::new(), ReplyMode::OneWay);
-        self.run_syscall(pipelined)?;
+        let (promise, resolver) = self.create_promise()?;
+        self.send_idle_message(promise, Vec::new())?;
 
         let call = self.create_send(
             observer,
@@ -73,6 +72,29 @@ impl Program<'_, '_> {
             ReplyMode::Promise,
         );
         self.watch_result(call, Task::Exit, &[receiver])
+    }
+
+    fn flood_promise(&mut self) -> GuestResult<()> {
+        let (promise, resolver) = self.create_promise()?;
+        let target = self.choose_name(&[Object]).expect("the root is an object");
+        (0..PIPELINED_MESSAGE_COUNT)
+            .try_for_each(|_| self.send_idle_message(promise, Vec::new()))?;
+        self.watch_promises(vec![promise], Task::Send, &[target])?;
+        let resolution = Resolution::Fulfill(Value::from_slot(target));
+        self.run_syscall(Syscall::Resolve { resolver, resolution })?;
+        self.send_idle_message(promise, Vec::new())
+    }
+
+    fn create_promise(&mut self) -> GuestResult<(LocalName, LocalName)> {
+        match self.run_syscall(Syscall::CreatePromise)? {
+            SyscallResult::Promise { promise, resolver } => Ok((*promise, *resolver)),
+            result => panic!("CreatePromise returned result={result:?}"),
+        }
+    }
+
+    fn send_idle_message(&mut self, target: LocalName, slots: Vec<LocalName>) -> GuestResult<()> {
+        let send = self.create_send(target, Task::Idle, slots, ReplyMode::OneWay);
+        self.run_syscall(send).map(drop)
     }
 
     fn create_send(

@@ -7,12 +7,11 @@ use std::{collections::BTreeMap, rc::Rc};
 
 use rand::{Rng, seq::IteratorRandom};
 use rustc_hash::FxHashSet;
-use vatwork_abi::{Incarnation, LocalName, Value};
+use vatwork_abi::{LocalName, Value};
 use vatwork_checker::Actor;
 use vatwork_types::{
     ComponentId, NodeId, SessionId, ShardId, TraceId,
     control::ControlRequest,
-    inspect::Query,
     request::{RequestBody, Response, ShardRequest},
     session::{Capability, Command, CommandId, SessionOperation},
 };
@@ -43,7 +42,7 @@ struct Session {
 }
 
 /// The response that a request must get.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 enum Expectation {
     Any,
     ModuleStored,
@@ -54,8 +53,8 @@ enum Expectation {
     Equal(Response),
     /// A resend of an answered command, whose result may have been discarded since.
     Repeated(Response),
-    /// A description that reflects at least this incarnation.
-    Component(Actor, Incarnation),
+    /// The log record of a delivery that had committed before the query was sent.
+    LogRecord,
 }
 
 #[derive(Debug)]
@@ -154,6 +153,16 @@ impl Workload {
         let mut nodes = self.cluster.processes.keys().copied();
         let node =
             nodes.nth(session.unwrap_or(self.last_id) as usize % node_count).unwrap_or(NodeId(1));
+        self.submit_to_node(node, body, session, expectation)
+    }
+
+    fn submit_to_node(
+        &mut self,
+        node: NodeId,
+        body: RequestBody,
+        session: Option<Actor>,
+        expectation: Expectation,
+    ) -> &mut PendingRequest {
         tracing::trace!(time_us = self.cluster.time.0, %node, session, ?body, "submitting");
         let request_id = self.cluster.submit_request(node, OPERATOR, body);
         let request = PendingRequest { expectation, session, submission: None, is_accepted: false };
@@ -162,14 +171,6 @@ impl Workload {
 
     pub fn submit_control_request(&mut self, request: ControlRequest) {
         self.submit_request(RequestBody::Control(request), None, Expectation::Any);
-    }
-
-    fn submit_query(&mut self, shard: ShardId, query: Query, expectation: Expectation) {
-        self.submit_request(
-            RequestBody::Shard(shard, ShardRequest::Inspect(query)),
-            None,
-            expectation,
-        );
     }
 
     /// The requests that open each session that was ever used, or return it if it is open.

@@ -9,13 +9,13 @@ use vatwork_checker::Actor;
 use vatwork_native_engine::to_value;
 use vatwork_types::{
     inspect::Query,
-    request::Response,
+    request::{RequestBody, Response, ShardRequest},
     session::{Capability, Command, CommandId, SessionOperation},
 };
 
 use super::{Expectation, Workload};
 use crate::{
-    model::Identity,
+    model::{Component, Identity},
     program::{STEP, Step, Task},
     scenario::choose_weighted,
 };
@@ -138,6 +138,7 @@ impl Workload {
             return None;
         }
         let task = match self.cluster.random.random_range(0..30) {
+            0 if self.cluster.random.random_bool(0.1) => Task::Pipeline,
             0 => Task::Flood,
             1 => Task::Retry { remaining_count: 5 },
             2 => Task::Slow,
@@ -240,7 +241,7 @@ impl Workload {
 
     fn inspect_component(&mut self, _session: Actor) -> Option<()> {
         let (&actor, &component) = self.component_ids.iter().choose(&mut self.cluster.random)?;
-        let incarnation = self.model.components[&actor].incarnation;
+        let Component { incarnation, delivery_count, .. } = self.model.components[&actor];
         let (query, expectation) = match self.cluster.random.random_range(0..6) {
             0 => (Query::DecidedPromises { component, after: None, limit: 8 }, Expectation::Any),
             1 => (Query::Watchers { component, after: None, limit: 8 }, Expectation::Any),
@@ -248,9 +249,17 @@ impl Workload {
                 Query::TransientHolders { owner: component, incarnation, cursor: None },
                 Expectation::Any,
             ),
-            _ => (Query::Component { component }, Expectation::Component(actor, incarnation)),
+            3 => (Query::Component { component }, Expectation::Any),
+            _ => (
+                Query::Logs { component, after: Some(delivery_count - 1), limit: 1 },
+                Expectation::LogRecord,
+            ),
         };
-        self.submit_query(component.shard, query, expectation);
+        // One of the nodes may be a deposed leader.
+        for node in self.cluster.processes.keys().copied().collect::<Vec<_>>() {
+            let body = RequestBody::Shard(component.shard, ShardRequest::Inspect(query.clone()));
+            self.submit_to_node(node, body, None, expectation.clone());
+        }
         Some(())
     }
 

@@ -49,10 +49,8 @@ impl Workload {
             (Expectation::Outcome(promise), Some(session), Response::Settled(outcome)) => {
                 self.handle_outcome(session, promise, outcome);
             }
-            (Expectation::Component(component, min_incarnation), _, Response::Report(report)) => {
-                let incarnations = min_incarnation..=self.model.components[&component].incarnation;
-                let is_current = matches!(&**report, Report::Component(details) if incarnations.contains(&details.summary.incarnation));
-                assert!(is_current, "a read is outside incarnations={incarnations:?}: {report:?}");
+            (Expectation::LogRecord, _, Response::Report(report)) => {
+                assert_ne!(**report, Report::Logs(Vec::new()), "a read missed an earlier commit");
             }
             (expectation, ..) => panic!("expected {expectation:?}, but got response={response:?}"),
         }
