@@ -6,13 +6,14 @@
 //! | `scenario`, `faults` | What one seed does to that cluster. |
 //! | `program`, `workload` | Random components and clients. |
 //! | `model`, `invariants` | What they must observe, and what must be stored. |
-//! | `simulation`, `recovery` | The phases of a run. |
+//! | `simulation`, `recovery`, `operator` | The phases of a run. |
 
 pub mod cluster;
 mod coverage;
 mod faults;
 mod invariants;
 mod model;
+mod operator;
 mod program;
 mod recovery;
 mod scenario;

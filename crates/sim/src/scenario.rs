@@ -39,6 +39,8 @@ pub struct Scenario {
     pub fault_weights: [u32; Fault::ALL.len()],
     /// Whether faults begin before the groups have formed.
     pub has_early_faults: bool,
+    /// Whether the run ends with the leak check.
+    pub has_teardown: bool,
 
     pub session_count: usize,
     pub max_component_count: usize,
@@ -79,7 +81,7 @@ impl Scenario {
                 replacement_timeout: choose_duration(random, [100, 2000, 20_000]),
                 max_concurrent_moves: choose_value(random, [1, 8]),
             },
-            step_count: random.random_range(40..160),
+            step_count: choose_value(random, [30, 30, 50, 50, 80, 160]),
             step_interval: Delay::new(
                 Duration::from_micros(200),
                 choose_duration(random, [30, 300, 1000, 2000]),
@@ -91,6 +93,7 @@ impl Scenario {
             ),
             fault_weights: std::array::from_fn(|_| choose_value(random, [0, 0, 1, 4])),
             has_early_faults: random.random_bool(0.1),
+            has_teardown: random.random(),
             session_count: random.random_range(1..=3),
             max_component_count: random.random_range(2..=7),
             operation_weights: std::array::from_fn(|_| choose_value(random, [0, 1, 2, 4])),

@@ -11,7 +11,7 @@ use crate::{
     cluster::{Cluster, ClusterConfig},
     coverage::{Coverage, EventCounter},
     faults::FaultInjector,
-    invariants::audit_reference_counts,
+    invariants::{audit_reference_counts, find_replica_difference},
     program::Modules,
     scenario::Scenario,
     workload::Workload,
@@ -87,7 +87,10 @@ impl Simulation {
         }
         (0..scenario.step_count).for_each(|_| self.run_step(&scenario));
         if self.recover_from_faults() {
-            self.tear_down();
+            if scenario.has_teardown {
+                self.tear_down();
+            }
+            self.wait_while(|simulation| find_replica_difference(&simulation.workload.cluster));
         }
         let Workload { cluster, model, modules, .. } = self.workload;
         let mut coverage = model.finish_checks();
