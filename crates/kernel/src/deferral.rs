@@ -1,4 +1,4 @@
-//! Holds inbound segments of upgrade rejections and their retries in memory until they can run.
+//! Holds inbound segments of a sweep's rejections and their retries in memory until they can run.
 //!
 //! An event that is delivered in the batch that receives it is never written to the inbox. A
 //! deferred segment is not acknowledged, so deferral is equivalent to network delay: the sender's
@@ -49,10 +49,12 @@ impl DeferredSegments {
     }
 }
 
-/// Whether `item` is an upgrade rejection, or a message sent in response to one.
+/// Whether `item` is a rejection of the kinds that a sweep sends, or a retry after an upgrade.
 pub fn is_deferrable(item: &Item) -> bool {
     match item {
-        Item::Settle(_, Err(Rejection { reason: Reason::Upgraded { .. }, .. })) => true,
+        Item::Settle(_, Err(Rejection { reason, .. })) => {
+            matches!(reason, Reason::Upgraded { .. } | Reason::Terminated { .. })
+        }
         Item::Message(message) => message.retry.incarnation > 0,
         _ => false,
     }

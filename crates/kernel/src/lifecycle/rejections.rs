@@ -100,6 +100,8 @@ impl Kernel {
     ) -> usize {
         let window = self.sweeper.windows.remove(&component);
         let mut window = window.unwrap_or_else(|| RejectionWindow::new(job.remaining.clone()));
+        // The rate depends on the destination, which is unknown until the window is full.
+        let limit = if window.is_full { limit } else { 0 };
         if !window.is_full {
             window.read_page(&mut self.store, incarnation == WHOLE_HOLDER);
         }

@@ -58,6 +58,43 @@ fn ordinary_call_overtakes_a_retry_flood_from_many_senders() {
 }
 
 #[test]
+fn rejections_slow_down_while_the_waiters_thread_is_backlogged_and_still_finish() {
+    let mut client = Client::new(9);
+    let (hub, module) = (client.spawn_service(1), client.service_module);
+    subscribe_waiters(&mut client, hub.root, 1, 5000);
+    client.get_shard(2).kernel.set_thread_backlogged(true);
+    client.call_method::<UpgradeReport>(hub.admin, UPGRADE, create_upgrade(module, ()));
+    client.run_for(Duration::from_millis(120));
+    assert!((300..700).contains(&client.get_statistics(1).upgrade_rejection_count));
+    assert_eq!(client.get_statistics(2).queued_event_count, 0);
+    client.run_until_idle();
+    assert_eq!(client.get_statistics(1).retry_count, 5000);
+}
+
+#[test]
+fn deferred_retries_survive_a_crash_and_precede_their_senders_next_call() {
+    let mut client = Client::new(2);
+    let (hub, waiter) = (client.spawn_service(1), client.spawn_service(2).root);
+    let calls = Calls { target: hub.root, method: "subscribe".into(), count: 20, retry_count: 1 };
+    client.call_method::<()>(waiter, "call_many", calls);
+    client.run_until_idle();
+    client.get_shard(1).kernel.set_thread_backlogged(true);
+    let upgrade = create_upgrade(client.service_module, ());
+    client.call_method::<UpgradeReport>(hub.admin, UPGRADE, upgrade);
+    client.run_for(Duration::from_millis(20));
+    assert_eq!(client.get_statistics(2).notification_count, 20);
+    assert_eq!(client.get_statistics(1).retry_count, 0);
+
+    client.restart_leader(1);
+    client.submit_command(create_call(waiter, "flood", (hub.root, 1)));
+    client.run_until(|cluster| {
+        let statistics = cluster.get_statistics(1);
+        statistics.message_count > statistics.retry_count
+    });
+    assert_eq!(client.get_statistics(1).retry_count, 20);
+}
+
+#[test]
 fn one_senders_flood_does_not_delay_another_sender() {
     let mut client = Client::new(1);
     let [flooder, target] = [1, 1].map(|shard| client.spawn_service(shard).root);
