@@ -1,13 +1,16 @@
 //! The process-wide cache of compiled modules, and the threads that fill it.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{collections::VecDeque, path::PathBuf, sync::Arc};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use vatwork_abi::ModuleHash;
 
-use crate::compile::{CompiledModule, InvalidModule, compile_module};
+use crate::{
+    code_cache::CodeCache,
+    compile::{CompiledModule, InvalidModule, compile_module},
+};
 
 /// Above this size the least recently used modules that no kernel holds are evicted.
 const CACHE_CAPACITY_BYTES: usize = 64 << 20;
@@ -29,6 +32,7 @@ pub enum CompileMode {
 #[derive(Clone)]
 pub struct ModuleCache {
     mode: CompileMode,
+    code_cache: Option<CodeCache>,
     state: Arc<Mutex<CacheState>>,
 }
 
@@ -50,7 +54,12 @@ struct CacheState {
 
 impl ModuleCache {
     pub fn new(mode: CompileMode) -> Self {
-        Self { mode, state: Arc::default() }
+        Self { mode, code_cache: None, state: Arc::default() }
+    }
+
+    /// Also keeps machine code in `directory`, for the next process.
+    pub fn with_code_directory(self, directory: PathBuf) -> Self {
+        Self { code_cache: Some(CodeCache::new(directory)), ..self }
     }
 
     pub(crate) fn get_entry(&self, module: ModuleHash) -> Option<CacheEntry> {
@@ -68,7 +77,7 @@ impl ModuleCache {
         }
         if self.mode == CompileMode::Blocking {
             // The lock stays held, so that no thread ever observes `Compiling`.
-            return state.insert_entry(module, compile_entry(&wasm));
+            return state.insert_entry(module, self.compile_entry(&wasm));
         }
         state.insert_entry(module, CacheEntry::Compiling);
         state.queue.push_back((module, wasm));
@@ -82,10 +91,15 @@ impl ModuleCache {
         }
     }
 
+    fn compile_entry(&self, wasm: &[u8]) -> CacheEntry {
+        compile_module(wasm, self.code_cache.as_ref())
+            .map_or_else(CacheEntry::Invalid, |module| CacheEntry::Ready(module.into()))
+    }
+
     fn run_compiler(&self) {
         lower_thread_priority();
         while let Some((module, wasm)) = self.take_job() {
-            let entry = compile_entry(&wasm);
+            let entry = self.compile_entry(&wasm);
             self.state.lock().insert_entry(module, entry);
         }
     }
@@ -133,10 +147,6 @@ impl CacheEntry {
             Self::Ready(_) | Self::Compiling => None,
         }
     }
-}
-
-fn compile_entry(wasm: &[u8]) -> CacheEntry {
-    compile_module(wasm).map_or_else(CacheEntry::Invalid, |module| CacheEntry::Ready(module.into()))
 }
 
 /// Niceness 10 still gets a tenth of a saturated core, so an upgrade under overload finishes. Only

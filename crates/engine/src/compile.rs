@@ -15,6 +15,7 @@ use vatwork_types::{
 use wasmtime::{Config, InstancePre, Linker, Module, Result, bail};
 
 use crate::{
+    code_cache::CodeCache,
     execution::{FiberExecution, poll_once},
     imports::{GuestContext, create_linker},
     instance::{EntryPoint, GuestInstance},
@@ -81,16 +82,19 @@ pub(crate) struct CompiledModule {
 
 /// Validates and compiles `wasm` on this thread, and returns its manifest.
 pub fn describe_module(wasm: &[u8]) -> Result<Manifest, InvalidModule> {
-    compile_module(wasm).map(|module| Arc::unwrap_or_clone(module.manifest))
+    compile_module(wasm, None).map(|module| Arc::unwrap_or_clone(module.manifest))
 }
 
-pub(crate) fn compile_module(wasm: &[u8]) -> Result<CompiledModule, InvalidModule> {
-    link_module(wasm)
+pub(crate) fn compile_module(
+    wasm: &[u8],
+    code_cache: Option<&CodeCache>,
+) -> Result<CompiledModule, InvalidModule> {
+    link_module(wasm, code_cache)
         .and_then(|linked| Ok(CompiledModule { manifest: read_manifest(&linked)?.into(), linked }))
         .map_err(|error| InvalidModule { message: format!("{error:#}") })
 }
 
-fn link_module(wasm: &[u8]) -> Result<LinkedModule> {
+fn link_module(wasm: &[u8], code_cache: Option<&CodeCache>) -> Result<LinkedModule> {
     if wasm.len() > MAX_MODULE_BYTES {
         bail!("module length={} exceeds the limit of {MAX_MODULE_BYTES} bytes", wasm.len());
     }
@@ -98,9 +102,13 @@ fn link_module(wasm: &[u8]) -> Result<LinkedModule> {
         bail!("not a WebAssembly module: the header is missing");
     }
     let instrumented = instrument_module(wasm)?;
+    let module = match code_cache {
+        Some(code_cache) => code_cache.load_or_compile(LINKER.engine(), &instrumented.wasm)?,
+        None => Module::new(LINKER.engine(), instrumented.wasm)?,
+    };
     Ok(LinkedModule {
         hash: hash_module(wasm),
-        template: LINKER.instantiate_pre(&Module::new(LINKER.engine(), instrumented.wasm)?)?,
+        template: LINKER.instantiate_pre(&module)?,
         global_names: instrumented.global_names,
         initial_memory: OnceLock::new(),
     })

@@ -5,6 +5,7 @@
 //! memory and globals, and it refuses modules that have any other mutable state.
 
 mod cache;
+mod code_cache;
 mod compile;
 mod engine;
 mod execution;

@@ -22,7 +22,8 @@ pub(crate) fn start_host(
     clock: Clock,
     events: &EventSender,
 ) -> Result<(Host, Vec<WorkerThread>, Store)> {
-    let modules = ModuleCache::new(CompileMode::Background);
+    let modules =
+        ModuleCache::new(CompileMode::Background).with_code_directory(config.data_dir.join("code"));
     let engine = Rc::new(WasmtimeEngine::new(modules.clone()));
     // Runs twice at most: a store that is marked as damaged is replaced by an empty one.
     let (host, host_config, store) = loop {
