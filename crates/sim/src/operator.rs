@@ -122,7 +122,8 @@ impl Simulation {
         );
     }
 
-    pub fn discard_dead_letters(&mut self) {
+    /// Discards one page for each component, and returns how many that was in all.
+    pub fn discard_dead_letters(&mut self) -> usize {
         let shard_owned = self.list_shards().into_iter().map(|shard| ComponentId {
             shard,
             epoch: Epoch(0),
@@ -149,7 +150,9 @@ impl Simulation {
                 );
             }
         }
+        let call_count = calls.len();
         self.call_admins(DISCARD_DEAD_LETTER, calls);
+        call_count
     }
 
     /// A delayed duplicate of `OpenSession` can have reopened a closed session, so this waits for

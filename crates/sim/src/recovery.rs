@@ -19,6 +19,7 @@ use crate::{
 pub const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// How long a cluster that has lost a disk gets to repair itself before an operator looks at it.
 const OPERATOR_DELAY: Duration = Duration::from_secs(40);
+const MAX_DEAD_LETTER_PAGE_COUNT: u32 = 20;
 
 impl Simulation {
     /// Returns false if the faults exceeded the tolerance of a group, which rightly waits.
@@ -50,7 +51,8 @@ impl Simulation {
             components.map(|summary| (summary.component, arguments.clone())).collect(),
         );
         self.wait_until_idle();
-        self.discard_dead_letters();
+        // Discarding stops after a bounded number of pages, and the leak check reports any rest.
+        (0..MAX_DEAD_LETTER_PAGE_COUNT).find(|_| self.discard_dead_letters() == 0);
         self.close_sessions();
 
         let has_promise_cycle = self.workload.model.has_promise_cycle();

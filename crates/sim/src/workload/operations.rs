@@ -2,7 +2,7 @@
 
 use rand::{
     Rng,
-    seq::{IndexedRandom, IteratorRandom},
+    seq::{IndexedRandom, IteratorRandom, SliceRandom},
 };
 use vatwork_abi::{LocalName, NameKind, Value, services::*};
 use vatwork_checker::Actor;
@@ -196,10 +196,14 @@ impl Workload {
                 to_value(DeadLetterArguments { sequence }),
             )
         } else if self.cluster.random.random() {
-            let task = if self.cluster.random.random() { Task::Exit } else { Task::AnnounceExit };
+            let task =
+                if self.cluster.random.random_bool(0.2) { Task::Exit } else { Task::AnnounceExit };
             let mut arguments = self.create_arguments(session, task);
-            arguments.slots.splice(..0, [self.choose_root(session)?, self.choose_root(session)?]);
-            (self.choose_root(session)?, STEP, arguments)
+            let mut roots =
+                self.choose_names(session, 3, |identity| matches!(identity, Identity::Root(_)));
+            roots.shuffle(&mut self.cluster.random);
+            arguments.slots.splice(..0, roots.iter().cycle().take(2).copied());
+            (*roots.last()?, STEP, arguments)
         } else {
             (
                 self.choose_admin(session)?,
