@@ -70,6 +70,10 @@ impl Controller {
             .ok_or(RequestError::Overloaded { retry_after_ms: 1000 })?;
         let placement =
             ShardPlacement { is_dedicated, ..load.place_shard(leader, self.map.replica_count) };
+        // With fewer founders, one lost disk could take committed entries with it.
+        if placement.replicas.len() < self.map.replica_count as usize {
+            return Err(RequestError::Overloaded { retry_after_ms: 1000 });
+        }
         let last_shard =
             Table::LastShard.get_row(&self.state, &[]).unwrap_or(self.last_initial_shard);
         let shard = ShardId(last_shard.0 + 1);

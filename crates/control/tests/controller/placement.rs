@@ -193,3 +193,14 @@ fn the_former_target_of_a_redirected_move_cannot_be_removed_before_the_move_ends
     fixture.execute_request(ControlRequest::RemoveNode { node: target });
     assert!(!fixture.map.nodes.contains_key(&target));
 }
+
+#[test]
+fn a_shard_is_not_created_with_fewer_than_replica_count_founders() {
+    let mut fixture = Fixture::new(create_bootstrap(1..=3, 1));
+    fixture.report_unreachable(NodeId(3), false);
+    fixture.execute_request_as(
+        OPERATOR,
+        ControlRequest::AddShard { key: "new".into(), is_dedicated: false },
+    );
+    assert!(!fixture.map.shards.contains_key(&ShardId(2)));
+}
