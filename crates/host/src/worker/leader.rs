@@ -158,8 +158,10 @@ impl Leader {
     }
 
     /// Whether foreground deliveries wait for this thread, and not for a commit.
-    pub fn is_foreground_backlogged(&self) -> bool {
+    /// A kernel that waits for replication does not compete for the thread, whatever its queues hold.
+    pub fn is_foreground_backlogged(&self, now: Now) -> bool {
         matches!(&self.machine, Machine::Kernel(kernel) if kernel.is_foreground_backlogged())
+            && self.get_slice_deadline().is_some_and(|deadline| deadline <= now.monotonic)
             && self.get_slice_deadline().is_some()
     }
 

@@ -279,7 +279,8 @@ impl Worker {
 
     /// Runs at most one slice of each leader, round-robin across turns.
     fn run_slices(&mut self, now: Now) {
-        let is_backlogged = self.leaders.values().any(Leader::is_foreground_backlogged);
+        let is_backlogged =
+            self.leaders.values().any(|leader| leader.is_foreground_backlogged(now));
         let last_shard = self.last_scheduled_shard;
         let mut full_slice_count = 0;
         for range in [
