@@ -20,6 +20,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rustc_hash::FxHasher;
 use vatwork_host::{BootstrapConfig, Host, HostConfig, Stores};
+use vatwork_storage::{LogStore, StateStore};
 use vatwork_types::{
     MonotonicTime, NodeId, Now,
     cluster_map::{Grant, NodeDescriptor, TokenRecord},
@@ -133,6 +134,13 @@ impl Cluster {
     pub fn start_configured_node(&mut self, config: HostConfig) {
         let node = config.node;
         let disk = self.disks.entry(node).or_default();
+        let listed_shards = disk.log.list_shards();
+        // A real node also clears the rows of replicas that its log does not know.
+        for shard in self.commit_log.lock().iter_shards() {
+            if !listed_shards.contains(&shard) {
+                disk.state.clear_shard(shard);
+            }
+        }
         let state = CheckedState { inner: disk.state.clone(), commit_log: self.commit_log.clone() };
         let stores = Stores { log: disk.log.clone(), state: Arc::new(state) };
         let drift = self.config.timing.max_clock_drift_percent;
