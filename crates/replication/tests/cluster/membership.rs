@@ -78,3 +78,15 @@ fn healthy_voter_stays_until_its_replacement_has_caught_up() {
     cluster.start_node(NODE_4);
     cluster.wait_until_converged();
 }
+
+#[test]
+fn returning_node_deletes_its_replica_although_every_member_that_it_knew_is_gone() {
+    let mut cluster = Cluster::start(6, 3);
+    cluster.crash_node(NODE_1);
+    cluster.set_target_nodes(SHARD, create_node_set(4..=6));
+    cluster.wait_until_converged();
+    cluster.crash_node(NODE_2);
+    cluster.crash_node(NODE_3);
+    cluster.start_node(NODE_1);
+    cluster.wait_until(|cluster| cluster.find_status(NODE_1, SHARD).is_none());
+}
