@@ -86,7 +86,7 @@ impl BootstrapConfig {
             if !load.is_spread(&placement.replicas) {
                 placement = load.place_shard(placement.preferred_leader, self.replica_count);
             }
-            load.add_placement(&placement, get_shard_weight(shard, &rates));
+            load.add_placement(&placement, get_shard_weight(shard, &placement, &rates));
             map.shards.insert(shard, placement);
         }
         map

@@ -12,6 +12,9 @@ pub type DeliveryRates = BTreeMap<ShardId, u32>;
 
 /// The weight of an idle shard, in deliveries per second.
 const BASE_WEIGHT: u64 = 5_000;
+/// A dedicated shard reserves capacity for bursts, such as an upgrade, that no measured rate shows.
+/// In a large cluster, this leaves no other shard on its nodes.
+const DEDICATED_BASE_WEIGHT: u64 = 5 * BASE_WEIGHT;
 /// A replica applies write sets but runs no guest code, so only this fraction of a rate counts.
 const REPLICA_RATE_DIVISOR: u64 = 4;
 
@@ -22,12 +25,17 @@ pub struct Weight {
     pub replica: u64,
 }
 
-pub fn get_shard_weight(shard: ShardId, rates: &DeliveryRates) -> Weight {
+pub fn get_shard_weight(
+    shard: ShardId,
+    placement: &ShardPlacement,
+    rates: &DeliveryRates,
+) -> Weight {
     if shard == ShardId::CONTROL {
         return Weight::default();
     }
     let rate = rates.get(&shard).copied().map_or(0, u64::from);
-    Weight { leader: BASE_WEIGHT + rate, replica: BASE_WEIGHT + rate / REPLICA_RATE_DIVISOR }
+    let base_weight = if placement.is_dedicated { DEDICATED_BASE_WEIGHT } else { BASE_WEIGHT };
+    Weight { leader: base_weight + rate, replica: base_weight + rate / REPLICA_RATE_DIVISOR }
 }
 
 #[derive(Default)]
@@ -60,7 +68,7 @@ impl ClusterLoad {
         }
         let mut load = Self { nodes, eligible_domain_count: eligible_domains.len() };
         for (&shard, placement) in &map.shards {
-            load.add_placement(placement, get_shard_weight(shard, rates));
+            load.add_placement(placement, get_shard_weight(shard, placement, rates));
         }
         load
     }

@@ -96,7 +96,7 @@ impl<'a> Planner<'a> {
         let least_weight = eligible_nodes.map(|load| load.weight.replica).min()?;
         let mut candidates = Vec::new();
         for (shard, placement) in self.iter_balanceable_shards() {
-            let weight = get_shard_weight(shard, self.rates).replica;
+            let weight = get_shard_weight(shard, placement, self.rates).replica;
             for &node in &placement.replicas {
                 if is_imbalanced(get_node_weight(node), least_weight, weight) {
                     let is_leader = node == placement.preferred_leader;
@@ -131,7 +131,7 @@ impl<'a> Planner<'a> {
         self.iter_balanceable_shards().find_map(|(shard, placement)| {
             let preferred_leader = self.load.choose_leader(&placement.replicas)?;
             let source_weight = get_node_weight(placement.preferred_leader);
-            let weight = get_shard_weight(shard, self.rates).leader;
+            let weight = get_shard_weight(shard, placement, self.rates).leader;
             is_imbalanced(source_weight, get_node_weight(preferred_leader), weight)
                 .then(|| (shard, ShardPlacement { preferred_leader, ..placement.clone() }))
         })

@@ -204,3 +204,16 @@ fn a_shard_is_not_created_with_fewer_than_replica_count_founders() {
     );
     assert!(!fixture.map.shards.contains_key(&ShardId(2)));
 }
+
+#[test]
+fn other_shards_leave_the_nodes_of_a_dedicated_shard_in_a_large_cluster() {
+    let mut fixture = Fixture::new(create_bootstrap(1..=40, 40));
+    fixture.complete_moves();
+    let request = ControlRequest::AddShard { key: "hub".into(), is_dedicated: true };
+    assert_eq!(fixture.execute_request_as(OPERATOR, request), None);
+    fixture.complete_moves();
+    for &node in &fixture.map.shards[&ShardId(41)].replicas {
+        let shards = fixture.map.iter_node_shards(node);
+        assert_eq!(Vec::from_iter(shards), [ShardId(41)]);
+    }
+}
