@@ -65,6 +65,7 @@ impl<W: Workload> Coordinator<'_, W> {
             }
             None => RemoteGenerators::default(),
         };
+        ResourceUsage::connect_to_nodes(context).await;
         let schedule = warm_up(context, &mut pool, &mut remotes).await?;
         let scenario = workload.run_scenario(context, &deployment, &mut controller);
         let period = self.run_measured_period(context, schedule, scenario, &pool, &mut remotes);

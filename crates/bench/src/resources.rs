@@ -7,7 +7,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use futures::future::join_all;
+use futures::{StreamExt, future::join_all, stream};
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 use vatwork_client::Operator;
@@ -19,6 +19,7 @@ use crate::{
 };
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+const CONNECT_CONCURRENCY: usize = 64;
 const MIN_SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 /// Keeps the status requests to a large cluster at 50 a second.
 const SAMPLE_INTERVAL_PER_NODE: Duration = Duration::from_millis(20);
@@ -95,6 +96,18 @@ impl ResourceUsage {
             processes: Readings(BTreeMap::new()),
             kernels: Readings(BTreeMap::new()),
         }
+    }
+
+    /// Opens the connections for sampling. In a large cluster, their handshakes would make the first
+    /// sample time out, and the usage until the second would not be counted.
+    pub async fn connect_to_nodes(context: &Context) {
+        let operator = Operator::new(&context.client);
+        let topology = context.client.get_topology();
+        stream::iter(topology.nodes.keys())
+            .for_each_concurrent(CONNECT_CONCURRENCY, async |node| {
+                _ = timeout(STATUS_TIMEOUT, operator.get_node_status(*node)).await;
+            })
+            .await;
     }
 
     /// Samples every node from now until `period` completes.
