@@ -48,7 +48,7 @@ Reporting a batch as durable before writing it did not fail the test that makes 
 reason is that the process exits before the false reply leaves it. `batch_is_in_the_log_file_before_it_is_reported_durable`
 now catches that bug. No test here would catch a missing sync, because a killed process keeps its page cache.
 
-## Not tried
+## The log was replaced
 
-A log of preallocated, overwritten segments, whose sync is several times cheaper than an append's. The log writer took 8% of
+[Preallocated segments](segmented-log.md) now hold the log. The RocksDB log writer took 8% of
 a core at peak load, with one sync in the cluster per 40 messages. At 15,000 messages/s there was one per 6 to 11.
