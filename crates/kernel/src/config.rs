@@ -12,6 +12,8 @@ pub struct KernelConfig {
     /// A monotonic clock in nanoseconds that bounds each slice, so that cold reads and a slow
     /// processor shorten it. `None` uses estimated costs, which keeps the kernel deterministic.
     pub slice_clock: Option<fn() -> u64>,
+    /// How often an operator has recovered the shard from one replica.
+    pub forced_recovery_count: u64,
     /// Most inbox events in one slice. Test drivers set 1 to step through deliveries.
     pub max_slice_event_count: usize,
     /// Most deliveries that stay in progress across slices. A further one restarts later.
@@ -60,6 +62,7 @@ impl Default for KernelConfig {
             execution_limits: ExecutionLimits::default(),
             epoch_origin: 0,
             slice_clock: None,
+            forced_recovery_count: 0,
             max_slice_event_count: usize::MAX,
             max_yielded_execution_count: 8,
             table_cache_bytes: 4 << 20,

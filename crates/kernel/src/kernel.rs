@@ -9,7 +9,7 @@ use vatwork_types::{
     MonotonicTime, Now, ShardId,
     engine::Engine,
     inspect::ShardStatistics,
-    request::{Principal, ReplyAddress, Response, ShardRequest},
+    request::{Principal, ReplyAddress, RequestError, Response, ShardRequest},
     state::StateReader,
     state_machine::{Batch, LeaderStateMachine, Output},
 };
@@ -21,6 +21,7 @@ use crate::{
     channels::Channels,
     deferral::DeferredSegments,
     executions::Executions,
+    forced_recovery::ForcedRecovery,
     identity::HolderId,
     ingress::{Ingress, WaitingRequest},
     lifecycle::{modules::Modules, spawn::ShardDirectory, sweeper::Sweeper},
@@ -60,6 +61,7 @@ pub struct Kernel {
     pub(crate) deferred: DeferredSegments,
     pub(crate) directory: ShardDirectory,
     pub(crate) executions: Executions,
+    pub(crate) forced_recovery: Option<ForcedRecovery>,
     pub(crate) ingress: Ingress,
     pub(crate) modules: Modules,
     pub(crate) scheduler: Scheduler,
@@ -115,7 +117,9 @@ impl Kernel {
             0 => generation,
             stored_generation => stored_generation,
         };
+        let is_forced = header.forced_recovery_count != config.forced_recovery_count;
         let mut kernel = Self {
+            forced_recovery: is_forced.then(|| ForcedRecovery::new(seed)),
             garbage_count: header.garbage.end - header.garbage.start,
             settlement_count: header.settlements.end - header.settlements.start,
             shard,
@@ -149,13 +153,26 @@ impl Kernel {
             epoch_batch_number: None,
             early_frames: VecDeque::new(),
         };
-        kernel.propose_epoch();
-        kernel.load_lanes();
-        kernel.load_channels();
-        kernel.load_sweeps();
-        kernel.load_module_uses();
-        kernel.report_admin_record();
+        if !is_forced {
+            kernel.resume_work();
+        }
         kernel
+    }
+
+    fn resume_work(&mut self) {
+        self.propose_epoch();
+        self.load_lanes();
+        self.load_channels();
+        self.load_sweeps();
+        self.load_module_uses();
+        self.report_admin_record();
+    }
+
+    /// Ends every session, and continues with names that no lost commit can have issued.
+    pub(crate) fn start_generation(&mut self, seed: u64) {
+        let offset = (seed % u64::from(u32::MAX)) as u32 + 1;
+        self.generation = self.generation.wrapping_add(offset).max(1);
+        self.resume_work();
     }
 
     pub fn handle_request(
@@ -166,12 +183,21 @@ impl Kernel {
         request: ShardRequest,
     ) {
         self.set_time(now);
+        if let Some(message) =
+            self.forced_recovery.as_ref().and_then(ForcedRecovery::describe_conflict)
+        {
+            return self
+                .send_response(reply_to, Response::Refused(RequestError::Conflict { message }));
+        }
         self.receive_request(WaitingRequest { reply_to, principal, request });
     }
 
     /// Handles the payload of an [`Output::Frame`] of the shard `source`.
     pub fn handle_frame(&mut self, now: Now, source: ShardId, payload: Bytes) {
         self.set_time(now);
+        if self.receive_comparison(source, &payload) {
+            return;
+        }
         if self.is_serving() {
             self.serve_frame(source, &payload);
         } else if self.early_frames.len() < MAX_EARLY_FRAME_COUNT {
@@ -308,6 +334,7 @@ impl LeaderStateMachine for Kernel {
     fn run_slice(&mut self, now: Now) {
         self.set_time(now);
         self.is_commit_due |= self.commit_deadline.take_if(|time| *time <= now.monotonic).is_some();
+        self.advance_forced_recovery();
         if !self.has_epoch() || self.is_replication_congested() {
             return;
         }
@@ -332,7 +359,8 @@ impl LeaderStateMachine for Kernel {
 
     fn get_next_deadline(&self) -> Option<MonotonicTime> {
         if !self.has_epoch() || self.is_replication_congested() {
-            return self.commit_deadline;
+            let query_time = self.forced_recovery.as_ref().and_then(ForcedRecovery::get_deadline);
+            return self.commit_deadline.or(query_time);
         }
         if self.scheduler.has_runnable_components()
             || self.garbage_count + self.settlement_count + self.deferred.get_item_count() > 0

@@ -14,7 +14,7 @@
 //! | `session` | Durable client sessions. |
 //! | `inspect`, `trace`, `audit` | Read-only reports. |
 //! | `admin_records` | What sessions ask of `Admin` objects, for the audit log. |
-//! | `backup` | Checking a consistent cut, and loading one. |
+//! | `backup`, `forced_recovery` | Checking a consistent cut, and loading one. |
 
 mod admin_records;
 mod alarms;
@@ -27,6 +27,7 @@ mod dead_letters;
 mod deferral;
 mod delivery;
 mod executions;
+mod forced_recovery;
 mod frame;
 mod garbage;
 mod identity;

@@ -25,5 +25,6 @@ pub use config::ReplicationConfig;
 pub use event::Event;
 pub use message::{Message, PROTOCOL_VERSION};
 pub use record::OpenError;
+pub use replica::count_forced_recoveries;
 pub use replicator::{NotLeader, Replicator};
 pub use status::{ReplicaStatus, Role, WaitReason};

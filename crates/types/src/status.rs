@@ -139,6 +139,7 @@ fn summarize_shard(
         .map(|(&node, _)| node);
     let health = match leader {
         Some(_) if waiting_for.is_empty() => ShardHealth::Healthy,
+        Some(leader) if replicas[&leader].waiting_for.is_some() => ShardHealth::Unavailable,
         Some(_) => ShardHealth::Degraded,
         None => {
             waiting_for.push("no reachable replica is the leader".to_owned());

@@ -108,6 +108,23 @@ impl Controller {
         }
     }
 
+    /// After a forced recovery, nodes can have maps that the state lacks. Continues from this node's
+    /// `cached_map` if that is newer, at a version that supersedes all the others.
+    pub fn recover_map(&mut self, forced_recovery_count: u64, cached_map: &ClusterMap) {
+        let first_version = forced_recovery_count << 32;
+        if self.map.version >= first_version {
+            return;
+        }
+        if cached_map.version > self.map.version {
+            self.map = cached_map.clone();
+            let stored_shard =
+                schema::Table::LastShard.get_row(&self.state, &[]).unwrap_or_default();
+            let last_shard = self.map.shards.keys().copied().fold(stored_shard, ShardId::max);
+            schema::Table::LastShard.put_row(&mut self.state, &[], &last_shard);
+        }
+        self.map.version = first_version;
+    }
+
     pub fn handle_request(
         &mut self,
         now: Now,

@@ -28,7 +28,7 @@ pub(crate) use protocol::{Command, Event, WorkerSummary};
 pub use protocol::{WorkerInput, WorkerOutput};
 use vatwork_control::Controller;
 use vatwork_kernel::{Kernel, KernelConfig, ShardLoader, visit_stored_modules};
-use vatwork_replication::{Event as ReplicationEvent, Replicator};
+use vatwork_replication::{Event as ReplicationEvent, Replicator, count_forced_recoveries};
 use vatwork_storage::StateStore;
 use vatwork_types::{
     MonotonicTime, NodeId, Now, ShardId,
@@ -374,10 +374,12 @@ impl Worker {
     fn create_machine(&self, now: Now, shard: ShardId, term: u64) -> Machine {
         let config = &self.config;
         let reader = self.state.create_reader(shard);
+        let forced_recovery_count = count_forced_recoveries(term);
         if shard == ShardId::CONTROL {
             let mut controller =
                 Controller::new(config.node, config.control.clone(), &config.bootstrap, reader);
             self.live_peers.keys().for_each(|&peer| controller.set_peer_reachability(peer, true));
+            controller.recover_map(forced_recovery_count, &self.map);
             return Machine::Controller(Box::new(controller));
         }
         let loader = ShardLoader::new(self.state.create_reader(shard));
@@ -390,7 +392,7 @@ impl Worker {
         let mut kernel = Kernel::new(
             shard,
             self.map.generation,
-            KernelConfig { epoch_origin, ..config.kernel.clone() },
+            KernelConfig { epoch_origin, forced_recovery_count, ..config.kernel.clone() },
             reader,
             engine,
             seed,

@@ -38,8 +38,8 @@ impl Worker {
 
     fn summarize_replica(&self, shard: ShardId) -> Option<ReplicaSummary> {
         let status = self.replicator.get_status(shard)?;
-        let statistics = match self.leaders.get(&shard).map(Leader::get_machine) {
-            Some(Machine::Kernel(kernel)) => Some(kernel.get_statistics()),
+        let kernel = match self.leaders.get(&shard).map(Leader::get_machine) {
+            Some(Machine::Kernel(kernel)) => Some(kernel),
             _ => None,
         };
         Some(ReplicaSummary {
@@ -60,8 +60,11 @@ impl Worker {
             commit_index: status.commit_index,
             applied_index: status.applied_index,
             log_bytes: status.log_bytes,
-            waiting_for: status.waiting_for.map(|reason| reason.to_string()),
-            statistics,
+            waiting_for: status
+                .waiting_for
+                .map(|reason| reason.to_string())
+                .or_else(|| kernel?.describe_forced_recovery()),
+            statistics: kernel.map(|kernel| kernel.get_statistics()),
         })
     }
 }

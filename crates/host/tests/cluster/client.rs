@@ -28,7 +28,7 @@ pub fn upload_counter(cluster: &mut Cluster, node: NodeId) -> ModuleHash {
 /// A session whose requests enter the cluster at `node`.
 pub struct Session {
     node: NodeId,
-    id: SessionId,
+    pub id: SessionId,
     last_sequence: u64,
 }
 
@@ -45,7 +45,7 @@ impl Session {
         }
     }
 
-    fn submit_operation(&self, cluster: &mut Cluster, operation: SessionOperation) -> u64 {
+    pub fn submit_operation(&self, cluster: &mut Cluster, operation: SessionOperation) -> u64 {
         let request = ShardRequest::Session { session: self.id, operation };
         cluster.submit_request(self.node, OPERATOR, RequestBody::Shard(self.id.shard, request))
     }

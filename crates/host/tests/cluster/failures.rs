@@ -245,25 +245,6 @@ fn vouching_for_a_disk_ends_the_wait_for_a_dead_node() {
 }
 
 #[test]
-fn a_shard_grows_back_from_a_forced_sole_voter() {
-    let mut cluster = start_cluster(6);
-    let mut counter = Counter::deploy(&mut cluster, NodeId(1), ShardId(2), ShardId(2));
-    counter.verify_increments(&mut cluster);
-    cluster.crash_node(NodeId(5));
-    cluster.crash_node(NodeId(6));
-    cluster.run_for(Duration::from_secs(30));
-    let node = NodeId(4);
-    let boot_id = cluster.get_statuses()[&node].boot_id;
-    for shard in [2, 4, 6].map(ShardId) {
-        cluster
-            .execute_control(NodeId(1), ControlRequest::ForceSoleVoter { node, boot_id, shard })
-            .unwrap();
-    }
-    cluster.wait_until_healthy();
-    counter.verify_increments(&mut cluster);
-}
-
-#[test]
 fn a_busy_worker_keeps_its_leadership_and_a_blocked_one_loses_it() {
     let mut cluster = start_configured_cluster(3, |config| config.worker_count = 2);
     let mut counter = Counter::deploy(&mut cluster, NodeId(1), ShardId(2), ShardId(2));

@@ -3,6 +3,7 @@
 mod client;
 mod efficiency;
 mod failures;
+mod forced_recovery;
 mod founding;
 mod membership;
 mod requests;

@@ -61,11 +61,18 @@ impl CutChecker {
                 return Err(CutError::MissingShard { shard, peer });
             }
             let peer_channel = self.channels.get(&(peer, shard)).unwrap_or(&unused_channel);
-            check_direction((shard, channel), (peer, peer_channel))?;
-            check_direction((peer, peer_channel), (shard, channel))?;
+            check_channel((shard, channel), (peer, peer_channel))?;
         }
         Ok(())
     }
+}
+
+/// Compares the two ends of one channel.
+pub fn check_channel(
+    first: (ShardId, &Channel),
+    second: (ShardId, &Channel),
+) -> Result<(), CutError> {
+    check_direction(first, second).and(check_direction(second, first))
 }
 
 fn check_direction(

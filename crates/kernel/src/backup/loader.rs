@@ -105,6 +105,7 @@ impl ShardLoader {
             Some(value) => decode(&value),
             None => ShardHeader { schema_version: SCHEMA_VERSION, ..ShardHeader::default() },
         };
+        header.forced_recovery_count = 0;
         header.epoch = u64::from(generation) << 32 | u64::from(header.epoch as u32);
         self.state.put(&key, encode(&header));
     }

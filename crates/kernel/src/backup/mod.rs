@@ -3,7 +3,7 @@
 mod cut_check;
 mod loader;
 
-pub use cut_check::{CutChecker, CutError};
+pub use cut_check::{CutChecker, CutError, check_channel};
 pub use loader::ShardLoader;
 use vatwork_types::{
     backup::Row,

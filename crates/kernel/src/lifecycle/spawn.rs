@@ -46,6 +46,10 @@ impl ShardDirectory {
         self.shared_shards.sort_unstable();
     }
 
+    pub fn get_shards(&self) -> &BTreeSet<ShardId> {
+        &self.all_shards
+    }
+
     fn select_shard(&mut self) -> Option<ShardId> {
         self.turn = self.turn.wrapping_add(1);
         let index = self.turn.checked_rem(self.shared_shards.len() as u64)?;

@@ -35,6 +35,8 @@ pub fn pop_reusable_index(bounds: &mut QueueBounds) -> Option<u64> {
 pub struct ShardHeader {
     pub schema_version: u8,
     pub epoch: u64,
+    /// The forced recoveries that have been verified.
+    pub forced_recovery_count: u64,
     pub settlements: QueueBounds,
     pub garbage: QueueBounds,
     pub admin_records: QueueBounds,
@@ -270,7 +272,7 @@ pub struct StoredDeadLetter {
     pub event: Event,
 }
 
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Channel {
     /// Sequence numbers of the unacknowledged segments.
     pub outbox: QueueBounds,

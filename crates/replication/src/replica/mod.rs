@@ -20,6 +20,7 @@ use std::collections::BTreeSet;
 use raft::{Raft, StateRole};
 use vatwork_types::{MonotonicTime, NodeId, ReplicaId, ShardId};
 
+pub use self::open::count_forced_recoveries;
 use self::{
     election::Election, leadership::Leadership, persistence::Persistence, recovery::Recovery,
     snapshot_receiver::IncomingSnapshot,

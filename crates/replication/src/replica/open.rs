@@ -16,8 +16,13 @@ use crate::{
     record::{ReplicaRecord, decode_applied_state},
 };
 
-/// Far more terms than a group goes through while one of its members is out of contact.
-const MAX_UNKNOWN_TERM_COUNT: u64 = 1 << 20;
+/// Far more terms than elections can use up.
+const MAX_UNKNOWN_TERM_COUNT: u64 = 1 << 32;
+
+/// How often a group had been forced to a sole voter when `term` began.
+pub fn count_forced_recoveries(term: u64) -> u64 {
+    term / MAX_UNKNOWN_TERM_COUNT
+}
 
 /// A lower bound of the commit index, which is not stored.
 ///

@@ -18,6 +18,7 @@ struct GroupHistory {
     /// The number of write sets up to each log index at which some replica has stopped. It is
     /// lower than the index, because membership entries have no write set.
     write_set_counts: FxHashMap<u64, usize>,
+    may_lose_commits: bool,
 }
 
 #[derive(Default)]
@@ -39,6 +40,11 @@ impl CommitLog {
         std::mem::take(&mut self.unread_write_sets)
     }
 
+    /// Stops following `shard`, whose commits an operator is about to discard.
+    pub fn accept_data_loss(&mut self, shard: ShardId) {
+        self.histories.entry(shard).or_default().may_lose_commits = true;
+    }
+
     fn record_entries(
         &mut self,
         shard: ShardId,
@@ -47,6 +53,9 @@ impl CommitLog {
         applied: &AppliedState,
     ) {
         let history = self.histories.entry(shard).or_default();
+        if history.may_lose_commits {
+            return;
+        }
         let start = if previous_index == 0 { 0 } else { history.write_set_counts[&previous_index] };
         let end = start + write_sets.len();
         let known = &history.write_sets[start..end.min(history.write_sets.len())];

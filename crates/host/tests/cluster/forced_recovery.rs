@@ -1,0 +1,99 @@
+//! Shards that an operator recovers from one replica. See `failures` for the placement.
+
+use std::time::Duration;
+
+use vatwork_sim::cluster::Cluster;
+use vatwork_types::{
+    NodeId, ShardId,
+    control::ControlRequest,
+    request::{RequestError, Response},
+    session::SessionOperation,
+    status::ShardHealth,
+};
+
+use crate::{
+    client::{Counter, Session},
+    setup::start_cluster,
+};
+
+/// Destroys the two nodes before `survivor`, and recovers `shards` from it.
+fn force_recovery(cluster: &mut Cluster, survivor: u32, shards: &[u32]) {
+    (survivor - 2..survivor).for_each(|node| cluster.crash_node(NodeId(node)));
+    cluster.run_for(Duration::from_secs(1));
+    cluster.network.blocked_links.clear();
+    cluster.run_for(Duration::from_secs(30));
+    let node = NodeId(survivor);
+    let boot_id = cluster.get_statuses()[&node].boot_id;
+    for shard in shards.iter().copied().map(ShardId) {
+        cluster.commit_log.lock().accept_data_loss(shard);
+        cluster
+            .execute_control(node, ControlRequest::ForceSoleVoter { node, boot_id, shard })
+            .unwrap();
+    }
+}
+
+fn get_refusal(cluster: &mut Cluster, session: &Session) -> RequestError {
+    let request_id = session.submit_operation(cluster, SessionOperation::KeepAlive);
+    match cluster.wait_for_response(request_id).0 {
+        Response::Refused(error) => error,
+        response => panic!("unexpected response={response:?}"),
+    }
+}
+
+#[test]
+fn a_shard_that_lost_only_local_commits_grows_back_with_new_names() {
+    let mut cluster = start_cluster(6);
+    let mut counter = Counter::deploy(&mut cluster, NodeId(1), ShardId(1), ShardId(2));
+    counter.verify_increments(&mut cluster);
+    let stored_session = Session::open(&mut cluster, NodeId(1), ShardId(2));
+    cluster.run_for(Duration::from_secs(1));
+    cluster.isolate_node(NodeId(6));
+    let lost_session = Session::open(&mut cluster, NodeId(1), ShardId(2));
+    force_recovery(&mut cluster, 6, &[2, 4, 6]);
+    cluster.wait_until_healthy();
+
+    counter.verify_increments(&mut cluster);
+    let new_session = Session::open(&mut cluster, NodeId(1), ShardId(2));
+    assert_ne!(new_session.id.epoch.0 >> 32, lost_session.id.epoch.0 >> 32);
+    for session in [stored_session, lost_session] {
+        assert_eq!(
+            get_refusal(&mut cluster, &session),
+            RequestError::UnknownSession { session: session.id }
+        );
+    }
+}
+
+#[test]
+fn a_shard_that_lost_an_exchange_with_another_does_not_serve() {
+    let mut cluster = start_cluster(6);
+    let mut counter = Counter::deploy(&mut cluster, NodeId(1), ShardId(1), ShardId(2));
+    let session = Session::open(&mut cluster, NodeId(1), ShardId(2));
+    cluster.isolate_node(NodeId(6));
+    counter.verify_increments(&mut cluster);
+    force_recovery(&mut cluster, 6, &[2, 4, 6]);
+    cluster.run_for(Duration::from_secs(10));
+
+    let summaries = cluster.get_shard_summaries();
+    assert_eq!(
+        (summaries[2].health, summaries[4].health),
+        (ShardHealth::Unavailable, ShardHealth::Healthy)
+    );
+    assert!(summaries[2].waiting_for.concat().contains("restore a backup"));
+    assert!(get_refusal(&mut cluster, &session).to_string().contains("restore a backup"));
+}
+
+#[test]
+fn a_control_group_that_lost_map_changes_continues_from_the_newest_map() {
+    let mut cluster = start_cluster(6);
+    let add_shard = |cluster: &mut Cluster, key: &str| {
+        let request = ControlRequest::AddShard { key: key.into(), is_dedicated: false };
+        cluster.execute_control(NodeId(4), request).unwrap()
+    };
+    cluster.isolate_node(NodeId(3));
+    let lost_shard = add_shard(&mut cluster, "first");
+    force_recovery(&mut cluster, 3, &[0, 1, 3, 5]);
+    assert_ne!(add_shard(&mut cluster, "second"), lost_shard);
+    cluster.wait_until(|cluster| {
+        cluster.processes.values().all(|process| process.map.as_ref().unwrap().shards.len() == 9)
+    });
+}

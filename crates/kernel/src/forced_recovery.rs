@@ -1,0 +1,111 @@
+//! Decides whether a shard that an operator has recovered from one replica may serve again.
+//!
+//! That replica may lack commits. If another shard has seen their effects, the channel between the
+//! two and their reference counts disagree, and messages would be lost. So the kernel starts no
+//! epoch until every other shard's channel agrees with its own. It then starts a new generation,
+//! because clients may hold names and sequence numbers from the lost commits.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+use vatwork_types::{MonotonicTime, ShardId, state_machine::Output};
+
+use crate::{
+    CutError, Kernel,
+    backup::check_channel,
+    storage::{encode, rows::Channel, schema::ChannelKey},
+};
+
+/// Takes the position of an ordinary frame's version byte.
+const COMPARISON_VERSION: u8 = 0x81;
+
+#[derive(Serialize, Deserialize)]
+enum Comparison {
+    Query { nonce: u64 },
+    Answer { nonce: u64, channel: Channel },
+}
+
+#[derive(Default)]
+pub struct ForcedRecovery {
+    nonce: u64,
+    consistent_peers: BTreeSet<ShardId>,
+    conflict: Option<CutError>,
+    query_time: MonotonicTime,
+}
+
+impl ForcedRecovery {
+    pub fn new(nonce: u64) -> Self {
+        Self { nonce, ..Self::default() }
+    }
+
+    pub fn get_deadline(&self) -> Option<MonotonicTime> {
+        self.conflict.is_none().then_some(self.query_time)
+    }
+
+    pub fn describe_conflict(&self) -> Option<String> {
+        let conflict = self.conflict.as_ref()?;
+        Some(format!(
+            "the forced replica lacks commits that another shard has seen ({conflict}); restore a \
+             backup into a new cluster"
+        ))
+    }
+}
+
+impl Kernel {
+    /// Why the shard does not serve after a forced recovery.
+    pub fn describe_forced_recovery(&self) -> Option<String> {
+        self.forced_recovery.as_ref()?.describe_conflict().or_else(|| {
+            let peer = *self.list_unverified_peers().first()?;
+            Some(format!("the forced recovery needs an answer from shard={peer}"))
+        })
+    }
+
+    fn list_unverified_peers(&self) -> Vec<ShardId> {
+        let Some(recovery) = &self.forced_recovery else { return Vec::new() };
+        let shards = self.directory.get_shards().difference(&recovery.consistent_peers);
+        shards.copied().filter(|&peer| peer != self.shard).collect()
+    }
+
+    pub(crate) fn advance_forced_recovery(&mut self) {
+        let (peers, now) = (self.list_unverified_peers(), self.now.monotonic);
+        let Some(recovery) = &mut self.forced_recovery else { return };
+        let nonce = recovery.nonce;
+        if peers.is_empty() {
+            self.forced_recovery = None;
+            self.store.get_header_mut().forced_recovery_count = self.config.forced_recovery_count;
+            self.start_generation(nonce);
+        } else if recovery.get_deadline().is_some_and(|deadline| deadline <= now) {
+            recovery.query_time = now + self.config.retransmit_timeout;
+            peers
+                .into_iter()
+                .for_each(|peer| self.send_comparison(peer, Comparison::Query { nonce }));
+        }
+    }
+
+    /// Returns false if `payload` is an ordinary frame.
+    pub(crate) fn receive_comparison(&mut self, peer: ShardId, payload: &[u8]) -> bool {
+        let Some(encoded) = payload.strip_prefix(&[COMPARISON_VERSION]) else { return false };
+        let own_channel = self.store.get(ChannelKey(peer)).cloned().unwrap_or_default();
+        match (postcard::from_bytes(encoded), &mut self.forced_recovery) {
+            (Ok(Comparison::Query { nonce }), _) => {
+                self.send_comparison(peer, Comparison::Answer { nonce, channel: own_channel });
+            }
+            (Ok(Comparison::Answer { nonce, channel }), Some(recovery))
+                if nonce == recovery.nonce =>
+            {
+                match check_channel((self.shard, &own_channel), (peer, &channel)) {
+                    Ok(()) => _ = recovery.consistent_peers.insert(peer),
+                    Err(conflict) => recovery.conflict = Some(conflict),
+                }
+            }
+            _ => {}
+        }
+        true
+    }
+
+    fn send_comparison(&mut self, destination: ShardId, comparison: Comparison) {
+        let expects_reply = matches!(comparison, Comparison::Query { .. });
+        let payload = encode(&(COMPARISON_VERSION, comparison)).into();
+        self.outputs.push(Some(Output::Frame { destination, payload, expects_reply }));
+    }
+}
