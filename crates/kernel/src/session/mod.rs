@@ -25,6 +25,8 @@ use crate::{
 };
 
 pub const OVERLOADED: RequestError = RequestError::Overloaded { retry_after_ms: 20 };
+/// The least idle timeout while a request waits for a result. Clients repeat it every 5 minutes.
+const WAITING_TIMEOUT: Duration = Duration::from_secs(600);
 const REQUEST_COST_NS: u64 = 500;
 
 /// The volatile state of a session. A new leader restarts every idle timeout, so that keeping a
@@ -233,6 +235,8 @@ impl Kernel {
     pub(crate) fn check_idle_session(&mut self, session: HolderId) {
         let timeout = Duration::from_secs(self.get_session(session).idle_timeout_s.into());
         let activity = self.sessions.get(&session);
+        let is_waiting = activity.is_some_and(|activity| !activity.pending_replies.is_empty());
+        let timeout = if is_waiting { timeout.max(WAITING_TIMEOUT) } else { timeout };
         let last_request_time =
             activity.map_or(self.start_time, |activity| activity.last_request_time);
         let remaining = (last_request_time + timeout).duration_since(self.now.monotonic);
@@ -252,7 +256,7 @@ impl Kernel {
         for pending in
             self.sessions.remove(&session).unwrap_or_default().pending_replies.into_values()
         {
-            self.send_response(pending.reply_to, Response::Refused(error.clone()));
+            self.answer_pending_reply(pending, Response::Refused(error.clone()));
         }
     }
 }

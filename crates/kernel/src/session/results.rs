@@ -24,14 +24,32 @@ const MAX_DISCARD_RANGE_COUNT: usize = 1 << 16;
 /// Sequence numbers beyond this many in one request are discarded in the background.
 const MAX_IMMEDIATE_DISCARD_COUNT: u64 = 1 << 14;
 
+/// An older request is answered only if its client repeats it.
+const MAX_EARLIER_ADDRESS_COUNT: usize = 255;
+
 /// Where a pending command's `Settled` goes.
 pub struct PendingReply {
-    pub reply_to: ReplyAddress,
+    reply_to: ReplyAddress,
+    /// Earlier requests for the same command, whose clients may still be waiting.
+    earlier_addresses: Vec<ReplyAddress>,
     /// The batch number and output index of an `Accepted` that `Settled` makes redundant.
     acceptance: Option<(u64, usize)>,
 }
 
+impl PendingReply {
+    fn iter_addresses(&self) -> impl Iterator<Item = ReplyAddress> {
+        [self.reply_to].into_iter().chain(self.earlier_addresses.iter().copied())
+    }
+}
+
 impl Kernel {
+    pub(super) fn answer_pending_reply(&mut self, pending: PendingReply, response: Response) {
+        for reply_to in pending.earlier_addresses {
+            self.send_response(reply_to, response.clone());
+        }
+        self.send_response(pending.reply_to, response);
+    }
+
     /// Holds `identity`, and counts its occurrence in a stored result.
     pub(super) fn hold_result_slot(&mut self, session: HolderId, identity: Identity) -> LocalName {
         let name = self.hold_identity(session, identity);
@@ -84,7 +102,13 @@ impl Kernel {
         if final_response.is_none() {
             let acceptance = promise.is_none().then_some((self.batch_number, self.outputs.len()));
             let pending_replies = &mut self.sessions.entry(session).or_default().pending_replies;
-            pending_replies.insert(id, PendingReply { reply_to, acceptance });
+            let addresses =
+                pending_replies.get(&id).into_iter().flat_map(PendingReply::iter_addresses);
+            let earlier_addresses = addresses
+                .filter(|address| *address != reply_to)
+                .take(MAX_EARLIER_ADDRESS_COUNT)
+                .collect();
+            pending_replies.insert(id, PendingReply { reply_to, earlier_addresses, acceptance });
         }
         if final_response.is_none() || promise.is_some() {
             self.send_response(reply_to, Response::Accepted { promise });
@@ -103,12 +127,13 @@ impl Kernel {
         let outcome =
             map_outcome(self.copy_outcome(promise), |slot| self.hold_result_slot(session, slot));
         self.adjust_promise(promise, -1);
-        if let Some(PendingReply { reply_to, acceptance }) = self.take_pending_reply(session, &id) {
-            if let Some((_, index)) = acceptance.filter(|(number, _)| *number == self.batch_number)
+        if let Some(pending) = self.take_pending_reply(session, &id) {
+            if let Some((_, index)) =
+                pending.acceptance.filter(|(number, _)| *number == self.batch_number)
             {
                 self.outputs[index] = None;
             }
-            self.send_response(reply_to, Response::Settled(outcome.clone()));
+            self.answer_pending_reply(pending, Response::Settled(outcome.clone()));
         }
         let result = self.store.get_slot(ResultKey(session, id.clone())).take();
         let result = result.expect("subscribed command has a result");
@@ -120,7 +145,11 @@ impl Kernel {
     }
 
     fn take_pending_reply(&mut self, session: HolderId, id: &CommandId) -> Option<PendingReply> {
-        self.sessions.get_mut(&session)?.pending_replies.remove(id)
+        let activity = self.sessions.get_mut(&session)?;
+        activity
+            .pending_replies
+            .remove(id)
+            .inspect(|_| activity.last_request_time = self.now.monotonic)
     }
 
     pub(super) fn discard_results(
@@ -180,10 +209,7 @@ impl Kernel {
         if let CommandState::Pending(subscription) = result.state {
             self.remove_subscription(subscription);
             if let Some(pending) = self.take_pending_reply(session, &id) {
-                self.send_response(
-                    pending.reply_to,
-                    Response::Refused(RequestError::NoStoredResult),
-                );
+                self.answer_pending_reply(pending, Response::Refused(RequestError::NoStoredResult));
             }
         }
     }

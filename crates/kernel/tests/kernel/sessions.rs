@@ -207,3 +207,31 @@ fn shed_call_delays_no_later_command_and_is_never_delivered() {
     assert_eq!(submit_with_id(&mut client, id, call), Response::Refused(RequestError::LoadShed));
     assert_eq!(client.call_method::<u64>(service.root, "add", 0), 1);
 }
+
+#[test]
+fn every_request_that_waits_for_one_key_is_answered_after_the_idle_timeout() {
+    let mut client = Client::new(1);
+    let Spawned { root, admin } = client.spawn_service(1);
+    let component = client.inspect_owner(root).summary.component;
+    client.call_method::<()>(admin, SUSPEND, ());
+    let request =
+        ShardRequest::OpenSession { key: "short".into(), idle_timeout_s: 2, sheds_load: false };
+    let Response::SessionOpened { session, .. } = client.run_request(1, request) else { panic!() };
+    let first_session = std::mem::replace(&mut client.session, session);
+    let Response::Imported(root) =
+        client.run_operation(SessionOperation::Import(Capability::Root(component)))
+    else {
+        panic!()
+    };
+
+    let (id, command) = (CommandId::Key("key".into()), create_call(Slot(root), "add", 1));
+    let submission = SessionOperation::Submit { id: id.clone(), trace: TraceId(0), command };
+    let operations = [submission.clone(), submission, SessionOperation::Fetch(id)];
+    let request_ids = operations.map(|operation| client.send_operation(operation));
+    client.run_for(Duration::from_secs(5));
+    client.session = first_session;
+    client.call_method::<()>(admin, RESUME, ());
+    for request_id in request_ids {
+        assert_eq!(client.wait_for_response(request_id), Response::Settled(Ok(to_value(1))));
+    }
+}
