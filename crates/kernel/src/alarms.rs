@@ -88,7 +88,7 @@ impl Kernel {
             match alarm.expect("loaded alarm has a row") {
                 Alarm::NotifyWatcher => self.handle_watcher_alarm(holder, name),
                 Alarm::CheckIdleSession => self.check_idle_session(holder),
-                Alarm::ExpireResult(command) => self.expire_result(holder, command),
+                Alarm::ExpireResult(command, expiry) => self.expire_result(holder, command, expiry),
             }
         }
     }

@@ -1,6 +1,6 @@
 //! The kernel's state and entry points.
 
-use std::{collections::VecDeque, rc::Rc};
+use std::{collections::VecDeque, rc::Rc, time::Duration};
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
@@ -40,7 +40,7 @@ const TASK_BUDGET_NS: u64 = 400_000;
 /// Writes that no output depends on are committed at once above this size.
 const MAX_LAZY_BYTES: usize = 64 << 10;
 const MAX_EARLY_FRAME_COUNT: usize = 16_384;
-const MIN_CLOCK_JUMP_US: u64 = 1_000_000;
+const SERVICE_TIME_RESOLUTION: Duration = Duration::from_secs(10);
 
 /// The leader logic of one shard. See [`LeaderStateMachine`] for how to drive it.
 pub struct Kernel {
@@ -50,8 +50,8 @@ pub struct Kernel {
     pub(crate) now: Now,
     /// When this leader took over.
     pub(crate) start_time: MonotonicTime,
-    /// The wall clock has not jumped since this reading.
-    pub(crate) clock_reference: Now,
+    initial_service_time: Duration,
+    stored_service_time: Duration,
     pub(crate) store: Store,
     pub(crate) names: NameAllocator,
 
@@ -120,6 +120,8 @@ impl Kernel {
         let is_forced = header.forced_recovery_count != config.forced_recovery_count;
         let mut kernel = Self {
             forced_recovery: is_forced.then(|| ForcedRecovery::new(seed)),
+            initial_service_time: header.service_time,
+            stored_service_time: header.service_time,
             garbage_count: header.garbage.end - header.garbage.start,
             settlement_count: header.settlements.end - header.settlements.start,
             shard,
@@ -127,7 +129,6 @@ impl Kernel {
             engine,
             now,
             start_time: now.monotonic,
-            clock_reference: now,
             is_foreground_backlogged: false,
             is_thread_backlogged: false,
             store,
@@ -255,14 +256,14 @@ impl Kernel {
 
     fn set_time(&mut self, now: Now) {
         self.now = now;
-        let elapsed = now.monotonic.duration_since(self.clock_reference.monotonic);
-        let expected_unix_us = self.clock_reference.unix_us + elapsed.as_micros() as u64;
-        if now.unix_us.abs_diff(expected_unix_us) > MIN_CLOCK_JUMP_US {
-            self.clock_reference = now;
-        }
         if let Some((component, start_time)) = self.unmeasured_pause.take() {
             self.record_pause(component, now.monotonic.duration_since(start_time));
         }
+    }
+
+    /// How long the shard has had leaders. It can lag, but it never jumps ahead.
+    pub(crate) fn get_service_time(&self) -> Duration {
+        self.initial_service_time + self.now.monotonic.duration_since(self.start_time)
     }
 
     fn propose_epoch(&mut self) {
@@ -386,6 +387,10 @@ impl LeaderStateMachine for Kernel {
             return None;
         }
         self.emit_frames();
+        if self.get_service_time() >= self.stored_service_time + SERVICE_TIME_RESOLUTION {
+            self.stored_service_time = self.get_service_time();
+            self.store.get_header_mut().service_time = self.stored_service_time;
+        }
         let number = self.batch_number;
         self.batch_number += 1;
         (self.is_commit_due, self.commit_deadline) = (false, None);

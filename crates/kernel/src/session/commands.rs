@@ -25,7 +25,7 @@ use crate::{
     transaction::{check_limit, check_method_name, check_name_kind, check_value_size},
 };
 
-/// A session with this many undiscarded results is refused further commands.
+/// A session with this many undiscarded results is refused further numbered commands.
 const MAX_RESULT_COUNT: u64 = 1 << 24;
 
 /// A validated command. Its identities have no counts yet.
@@ -116,7 +116,8 @@ impl Kernel {
         action: Action,
     ) -> Result<Action, RequestError> {
         let can_store_result = !self.is_replication_congested()
-            && self.get_session(session).result_count < MAX_RESULT_COUNT;
+            && (matches!(id, CommandId::Key(_))
+                || self.get_session(session).result_count < MAX_RESULT_COUNT);
         if can_store_result && !self.has_overloaded_target(session, &action) {
             return Ok(action);
         }

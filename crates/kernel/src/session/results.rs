@@ -66,8 +66,8 @@ impl Kernel {
     ) {
         if matches!(id, CommandId::Key(_)) && !matches!(result.state, CommandState::Pending(_)) {
             let retention = Duration::from_secs(self.get_session(session).idle_timeout_s.into());
-            result.alarm =
-                Some(self.schedule_alarm(session, retention, Alarm::ExpireResult(id.clone())));
+            let alarm = Alarm::ExpireResult(id.clone(), self.get_service_time() + retention);
+            result.alarm = Some(self.schedule_alarm(session, retention, alarm));
             self.adjust_keyed_uses(session, &result, 1);
         }
         self.store.insert(ResultKey(session, id), result);
@@ -181,17 +181,14 @@ impl Kernel {
         Ok(())
     }
 
-    /// The wall clock shows that a keyed result's retention has passed only if it has not jumped,
-    /// nor been replaced by another leader's, for that long.
-    pub(crate) fn expire_result(&mut self, session: HolderId, id: CommandId) {
-        let retention_s = self.store.get(SessionKey(session)).map_or(0, |row| row.idle_timeout_s);
-        let earliest_time =
-            self.clock_reference.monotonic + Duration::from_secs(retention_s.into());
-        let remaining = earliest_time.duration_since(self.now.monotonic);
-        if remaining.is_zero() {
+    /// The wall clock can jump, so `expiry` is a service time.
+    pub(crate) fn expire_result(&mut self, session: HolderId, id: CommandId, expiry: Duration) {
+        let remaining = expiry.saturating_sub(self.get_service_time());
+        if remaining.is_zero() || self.store.get(SessionKey(session)).is_none() {
             return self.discard_result(session, id);
         }
-        let alarm = self.schedule_alarm(session, remaining, Alarm::ExpireResult(id.clone()));
+        let alarm =
+            self.schedule_alarm(session, remaining, Alarm::ExpireResult(id.clone(), expiry));
         self.store.get_mut(ResultKey(session, id)).expect("alarm has a result").alarm = Some(alarm);
     }
 

@@ -1,6 +1,7 @@
 //! The values of the tables in [`super::schema`]. The order of fields and variants is part of the
 //! disk format.
 
+use std::time::Duration;
 use std::{collections::BTreeMap, ops::Range, rc::Rc};
 
 use bytes::Bytes;
@@ -37,6 +38,8 @@ pub struct ShardHeader {
     pub epoch: u64,
     /// The forced recoveries that have been verified.
     pub forced_recovery_count: u64,
+    /// A lower bound of how long the shard has had leaders.
+    pub service_time: Duration,
     pub settlements: QueueBounds,
     pub garbage: QueueBounds,
     pub admin_records: QueueBounds,
@@ -221,7 +224,8 @@ pub type AlarmHandle = (u64, LocalName);
 pub enum Alarm {
     NotifyWatcher,
     CheckIdleSession,
-    ExpireResult(CommandId),
+    /// The result is kept until the shard's service time has reached this too.
+    ExpireResult(CommandId, Duration),
 }
 
 /// A FIFO queue within a component's inbox.

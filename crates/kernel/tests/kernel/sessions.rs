@@ -209,6 +209,21 @@ fn shed_call_delays_no_later_command_and_is_never_delivered() {
 }
 
 #[test]
+fn idempotency_key_expires_although_leaders_change_often() {
+    let mut client = Client::new(1);
+    let root = client.spawn_service(1).root;
+    let id = CommandId::Key("key".into());
+    submit_with_id(&mut client, id.clone(), create_call(root, "add", 1));
+    for elapsed_minutes in [25, 50, 75, 100] {
+        client.restart_leader(1);
+        client.advance_time(Duration::from_secs(25 * 60));
+        client.run_until_idle();
+        let response = client.run_operation(SessionOperation::Fetch(id.clone()));
+        assert_eq!(matches!(response, Response::Settled(_)), elapsed_minutes < 60);
+    }
+}
+
+#[test]
 fn every_request_that_waits_for_one_key_is_answered_after_the_idle_timeout() {
     let mut client = Client::new(1);
     let Spawned { root, admin } = client.spawn_service(1);
