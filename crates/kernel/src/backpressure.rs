@@ -6,16 +6,20 @@
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
+use vatwork_abi::Value;
 use vatwork_types::{ComponentId, MonotonicTime};
 
 use crate::{
     Kernel,
-    identity::{HolderId, Identity, RetryChain, Sender},
+    identity::{HolderId, Identity, Message, RetryChain, Sender},
+    storage::{rows::Lane, schema::LaneKey},
 };
 
 const MAX_THROTTLE_PAUSE: Duration = Duration::from_secs(1);
 /// A queue this short is not the cause of an overload.
 const SHORT_QUEUE_LENGTH: u64 = 64;
+/// A message counts once more toward its sender's quota for each multiple of this in its size.
+const QUOTA_UNIT_BYTES: usize = 4096;
 /// A call and this many retries of it are rejected without delay.
 const UNDELAYED_RETRY_COUNT: u8 = 1;
 const INITIAL_BACKOFF: Duration = Duration::from_millis(1);
@@ -61,6 +65,12 @@ impl Backpressure {
     }
 }
 
+/// How much of its sender's quota `message` takes.
+pub fn get_message_weight(message: &Message) -> u32 {
+    let Value { body, slots } = &message.arguments;
+    1 + ((body.len() + size_of_val(&slots[..])) / QUOTA_UNIT_BYTES) as u32
+}
+
 impl Kernel {
     pub(crate) fn is_replication_congested(&self) -> bool {
         self.store.get_unapplied_bytes() > self.config.max_unapplied_bytes
@@ -85,41 +95,61 @@ impl Kernel {
         }
     }
 
-    /// `sender` now has `lane_length` messages queued at `component`.
+    /// The sender of `message` now has `lane_length` messages queued at `component`. They are
+    /// assumed to have its size.
     pub(crate) fn enforce_sender_quota(
         &mut self,
         component: HolderId,
-        sender: Sender,
+        message: &Message,
         lane_length: u64,
     ) {
+        let (sender, weight) = (message.sender, get_message_weight(message));
+        let exceeds_quota = lane_length * u64::from(weight) > self.config.sender_queue_quota;
         let fills_inbox = lane_length > SHORT_QUEUE_LENGTH
             && self.scheduler.get_queue_length(component) > self.config.max_component_queue_length;
         // A session of this shard is refused at ingress instead.
         let is_local_session = sender.shard == self.shard && sender.holder.is_session;
-        if (lane_length > self.config.sender_queue_quota || fills_inbox) && !is_local_session {
-            self.throttle_sender(sender);
+        if (exceeds_quota || fills_inbox) && !is_local_session {
+            self.throttle_sender(sender, weight);
         }
     }
 
-    /// Charges `sender` for one message above its quota.
-    pub(crate) fn throttle_sender(&mut self, sender: Sender) {
+    /// A delivery of `component` has created `watcher_count` watchers and timers. One of them only
+    /// replaces the delivered event, so it is free.
+    pub(crate) fn enforce_notification_quota(&mut self, component: HolderId, watcher_count: u32) {
+        if watcher_count > 1
+            && let Some(lane) = self.store.get(LaneKey(component, Lane::Notifications))
+            && lane.events.end - lane.events.start > self.config.sender_queue_quota
+        {
+            self.throttle_sender(
+                Sender { shard: self.shard, holder: component },
+                watcher_count - 1,
+            );
+        }
+    }
+
+    /// Charges `sender` for a message of `weight` above its quota.
+    pub(crate) fn throttle_sender(&mut self, sender: Sender, weight: u32) {
         if self.config.throttle_delay.is_zero() {
             return;
         }
         self.statistics.throttled_message_count += 1;
         match sender.shard == self.shard {
-            true => self.add_throttle_delay(sender.holder),
-            false => {
-                self.channels.get_signals_mut(sender.shard).throttled_senders.push(sender.holder)
-            }
+            true => self.add_throttle_delay(sender.holder, weight),
+            false => self
+                .channels
+                .get_signals_mut(sender.shard)
+                .throttled_senders
+                .push((sender.holder, weight)),
         }
     }
 
-    pub(crate) fn add_throttle_delay(&mut self, holder: HolderId) {
+    pub(crate) fn add_throttle_delay(&mut self, holder: HolderId, weight: u32) {
         if self.store.get_live_incarnation(holder).is_some() {
             let now = self.now.monotonic;
             let end = &mut self.backpressure.throttles.entry(holder).or_default().next_pause_end;
-            *end = (now.max(*end) + self.config.throttle_delay).min(now + MAX_THROTTLE_PAUSE);
+            *end =
+                (now.max(*end) + self.config.throttle_delay * weight).min(now + MAX_THROTTLE_PAUSE);
         }
     }
 

@@ -274,8 +274,8 @@ impl Kernel {
         if frame.signals.needs_prompt_ack {
             self.channels.urgent_peers.insert(peer);
         }
-        for sender in frame.signals.throttled_senders {
-            self.add_throttle_delay(sender);
+        for (sender, weight) in frame.signals.throttled_senders {
+            self.add_throttle_delay(sender, weight);
         }
         for (sequence, payload) in (frame.first_sequence..u64::MAX).zip(frame.segments) {
             self.receive_segment(peer, frame.sender_epoch, sequence, payload);

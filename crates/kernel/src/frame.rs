@@ -74,8 +74,8 @@ pub struct Signals {
     /// The sender discarded segments that arrived ahead of `next_inbound_sequence`.
     pub has_gap: bool,
     pub needs_prompt_ack: bool,
-    /// The sender of each message that arrived above its quota.
-    pub throttled_senders: Vec<HolderId>,
+    /// The sender and weight of each message that arrived above its quota.
+    pub throttled_senders: Vec<(HolderId, u32)>,
 }
 
 impl Frame<Bytes> {

@@ -72,7 +72,7 @@ impl Kernel {
         self.scheduler.update_lane(component, lane, (old_class, classify_lane(lane, bounds)), 1);
         let lane_length = index + 1 - bounds.events.start;
         if let Some(message) = message {
-            self.enforce_sender_quota(component, message.sender, lane_length);
+            self.enforce_sender_quota(component, message, lane_length);
         }
         self.store.insert(EventKey(component, lane, index), event);
     }

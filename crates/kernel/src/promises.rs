@@ -9,6 +9,7 @@ use vatwork_types::{ComponentId, ShardId};
 
 use crate::{
     Kernel,
+    backpressure::get_message_weight,
     frame::Item,
     identity::{
         Identity, Message, PromiseId, Resolver, ResolverRole, RetryChain, iter_outcome_slots,
@@ -157,7 +158,7 @@ impl Kernel {
         }
         let (first_index, index) = (messages.start, push_index(messages));
         if index - first_index >= self.config.sender_queue_quota {
-            self.throttle_sender(message.sender);
+            self.throttle_sender(message.sender, get_message_weight(&message));
         }
         self.store.insert(PipelinedKey(promise, index), message);
         self.request_outcome(promise);

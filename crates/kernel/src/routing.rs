@@ -5,6 +5,7 @@ use vatwork_types::{ComponentId, ShardId};
 
 use crate::{
     Kernel,
+    backpressure::get_message_weight,
     frame::Item,
     identity::{HolderId, Identity, Message},
     storage::{
@@ -56,7 +57,7 @@ impl Kernel {
 
     fn send_remote_message(&mut self, shard: ShardId, message: Box<Message>) {
         if self.is_channel_congested(shard) {
-            self.throttle_sender(message.sender);
+            self.throttle_sender(message.sender, get_message_weight(&message));
         }
         self.send_item(shard, Item::Message(message));
     }

@@ -41,6 +41,9 @@ impl Kernel {
         for (name, elements) in changes.elements {
             self.store_elements(component, name, changes.collections[&name].value, elements);
         }
+        let watches =
+            changes.effects.iter().filter(|effect| matches!(effect, Effect::Watch { .. }));
+        self.enforce_notification_quota(component, watches.count() as u32);
         let settlement_limit = self.store.get_cost_ns() + SETTLEMENT_BUDGET_NS;
         for effect in changes.effects {
             // Messages that an earlier effect's resolution released precede this effect's.
