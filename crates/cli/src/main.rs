@@ -28,7 +28,9 @@ fn main() -> ExitCode {
         Err(error) if is_broken_pipe(&error) => ExitCode::from(141),
         Err(error) => {
             let message = format!("error: {error:#}");
-            message.lines().for_each(|line| eprintln!("{}", output::escape_controls(line)));
+            // The prefix keeps a component's text from passing for a line of this program.
+            let lines: Vec<_> = message.lines().map(output::escape_controls).collect();
+            eprintln!("{}", lines.join("\n  | "));
             ExitCode::FAILURE
         }
     }
