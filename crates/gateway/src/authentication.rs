@@ -11,12 +11,14 @@ use vatwork_types::{
     request::{Principal, RequestError},
 };
 
-use crate::local_client::LocalClient;
+use crate::{http::MAX_BUFFERED_BODY_BYTES, local_client::LocalClient};
 
 /// The holder of one valid token.
 pub(crate) struct Caller {
     pub principal: Principal,
     grant: Grant,
+    /// In bytes.
+    pub body_budget: tokio::sync::Semaphore,
     /// Makes requests on the token's behalf. Created on first use.
     pub local_client: tokio::sync::OnceCell<LocalClient>,
 }
@@ -24,7 +26,8 @@ pub(crate) struct Caller {
 impl Caller {
     fn new(token: TokenId, grant: Grant) -> Self {
         let principal = Principal { token, is_operator: grant == Grant::Operator };
-        Self { principal, grant, local_client: Default::default() }
+        let body_budget = tokio::sync::Semaphore::new(MAX_BUFFERED_BODY_BYTES);
+        Self { principal, grant, body_budget, local_client: Default::default() }
     }
 
     pub fn check_operator(&self) -> Result<(), RequestError> {

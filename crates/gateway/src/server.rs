@@ -4,6 +4,7 @@ use std::{convert::Infallible, io, sync::Arc, time::Duration};
 
 use axum::{
     Router,
+    body::Body,
     http::Request,
     response::{IntoResponse, Response},
 };
@@ -15,7 +16,7 @@ use hyper_util::{
 use tokio::{
     net::{TcpListener, TcpStream},
     runtime::Handle,
-    sync::Notify,
+    sync::{Notify, Semaphore},
     task::JoinSet,
     time::{sleep, timeout},
 };
@@ -123,19 +124,29 @@ impl Server {
         let caller = caller.inspect(|_| authentication_signal.notify_one());
         let mut router = self.router.clone();
         async move {
+            if let Ok(caller) = &caller {
+                request.extensions_mut().insert(caller.principal);
+                request.extensions_mut().insert(caller.clone());
+            }
+            let is_grpc = request.uri().path().starts_with(grpc::PATH_PREFIX);
             match caller {
+                Ok(_) if is_grpc => router.call(request).await,
                 Ok(caller) => {
-                    request.extensions_mut().insert(caller.principal);
-                    request.extensions_mut().insert(caller);
-                    router.call(request).await
+                    let (head, body) = request.into_parts();
+                    match http::read_body(Body::new(body), &caller.body_budget).await {
+                        Ok((body, _permit)) => {
+                            router.call(Request::from_parts(head, Body::from(body))).await
+                        }
+                        Err(error) => Ok(error.into_response()),
+                    }
                 }
                 Err(_) if request.uri().path().starts_with(PUBLIC_PATH_PREFIX) => {
                     router.call(request).await
                 }
-                Err(status) if request.uri().path().starts_with(grpc::PATH_PREFIX) => {
-                    Ok(status.into_http())
-                }
+                Err(status) if is_grpc => Ok(status.into_http()),
                 Err(status) => {
+                    let _ =
+                        http::read_body(Body::new(request.into_body()), &Semaphore::new(0)).await;
                     Ok(http::ApiError::from(vatwork_client::Error::from(status)).into_response())
                 }
             }

@@ -199,3 +199,18 @@ fn every_documented_operation_exists_and_requires_a_token() {
         assert_eq!(client.send_request(&method, &path, &[]).0, expected_status, "{method} {path}");
     }
 }
+
+#[test]
+fn response_that_needs_no_body_waits_for_a_slow_one() {
+    let cluster = TestCluster::start(1);
+    let mut client = HttpClient::new(&cluster, 1);
+    let body = format!("@{}", cluster.write_file("body.json", " ".repeat(1_500_000)));
+    let options =
+        ["--data-binary", &body, "--limit-rate", "3M", "-w", "%{size_upload}\n%{http_code}"];
+    for expected_status in [404, 401] {
+        let (status, output) = client.send_request("POST", "missing", &options);
+        assert_eq!(status, expected_status);
+        assert!(output.ends_with("}1500000"), "{output}");
+        client.token.push('0');
+    }
+}

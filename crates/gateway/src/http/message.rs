@@ -11,7 +11,7 @@ use axum::{
 };
 use serde::{Serialize, de::DeserializeOwned};
 use vatwork_abi::{LocalName, Outcome, Reason, Value, limits::MAX_IDENTIFIER_BYTES};
-use vatwork_api::json::{JsonBody, JsonRejection, MAX_JSON_BYTES, TranscodeError, parse_json};
+use vatwork_api::json::{JsonBody, JsonRejection, TranscodeError, parse_json};
 use vatwork_types::{TraceId, session::Command};
 
 use super::{ApiError, error::render_error};
@@ -68,9 +68,6 @@ impl FromRequest<Gateway> for JsonText {
         match Bytes::from_request(request, gateway).await {
             Ok(body) if body.is_empty() => Ok(Self(Bytes::from_static(b"{}"))),
             Ok(body) => Ok(Self(body)),
-            Err(error) if error.status() == StatusCode::PAYLOAD_TOO_LARGE => {
-                Err(describe_excess(format!("the body exceeds limit={MAX_JSON_BYTES} bytes")))
-            }
             Err(error) => Err(ApiError::from_invalid_input(error)),
         }
     }
@@ -86,7 +83,7 @@ impl JsonText {
     }
 }
 
-fn describe_excess(message: impl ToString) -> ApiError {
+pub(super) fn describe_excess(message: impl ToString) -> ApiError {
     ApiError::new(StatusCode::PAYLOAD_TOO_LARGE, "too_large", message)
 }
 

@@ -1,5 +1,6 @@
 //! The HTTP/JSON API, described by `docs/openapi.yaml`.
 
+mod body;
 mod components;
 mod error;
 mod message;
@@ -12,6 +13,7 @@ use axum::{
     http::{StatusCode, header::CONTENT_TYPE},
     routing::{delete, get, post},
 };
+pub(crate) use body::{MAX_BUFFERED_BODY_BYTES, read_body};
 pub use error::ApiError;
 pub(crate) use targets::Targets;
 use vatwork_api::json::MAX_JSON_BYTES;
