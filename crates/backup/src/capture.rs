@@ -69,7 +69,7 @@ fn is_transient(error: &anyhow::Error) -> bool {
     matches!(error.downcast_ref(), Some(Error::Refused(RequestError::NotFound { .. })))
         || matches!(
             error.downcast_ref(),
-            Some(CutError::MissingShard { .. } | CutError::InconsistentChannel { .. })
+            Some(CutError::InvalidChannel { .. } | CutError::InconsistentChannel { .. })
         )
 }
 

@@ -15,6 +15,7 @@ use crate::{
     membership::{Membership, Position},
     raft_message::convert_to_raft_entry,
     record::decode_value,
+    validation::check_entry,
 };
 
 /// Added to each payload's size, so that empty entries count toward the limits.
@@ -80,6 +81,9 @@ impl EntryLog {
         }
         while !indexes.is_empty() {
             let entries = self.store.read_entries(shard, indexes.clone(), LOAD_CHUNK_BYTES);
+            let previous = Position { term: self.get_term(self.end.index), index: self.end.index };
+            let check_next = |position, entry| check_entry(shard, position, entry);
+            entries.iter().try_fold(previous, check_next).ok_or(OpenError::InvalidLog { shard })?;
             self.append_entries(indexes.start, &entries)?;
             self.evict_entries(self.end.index, 0);
             indexes.start = self.end.index + 1;

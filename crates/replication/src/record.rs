@@ -22,6 +22,8 @@ pub enum OpenError {
     UnsupportedVersion { shard: ShardId, version: u8 },
     #[error("a record of shard={shard} is malformed: {cause}")]
     Malformed { shard: ShardId, cause: postcard::Error },
+    #[error("the log of shard={shard} has an invalid term, membership or write set")]
+    InvalidLog { shard: ShardId },
     #[error("the log of shard={shard} starts at index={index}, not at index={expected_index}")]
     MissingEntries { shard: ShardId, index: u64, expected_index: u64 },
 }

@@ -1,4 +1,4 @@
-//! Checks that a correct peer could have sent a message, whatever the state of the group.
+//! Checks that a correct node could have written a message or record, whatever the state of the group.
 //!
 //! Peers are trusted, and a lie that passes these checks can corrupt a group. The checks only keep
 //! a faulty peer from failing an assertion here or in raft-rs, which would stop the receiving node.
@@ -14,7 +14,7 @@ use crate::{
     membership::{Membership, Position, Serial},
     message::{Body, ChunkContent, LogReport, SnapshotChunk},
     raft_message::{RaftBody, RaftMessage},
-    record::decode_value,
+    record::{ReplicaRecord, decode_value},
 };
 
 /// Far above any real term or index, and low enough that no arithmetic on one overflows.
@@ -74,7 +74,11 @@ impl RaftMessage {
 }
 
 /// Returns the position of `entry` if it can follow `previous`.
-fn check_entry(shard: ShardId, previous: Position, entry: &LogEntry) -> Option<Position> {
+pub(crate) fn check_entry(
+    shard: ShardId,
+    previous: Position,
+    entry: &LogEntry,
+) -> Option<Position> {
     let position = Position { term: entry.term, index: previous.index + 1 };
     let has_valid_payload = match entry.kind {
         EntryKind::WriteSet => is_valid_write_set(&entry.payload),
@@ -104,5 +108,11 @@ impl LogReport {
             && self.last_position.is_valid()
             && memberships
                 .all(|membership| membership.is_valid() || *membership == Membership::default())
+    }
+}
+
+impl ReplicaRecord {
+    pub fn is_valid(&self) -> bool {
+        self.term <= MAX_COUNTER && self.base.is_valid() && self.membership.is_valid()
     }
 }

@@ -4,15 +4,12 @@
 //! receiver's cursor lies within its sender's outbox: below it a segment is lost, and above it one
 //! has taken effect without having been sent.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    ops::Range,
-};
+use std::{collections::BTreeMap, ops::Range};
 
 use vatwork_types::{ShardId, backup::Row};
 
 use crate::storage::{
-    Key, decode,
+    Key,
     rows::Channel,
     schema::{ChannelKey, HeaderKey, SCHEMA_VERSION},
 };
@@ -21,21 +18,23 @@ use crate::storage::{
 pub enum CutError {
     #[error("shard={shard} has schema_version={version}, but this build reads {SCHEMA_VERSION}")]
     UnsupportedSchema { shard: ShardId, version: u8 },
-    #[error("shard={shard} has a channel to shard={peer}, which is not in the cut")]
-    MissingShard { shard: ShardId, peer: ShardId },
+    #[error("shard={shard} has a channel that is malformed or leads to a shard outside the cut")]
+    InvalidChannel { shard: ShardId },
     #[error("shard={sender} has outbox={outbox:?}, but shard={receiver} expects sequence={cursor}")]
     InconsistentChannel { sender: ShardId, receiver: ShardId, outbox: Range<u64>, cursor: u64 },
 }
 
 pub struct CutChecker {
-    shards: BTreeSet<ShardId>,
+    /// The shards of the cut, by the key of a channel to each.
+    peers: BTreeMap<Vec<u8>, ShardId>,
     /// By shard and peer.
     channels: BTreeMap<(ShardId, ShardId), Channel>,
 }
 
 impl CutChecker {
     pub fn new(shards: impl IntoIterator<Item = ShardId>) -> Self {
-        Self { shards: shards.into_iter().collect(), channels: BTreeMap::new() }
+        let peers = shards.into_iter().map(|shard| (ChannelKey(shard).to_bytes(), shard)).collect();
+        Self { peers, channels: BTreeMap::new() }
     }
 
     /// The rows of each shard must be added in key order.
@@ -46,7 +45,9 @@ impl CutChecker {
                     return Err(CutError::UnsupportedSchema { shard, version });
                 }
                 ([ChannelKey::TAG, ..], _) => {
-                    self.channels.insert((shard, ChannelKey::from_bytes(key).0), decode(value));
+                    let row = self.peers.get(key).zip(postcard::from_bytes(value).ok());
+                    let (&peer, channel) = row.ok_or(CutError::InvalidChannel { shard })?;
+                    self.channels.insert((shard, peer), channel);
                 }
                 _ => {}
             }
@@ -57,9 +58,6 @@ impl CutChecker {
     pub fn check_channels(&self) -> Result<(), CutError> {
         let unused_channel = Channel::default();
         for (&(shard, peer), channel) in &self.channels {
-            if !self.shards.contains(&peer) {
-                return Err(CutError::MissingShard { shard, peer });
-            }
             let peer_channel = self.channels.get(&(peer, shard)).unwrap_or(&unused_channel);
             check_channel((shard, channel), (peer, peer_channel))?;
         }
@@ -91,18 +89,24 @@ mod tests {
     use super::*;
     use crate::storage::encode;
 
-    fn add_channel(checker: &mut CutChecker, shard: u32, peer: u32, channel: Channel) {
+    fn add_channel(
+        checker: &mut CutChecker,
+        shard: u32,
+        peer: u32,
+        channel: Channel,
+    ) -> Result<(), CutError> {
         let (key, value) = (ChannelKey(ShardId(peer)).to_bytes(), encode(&channel));
-        checker.add_rows(ShardId(shard), &[(&key, &value)]).unwrap();
+        checker.add_rows(ShardId(shard), &[(&key, &value)])
     }
 
     #[test]
     fn cursor_must_lie_within_the_outbox() {
         for cursor in 0..8 {
             let mut checker = CutChecker::new([ShardId(1), ShardId(2)]);
-            add_channel(&mut checker, 1, 2, Channel { outbox: 3..5, ..Channel::default() });
+            add_channel(&mut checker, 1, 2, Channel { outbox: 3..5, ..Channel::default() })
+                .unwrap();
             let inbound = Channel { next_inbound_sequence: cursor, ..Channel::default() };
-            add_channel(&mut checker, 2, 1, inbound);
+            add_channel(&mut checker, 2, 1, inbound).unwrap();
             assert_eq!(checker.check_channels().is_ok(), (3..=5).contains(&cursor));
         }
     }
@@ -112,8 +116,8 @@ mod tests {
         for peer in [2, 3] {
             let mut checker = CutChecker::new([ShardId(1), ShardId(2)]);
             let inbound = Channel { next_inbound_sequence: 1, ..Channel::default() };
-            add_channel(&mut checker, 1, peer, inbound);
-            assert!(checker.check_channels().is_err());
+            let result = add_channel(&mut checker, 1, peer, inbound);
+            assert!(result.and(checker.check_channels()).is_err());
         }
     }
 }

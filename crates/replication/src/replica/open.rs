@@ -120,6 +120,9 @@ impl Replica {
         record: ReplicaRecord,
         entry_indexes: Range<u64>,
     ) -> Result<Self, OpenError> {
+        if !record.is_valid() {
+            return Err(OpenError::InvalidLog { shard });
+        }
         let mut log = EntryLog::new(environment, shard, record.base);
         log.load_entries(entry_indexes)?;
         let applied = environment.state.get_applied_state(shard);
