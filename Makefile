@@ -25,7 +25,7 @@ test: components
 lint:
 	scripts/setup --linters
 	cargo fmt --all --check
-	cargo clippy --workspace --all-targets -- --deny warnings
+	cargo clippy --workspace --all-targets --features vatwork-fuzz/libfuzzer -- --deny warnings
 	shellcheck .ci/run scripts/*
 	scripts/check-python lint
 

@@ -1,7 +1,7 @@
 //! The client side of backups: captures a consistent cut of a running cluster, stores it in an
 //! archive, loads an archive into a new cluster, and recounts the references in either.
 
-mod archive;
+pub mod archive;
 mod capture;
 mod cluster;
 mod files;

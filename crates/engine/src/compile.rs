@@ -11,6 +11,7 @@ use vatwork_abi::{Manifest, ModuleHash, limits::MAX_MODULE_BYTES};
 use vatwork_types::{
     engine::{Execution, ExecutionLimits, ExecutionStatus, SyscallFlow, SyscallHandler},
     hash_module,
+    manifest::decode_manifest,
 };
 use wasmtime::{Config, InstancePre, Linker, Module, Result, bail};
 
@@ -20,7 +21,6 @@ use crate::{
     imports::{GuestContext, create_linker},
     instance::{EntryPoint, GuestInstance},
     instrument::instrument_module,
-    manifest::decode_manifest,
     memory_image::MemoryImage,
 };
 
@@ -126,7 +126,9 @@ fn read_manifest(module: &LinkedModule) -> Result<Manifest> {
         match execution.resume(&mut NoSyscalls) {
             ExecutionStatus::Yielded => {}
             ExecutionStatus::Trapped { message } => bail!("vatwork_describe trapped: {message}"),
-            ExecutionStatus::Finished { output, .. } => return decode_manifest(&output),
+            ExecutionStatus::Finished { output, .. } => {
+                return decode_manifest(&output).map_err(wasmtime::Error::msg);
+            }
         }
     }
 }

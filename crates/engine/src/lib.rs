@@ -12,7 +12,6 @@ mod execution;
 mod imports;
 mod instance;
 mod instrument;
-mod manifest;
 mod memory_image;
 mod write_barrier;
 

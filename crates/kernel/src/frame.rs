@@ -54,6 +54,13 @@ pub fn decode_items(mut payload: &[u8]) -> postcard::Result<Vec<Item>> {
     Ok(items)
 }
 
+/// Whether `bytes` is a frame with a well-formed item. A kernel trusts what such an item says about
+/// its rows, and stops if that is false, so a fuzzer must not deliver one.
+pub fn has_frame_items(bytes: &[u8]) -> bool {
+    let mut segments = Frame::from_bytes(bytes).into_iter().flat_map(|frame| frame.segments);
+    segments.any(|payload| decode_items(payload).is_ok_and(|items| !items.is_empty()))
+}
+
 /// `P` is a segment's payload: owned when sending, borrowed when receiving.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Frame<P> {

@@ -51,6 +51,7 @@ mod watchers;
 pub use audit::{AuditReport, audit_shards};
 pub use backup::{CutChecker, CutError, ShardLoader, expire_sessions};
 pub use config::KernelConfig;
+pub use frame::has_frame_items;
 pub use kernel::Kernel;
 pub use lifecycle::modules::{parse_module_write, visit_stored_modules};
 pub use storage::Overlay;

@@ -7,6 +7,7 @@ pub mod engine;
 mod ids;
 pub mod inspect;
 pub mod latency;
+pub mod manifest;
 pub mod request;
 pub mod rollout;
 pub mod session;

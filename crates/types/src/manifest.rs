@@ -3,10 +3,12 @@
 use std::collections::BTreeSet;
 
 use vatwork_abi::{Durability, Manifest, Schema, limits::MAX_IDENTIFIER_BYTES};
-use wasmtime::{Result, bail, error::Context};
 
-pub(crate) fn decode_manifest(encoded: &[u8]) -> Result<Manifest> {
-    let manifest: Manifest = postcard::from_bytes(encoded).context("malformed manifest")?;
+type Result<T> = std::result::Result<T, String>;
+
+pub fn decode_manifest(encoded: &[u8]) -> Result<Manifest> {
+    let manifest: Manifest =
+        postcard::from_bytes(encoded).map_err(|error| format!("malformed manifest: {error}"))?;
     check_names("package", [&manifest.name])?;
     check_names("version", [&manifest.version])?;
     check_schemas("kind", manifest.kinds.iter().map(|kind| &kind.schema))?;
@@ -17,7 +19,9 @@ pub(crate) fn decode_manifest(encoded: &[u8]) -> Result<Manifest> {
     }
     match manifest.find_kind(&manifest.root_kind) {
         Some(kind) if kind.durability == Durability::Durable => Ok(manifest),
-        _ => bail!("root_kind={:?} is not a durable kind of the manifest", manifest.root_kind),
+        _ => {
+            Err(format!("root_kind={:?} is not a durable kind of the manifest", manifest.root_kind))
+        }
     }
 }
 
@@ -25,7 +29,9 @@ fn check_schemas<'a>(role: &str, schemas: impl Iterator<Item = &'a Schema> + Clo
     check_names(role, schemas.clone().map(|schema| &schema.name))?;
     for Schema { name, version, oldest_version, .. } in schemas {
         if oldest_version > version {
-            bail!("{role} {name:?} has oldest_version={oldest_version} above version={version}");
+            return Err(format!(
+                "{role} {name:?} has oldest_version={oldest_version} above version={version}"
+            ));
         }
     }
     Ok(())
@@ -35,10 +41,13 @@ fn check_names<'a>(role: &str, names: impl IntoIterator<Item = &'a String>) -> R
     let mut seen_names = BTreeSet::new();
     for name in names {
         if !(1..=MAX_IDENTIFIER_BYTES).contains(&name.len()) {
-            bail!("a {role} name has length={}, outside 1..={MAX_IDENTIFIER_BYTES}", name.len());
+            return Err(format!(
+                "a {role} name has length={}, outside 1..={MAX_IDENTIFIER_BYTES}",
+                name.len()
+            ));
         }
         if !seen_names.insert(name) {
-            bail!("the manifest declares {role} {name:?} twice");
+            return Err(format!("the manifest declares {role} {name:?} twice"));
         }
     }
     Ok(())
