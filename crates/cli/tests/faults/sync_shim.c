@@ -1,5 +1,6 @@
-// Preloaded into a node. After each successful sync it appends the file's inode and synced size to
-// $SYNC_SHIM_DIRECTORY/synced. While $SYNC_SHIM_DIRECTORY/failure exists, every sync fails.
+// Preloaded into a node. It appends "write INODE OFFSET LENGTH" to $SYNC_SHIM_DIRECTORY/journal
+// before each overwrite, and "sync INODE 0 SIZE" after each successful sync.
+// While $SYNC_SHIM_DIRECTORY/failure exists, every sync fails.
 
 #include <errno.h>
 #include <fcntl.h>
@@ -13,7 +14,7 @@ static int directory, journal;
 
 __attribute__((constructor)) static void open_journal(void) {
     directory = open(getenv("SYNC_SHIM_DIRECTORY"), O_DIRECTORY);
-    journal = openat(directory, "synced", O_WRONLY | O_CREAT | O_APPEND, 0600);
+    journal = openat(directory, "journal", O_WRONLY | O_CREAT | O_APPEND, 0600);
 }
 
 static int sync_file(long syscall_number, int descriptor) {
@@ -25,9 +26,16 @@ static int sync_file(long syscall_number, int descriptor) {
         return -1;
     }
     if (fstat(descriptor, &status) != 0 || syscall(syscall_number, descriptor) != 0) return -1;
-    dprintf(journal, "%llu %lld\n", (unsigned long long)status.st_ino, (long long)status.st_size);
+    dprintf(journal, "sync %lu 0 %ld\n", status.st_ino, status.st_size);
     return 0;
 }
 
 int fsync(int descriptor) { return sync_file(SYS_fsync, descriptor); }
 int fdatasync(int descriptor) { return sync_file(SYS_fdatasync, descriptor); }
+
+ssize_t pwrite64(int descriptor, const void *buffer, size_t length, off_t offset) {
+    struct stat status;
+    if (fstat(descriptor, &status) != 0) return -1;
+    dprintf(journal, "write %lu %ld %zu\n", status.st_ino, offset, length);
+    return syscall(SYS_pwrite64, descriptor, buffer, length, offset);
+}

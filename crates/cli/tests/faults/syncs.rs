@@ -4,7 +4,7 @@
 use std::{
     collections::BTreeMap,
     fs::{self, File, Permissions},
-    os::unix::fs::{MetadataExt, PermissionsExt},
+    os::unix::fs::{FileExt, MetadataExt, PermissionsExt},
     path::Path,
     process::Command,
 };
@@ -31,27 +31,49 @@ fn start_with_shim(node_count: u32) -> (TempDir, Fixture) {
     (directory, fixture)
 }
 
-fn truncate_files(directory: &Path, synced_sizes: &BTreeMap<u64, u64>) {
+#[derive(Default)]
+struct FileHistory {
+    synced_size: u64,
+    /// The offset and length of each.
+    unsynced_overwrites: Vec<(u64, u64)>,
+}
+
+/// The result is indexed by inode.
+fn read_journal(shim_directory: &Path) -> BTreeMap<u64, FileHistory> {
+    let mut histories = BTreeMap::<_, FileHistory>::new();
+    for line in fs::read_to_string(shim_directory.join("journal")).unwrap().lines() {
+        let fields: Vec<_> = line.split(' ').collect();
+        let [inode, offset, length] = [1, 2, 3].map(|index| fields[index].parse().unwrap());
+        let history = histories.entry(inode).or_default();
+        match fields[0] {
+            "write" => history.unsynced_overwrites.push((offset, length)),
+            _ => *history = FileHistory { synced_size: length, ..FileHistory::default() },
+        }
+    }
+    histories
+}
+
+fn discard_unsynced_data(directory: &Path, histories: &mut BTreeMap<u64, FileHistory>) {
     for entry in fs::read_dir(directory).unwrap().map(Result::unwrap) {
         let metadata = entry.metadata().unwrap();
         if metadata.is_dir() {
-            truncate_files(&entry.path(), synced_sizes);
-        } else {
-            let size =
-                synced_sizes.get(&metadata.ino()).map_or(0, |&size| size.min(metadata.len()));
-            File::options().write(true).open(entry.path()).unwrap().set_len(size).unwrap();
+            discard_unsynced_data(&entry.path(), histories);
+            continue;
         }
+        let history = histories.remove(&metadata.ino()).unwrap_or_default();
+        let file = File::options().write(true).open(entry.path()).unwrap();
+        for (offset, length) in history.unsynced_overwrites {
+            file.write_all_at(&vec![0; length as usize], offset).unwrap();
+        }
+        file.set_len(history.synced_size.min(metadata.len())).unwrap();
     }
 }
 
 /// Every node must be stopped.
 fn verify_synced_data(shim_directory: &Path, fixture: Fixture) {
-    let journal = fs::read_to_string(shim_directory.join("synced")).unwrap();
-    let fields = journal.lines().map(|line| line.split_once(' ').unwrap());
-    let synced_sizes =
-        fields.map(|(inode, size)| (inode.parse().unwrap(), size.parse().unwrap())).collect();
+    let mut histories = read_journal(shim_directory);
     for node in fixture.cluster.get_node_ids() {
-        truncate_files(&fixture.cluster.get_store_directory(node), &synced_sizes);
+        discard_unsynced_data(&fixture.cluster.get_store_directory(node), &mut histories);
     }
     fixture.cluster.start_all_nodes().unwrap();
     fixture.verify_history();
