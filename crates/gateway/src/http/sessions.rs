@@ -1,7 +1,4 @@
 //! Requests within a caller's session. Every command has a key, so any node can serve any request.
-//!
-//! Each `POST` handler reads the body even if it needs none: over HTTP/2, answering earlier resets
-//! the stream, which some clients report as a failure.
 
 use axum::{Json, response::IntoResponse};
 use serde::Deserialize;
@@ -53,7 +50,6 @@ pub(super) async fn close_session(Head(context, session): Head<SessionId>) -> Ap
 
 pub(super) async fn import_name(
     Head(context, (session, name)): Head<(SessionId, String)>,
-    _: JsonText,
 ) -> ApiResult {
     perform_request(&context, ClientRequest::ImportName { session, name }, None).await
 }
@@ -76,21 +72,18 @@ pub(super) async fn invoke_method<const IS_ONE_WAY: bool>(
 
 pub(super) async fn watch_promise(
     Head(context, (session, promise)): Head<(SessionId, String)>,
-    _: JsonText,
 ) -> ApiResult {
     submit_command(context, session, Command::Watch { promise: parse_name(&promise)? }).await
 }
 
 pub(super) async fn monitor_object(
     Head(context, (session, object)): Head<(SessionId, String)>,
-    _: JsonText,
 ) -> ApiResult {
     submit_command(context, session, Command::Monitor { object: parse_name(&object)? }).await
 }
 
 pub(super) async fn check_proof(
     Head(context, (session, object, proof)): Head<(SessionId, String, String)>,
-    _: JsonText,
 ) -> ApiResult {
     let command = Command::CheckProof { proof: parse_name(&proof)?, object: parse_name(&object)? };
     submit_command(context, session, command).await
