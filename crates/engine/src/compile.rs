@@ -17,6 +17,7 @@ use wasmtime::{Config, InstancePre, Linker, Module, Result, bail};
 
 use crate::{
     code_cache::CodeCache,
+    compile_cost::check_compile_cost,
     execution::{FiberExecution, poll_once},
     imports::{GuestContext, create_linker},
     instance::{EntryPoint, GuestInstance},
@@ -102,6 +103,7 @@ fn link_module(wasm: &[u8], code_cache: Option<&CodeCache>) -> Result<LinkedModu
         bail!("not a WebAssembly module: the header is missing");
     }
     let instrumented = instrument_module(wasm)?;
+    check_compile_cost(&instrumented.wasm)?;
     let module = match code_cache {
         Some(code_cache) => code_cache.load_or_compile(LINKER.engine(), &instrumented.wasm)?,
         None => Module::new(LINKER.engine(), instrumented.wasm)?,

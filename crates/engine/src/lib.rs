@@ -7,6 +7,7 @@
 mod cache;
 mod code_cache;
 mod compile;
+mod compile_cost;
 mod engine;
 mod execution;
 mod imports;

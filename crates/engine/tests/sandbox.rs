@@ -229,3 +229,20 @@ fn each_refused_module_names_its_cause() {
         assert!(message.contains(expected), "expected={expected:?} message={message:?}");
     }
 }
+
+#[test]
+fn module_that_is_costly_to_compile_is_refused() {
+    let create_body =
+        |local_count, loop_count| "(local i32)".repeat(local_count) + &"(loop)".repeat(loop_count);
+    describe_module(&assemble_module(&create_manifest(), "", &create_body(0, 8_800))).unwrap();
+    for (definitions, body, expected) in [
+        (String::new(), create_body(0, 8_900), "function_index=5 cost="),
+        (String::new(), create_body(2_000, 2_000), "function_index=5 cost="),
+        (format!("(func {})", create_body(2_000, 450)).repeat(50), String::new(), "module_cost="),
+        ("(func)".repeat(16_383), String::new(), "function_count=16385"),
+    ] {
+        let wasm = assemble_module(&create_manifest(), &definitions, &body);
+        let message = describe_module(&wasm).unwrap_err().message;
+        assert!(message.contains(expected), "expected={expected:?} message={message:?}");
+    }
+}
