@@ -93,6 +93,8 @@ pub enum PeerMessage {
     Join(NodeDescriptor),
     /// A request that is addressed to the receiving node itself.
     NodeRequest(Request),
+    /// The sender is still compiling its stored modules, and should not be handed a leadership.
+    Compiling,
 }
 
 /// What is routed to a group's leader.

@@ -121,6 +121,7 @@ impl WorkerPool {
         for thread in &self.threads {
             summary.replicas.extend_from_slice(&thread.summary.replicas);
             summary.monitored_peers.extend(&thread.summary.monitored_peers);
+            summary.is_compiling |= thread.summary.is_compiling;
             summary.proposed_entry_count += thread.summary.proposed_entry_count;
             summary.proposed_bytes += thread.summary.proposed_bytes;
         }

@@ -208,6 +208,9 @@ impl Host {
         self.handle_peer_events(now);
         self.workers.broadcast_command(now, || Command::Tick);
         self.handle_membership_tick(now);
+        if self.workers.get_summary().is_compiling {
+            self.peers.broadcast_message(&PeerMessage::Compiling);
+        }
         self.tick_count = self.tick_count.wrapping_add(1);
     }
 
@@ -244,6 +247,9 @@ impl Host {
             }
             PeerMessage::Map(map) => self.update_map(now, |cache| cache.replace_map(map)),
             PeerMessage::Join(descriptor) => self.handle_join(now, from, descriptor),
+            PeerMessage::Compiling => {
+                self.workers.broadcast_command(now, || Command::PostponeFailback(from))
+            }
             PeerMessage::NodeRequest(request) => self.dispatch_request(now, request),
         }
     }

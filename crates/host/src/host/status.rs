@@ -28,7 +28,7 @@ impl Host {
             node: self.config.node,
             boot_id: self.config.boot_id,
             uptime_ms: now.monotonic.duration_since(self.start_time).as_millis() as u64,
-            is_ready: self.is_ready_with(&summary.replicas),
+            is_ready: self.is_ready_with(&summary.replicas) && !summary.is_compiling,
             is_shutting_down: self.shutdown.is_some(),
             map_version: self.map_cache.get_map().version,
             replicas: summary.replicas,
@@ -42,9 +42,10 @@ impl Host {
     }
 
     /// Whether the node is in the map, and every replica placed on it is a voter that has caught up
-    /// and knows a leader. A rolling restart can then proceed to the next node.
+    /// and knows a leader, with its modules compiled. A rolling restart can then proceed.
     pub fn is_ready(&self) -> bool {
-        self.is_ready_with(&self.workers.get_summary().replicas)
+        let summary = self.workers.get_summary();
+        self.is_ready_with(&summary.replicas) && !summary.is_compiling
     }
 
     fn is_ready_with(&self, replicas: &[ReplicaSummary]) -> bool {

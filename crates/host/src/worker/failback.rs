@@ -9,6 +9,7 @@ use crate::count_ticks;
 /// Longer than a shutdown takes, so that a leadership that was handed over is not handed back.
 const INITIAL_DELAY_TICK_COUNT: u32 = count_ticks(Duration::from_secs(4));
 const MAX_DELAY_TICK_COUNT: u32 = count_ticks(Duration::from_secs(120));
+const POSTPONEMENT_TICK_COUNT: u32 = count_ticks(Duration::from_secs(1));
 
 /// One process of a node.
 pub type Process = (NodeId, u64);
@@ -27,6 +28,14 @@ pub struct Failback {
 }
 
 impl Failback {
+    /// Keeps each transfer to `node` at least [`POSTPONEMENT_TICK_COUNT`] away.
+    pub fn postpone_transfers(&mut self, node: NodeId) {
+        for backoff in self.shards.values_mut().filter(|backoff| backoff.target.0 == node) {
+            let max_tick_count = backoff.delay_tick_count - POSTPONEMENT_TICK_COUNT;
+            backoff.elapsed_tick_count = backoff.elapsed_tick_count.min(max_tick_count);
+        }
+    }
+
     /// Counts a tick in which this node leads `shard` although `target` is preferred and up. Once
     /// the delay has passed, calls `start_transfer`, which returns whether a transfer began.
     pub fn handle_tick(

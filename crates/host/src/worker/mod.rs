@@ -34,7 +34,7 @@ use vatwork_types::{
     MonotonicTime, NodeId, Now, ShardId,
     abi::ModuleHash,
     cluster_map::ClusterMap,
-    engine::Engine,
+    engine::{Engine, ModuleStatus},
     request::{Request, RequestBody},
 };
 
@@ -53,6 +53,8 @@ pub struct Worker {
     engine: Rc<dyn Engine>,
     replicator: Replicator,
     written_modules: mpsc::Receiver<(ModuleHash, Bytes)>,
+    /// The modules that replicas had when they were opened, and that are not compiled yet.
+    uncompiled_modules: Vec<ModuleHash>,
     map: Arc<ClusterMap>,
     /// The boot ID of each peer that is up.
     live_peers: BTreeMap<NodeId, u64>,
@@ -90,6 +92,7 @@ impl Worker {
             engine,
             replicator,
             written_modules,
+            uncompiled_modules: Vec::new(),
             map: Arc::default(),
             live_peers: BTreeMap::new(),
             leaders: BTreeMap::new(),
@@ -213,7 +216,11 @@ impl Worker {
                 self.is_shutting_down = true;
                 self.transfer_leaderships(now);
             }
+            Command::PostponeFailback(peer) => self.failback.postpone_transfers(peer),
             Command::Tick => {
+                self.uncompiled_modules.retain(|&module| {
+                    matches!(self.engine.get_module_status(module), ModuleStatus::Compiling)
+                });
                 self.leaders.values_mut().for_each(|leader| leader.cuts.expire_cuts(now.monotonic));
                 self.transfer_leaderships(now);
                 self.is_summary_stale = true;
@@ -402,10 +409,11 @@ impl Worker {
         Machine::Kernel(Box::new(kernel))
     }
 
-    fn prepare_stored_modules(&self, shard: ShardId) {
+    fn prepare_stored_modules(&mut self, shard: ShardId) {
         if shard != ShardId::CONTROL {
             visit_stored_modules(&*self.state.create_reader(shard), |module, wasm| {
                 self.engine.prepare_module(module, Bytes::copy_from_slice(wasm));
+                self.uncompiled_modules.push(module);
             });
         }
     }

@@ -47,6 +47,7 @@ pub enum Command {
     ResetRoute(ShardId),
     VouchForDisk,
     ForceSoleVoter(ShardId),
+    PostponeFailback(NodeId),
     BeginShutdown,
     Tick,
 }
@@ -101,6 +102,8 @@ pub enum Event {
 pub struct WorkerSummary {
     pub replicas: Vec<ReplicaSummary>,
     pub monitored_peers: BTreeSet<NodeId>,
+    /// A leader on this worker would have to wait for its modules.
+    pub is_compiling: bool,
     pub proposed_entry_count: u64,
     pub proposed_bytes: u64,
 }

@@ -20,6 +20,7 @@ impl Worker {
         WorkerSummary {
             replicas: shards.filter_map(|shard| self.summarize_replica(shard)).collect(),
             monitored_peers,
+            is_compiling: !self.uncompiled_modules.is_empty(),
             proposed_entry_count: self.proposed_entry_count,
             proposed_bytes: self.proposed_bytes,
         }

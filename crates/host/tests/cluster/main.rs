@@ -2,6 +2,7 @@
 
 mod client;
 mod efficiency;
+mod failback;
 mod failures;
 mod forced_recovery;
 mod founding;
