@@ -5,6 +5,7 @@ use std::{collections::BTreeMap, path::PathBuf, time::Duration};
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, stream};
 use serde::Serialize;
+use tokio::time::timeout;
 use vatwork_client::Operator;
 use vatwork_types::{
     NodeId, ShardId,
@@ -55,10 +56,16 @@ pub fn run(Arguments { data_directory, output, mut connection }: Arguments) -> R
     if let Some(directory) = data_directory {
         connection.config = Some(directory.join("client.toml"));
     }
+    let node_timeout = Duration::from_secs(connection.timeout) / 2;
     connection.run_command(async |operator| {
         let map = operator.get_cluster_map().await?;
         let statuses = stream::iter(map.nodes.keys().copied())
-            .map(async |node| Some((node, fetch_node_status(operator, node).await.ok()?)))
+            .map(async |node| {
+                Some((
+                    node,
+                    timeout(node_timeout, fetch_node_status(operator, node)).await.ok()?.ok()?,
+                ))
+            })
             .buffer_unordered(MAX_CONCURRENT_REQUEST_COUNT)
             .filter_map(std::future::ready);
         let report = build_report(&map, statuses.collect().await);
@@ -71,7 +78,7 @@ pub fn run(Arguments { data_directory, output, mut connection }: Arguments) -> R
 }
 
 pub async fn fetch_node_status(operator: &Operator, node: NodeId) -> Result<NodeStatus> {
-    let status = tokio::time::timeout(NODE_STATUS_TIMEOUT, operator.get_node_status(node))
+    let status = timeout(NODE_STATUS_TIMEOUT, operator.get_node_status(node))
         .await
         .with_context(|| format!("node={node} does not respond"))??;
     Ok(serde_json::from_value(status)?)
