@@ -1,6 +1,6 @@
 //! The state that a node's connections share, and the node's handle to it.
 
-use std::sync::Arc;
+use std::sync::{Arc, atomic::AtomicUsize};
 
 use axum::http::HeaderMap;
 use parking_lot::Mutex;
@@ -36,6 +36,8 @@ pub(crate) struct Tables {
     callers: CallerTable,
     /// By connection ID.
     pub outboxes: FxHashMap<u64, Outbox>,
+    /// The sum over `outboxes`.
+    queued_bytes: Arc<AtomicUsize>,
     pub leaders: FxHashMap<ShardId, NodeId>,
     call_latency: LatencyHistogram,
     last_connection_id: u64,
@@ -99,7 +101,7 @@ impl Gateway {
     /// Returns the new connection's ID.
     pub(crate) fn open_outbox(&self, token: TokenId) -> u64 {
         let mut tables = self.0.tables.lock();
-        let mut outbox = Outbox::new(token);
+        let mut outbox = Outbox::new(token, tables.queued_bytes.clone());
         if !tables.map.as_ref().is_some_and(|map| map.tokens.contains_key(&token)) {
             outbox.close(describe_invalid_token());
         }

@@ -3,6 +3,10 @@
 use std::{
     collections::{BTreeMap, VecDeque},
     mem,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
     task::{Context, Poll, Waker},
     time::Duration,
 };
@@ -17,6 +21,8 @@ use crate::call_timer::CallTimer;
 
 /// Responses beyond this are dropped, and the client is told to resend.
 const MAX_QUEUED_BYTES: usize = 16 << 20;
+/// While all streams together have more queued, the limit of each is [`TARGET_FRAME_BYTES`].
+const MAX_NODE_QUEUED_BYTES: usize = 64 << 20;
 /// How often a client is told that this node forwards its requests to another.
 const LEADER_HINT_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -25,6 +31,7 @@ pub(crate) struct Outbox {
     pub call_timer: CallTimer,
     responses: VecDeque<(u64, Response)>,
     queued_bytes: usize,
+    node_queued_bytes: Arc<AtomicUsize>,
     /// Whether responses were dropped since `route_updates` was last sent.
     has_overflowed: bool,
     route_updates: BTreeMap<ShardId, RouteUpdate>,
@@ -35,13 +42,20 @@ pub(crate) struct Outbox {
     waker: Option<Waker>,
 }
 
+impl Drop for Outbox {
+    fn drop(&mut self) {
+        self.node_queued_bytes.fetch_sub(self.queued_bytes, Relaxed);
+    }
+}
+
 impl Outbox {
-    pub fn new(token: TokenId) -> Self {
+    pub fn new(token: TokenId, node_queued_bytes: Arc<AtomicUsize>) -> Self {
         Self {
             token,
             call_timer: CallTimer::default(),
             responses: VecDeque::new(),
             queued_bytes: 0,
+            node_queued_bytes,
             has_overflowed: false,
             route_updates: BTreeMap::new(),
             used_shards: FxHashMap::default(),
@@ -74,8 +88,12 @@ impl Outbox {
         response: Response,
         leaders: &FxHashMap<ShardId, NodeId>,
     ) {
-        if self.queued_bytes < MAX_QUEUED_BYTES && !self.has_overflowed {
-            self.queued_bytes += estimate_response_size(&response);
+        let is_node_full = self.node_queued_bytes.load(Relaxed) > MAX_NODE_QUEUED_BYTES;
+        let max_bytes = if is_node_full { TARGET_FRAME_BYTES } else { MAX_QUEUED_BYTES };
+        if self.queued_bytes < max_bytes && !self.has_overflowed {
+            let byte_count = estimate_response_size(&response);
+            self.queued_bytes += byte_count;
+            self.node_queued_bytes.fetch_add(byte_count, Relaxed);
             self.responses.push_back((request_id, response));
         } else if !mem::replace(&mut self.has_overflowed, true) {
             for shard in self.used_shards.keys().copied().collect::<Vec<_>>() {
@@ -143,6 +161,7 @@ impl Outbox {
         });
         let response_count = responses.count();
         self.queued_bytes -= frame_bytes;
+        self.node_queued_bytes.fetch_sub(frame_bytes, Relaxed);
         self.responses.drain(..response_count).collect()
     }
 }

@@ -7,14 +7,14 @@ use vatwork_types::NodeId;
 
 use crate::support::{TestCluster, assert_contains, wait_until};
 
-struct HttpClient {
+pub struct HttpClient {
     address: String,
     token: String,
     ca_path: String,
 }
 
 impl HttpClient {
-    fn new(cluster: &TestCluster, node: u32) -> Self {
+    pub fn new(cluster: &TestCluster, node: u32) -> Self {
         let config = cluster.load_config();
         let address = cluster.nodes.get_client_address(NodeId(node)).unwrap();
         Self {
@@ -25,7 +25,7 @@ impl HttpClient {
     }
 
     /// Returns the status and the body.
-    fn send_request(&self, method: &str, path: &str, options: &[&str]) -> (u16, String) {
+    pub fn send_request(&self, method: &str, path: &str, options: &[&str]) -> (u16, String) {
         let output = Command::new("curl")
             .args(["-sS", "--noproxy", "*", "--max-time", "120", "--cacert", &self.ca_path])
             .args(["--oauth2-bearer", &self.token, "-X", method, "-w", "\n%{http_code}"])
@@ -39,7 +39,7 @@ impl HttpClient {
     }
 
     #[track_caller]
-    fn post_json(&self, path: &str, body: Value, expected_status: u16) -> Value {
+    pub fn post_json(&self, path: &str, body: Value, expected_status: u16) -> Value {
         let (status, body) = self.send_request("POST", path, &["-d", &body.to_string()]);
         assert_eq!(status, expected_status, "{body}");
         serde_json::from_str(&body).unwrap()

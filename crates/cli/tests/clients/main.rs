@@ -6,6 +6,8 @@ mod cluster_commands;
 mod component_commands;
 mod http;
 mod library;
+#[cfg(target_os = "linux")]
+mod limits;
 mod monitoring;
 mod projects;
 mod resource_bounds;

@@ -1,0 +1,163 @@
+//! The limits of `docs/limits.md` that a client can reach, at each limit and just above it.
+
+use std::fs;
+
+use futures::{StreamExt, stream};
+use serde_json::json;
+use tonic::transport::{Certificate, ClientTlsConfig, Endpoint};
+use vatwork_abi::{Value, limits::*};
+use vatwork_api::{
+    ClientFrame, ClientRequest, MAX_FRAME_BYTES, MAX_FRAME_REQUEST_COUNT, TLS_SERVER_NAME,
+    json::MAX_JSON_BYTES,
+    proto::{self, gateway_client::GatewayClient},
+};
+use vatwork_client::SessionOptions;
+use vatwork_types::{
+    NodeId, TraceId,
+    control::ControlRequest,
+    request::RequestBody,
+    session::{Command, CommandId, SessionOperation},
+};
+
+use crate::{
+    http::HttpClient,
+    support::{TestCluster, assert_contains},
+};
+
+const MAX_RESIDENT_MIB: u64 = 512;
+
+fn check_peak_memory(cluster: &TestCluster) {
+    let pid = cluster.nodes.get_pid(NodeId(1)).expect("the node is running");
+    let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
+    let field = status.split("VmHWM:").nth(1).unwrap().split_whitespace().next().unwrap();
+    let peak_mib = field.parse::<u64>().unwrap() >> 10;
+    println!("peak_mib={peak_mib}");
+    assert!(peak_mib <= MAX_RESIDENT_MIB);
+}
+
+/// Sends one frame on a new connection, and leaves the stream open.
+async fn send_frame(
+    cluster: &TestCluster,
+    requests: Vec<ClientRequest>,
+) -> tonic::Streaming<proto::ServerFrame> {
+    let config = cluster.load_config();
+    let certificate = Certificate::from_pem(&config.ca_certificate);
+    let tls = ClientTlsConfig::new().ca_certificate(certificate).domain_name(TLS_SERVER_NAME);
+    let endpoint = Endpoint::from_shared(format!("https://{}", config.endpoints[0])).unwrap();
+    let channel = endpoint.tls_config(tls).unwrap().connect().await.unwrap();
+    let frame = proto::ClientFrame::from(ClientFrame { requests: (0..).zip(requests).collect() });
+    let mut request = tonic::Request::new(stream::iter([frame]).chain(stream::pending()));
+    request
+        .metadata_mut()
+        .insert("authorization", format!("Bearer {}", config.token).parse().unwrap());
+    GatewayClient::new(channel).exchange(request).await.unwrap().into_inner()
+}
+
+fn create_upload(byte_count: usize) -> ClientRequest {
+    ClientRequest::Routed(RequestBody::Control(ControlRequest::PutModule {
+        wasm: vec![0; byte_count].into(),
+    }))
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn grpc_accepts_each_limit_and_refuses_one_more() {
+    let cluster = TestCluster::start(1);
+    cluster.run("deploy counter counter_v1.wasm");
+    let client = cluster.connect().await;
+    let session = client.open_session(SessionOptions::default()).await.unwrap();
+    let root = session.import_name("counter").await.unwrap();
+    let (session, target) = (session.get_id(), root.get_name());
+    let create_send = |[key_bytes, method_bytes, body_bytes, slot_count]: [usize; 4]| {
+        let arguments = Value { body: vec![0; body_bytes], slots: vec![target; slot_count] };
+        let command = Command::Send { target, method: "m".repeat(method_bytes), arguments };
+        let id = CommandId::Key("k".repeat(key_bytes));
+        ClientRequest::from_operation(
+            session,
+            SessionOperation::Submit { id, trace: TraceId(1), command },
+        )
+    };
+    for excess in [0, 1] {
+        for (request, limit) in [
+            (create_send([MAX_KEY_BYTES + excess, 1, 1, 0]), MAX_KEY_BYTES),
+            (create_send([2 + excess, MAX_IDENTIFIER_BYTES + excess, 1, 0]), MAX_IDENTIFIER_BYTES),
+            (create_send([4 + excess, 1, MAX_BODY_BYTES + excess, 0]), MAX_BODY_BYTES),
+            (create_send([6 + excess, 1, 1, MAX_SLOT_COUNT + excess]), MAX_SLOT_COUNT),
+            (create_upload(MAX_MODULE_BYTES + excess), MAX_MODULE_BYTES),
+        ] {
+            let error = client.send_request(request).await.err();
+            assert_eq!(error.is_some(), excess == 1, "limit={limit} error={error:?}");
+            error.inspect(|error| assert_contains(&error.to_string(), &format!("={}", limit + 1)));
+        }
+        let request = ClientRequest::from_operation(session, SessionOperation::KeepAlive);
+        let mut frames =
+            send_frame(&cluster, vec![request; MAX_FRAME_REQUEST_COUNT + excess]).await;
+        assert_eq!(frames.message().await.is_err(), excess == 1);
+    }
+    let mut frames = send_frame(&cluster, vec![create_upload(MAX_FRAME_BYTES)]).await;
+    assert_eq!(frames.message().await.unwrap_err().code(), tonic::Code::OutOfRange);
+    check_peak_memory(&cluster);
+}
+
+#[test]
+fn http_accepts_each_limit_and_refuses_one_more() {
+    let cluster = TestCluster::start(1);
+    cluster.run("deploy counter counter_v1.wasm");
+    let client = HttpClient::new(&cluster, 1);
+    let session = client.post_json("sessions", json!({}), 200)["session"].take();
+    let session = format!("sessions/{}", session.as_str().unwrap());
+    let root =
+        client.post_json(&format!("{session}/import/counter"), json!({}), 200)["result"].take();
+    let path = format!("{session}/references/{}/send/", root["$ref"].as_str().unwrap());
+    for excess in [0, 1] {
+        let depth = MAX_NESTING_DEPTH + excess;
+        for (method_bytes, body, refusal) in [
+            (MAX_IDENTIFIER_BYTES + excess, "0".to_owned(), 400),
+            (1, "[".repeat(depth) + &"]".repeat(depth), 413),
+            // The CBOR header of this text takes 5 bytes.
+            (1, json!("x".repeat(MAX_BODY_BYTES - 5 + excess)).to_string(), 413),
+            (1, json!(vec![&root; MAX_SLOT_COUNT + excess]).to_string(), 413),
+            (1, " ".repeat(MAX_JSON_BYTES - 1 + excess) + "0", 413),
+        ] {
+            let file = format!("@{}", cluster.write_file("body.json", body));
+            let path = path.clone() + &"m".repeat(method_bytes);
+            let (status, response) = client.send_request("POST", &path, &["--data-binary", &file]);
+            assert_eq!(status, [200, refusal][excess], "{response}");
+        }
+    }
+    check_peak_memory(&cluster);
+}
+
+/// Together they ask for 16 GB of responses.
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn clients_that_never_read_do_not_exhaust_memory() {
+    let cluster = TestCluster::start(1);
+    cluster.run("deploy recorder delivery_recorder.wasm");
+    let client = cluster.connect().await;
+    let session = client.open_session(SessionOptions::default()).await.unwrap();
+    let root = session.import_name("recorder").await.unwrap();
+    let _: (u64, u32) =
+        root.call("record_message", &json!({"message": "x".repeat(1_000_000)})).await.unwrap();
+    let arguments = vatwork_abi::codec::encode_value(&json!({"start": 0, "end": 1})).unwrap();
+    let command = Command::Call {
+        target: root.get_name(),
+        method: "list_deliveries".into(),
+        arguments,
+        names_promise: false,
+    };
+    session.submit_raw_command(Some("large".into()), command).await.unwrap().unwrap();
+
+    let fetch = ClientRequest::from_operation(
+        session.get_id(),
+        SessionOperation::Fetch(CommandId::Key("large".into())),
+    );
+    let streams = (0..32).map(|_| send_frame(&cluster, vec![fetch.clone(); 512]));
+    let mut streams = futures::future::join_all(streams).await;
+    for stream in &mut streams {
+        stream.message().await.unwrap();
+    }
+    // The session serves its requests in order, so this follows the last response.
+    let (index, _): (u64, u32) =
+        root.call("record_message", &json!({"message": ""})).await.unwrap();
+    assert_eq!(index, 1);
+    check_peak_memory(&cluster);
+}
