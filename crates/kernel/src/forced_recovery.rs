@@ -30,6 +30,8 @@ pub struct ForcedRecovery {
     nonce: u64,
     consistent_peers: BTreeSet<ShardId>,
     conflict: Option<CutError>,
+    /// The highest sequence number of this shard's epochs that a peer has seen.
+    known_epoch: u32,
     query_time: MonotonicTime,
 }
 
@@ -71,8 +73,10 @@ impl Kernel {
         let Some(recovery) = &mut self.forced_recovery else { return };
         let nonce = recovery.nonce;
         if peers.is_empty() {
+            let header = self.store.get_header_mut();
+            header.forced_recovery_count = self.config.forced_recovery_count;
+            header.epoch = recovery.known_epoch.max(header.epoch as u32).into();
             self.forced_recovery = None;
-            self.store.get_header_mut().forced_recovery_count = self.config.forced_recovery_count;
             self.start_generation(nonce);
         } else if recovery.get_deadline().is_some_and(|deadline| deadline <= now) {
             recovery.query_time = now + self.config.retransmit_timeout;
@@ -85,7 +89,7 @@ impl Kernel {
     /// Returns false if `payload` is an ordinary frame.
     pub(crate) fn receive_comparison(&mut self, peer: ShardId, payload: &[u8]) -> bool {
         let Some(encoded) = payload.strip_prefix(&[COMPARISON_VERSION]) else { return false };
-        let own_channel = self.store.get(ChannelKey(peer)).cloned().unwrap_or_default();
+        let own_channel = self.read_channel(peer);
         match (postcard::from_bytes(encoded), &mut self.forced_recovery) {
             (Ok(Comparison::Query { nonce }), _) => {
                 self.send_comparison(peer, Comparison::Answer { nonce, channel: own_channel });
@@ -93,6 +97,7 @@ impl Kernel {
             (Ok(Comparison::Answer { nonce, channel }), Some(recovery))
                 if nonce == recovery.nonce =>
             {
+                recovery.known_epoch = recovery.known_epoch.max(channel.peer_epoch);
                 match check_channel((self.shard, &own_channel), (peer, &channel)) {
                     Ok(()) => _ = recovery.consistent_peers.insert(peer),
                     Err(conflict) => recovery.conflict = Some(conflict),
@@ -101,6 +106,18 @@ impl Kernel {
             _ => {}
         }
         true
+    }
+
+    /// Received segments that still wait in memory count as having taken effect.
+    fn read_channel(&mut self, peer: ShardId) -> Channel {
+        let row = match self.forced_recovery {
+            // The table is not loaded yet.
+            Some(_) => self.store.read_uncached(ChannelKey(peer)),
+            None => self.store.get(ChannelKey(peer)).cloned(),
+        };
+        let mut channel = row.unwrap_or_default();
+        channel.next_inbound_sequence += self.deferred.get_segment_count(peer);
+        channel
     }
 
     fn send_comparison(&mut self, destination: ShardId, comparison: Comparison) {

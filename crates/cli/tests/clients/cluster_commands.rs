@@ -65,5 +65,9 @@ fn forced_recovery_restarts_a_shard_from_its_last_replica() {
     wait_until(|| read_status(&cluster).matches("no reachable replica is the leader").count() == 7);
     cluster.assert_failure(&format!("cluster force-recover 1 {leader}"), "--accept-data-loss");
     cluster.run(&format!("cluster force-recover 1 {leader} --accept-data-loss"));
+    wait_until(|| read_status(&cluster).contains("needs an answer from shard=2"));
+    for shard in 2..=6 {
+        cluster.run(&format!("cluster force-recover {shard} {leader} --accept-data-loss"));
+    }
     assert_eq!(cluster.run(&format!("call {} get", component.as_str().unwrap())), "3");
 }

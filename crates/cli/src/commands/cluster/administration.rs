@@ -142,7 +142,10 @@ pub fn run_force_recover(arguments: ForceRecoverArguments) -> Result<()> {
             bail!("shard={shard} is unchanged: it has a leader on node={leader}");
         }
         operator.send_control(ControlRequest::ForceSoleVoter { node, boot_id, shard }).await?;
-        let summary = format!("Node {node} is now the only voter of shard {shard}");
+        let summary = format!(
+            "Node {node} is now the only voter of shard {shard}. The shard serves once every other \
+             shard has confirmed its state; see `vatwork cluster status`"
+        );
         output.print_summary(&json!({"node": node, "shard": shard}), summary)
     })
 }
