@@ -3,12 +3,15 @@
 use std::{path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result, anyhow};
-use tokio::time::timeout;
-use vatwork_client::{Client, ClientConfig, Operator};
+use tokio::time::{Instant, sleep, timeout};
+use vatwork_client::{Client, ClientConfig, Error, Operator};
 use vatwork_types::ComponentId;
 
 /// Sessions that are not closed by then expire instead.
 const SESSION_CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
+/// Covers a restart of every node, and still reports a stopped cluster promptly.
+const CONNECT_RETRY_DURATION: Duration = Duration::from_secs(3);
+const CONNECT_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
 #[derive(clap::Args)]
 pub struct ConnectionOptions {
@@ -41,7 +44,7 @@ impl ConnectionOptions {
     ) -> Result<T> {
         let config = self.load_config()?;
         crate::runtime::block_on(async {
-            let operator = Operator::new(&self.apply_timeout(Client::connect(&config)).await?);
+            let operator = Operator::new(&self.apply_timeout(connect_client(&config)).await?);
             let result = command(&operator).await;
             let _ = timeout(SESSION_CLOSE_TIMEOUT, operator.get_pool().close_sessions()).await;
             result
@@ -60,6 +63,18 @@ impl ConnectionOptions {
             )
         })?;
         result.map_err(E::into)
+    }
+}
+
+async fn connect_client(config: &ClientConfig) -> Result<Client, Error> {
+    let deadline = Instant::now() + CONNECT_RETRY_DURATION;
+    loop {
+        match Client::connect(config).await {
+            Err(Error::Unreachable(_)) if Instant::now() < deadline => {
+                sleep(CONNECT_RETRY_INTERVAL).await
+            }
+            result => return result,
+        }
     }
 }
 
