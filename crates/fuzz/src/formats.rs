@@ -4,6 +4,7 @@ use prost::Message;
 use vatwork_abi::{
     LocalName, NameKind, Value,
     codec::{decode_value, encode_value},
+    limits::MAX_NESTING_DEPTH,
     services::SpawnArguments,
 };
 use vatwork_api::{
@@ -52,7 +53,9 @@ pub fn transcode_cbor(input: &[u8]) {
     if let Ok(document) = decode_value::<serde_json::Value>(&value) {
         assert_eq!(decode_value(&encode_value(&document).unwrap()).ok(), Some(document));
     }
-    render_json(&value).into_iter().for_each(check_rendered_json);
+    // Only parsing enforces the nesting limit.
+    let is_shallow = |json: &String| json.matches(['[', '{']).count() <= MAX_NESTING_DEPTH;
+    render_json(&value).filter(is_shallow).into_iter().for_each(check_rendered_json);
 }
 
 pub fn create_cbor_bodies() -> Vec<Vec<u8>> {
