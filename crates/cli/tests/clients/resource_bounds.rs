@@ -11,9 +11,12 @@ fn start_cluster() -> TestCluster {
     cluster
 }
 
-/// The rows of all shards. The command fails if a reference count is wrong.
+/// The rows of all shards, except the permanent one that each end of a channel gets on first use.
+/// The command fails if a reference count is wrong.
 fn count_rows(cluster: &TestCluster) -> u64 {
-    cluster.run_json("recount")["row_count"].as_u64().unwrap()
+    let report = cluster.run_json("recount");
+    report["row_count"].as_u64().unwrap()
+        - report["table_row_counts"]["channels"].as_u64().unwrap_or(0)
 }
 
 /// Back-off limits a rate, so a slow machine only makes the bound easier to meet.
