@@ -157,7 +157,15 @@ impl StateStore for BufferedState {
 
     fn open_snapshot(&self, shard: ShardId) -> Box<dyn SnapshotReader> {
         self.seal_buffer(shard);
-        let job = self.submit_job(move |store| store.open_snapshot(shard));
+        // An empty sealed buffer makes direct writes to the store wait until the snapshot is open.
+        let shared = self.get_buffers(shard);
+        let (mut buffers, shared) = (shared.write(), shared.clone());
+        buffers.sealed.push_front(Arc::default());
+        let job = self.submit_job(move |store| {
+            let snapshot = store.open_snapshot(shard);
+            shared.write().sealed.pop_back();
+            snapshot
+        });
         Box::new(DeferredSnapshot { job, reader: None })
     }
 

@@ -83,3 +83,24 @@ fn reads_snapshots_and_stored_rows_match_an_unbuffered_store() {
         assert_eq!(store.get_applied_state(SHARD), expected.get_applied_state(SHARD));
     }
 }
+
+/// The writer thread is busy with another shard, so it opens the snapshot late.
+#[test]
+fn snapshot_keeps_its_rows_if_the_shard_is_cleared_before_the_writer_opens_it() {
+    let buffered = BufferedState::new(Arc::new(MemoryState::default()), usize::MAX).unwrap();
+    let applied = AppliedState { index: 1, metadata: Bytes::new() };
+    let mut write_set = WriteSet::default();
+    for index in 0..50_000u32 {
+        write_set.push(Write::Put { key: &index.to_be_bytes(), value: b"value" });
+    }
+    let write_sets = [write_set.into_bytes()];
+    for shard in [SHARD, ShardId(2)] {
+        buffered.apply_write_sets(shard, &write_sets, &applied);
+    }
+    assert_eq!(buffered.get_applied_state(SHARD), Some(applied));
+    buffered.request_flush();
+
+    let mut snapshot = buffered.open_snapshot(SHARD);
+    buffered.clear_shard(SHARD);
+    assert!(snapshot.read_chunk(usize::MAX).as_ref() == Some(&write_sets[0]));
+}
