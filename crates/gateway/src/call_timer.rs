@@ -2,9 +2,9 @@
 
 use std::mem;
 
-use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 use vatwork_types::{
+    hashing::SeededHashMap,
     latency::LatencyHistogram,
     request::{Request, RequestBody, Response, ShardRequest},
     session::{Command, SessionOperation},
@@ -16,8 +16,8 @@ const GENERATION_CAPACITY: usize = 16_384;
 /// Start times by request ID, in two generations.
 #[derive(Default)]
 pub(crate) struct CallTimer {
-    newer: FxHashMap<u64, Instant>,
-    older: FxHashMap<u64, Instant>,
+    newer: SeededHashMap<u64, Instant>,
+    older: SeededHashMap<u64, Instant>,
 }
 
 impl CallTimer {

@@ -4,6 +4,7 @@ pub mod backup;
 pub mod cluster_map;
 pub mod control;
 pub mod engine;
+pub mod hashing;
 mod ids;
 pub mod inspect;
 pub mod latency;

@@ -5,7 +5,7 @@
 
 use std::collections::{VecDeque, hash_map};
 
-use rustc_hash::FxHashMap;
+use vatwork_types::hashing::SeededHashMap;
 
 use super::{Key, decode, encode_into, overlay::Overlay};
 
@@ -76,8 +76,8 @@ impl<R: serde::de::DeserializeOwned> CachedRow<R> {
 /// Dirty rows are always in the newer. Most created rows of a bulk table are not read for a long
 /// time, so they leave early and displace nothing.
 pub struct TableCache<K: Key> {
-    newer: FxHashMap<K, CachedRow<K::Row>>,
-    older: FxHashMap<K, CachedRow<K::Row>>,
+    newer: SeededHashMap<K, CachedRow<K::Row>>,
+    older: SeededHashMap<K, CachedRow<K::Row>>,
     newer_heap_bytes: usize,
     /// May hold keys that are no longer dirty.
     dirty_keys: Vec<K>,

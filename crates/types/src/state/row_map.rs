@@ -8,8 +8,9 @@ use std::{
     },
 };
 
-use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
+
+use crate::hashing::SeededHashMap;
 
 /// A map keeps at least this capacity, and its index for at least this many updates after a scan.
 const MIN_RETAINED_COUNT: usize = 1024;
@@ -34,7 +35,7 @@ impl From<&[u8]> for IndexKey {
 }
 
 pub struct RowMap<R> {
-    rows: FxHashMap<RowKey, R>,
+    rows: SeededHashMap<RowKey, R>,
     /// The keys of `rows`. A scan builds it, and it is dropped once its upkeep has cost as much.
     index: OnceLock<BTreeSet<IndexKey>>,
     /// Since the last scan.
@@ -43,7 +44,11 @@ pub struct RowMap<R> {
 
 impl<R> Default for RowMap<R> {
     fn default() -> Self {
-        Self { rows: FxHashMap::default(), index: OnceLock::new(), index_update_count: 0.into() }
+        Self {
+            rows: SeededHashMap::default(),
+            index: OnceLock::new(),
+            index_update_count: 0.into(),
+        }
     }
 }
 
@@ -103,5 +108,24 @@ impl<R> RowMap<R> {
         if *update_count > 2 * index.len() + MIN_RETAINED_COUNT {
             self.index.take();
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::hash::BuildHasher;
+
+    use super::*;
+
+    #[test]
+    fn keys_that_collide_under_a_fixed_hash_function_have_distinct_hashes() {
+        // After this word, `rustc-hash` multiplies the preceding one by zero.
+        const CANCELLING_WORD: u64 = 0xa409_3822_299f_31d0;
+        let map = RowMap::<()>::default();
+        let hashes = (0..1000).map(|index| {
+            let key = [index, CANCELLING_WORD, 1, 1].map(u64::to_le_bytes);
+            map.rows.hasher().hash_one(key.as_flattened())
+        });
+        assert_eq!(BTreeSet::from_iter(hashes).len(), 1000);
     }
 }
