@@ -32,13 +32,19 @@ const REQUIRED_PATHS: [&str; 22] = [
 
 fn check_seeds(seeds: Range<u64>) {
     let mut coverage = Coverage::default();
-    for seed in seeds {
+    for seed in seeds.clone() {
         println!("seed={seed}");
         coverage.add_counts(&run_seed(seed, false).coverage);
     }
     let missed: Vec<_> =
         REQUIRED_PATHS.iter().filter(|path| !coverage.0.contains_key(**path)).collect();
     assert!(missed.is_empty(), "no seed reached paths={missed:?}");
+    // Such a run skips the liveness checks, so a defect must not be able to hide among them.
+    let incomplete_count = coverage.0.get("a group lost its majority").copied().unwrap_or(0);
+    assert!(
+        incomplete_count * 100 <= seeds.end - seeds.start,
+        "incomplete_count={incomplete_count}"
+    );
 }
 
 #[test]
@@ -49,6 +55,12 @@ fn first_seeds_keep_every_guarantee_and_reach_the_rare_paths() {
 #[test]
 fn further_seeds_keep_every_guarantee_and_reach_the_rare_paths() {
     check_seeds(150..300);
+}
+
+/// Only half of the runs end with the leak check.
+#[test]
+fn remaining_seeds_keep_every_guarantee_and_reach_the_rare_paths() {
+    check_seeds(300..600);
 }
 
 /// Each run has its own thread, because the standard library seeds hash maps per thread.

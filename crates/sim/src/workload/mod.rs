@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, rc::Rc};
 
 use rand::{Rng, seq::IteratorRandom};
 use rustc_hash::FxHashSet;
-use vatwork_abi::{LocalName, Value};
+use vatwork_abi::{Incarnation, LocalName, Value};
 use vatwork_checker::Actor;
 use vatwork_types::{
     ComponentId, NodeId, SessionId, ShardId, TraceId,
@@ -53,6 +53,8 @@ enum Expectation {
     Equal(Response),
     /// A resend of an answered command, whose result may have been discarded since.
     Repeated(Response),
+    /// A description with at least this incarnation, and with none that is uncommitted.
+    Component(Actor, Incarnation),
     /// The log record of a delivery that had committed before the query was sent.
     LogRecord,
 }

@@ -253,7 +253,7 @@ impl Workload {
                 Query::TransientHolders { owner: component, incarnation, cursor: None },
                 Expectation::Any,
             ),
-            3 => (Query::Component { component }, Expectation::Any),
+            3 => (Query::Component { component }, Expectation::Component(actor, incarnation)),
             _ => (
                 Query::Logs { component, after: Some(delivery_count - 1), limit: 1 },
                 Expectation::LogRecord,

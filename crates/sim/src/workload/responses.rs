@@ -49,6 +49,12 @@ impl Workload {
             (Expectation::Outcome(promise), Some(session), Response::Settled(outcome)) => {
                 self.handle_outcome(session, promise, outcome);
             }
+            (Expectation::Component(component, min_incarnation), _, Response::Report(report)) => {
+                let expected = min_incarnation..=self.model.components[&component].incarnation;
+                let Report::Component(details) = &**report else { panic!("report={report:?}") };
+                let actual = details.summary.incarnation;
+                assert!(expected.contains(&actual), "incarnation={actual} is not in {expected:?}");
+            }
             (Expectation::LogRecord, _, Response::Report(report)) => {
                 assert_ne!(**report, Report::Logs(Vec::new()), "a read missed an earlier commit");
             }
