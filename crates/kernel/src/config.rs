@@ -76,7 +76,7 @@ impl Default for KernelConfig {
             throttle_delay: Duration::from_micros(500),
             deprioritizes_retries: true,
             max_rejection_backoff: Duration::from_secs(1),
-            min_rejection_rate: 1_000,
+            min_rejection_rate: 300,
             max_rejection_rate: 100_000,
             max_retry_queue_delay: Duration::from_millis(20),
             max_unacknowledged_rejection_count: 384,

@@ -16,13 +16,13 @@ use crate::{Kernel, frame::Item};
 /// A deferrable segment ends at this length, so that one slice can deliver all of its events.
 pub const MAX_DEFERRABLE_SEGMENT_LENGTH: u64 = 16;
 const MAX_DEFERRED_ITEM_COUNT: u64 = 8192;
-/// Well below the default `retransmit_timeout`.
-const MAX_DEFERRAL: Duration = Duration::from_millis(150);
+/// However busy the thread is, a segment is applied this often. That keeps up with the default
+/// `min_rejection_rate`.
+const MAX_APPLY_INTERVAL: Duration = Duration::from_millis(50);
 
 struct DeferredSegment {
     peer: ShardId,
     items: Vec<Item>,
-    deadline: MonotonicTime,
 }
 
 #[derive(Default)]
@@ -31,6 +31,8 @@ pub struct DeferredSegments {
     queue: VecDeque<DeferredSegment>,
     segment_counts: FxHashMap<ShardId, u64>,
     item_count: u64,
+    /// When the first segment of `queue` is overdue.
+    deadline: MonotonicTime,
 }
 
 impl DeferredSegments {
@@ -71,8 +73,10 @@ impl Kernel {
         {
             self.deferred.item_count += items.len() as u64;
             *self.deferred.segment_counts.entry(peer).or_default() += 1;
-            let deadline = self.now.monotonic + MAX_DEFERRAL;
-            return self.deferred.queue.push_back(DeferredSegment { peer, items, deadline });
+            if self.deferred.queue.is_empty() {
+                self.deferred.deadline = self.now.monotonic + MAX_APPLY_INTERVAL;
+            }
+            return self.deferred.queue.push_back(DeferredSegment { peer, items });
         }
         let sequence = self.get_expected_sequence(peer);
         while self.deferred.get_segment_count(peer) > 0 {
@@ -85,19 +89,17 @@ impl Kernel {
         }
     }
 
-    pub(crate) fn apply_overdue_segments(&mut self, budget_ns: u64) {
-        let end_ns = self.read_clock_ns() + budget_ns;
-        while self.deferred.queue.front().is_some_and(|next| next.deadline <= self.now.monotonic)
-            && self.read_clock_ns() < end_ns
-        {
+    pub(crate) fn apply_overdue_segment(&mut self) {
+        if !self.deferred.queue.is_empty() && self.deferred.deadline <= self.now.monotonic {
             self.apply_deferred_segment(0);
         }
     }
 
     /// `index` must be that of its peer's oldest deferred segment.
     pub(crate) fn apply_deferred_segment(&mut self, index: usize) {
-        let DeferredSegment { peer, items, .. } =
+        let DeferredSegment { peer, items } =
             self.deferred.queue.remove(index).expect("index is in the queue");
+        self.deferred.deadline = self.now.monotonic + MAX_APPLY_INTERVAL;
         self.deferred.item_count -= items.len() as u64;
         *self.deferred.segment_counts.entry(peer).or_default() -= 1;
         // The acknowledgement paces further rejections, even if no waiter retries.

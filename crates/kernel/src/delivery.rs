@@ -22,6 +22,7 @@ const DELIVERY_COST_NS: u64 = 3000;
 const FUEL_PER_NS: u64 = 2;
 /// The part of a slice in which a deferred segment can be applied. The rest is for its deliveries.
 const DEFERRED_BUDGET_NS: u64 = 700_000;
+const SHORT_QUEUE_LENGTH: u64 = 4;
 pub const SETTLEMENT_BUDGET_NS: u64 = 200_000;
 
 /// What a delivery's result is used for.
@@ -79,9 +80,12 @@ impl Kernel {
                 // One delivery in each slice keeps background work from starving.
                 return (elapsed_ns == 0).then(|| self.scheduler.select_component())?;
             }
+            // Long deliveries and migrations stay runnable, so they are not waited for.
+            let is_nearly_idle = self.scheduler.get_total_queue_length() < SHORT_QUEUE_LENGTH
+                || self.scheduler.count_background_components() <= self.executions.yielded.len();
             if self.deferred.get_item_count() > 0
                 && elapsed_ns < DEFERRED_BUDGET_NS
-                && self.scheduler.count_background_components() <= self.executions.yielded.len()
+                && is_nearly_idle
             {
                 self.apply_deferred_segment(0);
             }

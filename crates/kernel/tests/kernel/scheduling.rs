@@ -61,14 +61,14 @@ fn ordinary_call_overtakes_a_retry_flood_from_many_senders() {
 fn rejections_slow_down_while_the_waiters_thread_is_backlogged_and_still_finish() {
     let mut client = Client::new(9);
     let (hub, module) = (client.spawn_service(1), client.service_module);
-    subscribe_waiters(&mut client, hub.root, 1, 5000);
+    subscribe_waiters(&mut client, hub.root, 1, 4000);
     client.get_shard(2).kernel.set_thread_backlogged(true);
     client.call_method::<UpgradeReport>(hub.admin, UPGRADE, create_upgrade(module, ()));
     client.run_for(Duration::from_millis(120));
     assert!((300..700).contains(&client.get_statistics(1).upgrade_rejection_count));
-    assert_eq!(client.get_statistics(2).queued_event_count, 0);
+    assert!(client.get_statistics(2).queued_event_count <= 16);
     client.run_until_idle();
-    assert_eq!(client.get_statistics(1).retry_count, 5000);
+    assert_eq!(client.get_statistics(1).retry_count, 4000);
 }
 
 #[test]
