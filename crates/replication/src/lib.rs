@@ -27,4 +27,4 @@ pub use message::{Message, PROTOCOL_VERSION};
 pub use record::OpenError;
 pub use replica::count_forced_recoveries;
 pub use replicator::{NotLeader, Replicator};
-pub use status::{ReplicaStatus, Role, WaitReason};
+pub use status::{ReplicaStatus, WaitReason};

@@ -3,14 +3,14 @@
 use std::{collections::BTreeSet, fmt};
 
 use serde::{Deserialize, Serialize};
-use vatwork_types::{NodeId, ReplicaId, ShardId};
+use vatwork_types::{NodeId, ReplicaId, ShardId, status::ReplicaRole};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReplicaStatus {
     pub shard: ShardId,
     /// `None` while bootstrapping.
     pub replica: Option<ReplicaId>,
-    pub role: Role,
+    pub role: ReplicaRole,
     pub term: u64,
     pub leader: Option<NodeId>,
     pub voters: BTreeSet<NodeId>,
@@ -23,17 +23,6 @@ pub struct ReplicaStatus {
     pub applied_index: u64,
     pub log_bytes: u64,
     pub waiting_for: Option<WaitReason>,
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Role {
-    Leader,
-    Follower,
-    Candidate,
-    Learner,
-    #[default]
-    Bootstrapping,
 }
 
 /// Why a replica is not fully serving.

@@ -1,10 +1,6 @@
 //! Describes a worker's replicas to the host.
 
-use vatwork_replication::Role;
-use vatwork_types::{
-    ShardId,
-    status::{ReplicaRole, ReplicaSummary},
-};
+use vatwork_types::{ShardId, status::ReplicaSummary};
 
 use super::{Event, Leader, Machine, Worker, WorkerSummary};
 
@@ -45,13 +41,7 @@ impl Worker {
         };
         Some(ReplicaSummary {
             shard,
-            role: match status.role {
-                Role::Leader => ReplicaRole::Leader,
-                Role::Follower => ReplicaRole::Follower,
-                Role::Candidate => ReplicaRole::Candidate,
-                Role::Learner => ReplicaRole::Learner,
-                Role::Bootstrapping => ReplicaRole::Bootstrapping,
-            },
+            role: status.role,
             term: status.term,
             leader: status.leader,
             voters: status.voters,

@@ -18,7 +18,7 @@ mod snapshot_sender;
 use std::collections::BTreeSet;
 
 use raft::{Raft, StateRole};
-use vatwork_types::{MonotonicTime, NodeId, ReplicaId, ShardId};
+use vatwork_types::{MonotonicTime, NodeId, ReplicaId, ShardId, status::ReplicaRole};
 
 pub use self::open::count_forced_recoveries;
 use self::{
@@ -26,7 +26,7 @@ use self::{
     snapshot_receiver::IncomingSnapshot,
 };
 use crate::{
-    ReplicaStatus, Role, WaitReason,
+    ReplicaStatus, WaitReason,
     entry_log::EntryLog,
     environment::Environment,
     membership::{Address, Membership, Position},
@@ -195,10 +195,12 @@ impl Replica {
             shard: self.shard,
             replica: Some(ReplicaId(self.raft.id)),
             role: match self.raft.state {
-                StateRole::Leader => Role::Leader,
-                StateRole::Candidate | StateRole::PreCandidate => Role::Candidate,
-                StateRole::Follower if self.membership.is_voter(self.address) => Role::Follower,
-                StateRole::Follower => Role::Learner,
+                StateRole::Leader => ReplicaRole::Leader,
+                StateRole::Candidate | StateRole::PreCandidate => ReplicaRole::Candidate,
+                StateRole::Follower if self.membership.is_voter(self.address) => {
+                    ReplicaRole::Follower
+                }
+                StateRole::Follower => ReplicaRole::Learner,
             },
             term: self.raft.term,
             leader: self.get_leader().map(|leader| leader.node),

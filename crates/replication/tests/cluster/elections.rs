@@ -1,6 +1,6 @@
 //! Failover, the stability of a healthy leader, and leadership transfer.
 
-use vatwork_replication::Role;
+use vatwork_types::status::ReplicaRole;
 
 use crate::harness::*;
 
@@ -68,7 +68,7 @@ fn leader_that_can_send_but_not_receive_is_replaced() {
     let mut cluster = Cluster::start(3, 3);
     cluster.network.blocked_links.extend([(NODE_2, NODE_1), (NODE_3, NODE_1)]);
     cluster.commit_writes(10);
-    assert_ne!(cluster.get_status(NODE_1).role, Role::Leader);
+    assert_ne!(cluster.get_status(NODE_1).role, ReplicaRole::Leader);
 }
 
 #[test]
