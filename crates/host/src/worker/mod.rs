@@ -5,6 +5,7 @@ mod backup;
 mod cuts;
 mod failback;
 mod leader;
+mod leadership;
 mod module_observer;
 mod protocol;
 mod summary;
@@ -19,16 +20,15 @@ use std::{
 
 pub(crate) use backlog::Backlog;
 use bytes::Bytes;
-use cuts::Cuts;
 use failback::Failback;
 pub(crate) use leader::refuse_overload;
 use leader::{Leader, Machine};
+use leadership::set_kernel_shards;
 use module_observer::ModuleObserver;
 pub(crate) use protocol::{Command, Event, WorkerSummary};
 pub use protocol::{WorkerInput, WorkerOutput};
-use vatwork_control::Controller;
-use vatwork_kernel::{Kernel, KernelConfig, ShardLoader, visit_stored_modules};
-use vatwork_replication::{Event as ReplicationEvent, Replicator, count_forced_recoveries};
+use vatwork_kernel::{Kernel, visit_stored_modules};
+use vatwork_replication::{Event as ReplicationEvent, Replicator};
 use vatwork_storage::StateStore;
 use vatwork_types::{
     MonotonicTime, NodeId, Now, ShardId,
@@ -42,9 +42,6 @@ use crate::{HostConfig, Stores, control_client::ControlAnswer, wire::LeaderInput
 
 /// Bounds a turn to a few milliseconds, however many busy shards the worker leads.
 const MAX_FULL_SLICES_PER_TURN: u32 = 2;
-/// A shard's epochs start at a random number, so that a cluster that is installed again on empty
-/// machines does not repeat its names. Epochs then take 4 bytes: `journal/founding.md`.
-const EPOCH_ORIGIN_COUNT: u64 = 1 << 28;
 
 pub struct Worker {
     index: usize,
@@ -268,22 +265,6 @@ impl Worker {
         self.replicator.set_peer_liveness(now.monotonic, peer, boot_id);
     }
 
-    /// Gives every leadership away during a shutdown, and otherwise to its preferred leader.
-    fn transfer_leaderships(&mut self, now: Now) {
-        for &shard in self.leaders.keys() {
-            let mut start_transfer =
-                |target| self.replicator.transfer_leadership(now.monotonic, shard, target);
-            if self.is_shutting_down {
-                start_transfer(None);
-            } else if let Some(placement) = self.map.shards.get(&shard)
-                && let Some((&node, &boot_id)) =
-                    self.live_peers.get_key_value(&placement.preferred_leader)
-            {
-                self.failback.handle_tick(shard, (node, boot_id), || start_transfer(Some(node)));
-            }
-        }
-    }
-
     /// Runs at most one slice of each leader, round-robin across turns.
     fn run_slices(&mut self, now: Now) {
         let is_backlogged =
@@ -361,54 +342,6 @@ impl Worker {
         }
     }
 
-    fn start_leaders(&mut self, now: Now) {
-        let startable = self
-            .pending_terms
-            .extract_if(.., |&shard, _| is_permanent(shard, &self.map, &self.config));
-        for (shard, term) in startable.collect::<Vec<_>>() {
-            let mut leader = Leader::new(
-                shard,
-                self.create_machine(now, shard, term),
-                self.config.pipeline_depth,
-                Cuts::new(shard, self.state.clone()),
-            );
-            leader.release_maps(&mut self.events);
-            self.leaders.insert(shard, leader);
-            self.events.push(Event::LeaderReady { shard, term });
-        }
-    }
-
-    fn create_machine(&self, now: Now, shard: ShardId, term: u64) -> Machine {
-        let config = &self.config;
-        let reader = self.state.create_reader(shard);
-        let forced_recovery_count = count_forced_recoveries(term);
-        if shard == ShardId::CONTROL {
-            let mut controller =
-                Controller::new(config.node, config.control.clone(), &config.bootstrap, reader);
-            self.live_peers.keys().for_each(|&peer| controller.set_peer_reachability(peer, true));
-            controller.recover_map(forced_recovery_count, &self.map);
-            return Machine::Controller(Box::new(controller));
-        }
-        let loader = ShardLoader::new(self.state.create_reader(shard));
-        if loader.is_loading() {
-            return Machine::Loader(Box::new(loader));
-        }
-        let seed = config.boot_id ^ (u64::from(shard.0) << 32) ^ term;
-        let epoch_origin = (config.boot_id % EPOCH_ORIGIN_COUNT) as u32;
-        let engine = self.engine.clone();
-        let mut kernel = Kernel::new(
-            shard,
-            self.map.generation,
-            KernelConfig { epoch_origin, forced_recovery_count, ..config.kernel.clone() },
-            reader,
-            engine,
-            seed,
-            now,
-        );
-        set_kernel_shards(&mut kernel, &self.map, config);
-        Machine::Kernel(Box::new(kernel))
-    }
-
     fn prepare_stored_modules(&mut self, shard: ShardId) {
         if shard != ShardId::CONTROL {
             visit_stored_modules(&*self.state.create_reader(shard), |module, wasm| {
@@ -424,16 +357,4 @@ fn iter_kernels(leaders: &mut BTreeMap<ShardId, Leader>) -> impl Iterator<Item =
         Machine::Kernel(kernel) => Some(&mut **kernel),
         Machine::Controller(_) | Machine::Loader(_) => None,
     })
-}
-
-fn set_kernel_shards(kernel: &mut Kernel, map: &ClusterMap, config: &HostConfig) {
-    let shards = map.shards.iter().filter(|(shard, _)| is_permanent(**shard, map, config));
-    kernel.set_shards(shards.map(|(&shard, placement)| (shard, placement.is_dedicated)));
-}
-
-/// The controller may abandon an added shard that is still forming, so such a shard must hold no
-/// state.
-fn is_permanent(shard: ShardId, map: &ClusterMap, config: &HostConfig) -> bool {
-    config.bootstrap.is_initial_shard(shard)
-        || map.shards.get(&shard).is_some_and(|placement| !placement.is_forming())
 }

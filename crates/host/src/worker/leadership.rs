@@ -1,0 +1,91 @@
+//! Creates the state machine of each shard that a worker comes to lead, and transfers leaderships.
+
+use vatwork_control::Controller;
+use vatwork_kernel::{Kernel, KernelConfig, ShardLoader};
+use vatwork_replication::count_forced_recoveries;
+use vatwork_types::{Now, ShardId, cluster_map::ClusterMap};
+
+use super::{Event, Leader, Machine, Worker, cuts::Cuts};
+use crate::HostConfig;
+
+/// A shard's epochs start at a random number, so that a cluster that is installed again on empty
+/// machines does not repeat its names. Epochs then take 4 bytes: `journal/founding.md`.
+const EPOCH_ORIGIN_COUNT: u64 = 1 << 28;
+
+impl Worker {
+    pub(super) fn start_leaders(&mut self, now: Now) {
+        let startable = self
+            .pending_terms
+            .extract_if(.., |&shard, _| is_permanent(shard, &self.map, &self.config));
+        for (shard, term) in startable.collect::<Vec<_>>() {
+            let mut leader = Leader::new(
+                shard,
+                self.create_machine(now, shard, term),
+                self.config.pipeline_depth,
+                Cuts::new(shard, self.state.clone()),
+            );
+            leader.release_maps(&mut self.events);
+            self.leaders.insert(shard, leader);
+            self.events.push(Event::LeaderReady { shard, term });
+        }
+    }
+
+    pub(super) fn create_machine(&self, now: Now, shard: ShardId, term: u64) -> Machine {
+        let config = &self.config;
+        let reader = self.state.create_reader(shard);
+        let forced_recovery_count = count_forced_recoveries(term);
+        if shard == ShardId::CONTROL {
+            let mut controller =
+                Controller::new(config.node, config.control.clone(), &config.bootstrap, reader);
+            self.live_peers.keys().for_each(|&peer| controller.set_peer_reachability(peer, true));
+            controller.recover_map(forced_recovery_count, &self.map);
+            return Machine::Controller(Box::new(controller));
+        }
+        let loader = ShardLoader::new(self.state.create_reader(shard));
+        if loader.is_loading() {
+            return Machine::Loader(Box::new(loader));
+        }
+        let seed = config.boot_id ^ (u64::from(shard.0) << 32) ^ term;
+        let epoch_origin = (config.boot_id % EPOCH_ORIGIN_COUNT) as u32;
+        let engine = self.engine.clone();
+        let mut kernel = Kernel::new(
+            shard,
+            self.map.generation,
+            KernelConfig { epoch_origin, forced_recovery_count, ..config.kernel.clone() },
+            reader,
+            engine,
+            seed,
+            now,
+        );
+        set_kernel_shards(&mut kernel, &self.map, config);
+        Machine::Kernel(Box::new(kernel))
+    }
+
+    /// Transfers each leadership to any voter during a shutdown, and otherwise to its preferred node.
+    pub(super) fn transfer_leaderships(&mut self, now: Now) {
+        for &shard in self.leaders.keys() {
+            let mut start_transfer =
+                |target| self.replicator.transfer_leadership(now.monotonic, shard, target);
+            if self.is_shutting_down {
+                start_transfer(None);
+            } else if let Some(placement) = self.map.shards.get(&shard)
+                && let Some((&node, &boot_id)) =
+                    self.live_peers.get_key_value(&placement.preferred_leader)
+            {
+                self.failback.handle_tick(shard, (node, boot_id), || start_transfer(Some(node)));
+            }
+        }
+    }
+}
+
+pub(super) fn set_kernel_shards(kernel: &mut Kernel, map: &ClusterMap, config: &HostConfig) {
+    let shards = map.shards.iter().filter(|(shard, _)| is_permanent(**shard, map, config));
+    kernel.set_shards(shards.map(|(&shard, placement)| (shard, placement.is_dedicated)));
+}
+
+/// The controller may abandon an added shard that is still forming, so such a shard must hold no
+/// state.
+fn is_permanent(shard: ShardId, map: &ClusterMap, config: &HostConfig) -> bool {
+    config.bootstrap.is_initial_shard(shard)
+        || map.shards.get(&shard).is_some_and(|placement| !placement.is_forming())
+}
