@@ -68,11 +68,6 @@ impl Reference {
         self.submit_call(method, self.0.session.encode_value(arguments), false)
     }
 
-    /// Like [`Self::call`], with arguments that are already encoded.
-    pub fn call_value<R: DeserializeOwned>(&self, method: &str, arguments: Value) -> Pending<R> {
-        self.submit_call(method, Ok(arguments), false)
-    }
-
     /// Like [`Self::call`], and enables [`Pending::get_promise`].
     pub fn call_pipelined<R: DeserializeOwned>(
         &self,
@@ -222,7 +217,7 @@ impl<'de> Deserialize<'de> for Reference {
     }
 }
 
-/// Two references are equal if they designate the same thing in the same session.
+/// Two references are equal if they have the same referent in the same session.
 impl PartialEq for Reference {
     fn eq(&self, other: &Self) -> bool {
         self.0.name == other.0.name && self.0.session.get_id() == other.0.session.get_id()
