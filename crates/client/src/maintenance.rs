@@ -9,10 +9,7 @@ use std::{
     time::Duration,
 };
 
-use tokio::{
-    sync::oneshot,
-    time::{sleep, timeout},
-};
+use tokio::{sync::oneshot, time::timeout};
 use vatwork_abi::limits::MAX_SLOT_COUNT;
 use vatwork_types::{SessionId, session::SessionOperation};
 
@@ -54,17 +51,15 @@ impl Maintenance {
 
     async fn maintain_session(&self) -> Result<()> {
         loop {
-            tokio::select! {
-                            () = self.names.garbage_signal.notified() => {
-                                let delay = CLEANUP_DELAY.min(self.keep_alive_interval);
-            let _ = timeout(delay, self.names.batch_signal.notified()).await;
-                                let garbage = self.names.take_garbage();
-                                if self.cleanup == Cleanup::Automatic && self.free_garbage(garbage).await? {
-                                    continue;
-                                }
-                            }
-                            () = sleep(self.keep_alive_interval) => {}
-                        }
+            let garbage_signal = self.names.garbage_signal.notified();
+            if timeout(self.keep_alive_interval, garbage_signal).await.is_ok() {
+                let delay = CLEANUP_DELAY.min(self.keep_alive_interval);
+                let _ = timeout(delay, self.names.batch_signal.notified()).await;
+                let garbage = self.names.take_garbage();
+                if self.cleanup == Cleanup::Automatic && self.free_garbage(garbage).await? {
+                    continue;
+                }
+            }
             self.perform_operation(SessionOperation::KeepAlive, self.get_piggyback_timing())
                 .await?;
         }

@@ -166,7 +166,7 @@ impl<'a> Planner<'a> {
         if !placement.is_moving() && !is_within_limits {
             return None;
         }
-        // The target that a redirection gives up may have become a voter already.
+        // The target that a redirection abandons may have become a voter already.
         next.previous_replicas.extend(
             placement
                 .replicas

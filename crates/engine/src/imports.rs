@@ -11,7 +11,7 @@ use wasmtime::{Caller, Linker, Memory, ResourceLimiter, Result, bail, format_err
 
 use crate::write_barrier::mark_cards;
 
-/// Leaves room for slots and names around the largest body.
+/// Large enough for the largest body with its slots and names.
 const MAX_ENVELOPE_BYTES: usize = 2 * MAX_BODY_BYTES;
 const MAX_TABLE_ELEMENTS: usize = 100_000;
 

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-/// Holds only the span from the first non-zero byte to the last, so a stack and a heap take no room.
+/// Holds only the span from the first non-zero byte to the last, which excludes the stack and heap.
 pub(crate) struct MemoryImage {
     pub memory_bytes: usize,
     data_start: usize,

@@ -52,7 +52,8 @@ async fn main() -> Result<()> {
         let gateway_us = process_start.elapsed().as_micros() as f64 / call_count - client_us;
         let rate = call_count / start.elapsed().as_secs_f64();
         println!(
-            "concurrency={concurrency} calls_per_second={rate:.0} client_cpu_us={client_us:.2} gateway_cpu_us={gateway_us:.2}"
+            "concurrency={concurrency} calls_per_second={rate:.0} \
+             client_cpu_us={client_us:.2} gateway_cpu_us={gateway_us:.2}"
         );
     }
     Ok(())

@@ -155,9 +155,9 @@ impl Outbox {
     fn pop_responses(&mut self) -> Vec<(u64, Response)> {
         let mut frame_bytes = 0;
         let responses = self.responses.iter().take_while(|(_, response)| {
-            let has_room = frame_bytes < TARGET_FRAME_BYTES;
-            frame_bytes += if has_room { estimate_response_size(response) } else { 0 };
-            has_room
+            let has_capacity = frame_bytes < TARGET_FRAME_BYTES;
+            frame_bytes += if has_capacity { estimate_response_size(response) } else { 0 };
+            has_capacity
         });
         let response_count = responses.count();
         self.queued_bytes -= frame_bytes;

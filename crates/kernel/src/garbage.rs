@@ -1,4 +1,4 @@
-//! Frees unreferenced things through a durable queue, so that a cascade of any size runs in bounded
+//! Frees unreferenced rows through a durable queue, so that a cascade of any size runs in bounded
 //! steps. A step that runs in the batch that queued it causes no write.
 
 use vatwork_abi::{Incarnation, LocalName, Reason};

@@ -63,17 +63,17 @@ impl Simulation {
         self.wait_while(|simulation| find_leak(&simulation.workload.cluster, has_promise_cycle));
     }
 
-    /// Waits while `find_obstacle` describes something that has yet to happen.
-    pub fn wait_while(&mut self, mut find_obstacle: impl FnMut(&mut Self) -> Option<String>) {
+    /// Waits while `find_wait_reason` describes something that has yet to happen.
+    pub fn wait_while(&mut self, mut find_wait_reason: impl FnMut(&mut Self) -> Option<String>) {
         let deadline = self.workload.cluster.time + CONDITION_TIMEOUT;
         loop {
             self.faults.end_faults(&mut self.workload.cluster);
             self.advance_time(CHECK_INTERVAL);
-            let Some(obstacle) = find_obstacle(self) else { return };
+            let Some(wait_reason) = find_wait_reason(self) else { return };
             let cluster = &self.workload.cluster;
             assert!(
                 cluster.time < deadline,
-                "no progress: {obstacle}\n{}",
+                "no progress: {wait_reason}\n{}",
                 cluster.describe_state()
             );
         }
@@ -137,12 +137,12 @@ impl Simulation {
     fn wait_until_idle(&mut self) {
         let mut was_idle = false;
         self.wait_while(|simulation| {
-            let obstacle = simulation.find_pending_work();
-            let is_confirmed = std::mem::replace(&mut was_idle, obstacle.is_none());
-            if obstacle.is_some() {
+            let wait_reason = simulation.find_pending_work();
+            let is_confirmed = std::mem::replace(&mut was_idle, wait_reason.is_none());
+            if wait_reason.is_some() {
                 simulation.resume_components();
             }
-            obstacle.or((!is_confirmed).then(|| "idle for only one check".into()))
+            wait_reason.or((!is_confirmed).then(|| "idle for only one check".into()))
         });
     }
 

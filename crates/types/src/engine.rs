@@ -64,7 +64,7 @@ pub trait SyscallHandler {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum SyscallFlow {
     Continue,
-    /// Give up the thread. The guest receives the response at the next `resume`.
+    /// Yield the thread. The guest receives the response at the next `resume`.
     Yield,
     Trap {
         message: String,

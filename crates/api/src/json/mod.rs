@@ -20,7 +20,7 @@ pub use parse::parse_json;
 pub use render::{JsonBody, JsonReason, JsonRejection};
 use vatwork_abi::limits::MAX_BODY_BYTES;
 
-/// Largest JSON document. It leaves room for the base64 form of the largest body.
+/// Largest JSON document. It is large enough for the base64 form of the largest body.
 pub const MAX_JSON_BYTES: usize = 2 * MAX_BODY_BYTES;
 
 const REFERENCE_MARKER: &str = "$ref";

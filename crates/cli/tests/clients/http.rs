@@ -180,7 +180,8 @@ fn every_documented_operation_exists_and_requires_a_token() {
     let cluster = TestCluster::start(1);
     let token = cluster.run("token create application --root other");
     let client = HttpClient { token, ..HttpClient::new(&cluster, 1) };
-    let stranger = HttpClient { token: "vw_wrong".into(), ..HttpClient::new(&cluster, 1) };
+    let unauthenticated_client =
+        HttpClient { token: "vw_wrong".into(), ..HttpClient::new(&cluster, 1) };
     let (_, document) = client.send_request("GET", "openapi.yaml", &[]);
     let sections: Vec<_> = document.split("\n  /v1/").skip(1).collect();
     assert_eq!(sections.len(), 13);
@@ -190,7 +191,7 @@ fn every_documented_operation_exists_and_requires_a_token() {
             .into_iter()
             .find(|method| definition.contains(&format!("    {method}:\n")));
         let (method, path) = (method.unwrap().to_uppercase(), template.replace(['{', '}'], ""));
-        assert_eq!(stranger.send_request(&method, &path, &[]).0, 401);
+        assert_eq!(unauthenticated_client.send_request(&method, &path, &[]).0, 401);
         let expected_status = match path.split_once('/') {
             None => 200,
             Some(("components", _)) => 403,

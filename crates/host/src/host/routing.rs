@@ -77,7 +77,8 @@ impl Host {
 
     /// Sends an input that originates on this node to the leader of `shard`.
     pub(super) fn route_input(&mut self, now: Now, shard: ShardId, input: LeaderInput) {
-        let is_client_request = matches!(&input, LeaderInput::Request(request) if request.reply_to.connection_id != HOST_CONNECTION_ID);
+        let is_client_request = matches!(&input, LeaderInput::Request(request)
+            if request.reply_to.connection_id != HOST_CONNECTION_ID);
         let target = self.routes.use_route(shard, is_client_request, || {
             let map = self.map_cache.get_map();
             let leader = match self.replica_leaders.get(&shard) {

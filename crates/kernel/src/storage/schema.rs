@@ -156,7 +156,7 @@ define_tables! {
 
     /// Queue of settled promises that have messages to forward or subscribers to notify.
     26 Lazy settlements: SettlementKey(index: u64) => PromiseId;
-    /// Queue of things to free, which bounds the work of one step of a cascade.
+    /// Queue of garbage to free, which bounds the work of one step of a cascade.
     27 Lazy garbage: GarbageKey(index: u64) => Garbage;
     /// The sweeper's jobs. `incarnation` is the one that ended, or 0 if the holder did.
     28 Resident sweeps: SweepKey(

@@ -1,4 +1,4 @@
-//! How long things take in simulated time.
+//! The simulated latencies of links, disks and threads.
 
 use std::time::Duration;
 

@@ -110,7 +110,7 @@ impl Model {
     /// Records that `holder`, a component or a session, was given `name` for `identity`.
     pub fn bind_name(&mut self, holder: Actor, name: LocalName, identity: Identity) {
         let first = *self.identities.entry((holder, name.epoch, name.counter)).or_insert(identity);
-        assert_eq!(first, identity, "G2: name={name} of holder={holder} designates two things");
+        assert_eq!(first, identity, "G2: name={name} of holder={holder} has two referents");
         if let Identity::Proof(terminated) = identity {
             let component = self.get_component_mut(terminated);
             assert!(

@@ -166,7 +166,7 @@ impl Model {
         self.compare_reasons(observer, reason, expected);
     }
 
-    /// The error of an aborted delivery holds the first object among the arguments, bar the `Spawner`.
+    /// The error of an aborted delivery holds the first object among the arguments, except the `Spawner`.
     fn bind_abort_error(&mut self, observer: Actor, index: MessageIndex, names: &[LocalName]) {
         let [name] = names else { return };
         let object = self.messages[index].arguments.slots.iter().find(|slot| {

@@ -115,7 +115,7 @@ impl LogWriter {
     /// A frame is never split, and the writer never waits for a spare: the file grows instead.
     fn write_frame(&mut self, first_segment_number: u64) -> io::Result<()> {
         let (segment, offset) = self.shared.index.read().get_write_position();
-        // Leaves room for one more frame of this size, so that the last one rarely grows the file.
+        // Reserves space for one more frame of this size, so that the last rarely grows the file.
         let is_full = offset + 2 * self.frame.len() as u64 >= segment.capacity_bytes;
         let next_segment = if is_full { self.spares.try_recv().ok() } else { None };
         let header = FrameHeader { first_segment_number, ends_segment: next_segment.is_some() };
