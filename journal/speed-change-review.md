@@ -1,0 +1,72 @@
+# Review of the speed changes and of changed fault tests
+
+The simulator runs in-memory stores, a native engine and no gateway, so it cannot see most of the changes made for speed
+after the tag `baseline`. A model that wrote none of them read them for wrong answers, data loss and isolation leaks. It
+also read each commit that removed or changed lines of an existing fault test or oracle. Apart from the two defects and
+the simulation runs named below, the results come from reading, not from experiments.
+
+## Defects found
+
+### A component could stall a worker with colliding keys
+
+`RowMap` (added08), which holds the leader's overlay and each replica's write buffer, and the kernel's table caches
+hashed collection keys with `rustc-hash`. That function has no seed, and one known 8-byte word makes it ignore the 8 bytes
+before it. A component chooses its keys, so it could make every lookup linear, on the followers too.
+
+Inserting 14,000 keys of 32 bytes, about one full write buffer; three runs on a loaded machine:
+
+| Hash function | Ordinary keys (ms) | Constructed keys (ms) |
+|---|---|---|
+| `rustc-hash` | 5.0, 9.2, 2.4 | 1,341, 1,269, 1,312 |
+| `foldhash` with a random seed for each process | 3.4, 2.6, 1.8 | 1.6, 1.6, 1.7 |
+
+These maps, and those keyed by a client's request IDs and idempotency keys, are now a `SeededHashMap`. Nothing depends on
+their iteration order, so a simulation seed still reproduces its run. `foldhash` does not resist an attacker who can
+recover the seed from timings. SipHash would; it was not measured.
+
+### A snapshot could miss all of its rows
+
+The write buffer (1d5eb29) opens snapshots on its writer thread. `clear_shard` and `write_snapshot_chunk` wrote directly
+to the store, and waited for that thread only if the shard had sealed buffers. With the thread busy on another shard, a
+snapshot requested before the clear was empty. The new test failed at its first run. No caller was found that reads a
+snapshot after losing its leadership, so the defect was latent, but its result would have been an empty backup of a
+shard. A pending snapshot now counts as a sealed buffer. Always waiting was tried first and dropped, because each chunk of
+an installation would then wait for other shards' writes.
+
+## Read without finding a defect
+
+| Change | Why it holds |
+|---|---|
+| Write barriers, partial memory reset | Validation precedes instrumentation and allows one memory, so guest code cannot name the card table or the added locals. Every store, lane store and bulk instruction of the allowed proposals is listed. A card is marked before its write, which covers traps. The margin covers a store that crosses a card. `read_input` is the only host write. A grown or interrupted instance is dropped. |
+| Compiled code on disk | The key covers the instrumented module, and the checksum is verified on the bytes that are then loaded. |
+| Segmented log | One frame for each sync, so only the last can be torn. A rename changes the salt atomically. A segment is released only after a durable frame says so. Copies precede new records in a frame. It assumes that rewriting a sector does not damage that sector's unchanged bytes. |
+| Write buffer | The flushed index comes from RocksDB, so truncation cannot pass buffered rows. A sealed buffer is one atomic write, and reading it on top of itself changes nothing. Range deletions precede rows. The in-memory store asserts that each `Insert` finds its key absent. |
+| Lazy ordering of rows | Every insertion and removal updates the index or finds it dropped. The padded prefix sorts as the key does. |
+| Deferred rejections and retries | A deferred segment is unacknowledged, and any other segment of its peer applies it first. |
+| Ingress queue, gateway threads | A waiting request is unacknowledged. A session's requests stay in order, and one after a refusal is out of sequence. |
+| Shared HTTP sessions | They are shared only within one token, and the grant is checked for each request. Names are counted, so a result that mentions another component's root does not release it. A name that is bound again can answer 410 until the monitor settles. |
+| Spare voters | Messages are only delayed, in order for each follower. |
+
+## Changed fault tests and oracles
+
+| Commit | Change | Verdict |
+|---|---|---|
+| 9d80884 | Replaced the check of a read's incarnation with one of its log records | Stricter on stale reads, but no longer refused an uncommitted incarnation. **Restored**; both checks run. |
+| a637b87 | Shorter runs, and the leak check in half of them | With the same 300 seeds, half the leak checks and two thirds of the steps. **Restored** by running 600 seeds. |
+| caaecf1 | Excuses more groups as having lost their majority | Needed for two lost disks, but an excused run skips the liveness checks and their number was unbounded. **Now at most 1%** of the seeds. |
+| acd56ac | Accepts `Failed` for an unknown method of an `Admin` | Justified. Refusing it failed 10 of 766 seeds, all on calls to an `Admin`. A terminated component's `Admin` answers `AlreadyTerminated`, which the model checks separately. |
+| 0f84aa8, d9510e3 | Accept the refusals that keep messages ahead of a proof | They follow a change of semantics. Both conditions are somewhat wider than the kernel's: any `start` with a proof may fail, and any exit may trap. Left so. |
+| eac58a7 | The set of crash positions may have further members | Only the coverage assertion changed. The three positions and the uniqueness of names are still asserted. |
+| aa3cce7 | Counts resolvers when idle instead of after the wave of upgrades | The old count was wrong under load. The new one is exact, and each rejection is still checked. |
+| 0c5f3fa | Reads no summary of a terminated contract | It cannot answer. |
+| c213af5 | Accepts committed legs after the hub's termination | As strict: the legs go to the funds check, and any other observation fails the run. |
+| a022128 | No verdict on funds without a closing balance | The demo's test requires all nine verdicts to pass. |
+| 5dcde84 | The operator forces the most recent replica | Now only if the group has no leader. Adds runs with two unreliable disks. |
+| 7eab472 | The quota test no longer idles first | Throttling debt now expires. The expected values are unchanged. |
+| b70f489, e037b30 | Tests of the new log | Each removed test has a successor. The power loss tests discarded no log data between these two commits. |
+| b65e087 | Removed the test of a forced sole voter | Replaced by stricter ones. |
+| 6734665 | Leaves channel rows out of a row count | They are permanent, one for each peer. The rest is still compared exactly. |
+| 4bfa124 | Skips the JSON round trip beyond the nesting limit | It counts brackets rather than depth, so it also skips wide documents. Left so. |
+| 6e083da, 7b6b53b, 8b9c837, 91e3803 | | Stricter. |
+
+The other such commits only added tests, moved code or followed an interface.
