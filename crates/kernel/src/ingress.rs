@@ -17,6 +17,8 @@ use crate::{Kernel, session::OVERLOADED};
 
 /// Requests admitted in each slice however busy the shard is.
 const GUARANTEED_REQUEST_COUNT: usize = 8;
+/// A request counts once more for each multiple of this in its payload, which an inbox row repeats.
+const BYTES_PER_CREDIT: usize = 2 << 10;
 /// Fewer runnable components than this do not delay a request to an idle one.
 const MAX_RUNNABLE_COMPONENT_COUNT: usize = 8;
 /// Beyond this, only sessions with short queues are accepted, and beyond twice this, none.
@@ -136,8 +138,9 @@ impl Kernel {
 
     fn admit_request(&mut self, WaitingRequest { reply_to, principal, request }: WaitingRequest) {
         let backlog_length = self.scheduler.get_backlog_length();
+        let cost = 1 + request.get_payload_size() / BYTES_PER_CREDIT;
+        self.ingress.credit = self.ingress.credit.saturating_sub(cost);
         self.serve_request(reply_to, principal, request);
-        self.ingress.credit = self.ingress.credit.saturating_sub(1);
         self.ingress.is_paused = self.scheduler.get_backlog_length() > backlog_length;
     }
 }
