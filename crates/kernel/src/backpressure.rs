@@ -84,7 +84,9 @@ impl Kernel {
                 let length = self.scheduler.get_queue_length(object.owner.into());
                 let is_shard_full =
                     self.scheduler.get_total_queue_length() >= self.config.max_shard_queue_length;
-                length >= component_limit || (is_shard_full && length >= SHORT_QUEUE_LENGTH)
+                length >= component_limit
+                    || (is_shard_full && length >= SHORT_QUEUE_LENGTH)
+                    || self.congestion_marks.take_refusal(object.owner.into(), self.now.monotonic)
             }
             Identity::Object(object) => self.is_channel_congested(object.owner.shard),
             Identity::Promise(promise) => {

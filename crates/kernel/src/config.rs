@@ -35,6 +35,8 @@ pub struct KernelConfig {
     /// Client commands to a busy component are refused while the shard has this many queued
     /// events, and commands to another shard while its channel has this many unacknowledged items.
     pub max_shard_queue_length: u64,
+    /// A message that would wait for more turns than this slows the clients upstream of its sender.
+    pub congestion_turn_count: u64,
     /// Quota: the messages that one sender can queue at one component before it is throttled.
     pub sender_queue_quota: u64,
     /// How long a sender pauses for each message above its quota. Zero disables throttling.
@@ -72,6 +74,7 @@ impl Default for KernelConfig {
             retransmit_timeout: Duration::from_millis(400),
             max_component_queue_length: 16_384,
             max_shard_queue_length: 65_536,
+            congestion_turn_count: 4096,
             sender_queue_quota: 4096,
             throttle_delay: Duration::from_micros(500),
             deprioritizes_retries: true,

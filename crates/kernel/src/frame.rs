@@ -83,6 +83,8 @@ pub struct Signals {
     pub needs_prompt_ack: bool,
     /// The sender and weight of each message that arrived above its quota.
     pub throttled_senders: Vec<(HolderId, u32)>,
+    /// One element for each mark of [`crate::congestion`].
+    pub marked_senders: Vec<HolderId>,
 }
 
 impl Frame<Bytes> {

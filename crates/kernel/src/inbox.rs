@@ -73,6 +73,7 @@ impl Kernel {
         let lane_length = index + 1 - bounds.events.start;
         if let Some(message) = message {
             self.enforce_sender_quota(component, message, lane_length);
+            self.signal_congestion(component, message);
         }
         self.store.insert(EventKey(component, lane, index), event);
     }

@@ -8,7 +8,7 @@
 //! | `references`, `reference_table`, `garbage` | Reference counting and freeing. |
 //! | `routing`, `channels`, `frame`, `dead_letters` | Moving messages, exactly once. |
 //! | `promises`, `watchers`, `alarms` | Settlement, continuations and timers. |
-//! | `inbox`, `scheduler`, `backpressure` | What runs next. |
+//! | `inbox`, `scheduler`, `backpressure`, `congestion` | What runs next. |
 //! | `delivery`, `executions`, `transaction` | Running guest code atomically. |
 //! | `lifecycle` | Modules, spawn, upgrade, migration, termination and the sweeper. |
 //! | `session` | Durable client sessions. |
@@ -23,6 +23,7 @@ mod backpressure;
 mod backup;
 mod channels;
 mod config;
+mod congestion;
 mod dead_letters;
 mod deferral;
 mod delivery;

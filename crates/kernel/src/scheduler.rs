@@ -222,6 +222,16 @@ impl Scheduler {
         self.inboxes.get(&component).map_or(0, |inbox| inbox.event_count)
     }
 
+    /// At most how many turns of the shard it takes to empty the component's inbox. 0 if only
+    /// background work is queued there, or if the component is blocked.
+    pub fn estimate_turn_count(&self, component: HolderId) -> u64 {
+        let inbox = self
+            .inboxes
+            .get(&component)
+            .filter(|inbox| inbox.priority == Some(Priority::Foreground));
+        inbox.map_or(0, |inbox| inbox.event_count * self.count_foreground_components() as u64)
+    }
+
     pub fn get_total_queue_length(&self) -> u64 {
         self.event_count
     }

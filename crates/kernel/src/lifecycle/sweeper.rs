@@ -132,6 +132,7 @@ impl Kernel {
     pub(crate) fn sweep_holder(&mut self, holder: HolderId) {
         self.names.forget_holder(holder);
         self.backpressure.forget_holder(holder);
+        self.congestion_marks.forget_holder(holder);
         // The new jobs cover the ranges of the unfinished ones.
         let (rejection_count, cleanup_count) = self.count_unswept_rows(holder);
         for key in self.sweeper.iter_job_keys(holder).collect::<Vec<_>>() {

@@ -136,6 +136,7 @@ impl Kernel {
             matches!(message.target, Identity::Object(object) if object.owner.shard != self.shard);
         self.is_target_overloaded(message.target)
             || (is_remote && self.backpressure.check_pause(session, self.now.monotonic).is_some())
+            || (is_remote && self.congestion_marks.take_refusal(session, self.now.monotonic))
     }
 
     fn get_identity_of_kind(

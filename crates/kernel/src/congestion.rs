@@ -1,0 +1,85 @@
+//! Carries the overload of an inner component back to the clients that cause it.
+//!
+//! A message that joins a long queue gives its sender a mark. A marked component passes the mark on
+//! to the next component that sends to it, or spends it on refusing a few client calls. So refusals
+//! are proportional to the traffic toward the bottleneck, a cycle cannot multiply them, and no
+//! delivery is slowed. Marks are volatile. See `journal/backpressure.md`.
+
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use vatwork_types::MonotonicTime;
+
+use crate::{
+    Kernel,
+    identity::{HolderId, Message},
+};
+
+/// Above 1, because a refused call is sent again, and an admitted one can cause a single mark.
+const REFUSALS_PER_MARK: u32 = 4;
+/// A holder's marks expire together, this long after the latest.
+const MARK_LIFETIME: Duration = Duration::from_millis(100);
+/// A shard with fewer queued events is not congested, however they are distributed.
+const MIN_CONGESTED_QUEUE_LENGTH: u64 = 1024;
+
+#[derive(Default)]
+pub struct CongestionMarks {
+    /// The remaining refusals of each marked holder, and when they expire.
+    refusals: FxHashMap<HolderId, (u32, MonotonicTime)>,
+}
+
+impl CongestionMarks {
+    /// Returns whether a client's call to or from `holder` is to be refused.
+    pub fn take_refusal(&mut self, holder: HolderId, now: MonotonicTime) -> bool {
+        self.take_refusals(holder, 1, now)
+    }
+
+    fn take_refusals(&mut self, holder: HolderId, count: u32, now: MonotonicTime) -> bool {
+        let Some((remaining_count, expiry)) = self.refusals.get_mut(&holder) else { return false };
+        let is_available = *remaining_count >= count && *expiry > now;
+        match is_available {
+            true => *remaining_count -= count,
+            false => self.forget_holder(holder),
+        }
+        is_available
+    }
+
+    pub fn forget_holder(&mut self, holder: HolderId) {
+        self.refusals.remove(&holder);
+    }
+}
+
+impl Kernel {
+    /// `message` has joined the inbox of `component`. Retries are exempt, because they are paced.
+    pub(crate) fn signal_congestion(&mut self, component: HolderId, message: &Message) {
+        let (sender, now) = (message.sender, self.now.monotonic);
+        let is_local = sender.shard == self.shard;
+        if (is_local && sender.holder.is_session) || message.retry.length > 0 {
+            return;
+        }
+        if self.is_congested(component)
+            || self.congestion_marks.take_refusals(component, REFUSALS_PER_MARK, now)
+        {
+            match is_local {
+                true => self.add_congestion_mark(sender.holder),
+                false => {
+                    self.channels.get_signals_mut(sender.shard).marked_senders.push(sender.holder)
+                }
+            }
+        }
+    }
+
+    fn is_congested(&self, component: HolderId) -> bool {
+        self.scheduler.get_total_queue_length() >= MIN_CONGESTED_QUEUE_LENGTH
+            && self.scheduler.estimate_turn_count(component) > self.config.congestion_turn_count
+    }
+
+    pub(crate) fn add_congestion_mark(&mut self, holder: HolderId) {
+        if self.store.get_live_incarnation(holder).is_some() {
+            let now = self.now.monotonic;
+            let (count, expiry) = self.congestion_marks.refusals.entry(holder).or_default();
+            *count = REFUSALS_PER_MARK.saturating_add(if *expiry > now { *count } else { 0 });
+            *expiry = now + MARK_LIFETIME;
+        }
+    }
+}
