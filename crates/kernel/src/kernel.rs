@@ -82,6 +82,9 @@ pub struct Kernel {
     /// The number and outputs of the unsealed batch. `None` is a withdrawn output.
     pub(crate) batch_number: u64,
     pub(crate) outputs: Vec<Option<Output>>,
+    /// The last batch whose outputs copy a stored result, and the bytes of such copies since no
+    /// such batch was pending.
+    pub(crate) copied_results: (u64, usize),
     /// The unsealed batch is to be committed even if it has no outputs.
     pub(crate) is_commit_due: bool,
     commit_deadline: Option<MonotonicTime>,
@@ -151,6 +154,7 @@ impl Kernel {
             unmeasured_pause: None,
             batch_number: 1,
             outputs: Vec::new(),
+            copied_results: (0, 0),
             is_commit_due: false,
             commit_deadline: Some(now.monotonic),
             generation,
@@ -406,6 +410,9 @@ impl LeaderStateMachine for Kernel {
     fn handle_applied(&mut self, now: Now, batch_number: u64) {
         self.set_time(now);
         self.store.handle_applied(batch_number);
+        if self.copied_results.0 <= batch_number {
+            self.copied_results = (0, 0);
+        }
         if self.epoch_batch_number.take_if(|number| *number <= batch_number).is_some() {
             self.names = NameAllocator::new(self.store.get_header_mut().epoch);
             self.statistics = ShardStatistics::default();

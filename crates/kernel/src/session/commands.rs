@@ -53,7 +53,7 @@ impl Kernel {
     ) -> Result<(), RequestError> {
         let fingerprint = compute_fingerprint(&command);
         if self.is_resend(session, &id, fingerprint)? {
-            return self.report_result(reply_to, session, id);
+            return self.repeat_result(reply_to, session, id);
         }
         let action = self
             .validate_command(session, trace, command)

@@ -163,7 +163,7 @@ impl Kernel {
             SessionOperation::Submit { id, trace, command } => {
                 self.submit_command(reply_to, session, id, trace, command).map(|()| None)
             }
-            SessionOperation::Fetch(id) => self.report_result(reply_to, session, id).map(|()| None),
+            SessionOperation::Fetch(id) => self.repeat_result(reply_to, session, id).map(|()| None),
             SessionOperation::DiscardResults(ranges) => {
                 self.discard_results(session, ranges).map(|()| Some(Response::Done))
             }

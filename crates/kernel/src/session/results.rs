@@ -8,7 +8,7 @@ use vatwork_types::{
     session::CommandId,
 };
 
-use super::create_invalid_error;
+use super::{OVERLOADED, create_invalid_error};
 use crate::{
     Kernel,
     identity::{HolderId, Identity, PromiseId, map_outcome},
@@ -24,6 +24,8 @@ const MAX_DISCARD_RANGE_COUNT: usize = 1 << 16;
 /// Sequence numbers beyond this many in one request are discarded in the background.
 const MAX_IMMEDIATE_DISCARD_COUNT: u64 = 1 << 14;
 
+/// Bounds the copies of stored results that wait for a commit. A small request can cause a large one.
+const MAX_COPIED_RESULT_BYTES: usize = 16 << 20;
 /// An older request is answered only if its client repeats it.
 const MAX_EARLIER_ADDRESS_COUNT: usize = 255;
 
@@ -80,6 +82,20 @@ impl Kernel {
         }
     }
 
+    /// Like [`Self::report_result`], for a command that was admitted earlier.
+    pub(super) fn repeat_result(
+        &mut self,
+        reply_to: ReplyAddress,
+        session: HolderId,
+        id: CommandId,
+    ) -> Result<(), RequestError> {
+        let (_, byte_count) = self.copied_results;
+        if byte_count > MAX_COPIED_RESULT_BYTES {
+            return Err(OVERLOADED);
+        }
+        self.report_result(reply_to, session, id)
+    }
+
     /// Sends the command's current state, and directs a later `Settled` to `reply_to`.
     pub(super) fn report_result(
         &mut self,
@@ -94,7 +110,12 @@ impl Kernel {
             CommandState::Pending(_) => None,
             CommandState::Done => Some(Response::Done),
             CommandState::Shed => Some(Response::Refused(RequestError::LoadShed)),
-            CommandState::Settled(outcome) => Some(Response::Settled(outcome.clone())),
+            CommandState::Settled(outcome) => {
+                let (batch_number, byte_count) = &mut self.copied_results;
+                *batch_number = self.batch_number;
+                *byte_count += postcard::experimental::serialized_size(outcome).unwrap_or(0);
+                Some(Response::Settled(outcome.clone()))
+            }
             CommandState::Invalid(message) => {
                 Some(Response::Refused(create_invalid_error(message.clone())))
             }
