@@ -250,11 +250,18 @@ impl RequestQueue {
     }
 
     fn finish_entry(&mut self, entry: Entry, response: Response) {
-        if entry.timing == Timing::AfterAcks {
+        let is_close = entry.timing == Timing::AfterAcks;
+        if is_close {
             // The session is closed, so fetching the pending outcomes fails them.
             self.reset_route();
         }
         entry.reply.send_result(match response {
+            // An earlier attempt may have closed the session.
+            Response::Refused(RequestError::UnknownSession { .. })
+                if is_close && entry.send_count > 1 =>
+            {
+                Ok(Response::Done)
+            }
             Response::Refused(error) => Err(error.into()),
             response => Ok(response),
         });
@@ -323,5 +330,44 @@ impl RequestQueue {
 
     pub fn fail_requests(self, error: &Error) {
         self.entries.into_values().for_each(|entry| entry.reply.send_result(Err(error.clone())));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{sync::Arc, task::Poll};
+
+    use super::*;
+    use crate::{dispatch::simulation::poll_reply, reply::Reply};
+
+    #[test]
+    fn only_a_resent_close_succeeds_on_an_unknown_session() {
+        for send_count in [1, 2] {
+            let (now, session) = (Instant::now(), "s1.1.1".parse().unwrap());
+            let (mut queue, statistics) =
+                (RequestQueue::new(now), &mut ClientStatistics::default());
+            let request = ClientRequest::from_operation(session, SessionOperation::Close);
+            statistics.unacknowledged_bytes = request.estimate_size();
+            let reply = Arc::<Reply>::default();
+            queue.push_request(
+                now,
+                1,
+                Submission {
+                    request,
+                    timing: Timing::AfterAcks,
+                    reply: ReplySender::new(&reply),
+                },
+            );
+            for _ in 0..send_count {
+                queue.reset_route();
+                queue.pop_request(now, statistics).unwrap();
+            }
+            let response = Response::Refused(RequestError::UnknownSession { session });
+            queue.handle_response(now, AttemptId::new(1, send_count), response, statistics);
+            assert_eq!(
+                poll_reply(&reply).map(|result| result.is_ok()),
+                Poll::Ready(send_count > 1)
+            );
+        }
     }
 }
