@@ -125,11 +125,13 @@ impl Simulation {
         }
     }
 
-    /// A destroyed node cannot be replaced if every other candidate is draining or removed.
+    /// With too few eligible nodes, no replica can be replaced and no shard added.
     fn add_missing_node(&mut self) {
         let map = self.workload.cluster.get_map();
         let eligible_count = map.nodes.len() - map.draining_nodes.union(&map.down_nodes).count();
-        if eligible_count < map.replica_count as usize {
+        let have_all_joined =
+            self.workload.cluster.processes.keys().all(|node| map.nodes.contains_key(node));
+        if have_all_joined && eligible_count < map.replica_count as usize {
             add_node(&mut self.workload.cluster);
         }
     }
@@ -141,6 +143,7 @@ impl Simulation {
             let is_confirmed = std::mem::replace(&mut was_idle, wait_reason.is_none());
             if wait_reason.is_some() {
                 simulation.resume_components();
+                simulation.add_missing_node();
             }
             wait_reason.or((!is_confirmed).then(|| "idle for only one check".into()))
         });
