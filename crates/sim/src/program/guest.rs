@@ -96,6 +96,10 @@ impl Program<'_, '_> {
                         .filter_map(|outcome| Some(outcome.as_ref().err()?.reason.clone())),
                 );
                 for outcome in outcomes {
+                    // The names in causes are not used, but they were given, so they are no forgeries.
+                    let causes =
+                        outcome.as_ref().err().into_iter().flat_map(|rejection| &rejection.causes);
+                    causes.for_each(|cause| self.observe_names(cause.get_slots()));
                     self.receive_names(match outcome {
                         Ok(value) => &value.slots,
                         Err(rejection) => rejection.reason.get_slots(),
@@ -264,11 +268,15 @@ impl Program<'_, '_> {
     }
 
     fn receive_names(&mut self, names: &[LocalName]) {
+        self.observe_names(names);
+        self.names.extend_from_slice(names);
+    }
+
+    fn observe_names(&self, names: &[LocalName]) {
         let mut recorder = self.modules.recorder.borrow_mut();
         for name in names {
             recorder.observe_name(self.state.spawn_id, self.guest.execution_id, *name);
         }
-        self.names.extend(names);
     }
 
     pub fn create_record(&self, value: Value) -> Record {
