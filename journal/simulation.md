@@ -1,0 +1,72 @@
+# Simulating whole clusters
+
+## Problem
+
+The kernel, replication and the host each had a randomized test, and all passed. None could see a fault that needs two layers: the
+kernel's test has one leader per shard at any time, and the others run no references or promises.
+
+## How the checks learn what committed
+
+A guest cannot know whether its delivery will commit, and the leader runs ahead of commit.
+
+| Option | Assessment |
+|---|---|
+| Assertions inside the guest, as in the kernel's own random test | Sees order and fresh names. Cannot judge a rejection, or notice what never arrives |
+| Read each component's history at the end | Only reasoned about. A terminated component has no state left, and a failure is far from its cause |
+| Log a marker last in each delivery, and search the committed write sets for it | Chosen. Needs no hook in the kernel and no knowledge of its schema |
+
+With the exact committed sequence, the guest only has to act and record, and a sequential model can predict every syscall result.
+The model and the response checks take 3% of the CPU time. The same tap on applied write sets compares the replicas, which reports a
+lost commit at the moment when it is overwritten. Rare paths are counted from the cores' existing log events.
+
+## Bugs found
+
+| Fault | Found | Fix |
+|---|---|---|
+| A terminated component's message to an unresolved promise was delivered after its proof | Reported from reading. 0 of 500 seeds by chance; 37 of 824 with a task that aims at it | See below |
+| An upgrade's arguments could carry a proof ahead of queued final messages | While writing the model; confirmed by a scripted test | The upgrade is refused |
+| A wall-clock jump, or a new leader with a fast clock, expired idempotency keys, and a resend ran twice | 10 of 483 seeds, once jumps exceeded the retention | Expiry also needs that much monotonic time without a jump |
+| A shard added while two of three nodes were suspected was founded on one node. One rolled-back disk then lost it | 1 seed in about 16,000 | Creation waits for enough nodes |
+| A deposed leader received frames about its successor's objects, and panicked | 1 of 14,000 | Frames carry the newest epoch that their sender has seen of the receiver. That misses references that travel by a third shard, so a segment is also dropped if it mentions a missing row |
+| A redirected move forgot its first target, already a voter. The node could be removed, and the shard stopped at its next restart | 1 of 14,000 | The placement keeps that target until the move ends |
+| After a power loss within 2 s of a join, no stored map listed a voter of the control group | 1 of 14,000 | A change of the node set is stored at once |
+| A spawn into a forming shard stayed in the outbox when the shard was abandoned | 2 of 824 had a stuck outbox; a scripted test confirmed this cause | Such a shard is unknown to the `Spawner` |
+| A module was stored for a component that had exited while it compiled | 2 of 824 | It is dropped |
+| A removed replica on a rolled-back disk never learned of its removal | 1 of 25,000 | It also asks the target nodes |
+| A kernel that waited for replication counted as its thread's backlog, so its neighbours spun on deferred segments | 1 of 25,000 | Only runnable kernels count. The simulator's busy-loop check is the only test |
+
+## The late message of a terminated component
+
+It can release funds wrongly. A contract sends one leg's `commit` to a reference and the other's to the promise of a look-up, then
+exits. The second escrow sees the proof, refunds, and then gets `commit`. The alternatives were only reasoned about:
+
+- Withhold the proof until the promise settles. A component could then prevent its own proof, even against its `Admin`, and two
+  components that exit with calls to each other would deadlock.
+- Withhold it for a timeout. The outcome of a trade would then depend on the length of a partition.
+- Refuse the message once the proof exists. Chosen: the proof is final, and the message becomes a rejection or a dead letter.
+
+Refusal alone would commit half of the example's delivery, so a delivery that both sends to an unresolved promise and exits now traps.
+A termination in a later delivery can still cancel a waiting message; the SDK manual says to send such messages to references.
+
+## What was not a bug
+
+- A session was refused for ever, because the queue of a promise that never settles was full at the tiny limit of 8. That is
+  backpressure from a stuck target, as with a suspended component. The workload now avoids it.
+- A destroyed node was not replaced because every other candidate was draining or removed. The simulated operator now adds one.
+- A founder crashed before its first record was durable and another was wiped: two lost replicas of three. The group rightly waits.
+- Two kinds of leak were the simulator's: a promise whose rejection contained itself, and dead letters beyond the first page.
+
+## The longest run
+
+Of seeds 0 to 69,999, seven failed. Both causes were in the simulator. In six, `AddShard` waited for a node that the operator never
+added. In one, a guest "forged" a name that it had been given inside a rejection's cause. In 84 others a group lost its majority.
+
+Seed 70,874 is open. A drained node was removed although a shard's voters still included it, after a rolled-back disk. A leader with
+an outdated map may have added it back, or an outdated report may have ended the move early; neither is confirmed.
+
+## Cost
+
+The aim was 50 ms of CPU time for a seed. The first version took 69 to 87 ms, and 100 ms once it had long promise queues and slow
+links. The profile is flat: 85% is inside the nodes, 22% in replication, 19% in kernel slices (8% in guests), 10% in applying write
+sets. With no single cost to remove, most runs became shorter (30 to 160 steps, mean 67, from a mean of 100) and only half keep the
+teardown. That gives 56 ms. All figures are from a heavily shared machine.
