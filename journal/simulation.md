@@ -61,8 +61,9 @@ A termination in a later delivery can still cancel a waiting message; the SDK ma
 Of seeds 0 to 69,999, seven failed. Both causes were in the simulator. In six, `AddShard` waited for a node that the operator never
 added. In one, a guest "forged" a name that it had been given inside a rejection's cause. In 84 others a group lost its majority.
 
-Seed 70,874 is open. A drained node was removed although a shard's voters still included it, after a rolled-back disk. A leader with
-an outdated map may have added it back, or an outdated report may have ended the move early; neither is confirmed.
+Seed 70,874 is open. After a move had finished, a new leader moved the group back to its previous nodes, evidently from an outdated
+map, and the drained node was then removed while it was a voter again. The likely fix is to store the map version in each membership
+and to ignore an older target.
 
 ## Cost
 
