@@ -33,7 +33,7 @@ All three came from the seeded tests, before any coverage guidance.
 libFuzzer added one wrong oracle: a body nested 65 deep is rendered as JSON, although parsing refuses it.
 
 We wrote the validation of replication messages from reading the code, before the fuzzer existed, and expected the fuzzer
-to find further assertions in raft-rs. It found none.
+to find further assertions in raft-rs. It found none. With that validation disabled, the seeded test fails at once.
 
 ## Not covered
 
