@@ -37,10 +37,29 @@ Under load, depth 2 has the latency of depth 32 with a half to a sixth of its pa
 gain nothing because a follower's sync in progress delays the next entry anyway. Depth 1 halves the
 packets again and costs 0.5 ms at the median and 1 ms at p99. The default is 2.
 
-## Not measured
+The model charges nothing for CPU, and the two depths have not been compared on real machines.
 
-The model charges nothing for CPU. On a saturated one-core node, the packets and syncs that depth 1
-saves may outweigh its wait.
+## Batching the appends to the slower follower
+
+At 312 messages/s per node, an entry holds about one message, so replication causes most of the packets. A commit
+needs only one of two followers, so the other can get its appends in batches: `spare_append_delay_ms`.
+
+`bench settlement` on 2-core VMs, one run each. The 20-node runs (scale 0.2, 6,250 messages/s, depth 1, durable
+references and resolvers) ran at the same time on different VMs. The 80-node runs (scale 1, 25,000 messages/s)
+used slightly different builds, and the first also lost the hub's leader once.
+
+| Nodes | Delay, ms | Packets per message | Syncs per message | CPU µs per message | Bystanders' p50 / p99, ms | Trades' p50, ms |
+|---|---|---|---|---|---|---|
+| 20 | **0** | 2.83 | 1.68 | 1,450 | 7.4 / 36.1 | 47.0 |
+| 20 | 15 | 1.87 | 1.30 | 1,370 | 8.3 / 21.6 | 49.4 |
+| 80 | **0** | 3.63 | 1.97 | 1,117 | 10.5 / 25.6 | 48.3 |
+| 80 | **0** | 3.60 | 1.93 | 1,141 | 11.2 / 25.2 | 51.2 |
+| 80 | 10 | 2.54 | 1.55 | 1,086 | 11.5 / 29.2 | 56.3 |
+
+The guess was that a third fewer packets would shorten queues enough to lower latency. Instead the median rose by
+0.3 to 1 ms, probably because a commit no longer takes the faster of two round trips, and the node's own CPU
+fell by only 3 to 5%. Latency is the main goal, so the default is 0. The setting remains for networks and disks
+that cap operations.
 
 ## A wrong guess
 

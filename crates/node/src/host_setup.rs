@@ -85,6 +85,7 @@ fn build_host_config(config: &NodeConfig, cluster: &ClusterFile, store: &Store) 
     let replication = &mut host_config.replication;
     replication.max_log_bytes = u64::from(config.log_truncation_mib.get()) << 20;
     replication.max_retained_bytes = u64::from(config.log_retention_mib.get()) << 20;
+    replication.spare_append_delay = Duration::from_millis(config.spare_append_delay_ms.into());
     replication.snapshot_bytes_per_second = u64::from(config.snapshot_mib_per_s.get()) << 20;
     host_config.seeds = config.seeds.0.clone();
     host_config.has_lost_store = store.replaces_lost_store;

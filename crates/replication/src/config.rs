@@ -14,6 +14,11 @@ pub struct ReplicationConfig {
     pub quorum_timeout: Duration,
     /// The interval between probes of a follower that makes no progress, and between queries.
     pub retransmit_interval: Duration,
+    /// How long appends to a voter that commits do not need wait to share a packet and a sync.
+    /// 15 ms saved a third of the packets and a quarter of the syncs. It is off by default because
+    /// a commit no longer gets the faster of two followers, which added up to 1 ms to the median.
+    /// Turn it on where packets or disk operations are capped. See `journal/adaptive-batching.md`.
+    pub spare_append_delay: Duration,
     /// A leadership transfer is abandoned after this long.
     pub transfer_timeout: Duration,
     /// A leader hands over once one of its log writes has been unsynced for this long.
@@ -44,6 +49,7 @@ impl Default for ReplicationConfig {
             leader_contact_timeout: Duration::from_millis(500),
             quorum_timeout: Duration::from_millis(500),
             retransmit_interval: Duration::from_millis(100),
+            spare_append_delay: Duration::ZERO,
             transfer_timeout: Duration::from_millis(500),
             disk_stall_timeout: Duration::from_secs(2),
             recovery_timeout: Duration::from_secs(10),

@@ -12,6 +12,7 @@ use vatwork_types::{MonotonicTime, NodeId};
 
 use super::{
     Replica, handover::Handover, reconfiguration::Fault, snapshot_sender::OutgoingSnapshot,
+    spare_voters::AppendBatch,
 };
 use crate::{
     Event, ReplicationConfig,
@@ -47,6 +48,7 @@ pub(super) struct Follower {
     pub fault: Option<Fault>,
     /// Appends to a learner that wait for their commit, each with its last index.
     pub deferred_appends: VecDeque<(u64, RaftMessage)>,
+    pub batch: AppendBatch,
     pub snapshot: Option<OutgoingSnapshot>,
     /// The index of the latest snapshot that was opened for this follower.
     pub snapshot_index: u64,

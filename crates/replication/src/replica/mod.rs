@@ -14,6 +14,7 @@ mod reconfiguration;
 mod recovery;
 mod snapshot_receiver;
 mod snapshot_sender;
+mod spare_voters;
 
 use std::collections::BTreeSet;
 

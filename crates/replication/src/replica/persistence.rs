@@ -155,6 +155,9 @@ impl Replica {
     pub(super) fn send_raft_messages(&mut self, environment: &mut Environment) {
         let Persistence { vote_batch, last_batch: batch, .. } = self.persistence;
         let mut raft_messages = std::mem::take(&mut self.raft.msgs);
+        if !raft_messages.is_empty() && !environment.config.spare_append_delay.is_zero() {
+            self.choose_spare_voters();
+        }
         for raft_message in raft_messages.drain(..) {
             let receiver = Address::from_raft_id(raft_message.to);
             let message = RaftMessage::from_raft(&raft_message, environment.boot_id);
@@ -165,13 +168,14 @@ impl Replica {
             let can_precede_sync =
                 matches!(message.body, RaftBody::Append { .. } | RaftBody::TimeoutNow);
             if environment.log.is_durable(if can_precede_sync { vote_batch } else { batch }) {
-                self.send_message(environment, receiver, Body::Raft(message));
+                self.send_or_batch_message(environment, receiver, message);
             } else if self.persistence.withheld_messages.len() < MAX_WITHHELD_MESSAGES {
                 let withheld_message = WithheldMessage { batch, receiver, message };
                 self.persistence.withheld_messages.push_back(withheld_message);
             }
         }
         self.raft.msgs = raft_messages;
+        self.send_overdue_batches(environment);
         if environment.log.is_durable(vote_batch) {
             self.release_learner_appends(environment);
         }

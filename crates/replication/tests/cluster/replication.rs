@@ -104,3 +104,39 @@ fn replica_restarts_from_state_that_is_ahead_of_its_log() {
     cluster.commit_writes(20);
     cluster.wait_until_converged();
 }
+
+fn start_batching_cluster() -> Cluster {
+    let mut config = create_small_config();
+    config.spare_append_delay = std::time::Duration::from_millis(40);
+    let mut cluster = Cluster::new(1, 3, config);
+    cluster.add_group(SHARD, create_node_set(1..=3));
+    cluster.start_all_nodes();
+    cluster.wait_until_converged();
+    cluster
+}
+
+/// Commits one entry, and returns how many milliseconds that took.
+fn measure_commit_ms(cluster: &mut Cluster) -> u64 {
+    let index = cluster.get_replicator(NODE_1).propose(SHARD, Bytes::new()).unwrap();
+    cluster.wait_until(|cluster| cluster.get_status(NODE_1).applied_index == index)
+}
+
+#[test]
+fn spare_voter_gets_every_entry_with_fewer_syncs() {
+    let mut cluster = start_batching_cluster();
+    cluster.nodes.values_mut().for_each(|node| node.sync_count = 0);
+    assert!((0..100).all(|_| measure_commit_ms(&mut cluster) < 20));
+    cluster.wait_until_converged();
+    let sync_count = cluster.get_node(NODE_2).sync_count + cluster.get_node(NODE_3).sync_count;
+    assert!(sync_count < 140, "sync_count={sync_count}");
+}
+
+#[test]
+fn spare_voter_replaces_any_stalled_disk_after_one_delay() {
+    for node in [NODE_1, NODE_2, NODE_3] {
+        let mut cluster = start_batching_cluster();
+        cluster.get_node(node).is_disk_stalled = true;
+        assert!(measure_commit_ms(&mut cluster) < 70, "node={node}");
+        assert!((0..20).all(|_| measure_commit_ms(&mut cluster) < 20), "node={node}");
+    }
+}
