@@ -1,6 +1,6 @@
 # Retry storms: pacing, a background class, back-off and quotas
 
-All figures are from `cargo bench -p vatwork-kernel --bench kernel storm` and `loop`. They are deterministic and in simulated rounds of 1 ms,
+The first two sections' figures predate deferred segments, and are from `cargo bench -p vatwork-kernel --bench kernel storm` and `loop`. They are deterministic and in simulated rounds of 1 ms,
 in which each shard runs one slice. The hub can serve about 40 retries a round. They compare mechanisms and predict no real latency.
 
 ## One retry for each waiter
@@ -39,3 +39,26 @@ One caller answers each rejection with one or two calls to a target that always 
 - Each call carries the length of the chain of rejections that led to it. Delays of one caller and callee add up; independent delays would
   let a doubling caller double once per delay. It still gains one watcher for each maximum delay.
 - An upgrade rejection of a new incarnation restarts the chain. Otherwise a correct waiter would be slowed from the third upgrade on.
+
+## On real machines
+
+`settlement --scale 0.25 --rate 4000`: 50,000 waiters, on the 12 machines of [the tail latency entry](upgrade-tail-latency.md). One run each.
+Latencies are the worst 1-second p99 in ms; before the upgrade, bystanders saw 16-24 ms. The background class now includes deferred segments.
+
+| Protection | Hub's callers | Bystanders | From the switch to the last retry, s |
+|---|---|---|---|
+| Round-robin between senders only | 3,866 | 44 | 4.1 |
+| Pacing | 742 | 29 | 3.8 |
+| Background class | 3,530 | 44 | 6.2 |
+| Both, the default | 33 | 28 | 3.3 |
+| Both, with `retry_on_upgrade` | 31 | 31 | 6.2 |
+| Durable resolvers | 21 | 21 | No retries |
+
+- The simulation was wrong that either mechanism is enough. With pacing alone the callers waited for 0.5 s; we think that their few sessions each got
+  one turn among all retrying senders. Without pacing, the retries fill the hub's inbox to the length at which clients are refused.
+- The last two rows reused a cluster that had already compiled the module. `retry_on_upgrade` makes the same 50,000 calls, so it gains no time:
+  its use is to stop a second retry. Its longer storm is not explained; a naive run on that cluster was as slow for each waiter.
+- Pacing by the hub's queue alone ignores the waiters: with all of them in one shard on a loaded machine, their callers waited for 1.5 s.
+  The rate now also falls with the destination's unacknowledged items.
+- A doubling caller had 434 watchers after 8 s. A delay that grows with the backlog would end its growth of one a second. It was not built,
+  because a correct caller with many promises to a failing target would then wait exponentially long.

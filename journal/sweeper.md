@@ -34,7 +34,6 @@ slots. Four runs on a shared, loaded machine.
 
 The duration is set by the ceiling of 200,000 rows/s, not by CPU.
 
-## Left open
+## Tombstones
 
-A page is bounded in live rows, not in the state store's tombstones. The first page of resolvers of a component that recently settled very
-many promises has to skip all their tombstones. This was not measured.
+A page was at first bounded only in live rows. [The tail latency entry](upgrade-tail-latency.md) has the cost of that, and the fix.

@@ -1,0 +1,70 @@
+# Tail latency during the hub upgrade
+
+## Method
+
+`vatwork bench settlement` on 12 VMs of 2 cores, with the generator on one of 8, and builds without LTO. The checker passed in each run
+that has latencies here. The VMs share their hosts: a call's median is 7-10 ms at light load, steal time reached 38% of a core, and
+compiling the same module took from 1.4 to 4.5 s. **Each row is one run, so a difference under about 1.5 times may be noise.**
+Latencies are the worst 1-second p99 in ms, with that before the upgrade in parentheses. *Storm* runs from the switch to the last retry.
+
+At 25,000 messages/s, each of 12 nodes carries 6.7 times the load of each of 80. So most runs use 4,000 messages/s, which shows the hub's
+own limits. The waiters' nodes still get 6.7 times their share of the storm.
+
+## The problem
+
+At `aa3cce7`, scale 1 and 25,000 messages/s, bystanders saw 12,910 ms (1,065) and the hub's callers 2,902 ms (532). The storm took 88 s.
+Simulation had predicted 5 s and no delay, because it charged a retry 25 µs. On these machines one cost the hub about 80 µs, in a flat
+profile led by memtable inserts, allocation and hash lookups. Slices ended at an estimated cost, so they overran by a similar factor.
+
+## Changes
+
+Scale 0.6, 4,000 messages/s. Each row includes those above it.
+
+| Change | Bystanders | Hub's callers | Storm, s | Largest RSS, MB |
+|---|---|---|---|---|
+| None | 54 (15) | 73 (15) | 12.6 | 291 |
+| Slices bounded by a clock; deferred segments | 56 (43) | 68 (19) | 8.6 | 231 |
+| Bulk rows leave the cache early; a small base level; [the write buffer](state-write-buffer.md); [the ingress queue](ingress-queue.md) | 31 (21) | 38 (18) | 10.1 | 243 |
+| Paced compactions; bounded tombstones | 32 (25) | 47 (18) | 13.8 | 229 |
+
+The changes within a row were not measured apart, except as follows. The second row's lower RSS is probably from disabling huge pages.
+
+- **A clock for slices.** Calibrated costs would still be wrong for a cold read or another machine, so a node passes the kernel a clock.
+  Simulations keep the estimates, and so does every limit that can trap a guest or order messages. By itself, at scale 0.25: hub's callers
+  42 to 33 ms, the hub's pause 6.3 to 1.5 ms, bystanders unchanged.
+- **Deferred segments.** A rejection or retry that waits in an inbox is written and then deleted. Segments of 16 now wait in memory,
+  unacknowledged, until they can run. [Retry storms](retry-storm.md) has the figures with and without.
+- **Row caches.** Dropping a generation took over 2 ms at once, and rows that were written once displaced those in use.
+- **Compaction.** A compaction used 1.8 CPU-seconds in the middle of the second row's storm, and the p99 of the hub's callers rose from about 33
+  to 70 ms in one of those seconds. A compaction filter that sleeps cut its share of a core from 70% to 14%. **The gain in latency is not shown**:
+  in the last row's run, the hub's machine also compiled 2.5 times more slowly. RocksDB's rate limiter was only reasoned about: it slows flushes too.
+- **Tombstones.** One seek over 200,000 deleted rows in a memtable took 89 ms, on a loaded machine. The sweeper now covers them in 1,173 steps
+  of 1.4 ms, which is 18 times the CPU. Each page is also scanned twice. A guest's own range scan is still not bounded in tombstones.
+
+## Other components
+
+`vatwork bench call --scale 0.05 --distribution uniform --rate 5000`, while a component in one of the 12 shards does this:
+
+| | Worst 1-second p99, ms | Maximum, ms |
+|---|---|---|
+| Nothing | 20 | 35 |
+| A `start` that loops until it has no fuel, repeatedly | 17 | 32 |
+| Endless retries, and doubling retries | 19 | 53 |
+| An upgrade to a module of 7 MB | 66 | 167 |
+
+The module is fetched, logged and applied in one piece, which is the likely cause of the last row. Compiling it raised a node's RSS from 106 to 300 MB.
+
+## What failed
+
+- **A lower priority for the compiler.** With 3,000 entries there is no storm, and the hub's callers still go from 13 to 32 ms while the new
+  module compiles. `SCHED_IDLE` in place of nice 10 gave 33 ms. Steal time triples whenever both virtual cores are busy, so the contention
+  seems to be in the host.
+- **A deadline for each deferred segment.** 150 ms admitted 2,500 rejections/s to a saturated shard, which is more than its share, so its
+  backpressure never took effect. It now takes one segment in 50 ms.
+
+## What limits the targets now
+
+- The hub's thread serves about 15,000 retries/s on these machines, and half that if its node also leads a waiters' shard. 5 s needs 40,000.
+  No function has more than a tenth of the profile. Durable resolvers remove the storm.
+- Compilation alone more than doubles the p99 on the hub's node, and takes 2-3 s of the recovery time. Compiling on another node was not tried.
+- One delivery's commit, of up to 131,072 operations, is one step. It was not measured.
