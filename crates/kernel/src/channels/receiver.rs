@@ -1,0 +1,87 @@
+//! The receiving end of a channel.
+//!
+//! A deposed leader can receive frames that follow from its successor's work. It can commit nothing,
+//! but their items would contradict its reference counts, so it recognises and drops them.
+
+use vatwork_types::ShardId;
+
+use super::{SEGMENT_OVERHEAD_BYTES, WINDOW_BYTES};
+use crate::{
+    Kernel,
+    frame::{Frame, Item, decode_items},
+};
+
+impl Kernel {
+    /// A malformed frame is treated as lost.
+    pub(crate) fn receive_frame(&mut self, peer: ShardId, bytes: &[u8]) {
+        let Some(frame) = Frame::from_bytes(bytes) else { return };
+        if frame.receiver_epoch > self.names.get_epoch() as u32 {
+            return;
+        }
+        self.receive_acknowledgement(peer, frame.next_inbound_sequence);
+        if frame.signals.has_gap {
+            self.channels.restart_transmission(peer);
+        }
+        if frame.signals.needs_prompt_ack {
+            self.channels.urgent_peers.insert(peer);
+        }
+        for sender in frame.signals.marked_senders {
+            self.add_congestion_mark(sender);
+        }
+        for (sender, weight) in frame.signals.throttled_senders {
+            self.add_throttle_delay(sender, weight);
+        }
+        for (sequence, payload) in (frame.first_sequence..u64::MAX).zip(frame.segments) {
+            self.receive_segment(peer, frame.sender_epoch, sequence, payload);
+        }
+    }
+
+    pub(crate) fn get_expected_sequence(&mut self, peer: ShardId) -> u64 {
+        self.get_channel_mut(peer).next_inbound_sequence + self.deferred.get_segment_count(peer)
+    }
+
+    fn receive_segment(&mut self, peer: ShardId, epoch: u32, sequence: u64, payload: &[u8]) {
+        let expected = self.get_expected_sequence(peer);
+        let link = self.channels.get_link_mut(peer);
+        if sequence > expected {
+            if link.reported_gap.replace(expected) != Some(expected) {
+                self.channels.get_signals_mut(peer).has_gap = true;
+            }
+            return;
+        }
+        link.unacknowledged_bytes += payload.len() + SEGMENT_OVERHEAD_BYTES;
+        if sequence < expected || link.unacknowledged_bytes >= WINDOW_BYTES / 4 {
+            self.channels.urgent_peers.insert(peer);
+        }
+        if sequence == expected
+            && let Ok(items) = decode_items(payload)
+        {
+            let channel = self.get_channel_mut(peer);
+            channel.peer_epoch = channel.peer_epoch.max(epoch);
+            self.defer_or_apply_segment(peer, items);
+        }
+    }
+
+    pub(crate) fn apply_segment(&mut self, peer: ShardId, items: Vec<Item>) {
+        let Some(promises) = self.retain_mentioned_promises(&items) else {
+            return self.deferred.drop_segments(peer);
+        };
+        self.get_channel_mut(peer).next_inbound_sequence += 1;
+        self.schedule_lazy_frame(peer);
+        items.into_iter().for_each(|item| self.receive_item(peer, item));
+        self.release_identities(&promises);
+    }
+
+    fn receive_item(&mut self, peer: ShardId, item: Item) {
+        item.iter_slots().for_each(|identity| self.adopt_identity(peer, identity));
+        match item {
+            Item::Message(message) => {
+                self.retain_identity(&message.target);
+                self.receive_message(message);
+            }
+            Item::Settle(promise, outcome) => self.settle_promise(promise, outcome),
+            Item::Subscribe(promise) => self.handle_subscribe(peer, promise),
+            Item::Decrement(identity) => self.release_identity(&identity),
+        }
+    }
+}
