@@ -3,13 +3,13 @@
 mod commands;
 mod results;
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use results::PendingReply;
-use rustc_hash::FxHashMap;
 use vatwork_abi::{LocalName, limits::MAX_KEY_BYTES};
 use vatwork_types::{
     MonotonicTime, SessionId,
+    hashing::SeededHashMap,
     request::{Principal, ReplyAddress, RequestError, Response, ShardRequest},
     session::{Capability, CommandId, SessionOperation},
 };
@@ -34,7 +34,7 @@ const REQUEST_COST_NS: u64 = 500;
 #[derive(Default)]
 pub struct SessionActivity {
     last_request_time: MonotonicTime,
-    pending_replies: FxHashMap<CommandId, PendingReply>,
+    pending_replies: SeededHashMap<CommandId, PendingReply>,
 }
 
 fn require_operator(principal: Principal, action: &str) -> Result<(), RequestError> {
@@ -253,9 +253,9 @@ impl Kernel {
         self.cancel_alarm(session, row.alarm);
         self.sweep_holder(session);
         let error = RequestError::UnknownSession { session: session.to_session(self.shard) };
-        for pending in
-            self.sessions.remove(&session).unwrap_or_default().pending_replies.into_values()
-        {
+        let activity = self.sessions.remove(&session).unwrap_or_default();
+        // Sorting keeps the order of the responses deterministic.
+        for pending in BTreeMap::from_iter(activity.pending_replies).into_values() {
             self.answer_pending_reply(pending, Response::Refused(error.clone()));
         }
     }
