@@ -2,7 +2,7 @@
 
 The simulator runs in-memory stores, a native engine and no gateway, so it cannot see most of the changes made for speed
 after the tag `baseline`. A model that wrote none of them read them for wrong answers, data loss and isolation leaks. It
-also read each commit that removed or changed lines of an existing fault test or oracle. Apart from the two defects and
+also read each commit that removed or changed lines of an existing fault test or oracle. Apart from the three defects and
 the simulation runs named below, the results come from reading, not from experiments.
 
 ## Defects found
@@ -33,6 +33,13 @@ snapshot after losing its leadership, so the defect was latent, but its result w
 shard. A pending snapshot now counts as a sealed buffer. Always waiting was tried first and dropped, because each chunk of
 an installation would then wait for other shards' writes.
 
+### Deferred rejections fell far below the minimum rate
+
+On a thread that stays backlogged, 069258e applied one deferred segment every 50 ms, meant as 320 rejections a second.
+But a sender at its minimum rate puts one rejection in each segment, which gave 20 a second. Reading missed this. A new
+assertion on the rate showed it: 639 of 4,000 retries had been served after 14 simulated seconds. The floor now counts
+items. Its effect on latency under overload was not measured.
+
 ## Read without finding a defect
 
 | Change | Why it holds |
@@ -54,6 +61,7 @@ an installation would then wait for other shards' writes.
 | 9d80884 | Replaced the check of a read's incarnation with one of its log records | Stricter on stale reads, but no longer refused an uncommitted incarnation. **Restored**; both checks run. |
 | a637b87 | Shorter runs, and the leak check in half of them | With the same 300 seeds, half the leak checks and two thirds of the steps. **Restored** by running 600 seeds. |
 | caaecf1 | Excuses more groups as having lost their majority | Needed for two lost disks, but an excused run skips the liveness checks and their number was unbounded. **Now at most 1%** of the seeds. |
+| 069258e | Lowered the minimum rejection rate, and a test's 5,000 calls to 4,000; allows 16 queued events instead of 0 | Queued events follow from the new design. With 5,000 calls the waiter is throttled and 31 are queued. **Restored** as a second case that allows 32. Both must now finish at the minimum rate. |
 | acd56ac | Accepts `Failed` for an unknown method of an `Admin` | Justified. Refusing it failed 10 of 766 seeds, all on calls to an `Admin`. A terminated component's `Admin` answers `AlreadyTerminated`, which the model checks separately. |
 | 0f84aa8, d9510e3 | Accept the refusals that keep messages ahead of a proof | They follow a change of semantics. Both conditions are somewhat wider than the kernel's: any `start` with a proof may fail, and any exit may trap. Left so. |
 | eac58a7 | The set of crash positions may have further members | Only the coverage assertion changed. The three positions and the uniqueness of names are still asserted. |
@@ -67,6 +75,8 @@ an installation would then wait for other shards' writes.
 | b65e087 | Removed the test of a forced sole voter | Replaced by stricter ones. |
 | 6734665 | Leaves channel rows out of a row count | They are permanent, one for each peer. The rest is still compared exactly. |
 | 4bfa124 | Skips the JSON round trip beyond the nesting limit | It counts brackets rather than depth, so it also skips wide documents. Left so. |
+| d051e0c | The operator adds a node for a waiting shard | Only while there are fewer eligible nodes than replicas. |
+| f2046c6 | A name in a rejection's cause is not a forgery | The component was given that name. |
 | 6e083da, 7b6b53b, 8b9c837, 91e3803 | | Stricter. |
 
 The other such commits only added tests, moved code or followed an interface.

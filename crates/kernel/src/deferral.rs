@@ -16,8 +16,8 @@ use crate::{Kernel, frame::Item};
 /// A deferrable segment ends at this length, so that one slice can deliver all of its events.
 pub const MAX_DEFERRABLE_SEGMENT_LENGTH: u64 = 16;
 const MAX_DEFERRED_ITEM_COUNT: u64 = 8192;
-/// However busy the thread is, a segment is applied this often. That keeps up with the default
-/// `min_rejection_rate`.
+/// However busy the thread is, a full segment's number of items is applied this often. That keeps
+/// up with the default `min_rejection_rate`.
 const MAX_APPLY_INTERVAL: Duration = Duration::from_millis(50);
 
 struct DeferredSegment {
@@ -89,8 +89,13 @@ impl Kernel {
         }
     }
 
-    pub(crate) fn apply_overdue_segment(&mut self) {
-        if !self.deferred.queue.is_empty() && self.deferred.deadline <= self.now.monotonic {
+    /// A sender at its minimum rate puts one item in each segment, so this counts items.
+    pub(crate) fn apply_overdue_segments(&mut self) {
+        if self.deferred.deadline > self.now.monotonic {
+            return;
+        }
+        let retained_count = self.deferred.item_count.saturating_sub(MAX_DEFERRABLE_SEGMENT_LENGTH);
+        while self.deferred.item_count > retained_count {
             self.apply_deferred_segment(0);
         }
     }

@@ -355,7 +355,7 @@ impl LeaderStateMachine for Kernel {
         self.scheduler.wake_due_components(now.monotonic);
         self.fire_alarms(TASK_BUDGET_NS);
         self.run_sweeper(TASK_BUDGET_NS);
-        self.apply_overdue_segment();
+        self.apply_overdue_segments();
         self.run_settlements(TASK_BUDGET_NS);
         self.run_deliveries(DELIVERY_BUDGET_NS);
         self.is_foreground_backlogged =

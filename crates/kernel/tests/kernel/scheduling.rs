@@ -59,16 +59,22 @@ fn ordinary_call_overtakes_a_retry_flood_from_many_senders() {
 
 #[test]
 fn rejections_slow_down_while_the_waiters_thread_is_backlogged_and_still_finish() {
-    let mut client = Client::new(9);
-    let (hub, module) = (client.spawn_service(1), client.service_module);
-    subscribe_waiters(&mut client, hub.root, 1, 4000);
-    client.get_shard(2).kernel.set_thread_backlogged(true);
-    client.call_method::<UpgradeReport>(hub.admin, UPGRADE, create_upgrade(module, ()));
-    client.run_for(Duration::from_millis(120));
-    assert!((300..700).contains(&client.get_statistics(1).upgrade_rejection_count));
-    assert!(client.get_statistics(2).queued_event_count <= 16);
-    client.run_until_idle();
-    assert_eq!(client.get_statistics(1).retry_count, 4000);
+    // 5,000 calls exceed the waiter's quota. It is paused, so both overdue segments stay queued.
+    for (call_count, max_queued_count) in [(4000, 16), (5000, 32)] {
+        let mut client = Client::new(9);
+        let (hub, module) = (client.spawn_service(1), client.service_module);
+        subscribe_waiters(&mut client, hub.root, 1, call_count);
+        client.get_shard(2).kernel.set_thread_backlogged(true);
+        client.call_method::<UpgradeReport>(hub.admin, UPGRADE, create_upgrade(module, ()));
+        client.run_for(Duration::from_millis(120));
+        assert!((300..700).contains(&client.get_statistics(1).upgrade_rejection_count));
+        assert!(client.get_statistics(2).queued_event_count <= max_queued_count);
+        let min_rate = KernelConfig::default().min_rejection_rate;
+        client.run_for(Duration::from_secs(call_count.div_ceil(min_rate)));
+        assert_eq!(client.get_statistics(1).retry_count, call_count);
+        client.run_until_idle();
+        assert_eq!(client.get_statistics(1).retry_count, call_count);
+    }
 }
 
 #[test]
