@@ -250,8 +250,14 @@ impl RequestQueue {
     }
 
     fn finish_entry(&mut self, entry: Entry, response: Response) {
-        let is_close = entry.timing == Timing::AfterAcks;
-        if is_close {
+        let is_close = matches!(
+            entry.request,
+            ClientRequest::Routed(RequestBody::Shard(
+                _,
+                ShardRequest::Session { operation: SessionOperation::Close, .. }
+            ))
+        );
+        if entry.timing == Timing::AfterAcks {
             // The session is closed, so fetching the pending outcomes fails them.
             self.reset_route();
         }
@@ -352,11 +358,7 @@ mod tests {
             queue.push_request(
                 now,
                 1,
-                Submission {
-                    request,
-                    timing: Timing::AfterAcks,
-                    reply: ReplySender::new(&reply),
-                },
+                Submission { request, timing: Timing::Immediate, reply: ReplySender::new(&reply) },
             );
             for _ in 0..send_count {
                 queue.reset_route();
