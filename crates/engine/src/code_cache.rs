@@ -59,7 +59,11 @@ impl CodeCache {
         let code = module.serialize()?;
         let checksum = blake3::keyed_hash(key.as_bytes(), &code);
         create_private_directory(&self.directory)?;
-        fs::write(self.get_path(key), [checksum.as_bytes(), &code[..]].concat())?;
+        let path = self.get_path(key);
+        fs::write(&path, [checksum.as_bytes(), &code[..]].concat())?;
+        // The cache matters most after a power loss of every node.
+        fs::File::open(path)?.sync_all()?;
+        fs::File::open(&self.directory)?.sync_all()?;
         self.evict_files()
     }
 
