@@ -198,8 +198,22 @@ impl Kernel {
         let target =
             self.get_identity_of_kind(session, target, &[NameKind::Object, NameKind::Promise])?;
         let arguments = arguments.try_map_slots(|name| self.get_held_identity(session, name))?;
+        if let Identity::Promise(promise) = target {
+            self.check_promise_queue(promise)?;
+        }
         let sender = Sender { shard: self.shard, holder: session };
         Ok(Box::new(Message::new(sender, target, method, arguments, trace)))
+    }
+
+    /// A full queue of an unsettled `promise` is a definite error. The promise may never settle,
+    /// and a retryable refusal would then block every later command of the session.
+    fn check_promise_queue(&mut self, promise: PromiseId) -> Result<(), String> {
+        let row = self.store.get_promise(promise);
+        if row.outcome.is_some() {
+            return Ok(());
+        }
+        let length = row.messages.end - row.messages.start + 1;
+        check_limit("promise_queue_length", length, self.config.max_component_queue_length)
     }
 
     /// Fills in `result`, and returns the message that is left to send.

@@ -166,6 +166,39 @@ fn full_queue_refuses_its_callers_but_not_others_or_its_admin() {
 }
 
 #[test]
+fn full_queue_of_an_unsettled_promise_fails_the_call_and_blocks_no_later_command() {
+    let config = KernelConfig { max_component_queue_length: 3, ..Default::default() };
+    let mut client = Client::with_config(1, config);
+    let service = client.spawn_service(1);
+    client.call_method::<()>(service.admin, SUSPEND, ());
+    let request_id = client.submit_command(Command::Call {
+        target: service.root.0,
+        method: "identify".into(),
+        arguments: to_value(()),
+        names_promise: true,
+    });
+    client.run_until_idle();
+    let [Response::Accepted { promise: Some(promise) }] = client.responses[&request_id][..] else {
+        panic!("the call was not accepted");
+    };
+    let call = create_call(Slot(promise), "add", 1);
+    for _ in 0..3 {
+        client.submit_command(call.clone());
+    }
+
+    let id = CommandId::Sequence(client.next_sequence);
+    let message = "promise_queue_length=4 exceeds limit=3".to_owned();
+    let expected = Response::Refused(RequestError::Invalid { message });
+    assert_eq!(client.run_command(call.clone()), expected);
+
+    client.call_method::<()>(service.admin, RESUME, ());
+    client.run_until_idle();
+    client.restart_leader(1);
+    assert_eq!(submit_with_id(&mut client, id, call), expected);
+    assert_eq!(client.call_method::<u64>(service.root, "add", 0), 3);
+}
+
+#[test]
 fn jump_of_the_wall_clock_does_not_expire_an_idempotency_key() {
     for has_new_leader in [false, true] {
         let mut client = Client::new(1);

@@ -33,7 +33,9 @@ impl Model {
             let Some(step) = message.get_step() else { continue };
             let (is_stored, is_delivered) =
                 (stored_ids.contains(&step.id), message.delivery_incarnation.is_some());
-            if message.reply.is_none() {
+            if message.is_refused {
+                assert!(!is_stored && !is_delivered, "G1: the refused {message:?} was sent");
+            } else if message.reply.is_none() {
                 assert!(is_stored || is_delivered, "G1: {message:?} vanished");
                 self.coverage.add_count("undeliverable one-way message kept", is_stored.into());
             }

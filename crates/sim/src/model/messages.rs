@@ -32,6 +32,8 @@ pub(super) struct Message {
     /// For a message to a promise: the length of its stream when `sender` learned the resolution.
     pub max_preceding_sequence: Option<u32>,
     pub delivery_incarnation: Option<Incarnation>,
+    /// Its session was told that the queue of the target promise is full.
+    pub is_refused: bool,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -107,6 +109,7 @@ impl Model {
             stream_position: None,
             max_preceding_sequence: None,
             delivery_incarnation: None,
+            is_refused: false,
         };
         match target {
             Identity::Root(target) | Identity::Object(target, _)
@@ -124,6 +127,30 @@ impl Model {
         }
         self.message_indexes.extend(message.get_step().map(|step| (step.id, index)));
         self.messages.push(message);
+    }
+
+    /// Records the refusal of the message with `arguments`. At least `queue_limit` others must have
+    /// been sent to promises that lead to the same destination.
+    pub fn refuse_message(&mut self, arguments: &Value, queue_limit: u64) {
+        let index = self.message_indexes[&Step::from_value(arguments).id];
+        self.messages[index].is_refused = true;
+        let find_final_destination = |target| match self.find_destination(target) {
+            Destination::Promise(promise) => {
+                self.find_followed_promise(promise).map(Destination::Promise)
+            }
+            destination => Some(destination),
+        };
+        let refused = &self.messages[index];
+        let others = self.messages.iter().filter(|other| {
+            matches!(other.target, Identity::Promise(_))
+                && !other.is_refused
+                && find_final_destination(other.target) == find_final_destination(refused.target)
+        });
+        assert!(
+            matches!(refused.target, Identity::Promise(_)) && others.count() as u64 >= queue_limit,
+            "{refused:?} was refused below queue_limit={queue_limit}"
+        );
+        self.coverage.add_count("refusal at a full promise queue", 1);
     }
 
     fn export_argument(&mut self, sender: Actor, name: LocalName, index: MessageIndex) -> Identity {
@@ -146,6 +173,9 @@ impl Model {
 
     /// The kinds of rejection with which the message can end instead of being delivered.
     pub(super) fn list_possible_rejections(&self, message: &Message) -> Vec<&'static str> {
+        if message.is_refused {
+            return vec!["refused"];
+        }
         let Destination::Object(object) = self.find_destination(message.target) else {
             return vec!["failed"];
         };

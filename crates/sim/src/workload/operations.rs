@@ -4,7 +4,7 @@ use rand::{
     Rng,
     seq::{IndexedRandom, IteratorRandom, SliceRandom},
 };
-use vatwork_abi::{LocalName, NameKind, Value, services::*};
+use vatwork_abi::{LocalName, Value, services::*};
 use vatwork_checker::Actor;
 use vatwork_native_engine::to_value;
 use vatwork_types::{
@@ -131,12 +131,6 @@ impl Workload {
         let target = self.choose_name(session, |identity| {
             matches!(identity, Identity::Root(_) | Identity::Object(..) | Identity::Promise(_))
         })?;
-        // A full queue on a promise that never settles would refuse the session for ever.
-        if target.kind == NameKind::Promise
-            && self.scenario.kernel.max_component_queue_length < 1000
-        {
-            return None;
-        }
         let task = match self.cluster.random.random_range(0..30) {
             0 if self.cluster.random.random_bool(0.1) => Task::Pipeline,
             0 => Task::Flood,

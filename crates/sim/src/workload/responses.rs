@@ -5,7 +5,7 @@ use vatwork_checker::Actor;
 use vatwork_types::{
     inspect::Report,
     request::{RequestError, Response},
-    session::{Capability, SessionOperation},
+    session::{Capability, Command, SessionOperation},
 };
 
 use super::{Expectation, PendingRequest, Workload};
@@ -26,10 +26,18 @@ impl Workload {
     pub(super) fn handle_response(&mut self, request_id: u64, response: Response) {
         let request = self.pending_requests.remove(&request_id).expect("the request is pending");
         tracing::trace!(time_us = self.cluster.time.0, ?request, ?response, "answered");
-        let PendingRequest { expectation, session, submission, .. } = request;
+        let PendingRequest { expectation, session, submission, is_accepted } = request;
         match (expectation, session, &response) {
             (Expectation::Any, ..)
             | (Expectation::Repeated(_), _, Response::Refused(RequestError::NoStoredResult)) => {}
+            (
+                Expectation::Equal(_) | Expectation::Outcome(_),
+                _,
+                Response::Refused(RequestError::Invalid { message }),
+            ) if message.starts_with("promise_queue_length=") => {
+                assert!(!is_accepted, "G1: submission={submission:?} was accepted, then refused");
+                self.handle_full_promise_queue(submission.as_ref());
+            }
             (Expectation::Equal(expected) | Expectation::Repeated(expected), ..) => {
                 assert_eq!(response, expected, "G1: wrong response to submission={submission:?}");
             }
@@ -63,6 +71,17 @@ impl Workload {
         if let Some((session, operation)) = session.zip(submission) {
             self.get_session(session).results.push((operation, response));
         }
+    }
+
+    fn handle_full_promise_queue(&mut self, submission: Option<&SessionOperation>) {
+        let Some(SessionOperation::Submit {
+            command: Command::Call { arguments, .. } | Command::Send { arguments, .. },
+            ..
+        }) = submission
+        else {
+            panic!("submission={submission:?} is not a message, but was refused as one");
+        };
+        self.model.refuse_message(arguments, self.scenario.kernel.max_component_queue_length);
     }
 
     fn handle_stored_module(&mut self) {
