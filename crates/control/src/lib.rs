@@ -19,7 +19,7 @@ pub use bootstrap::{
 pub use config::ControlConfig;
 pub use controller::Controller;
 pub use map_delta::MapDelta;
-pub use report::NodeReport;
+pub use report::{MembershipReport, NodeReport};
 
 /// Most kernel shards in one cluster.
 pub const MAX_SHARD_COUNT: u32 = 16_384;

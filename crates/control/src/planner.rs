@@ -178,6 +178,8 @@ impl<'a> Planner<'a> {
             next.preferred_leader = self.load.choose_leader(&members)?;
         }
         next.replicas = members;
+        // The version with which the controller publishes this change.
+        next.target_version = self.map.version + 1;
         Some(next)
     }
 }

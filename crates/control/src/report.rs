@@ -5,6 +5,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use vatwork_types::{NodeId, ShardId, cluster_map::NodeDescriptor};
 
+/// The committed membership of a group.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MembershipReport {
+    pub voters: BTreeSet<NodeId>,
+    /// The group will never move toward a placement with a lower `target_version`.
+    pub target_version: u64,
+}
+
 /// The observations of one node that differ from its cluster map.
 ///
 /// A report has no response: the node repeats it until the map agrees. A cluster in a steady state
@@ -14,9 +22,9 @@ pub struct NodeReport {
     pub node: NodeId,
     pub descriptor: NodeDescriptor,
     pub unreachable_peers: BTreeSet<NodeId>,
-    /// The voters of each shard that `node` leads and that, according to the map, is forming, is
-    /// moving or has no quorum.
-    pub memberships: BTreeMap<ShardId, BTreeSet<NodeId>>,
+    /// For each shard that `node` leads and that, according to the map, is forming, is moving or
+    /// has no quorum.
+    pub memberships: BTreeMap<ShardId, MembershipReport>,
     /// Sustained deliveries per second of shards that `node` leads.
     pub delivery_rates: BTreeMap<ShardId, u32>,
 }

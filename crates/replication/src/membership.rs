@@ -66,12 +66,22 @@ pub(crate) struct Member {
     pub boot_id: Option<u64>,
 }
 
+/// The nodes toward which a leader moves the membership.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Target {
+    /// Greater for each later target of the group. 0 for its initial nodes.
+    pub version: u64,
+    pub nodes: BTreeSet<NodeId>,
+}
+
 /// The payload of a membership entry. A node holds at most one member.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Membership {
     /// The position of the entry; the default for the initial membership.
     pub position: Position,
     pub members: BTreeMap<NodeId, Member>,
+    /// The newest target that a leader has adopted. No later leader follows an older one.
+    pub target: Target,
     last_serial: Serial,
 }
 
@@ -79,7 +89,8 @@ impl Membership {
     pub fn from_initial_nodes(nodes: &BTreeSet<NodeId>) -> Self {
         let member = Member { serial: Serial::INITIAL, role: MemberRole::Voter, boot_id: None };
         let members = nodes.iter().map(|&node| (node, member)).collect();
-        Self { position: Position::default(), members, last_serial: Serial::INITIAL }
+        let target = Target { version: 0, nodes: nodes.clone() };
+        Self { position: Position::default(), members, target, last_serial: Serial::INITIAL }
     }
 
     /// Adds a learner with a new serial, replacing any member on `node`.
@@ -102,6 +113,7 @@ impl Membership {
         self.position.is_valid()
             && self.last_serial.0 <= u32::MAX / 2
             && self.iter_voters().next().is_some()
+            && !self.target.nodes.is_empty()
             && self.members.values().all(|member| serials.contains(&member.serial))
     }
 

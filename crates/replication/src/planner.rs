@@ -1,10 +1,8 @@
 //! Chooses a leader's next step toward the target nodes. A step changes at most one voter.
 
-use std::collections::BTreeSet;
-
 use vatwork_types::NodeId;
 
-use crate::membership::{Address, MemberRole, Membership};
+use crate::membership::{Address, MemberRole, Membership, Target};
 
 /// A member's condition, as its leader sees it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -35,7 +33,7 @@ pub(crate) enum Step {
 
 pub(crate) struct Planner<'a> {
     pub membership: &'a Membership,
-    pub target_nodes: &'a BTreeSet<NodeId>,
+    pub target: &'a Target,
     pub leader: Address,
     pub get_health: &'a dyn Fn(Address) -> Health,
     pub get_boot_id: &'a dyn Fn(NodeId) -> Option<u64>,
@@ -54,7 +52,7 @@ impl Planner<'_> {
     }
 
     fn is_target(&self, address: Address) -> bool {
-        self.target_nodes.contains(&address.node)
+        self.target.nodes.contains(&address.node)
     }
 
     /// `None` if the result could not commit at once.
@@ -64,12 +62,14 @@ impl Planner<'_> {
         next.has_majority(|voter| (self.get_health)(voter) == Health::Current).then_some(next)
     }
 
-    /// Removes demoted and surplus non-voters, replaces lost ones, and adds missing learners.
+    /// Records the target, removes demoted and surplus non-voters, replaces lost ones, and adds
+    /// missing learners.
     fn update_non_voters(&self) -> Option<Membership> {
         let mut next = self.membership.clone();
+        next.target.clone_from(self.target);
         next.members.retain(|node, member| match member.role {
             MemberRole::Voter => true,
-            MemberRole::Learner => self.target_nodes.contains(node),
+            MemberRole::Learner => self.target.nodes.contains(node),
             MemberRole::Demoted => false,
         });
         for address in self.membership.iter_non_voters().filter(|&address| self.is_target(address))
@@ -78,7 +78,7 @@ impl Planner<'_> {
                 next.add_learner(address.node, Some(boot_id));
             }
         }
-        for &node in self.target_nodes {
+        for &node in &self.target.nodes {
             if !next.members.contains_key(&node) {
                 next.add_learner(node, (self.get_boot_id)(node));
             }
@@ -109,7 +109,7 @@ impl Planner<'_> {
     }
 
     fn remove_surplus_voter(&self) -> Option<Step> {
-        if self.membership.iter_voters().count() <= self.target_nodes.len() {
+        if self.membership.iter_voters().count() <= self.target.nodes.len() {
             return None;
         }
         let mut voters = self.membership.iter_voters();

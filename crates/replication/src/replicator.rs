@@ -14,6 +14,7 @@ use crate::{
     Event, Message, OpenError, ReplicaStatus, ReplicationConfig,
     bootstrap::Bootstrap,
     environment::Environment,
+    membership::Target,
     record::ReplicaRecord,
     replica::Replica,
     slot::{Slot, SlotState},
@@ -97,17 +98,19 @@ impl Replicator {
     }
 
     /// Sets the nodes toward which the local replica moves the membership whenever it leads.
-    /// Ignored if `nodes` is empty or there is no local replica.
+    /// Ignored if `nodes` is empty, if there is no local replica, or unless `version` exceeds that
+    /// of every target that the replica knows. The initial nodes have version 0.
     pub fn set_target_nodes(
         &mut self,
         now: MonotonicTime,
         shard: ShardId,
+        version: u64,
         nodes: &BTreeSet<NodeId>,
     ) {
         if let Some((replica, _)) = self.get_replica_mut(now, shard)
             && !nodes.is_empty()
         {
-            replica.set_target_nodes(nodes);
+            replica.set_target(Target { version, nodes: nodes.clone() });
         }
     }
 

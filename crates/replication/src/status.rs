@@ -15,6 +15,8 @@ pub struct ReplicaStatus {
     pub leader: Option<NodeId>,
     pub voters: BTreeSet<NodeId>,
     pub learners: BTreeSet<NodeId>,
+    /// The version of the target in the committed membership.
+    pub target_version: u64,
     pub first_index: u64,
     pub last_index: u64,
     /// The term of the last entry. Logs are compared by it first, then by `last_index`.

@@ -58,6 +58,8 @@ pub struct NodeDescriptor {
 pub struct ShardPlacement {
     /// The target membership. The group's leader moves the actual membership toward it.
     pub replicas: BTreeSet<NodeId>,
+    /// The map version that set `replicas`, or 0 if they are the initial ones.
+    pub target_version: u64,
     /// The membership before the move in progress, and the targets that the move has given up.
     /// Empty if there is no move.
     pub previous_replicas: BTreeSet<NodeId>,
@@ -74,6 +76,7 @@ impl ShardPlacement {
         Self {
             founders: replicas.clone(),
             replicas,
+            target_version: 0,
             previous_replicas: BTreeSet::new(),
             preferred_leader,
             is_dedicated: false,

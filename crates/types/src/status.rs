@@ -63,6 +63,8 @@ pub struct ReplicaSummary {
     pub leader: Option<NodeId>,
     pub voters: BTreeSet<NodeId>,
     pub learners: BTreeSet<NodeId>,
+    /// The version of the target in the committed membership.
+    pub target_version: u64,
     pub first_index: u64,
     pub last_index: u64,
     pub commit_index: u64,

@@ -24,8 +24,8 @@ use vatwork_types::{
 };
 
 use crate::{
-    BootstrapConfig, ControlConfig, MapDelta, NodeReport, node_health::NodeHealth,
-    placement::DeliveryRates, planner::Planner, schema,
+    BootstrapConfig, ControlConfig, MapDelta, MembershipReport, NodeReport,
+    node_health::NodeHealth, placement::DeliveryRates, planner::Planner, schema,
 };
 
 /// The least time between planning steps, which limits the rate of new map versions.
@@ -123,6 +123,10 @@ impl Controller {
             schema::Table::LastShard.put_row(&mut self.state, &[], &last_shard);
         }
         self.map.version = first_version;
+        // A group may have recorded the target of a lost map.
+        for placement in self.map.shards.values_mut() {
+            placement.target_version = first_version;
+        }
     }
 
     pub fn handle_request(
@@ -247,10 +251,11 @@ impl Controller {
                 self.health.start_probe(now, peer);
             }
         }
-        for (shard, voters) in report.memberships {
+        for (shard, MembershipReport { voters, target_version }) in report.memberships {
             let Some(mut placement) = self.map.shards.get(&shard).cloned() else { continue };
             placement.founders.clear();
-            if placement.replicas == voters {
+            // Until the group has recorded the target, a leader can still adopt an earlier one.
+            if placement.replicas == voters && placement.target_version == target_version {
                 placement.previous_replicas.clear();
             } else if !self.map.has_quorum(&placement) {
                 // The group has a leader after all, so it can be repaired from its actual voters.

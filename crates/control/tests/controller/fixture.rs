@@ -2,11 +2,13 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use vatwork_control::{BootstrapConfig, ControlConfig, Controller, MapDelta, NodeReport};
+use vatwork_control::{
+    BootstrapConfig, ControlConfig, Controller, MapDelta, MembershipReport, NodeReport,
+};
 use vatwork_storage::{AppliedState, MemoryState, StateStore};
 use vatwork_types::{
     NodeId, Now, ShardId, TokenId,
-    cluster_map::{ClusterMap, Grant, NodeDescriptor, TokenRecord},
+    cluster_map::{ClusterMap, Grant, NodeDescriptor, ShardPlacement, TokenRecord},
     control::ControlRequest,
     request::{Principal, ReplyAddress, Response},
     state_machine::{LeaderStateMachine, Output},
@@ -34,6 +36,14 @@ pub fn create_bootstrap(
         shard_count,
         replica_count: 3,
         tokens: BTreeMap::from([(OPERATOR.token, token)]),
+    }
+}
+
+/// The report of a group that has reached `placement`.
+pub fn create_membership_report(placement: &ShardPlacement) -> MembershipReport {
+    MembershipReport {
+        voters: placement.replicas.clone(),
+        target_version: placement.target_version,
     }
 }
 
@@ -68,6 +78,12 @@ impl Fixture {
     pub fn replace_leader(&mut self) {
         self.controller = create_controller(&self.bootstrap, &self.state);
         assert_eq!(self.controller.poll_committed_map().as_ref(), Some(&self.map));
+    }
+
+    pub fn force_recovery(&mut self) {
+        self.replace_leader();
+        self.controller.recover_map(1, &self.map);
+        self.commit_batch();
     }
 
     pub fn execute_request_as(
@@ -118,7 +134,7 @@ impl Fixture {
                 .iter()
                 .filter(|(_, placement)| placement.is_moving() || placement.is_forming());
             let memberships: BTreeMap<_, _> = changing_shards
-                .map(|(&shard, placement)| (shard, placement.replicas.clone()))
+                .map(|(&shard, placement)| (shard, create_membership_report(placement)))
                 .collect();
             if memberships.is_empty() {
                 return move_counts;

@@ -9,7 +9,7 @@ use vatwork_types::{
     control::ControlRequest,
 };
 
-use crate::fixture::{Fixture, OPERATOR, create_bootstrap};
+use crate::fixture::{Fixture, OPERATOR, create_bootstrap, create_membership_report};
 
 /// For each node, the kernel shards for which `is_counted` holds.
 fn count_shards(map: &ClusterMap, is_counted: fn(&ShardPlacement, NodeId) -> bool) -> Vec<usize> {
@@ -216,4 +216,29 @@ fn other_shards_leave_the_nodes_of_a_dedicated_shard_in_a_large_cluster() {
         let shards = fixture.map.iter_node_shards(node);
         assert_eq!(Vec::from_iter(shards), [ShardId(41)]);
     }
+}
+
+#[test]
+fn a_reverted_move_ends_only_after_the_group_has_recorded_the_reversal() {
+    let mut fixture = Fixture::new(create_bootstrap(1..=3, 1));
+    let (shard, source, target) = (ShardId(1), NodeId(3), NodeId(4));
+    fixture.send_report(target, |_| {});
+    fixture.complete_moves();
+    let outdated = create_membership_report(&fixture.map.shards[&shard]);
+    for (node, is_draining) in [(source, true), (source, false), (target, true)] {
+        fixture.execute_request(ControlRequest::SetDraining { node, is_draining });
+        fixture.run_for(Duration::from_secs(1));
+    }
+    assert_eq!(fixture.map.shards[&shard].replicas, outdated.voters);
+    fixture.send_report(NodeId(1), |report| report.memberships.extend([(shard, outdated)]));
+    fixture.run_for(Duration::from_secs(1));
+    assert!(fixture.map.shards[&shard].previous_replicas.contains(&target));
+}
+
+#[test]
+fn forced_recovery_supersedes_the_targets_of_lost_maps() {
+    let mut fixture = Fixture::new(create_bootstrap(1..=3, 1));
+    let lost_version = fixture.map.version + 1000;
+    fixture.force_recovery();
+    assert!(fixture.map.shards.values().all(|placement| placement.target_version > lost_version));
 }

@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use vatwork_control::{INITIAL_MAP_VERSION, NodeReport};
+use vatwork_control::{INITIAL_MAP_VERSION, MembershipReport, NodeReport};
 use vatwork_types::{
     NodeId, Now, ShardId,
     cluster_map::{ClusterMap, NodeDescriptor},
@@ -185,7 +185,10 @@ impl Host {
         let replicas = self.workers.get_summary().replicas.into_iter();
         let memberships: BTreeMap<_, _> = replicas
             .filter(|replica| replica.role == ReplicaRole::Leader && is_changing(replica.shard))
-            .map(|replica| (replica.shard, replica.voters))
+            .map(|replica| {
+                let (voters, target_version) = (replica.voters, replica.target_version);
+                (replica.shard, MembershipReport { voters, target_version })
+            })
             .collect();
         if unreachable_peers.is_empty()
             && memberships.is_empty()

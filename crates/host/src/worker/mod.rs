@@ -250,7 +250,12 @@ impl Worker {
 
     fn set_target_nodes(&mut self, now: Now, shard: ShardId) {
         if let Some(placement) = self.map.shards.get(&shard) {
-            self.replicator.set_target_nodes(now.monotonic, shard, &placement.replicas);
+            self.replicator.set_target_nodes(
+                now.monotonic,
+                shard,
+                placement.target_version,
+                &placement.replicas,
+            );
         }
     }
 

@@ -46,6 +46,7 @@ impl Worker {
             leader: status.leader,
             voters: status.voters,
             learners: status.learners,
+            target_version: status.target_version,
             first_index: status.first_index,
             last_index: status.last_index,
             commit_index: status.commit_index,

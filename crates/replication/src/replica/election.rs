@@ -219,7 +219,7 @@ impl Replica {
     /// A replica that the target excludes keeps contacting its peers, which answer with a `Removal`
     /// once it is removed. Otherwise it would stay for ever if the leader's `Removal` were lost.
     fn check_for_removal(&mut self, environment: &mut Environment) {
-        if self.target_nodes.as_ref().is_none_or(|nodes| nodes.contains(&self.address.node)) {
+        if self.get_target().nodes.contains(&self.address.node) {
             return;
         }
         if self.election.removal_check_deadline <= environment.now {

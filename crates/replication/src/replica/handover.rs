@@ -27,7 +27,7 @@ impl Replica {
             .filter(|&voter| voter != self.address && node.is_none_or(|node| node == voter.node))
             .filter(|&voter| self.get_health(environment, voter) == Health::Current)
             .max_by_key(|&voter| {
-                let is_target = self.target_nodes.as_ref().map(|nodes| nodes.contains(&voter.node));
+                let is_target = self.get_target().nodes.contains(&voter.node);
                 (is_target, self.get_progress(voter).matched)
             })
     }

@@ -16,10 +16,8 @@ mod snapshot_receiver;
 mod snapshot_sender;
 mod spare_voters;
 
-use std::collections::BTreeSet;
-
 use raft::{Raft, StateRole};
-use vatwork_types::{MonotonicTime, NodeId, ReplicaId, ShardId, status::ReplicaRole};
+use vatwork_types::{MonotonicTime, ReplicaId, ShardId, status::ReplicaRole};
 
 pub use self::open::count_forced_recoveries;
 use self::{
@@ -30,7 +28,7 @@ use crate::{
     ReplicaStatus, WaitReason,
     entry_log::EntryLog,
     environment::Environment,
-    membership::{Address, Membership, Position},
+    membership::{Address, Membership, Position, Target},
     message::Body,
     raft_message::{RaftBody, RaftMessage},
 };
@@ -41,8 +39,8 @@ pub(crate) struct Replica {
     raft: Raft<EntryLog>,
     /// The committed membership that `raft` uses.
     pub membership: Membership,
-    /// `None` means the nodes of the current members.
-    target_nodes: Option<BTreeSet<NodeId>>,
+    /// The newest target that the host has supplied, which can be older than that of `membership`.
+    local_target: Target,
     /// False if the state store lacks the entries before the log's base. Until it has installed a
     /// snapshot, such a replica accepts no entries and applies only memberships. Its log may be the
     /// only electable one, so it can lead, but only to replicate that log and hand over.
@@ -207,6 +205,7 @@ impl Replica {
             leader: self.get_leader().map(|leader| leader.node),
             voters: self.membership.get_voter_nodes(),
             learners: self.membership.get_non_voter_nodes(),
+            target_version: self.membership.target.version,
             first_index: log.first_index(),
             last_index: log.last_index(),
             last_term: log.last_term(),

@@ -88,7 +88,7 @@ impl Replica {
             raft: create_raft(environment, &record, log, record.base.index),
             persistence: Persistence::new(&record),
             membership: record.membership,
-            target_nodes: None,
+            local_target: Default::default(),
             has_state: record.base.index == 0,
             incoming_snapshot: None,
             recovery: Default::default(),

@@ -1,14 +1,12 @@
 //! A leader's tracking of failed members, and its execution of the planner's steps.
 
-use std::collections::BTreeSet;
-
 use vatwork_storage::EntryKind;
-use vatwork_types::{MonotonicTime, NodeId};
+use vatwork_types::MonotonicTime;
 
 use super::Replica;
 use crate::{
     environment::Environment,
-    membership::{Address, Membership, Position},
+    membership::{Address, Membership, Position, Target},
     message::Body,
     planner::{Health, Planner, Step},
     record::encode_value,
@@ -22,11 +20,17 @@ pub(super) enum Fault {
 }
 
 impl Replica {
-    pub fn set_target_nodes(&mut self, nodes: &BTreeSet<NodeId>) {
-        if self.target_nodes.as_ref() != Some(nodes) {
-            self.target_nodes = Some(nodes.clone());
+    pub fn set_target(&mut self, target: Target) {
+        if target.version > self.local_target.version {
+            self.local_target = target;
             self.schedule_immediate_step();
         }
+    }
+
+    /// The newer of the host's target and that of the committed membership.
+    pub(super) fn get_target(&self) -> &Target {
+        let committed = &self.membership.target;
+        if self.local_target.version > committed.version { &self.local_target } else { committed }
     }
 
     /// The newest membership that is applied, or in the log at or before `max_index`.
@@ -88,11 +92,12 @@ impl Replica {
         }
     }
 
-    /// Whether the members are exactly the target voters, and none is faulty. This check spares
-    /// the steady state the planner's allocations.
+    /// Whether the target is recorded, the members are exactly its voters, and none is faulty. This
+    /// check spares the steady state the planner's allocations.
     fn is_membership_settled(&self) -> bool {
-        let member_nodes = self.membership.members.keys();
-        self.target_nodes.as_ref().is_none_or(|nodes| nodes.iter().eq(member_nodes))
+        let target = self.get_target();
+        target.version == self.membership.target.version
+            && target.nodes.iter().eq(self.membership.members.keys())
             && self.membership.iter_non_voters().next().is_none()
             && self.leadership.followers.values().all(|follower| follower.fault.is_none())
     }
@@ -106,10 +111,9 @@ impl Replica {
         {
             return;
         }
-        let member_nodes = self.membership.members.keys().copied().collect();
         let planner = Planner {
             membership: &self.membership,
-            target_nodes: self.target_nodes.as_ref().unwrap_or(&member_nodes),
+            target: self.get_target(),
             leader: self.address,
             get_health: &|member| self.get_health(environment, member),
             get_boot_id: &|node| environment.live_peers.get(&node).copied(),

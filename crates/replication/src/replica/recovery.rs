@@ -223,7 +223,8 @@ impl Replica {
             self.send_message(environment, member, Body::RecoveryQuery { nonce: query.nonce });
         }
         // If no listed member remembers this replica's removal, only the current ones can report it.
-        for nodes in self.target_nodes.iter().filter(|nodes| !nodes.contains(&self.address.node)) {
+        let nodes = &self.get_target().nodes;
+        if !nodes.contains(&self.address.node) {
             for &node in nodes.iter().filter(|node| !self.membership.members.contains_key(node)) {
                 self.send_message(environment, Address::from_node(node), Body::FindLeader);
             }

@@ -90,3 +90,20 @@ fn returning_node_deletes_its_replica_although_every_member_that_it_knew_is_gone
     cluster.start_node(NODE_1);
     cluster.wait_until(|cluster| cluster.find_status(NODE_1, SHARD).is_none());
 }
+
+#[test]
+fn leader_with_an_outdated_target_does_not_revert_a_finished_move() {
+    let mut cluster = Cluster::start(5, 3);
+    cluster.set_target_nodes(SHARD, create_node_set([1, 2, 4]));
+    cluster.wait_until_converged();
+    cluster.outdated_nodes.insert(NODE_2);
+    cluster.set_target_nodes(SHARD, create_node_set([1, 2, 5]));
+    cluster.wait_until_converged();
+
+    let now = cluster.get_time();
+    assert!(cluster.get_replicator(NODE_1).transfer_leadership(now, SHARD, Some(NODE_2)));
+    cluster.run_for_ms(5000);
+    assert_eq!(cluster.find_leader(), Some(NODE_2));
+    let status = cluster.get_status(NODE_2);
+    assert_eq!((status.voters, status.learners), (create_node_set([1, 2, 5]), [].into()));
+}

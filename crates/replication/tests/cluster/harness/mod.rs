@@ -54,6 +54,7 @@ pub fn create_small_config() -> ReplicationConfig {
 pub struct Group {
     initial_nodes: BTreeSet<NodeId>,
     pub target_nodes: BTreeSet<NodeId>,
+    target_version: u64,
     pub oracle: Oracle,
 }
 
@@ -63,6 +64,8 @@ pub struct Cluster {
     pub network: Network,
     pub nodes: BTreeMap<NodeId, Node>,
     pub groups: BTreeMap<ShardId, Group>,
+    /// These nodes learn no new targets.
+    pub outdated_nodes: BTreeSet<NodeId>,
     /// The probability that a leader proposes a write in one step.
     pub write_probability: f64,
     config: ReplicationConfig,
@@ -77,6 +80,7 @@ impl Cluster {
             network: Network::default(),
             nodes: (1..=node_count).map(|number| (NodeId(number), Node::default())).collect(),
             groups: BTreeMap::new(),
+            outdated_nodes: BTreeSet::new(),
             write_probability: 0.0,
             config,
         }
@@ -95,7 +99,10 @@ impl Cluster {
     /// Must precede the start of the nodes.
     pub fn add_group(&mut self, shard: ShardId, initial_nodes: BTreeSet<NodeId>) {
         let target_nodes = initial_nodes.clone();
-        self.groups.insert(shard, Group { initial_nodes, target_nodes, oracle: Oracle::default() });
+        self.groups.insert(
+            shard,
+            Group { initial_nodes, target_nodes, target_version: 0, oracle: Oracle::default() },
+        );
     }
 
     pub fn get_time(&self) -> MonotonicTime {
@@ -188,7 +195,9 @@ impl Cluster {
 
     /// Each node learns the target with its next heartbeat.
     pub fn set_target_nodes(&mut self, shard: ShardId, nodes: BTreeSet<NodeId>) {
-        self.groups.get_mut(&shard).unwrap().target_nodes = nodes;
+        let group = self.groups.get_mut(&shard).unwrap();
+        group.target_nodes = nodes;
+        group.target_version += 1;
     }
 
     pub fn run_step(&mut self) {
@@ -227,8 +236,11 @@ impl Cluster {
             for (peer, _) in heartbeat_times_ms.extract_if(.., is_expired) {
                 replicator.set_peer_liveness(now, peer, None);
             }
+            if self.outdated_nodes.contains(receiver) {
+                continue;
+            }
             for (&shard, group) in &self.groups {
-                replicator.set_target_nodes(now, shard, &group.target_nodes);
+                replicator.set_target_nodes(now, shard, group.target_version, &group.target_nodes);
             }
         }
     }
