@@ -41,6 +41,26 @@ The changes within a row were not measured apart, except as follows. The second 
 - **Tombstones.** One seek over 200,000 deleted rows in a memtable took 89 ms, on a loaded machine. The sweeper now covers them in 1,173 steps
   of 1.4 ms, which is 18 times the CPU. Each page is also scanned twice. A guest's own range scan is still not bounded in tombstones.
 
+## Scale 1
+
+Recovery and clean-up run from the request, so they include compilation. Set-up takes 60-70 s.
+
+| Build | Messages/s | Hub | Bystanders | Hub's callers | Pause, ms | Recovery, s | Clean-up, s | RSS, MB |
+|---|---|---|---|---|---|---|---|---|
+| `aa3cce7` | 25,000 | transient | 12,910 (1,065) | 2,902 (532) | 16.2 | 91 | 124 | 372 |
+| `f612fa1`: a deadline for each segment | 25,000 | transient | 2,106 (58) | 181 (27) | 5.6 | 23 | 50 | 245 |
+| One segment in 50 ms | 25,000 | transient | 3,197 (1,120) | 69 (22) | 2.1 | 53 | 62 | 306 |
+| The same | 4,000 | durable | 27 (22) | 41 (15) | 4.1 | 25 | 27 | 274 |
+| The same | 4,000 | terminated | 31 (23) | 26 (11) | | 6.5 | 32 | 241 |
+
+12 of these nodes are at their capacity at 25,000 messages/s: two of the three runs were overloaded before the upgrade. **The third row does not
+show that slowing the storm helps a saturated waiter**, and its storm took twice as long. A second such run recovered in 58 s and was stopped early.
+
+## Steady churn
+
+One local node ran `test-components/churner` for 2.5 million rounds in 8 minutes, with an upgrade every 25 s and a block cache of 1 MiB.
+It had 1,872-2,149 rows, 109-145 MB of log and 1-2 MB of state throughout. RSS rose from 67 to 85 MB in the first 1.5 million rounds and then stayed there.
+
 ## Other components
 
 `vatwork bench call --scale 0.05 --distribution uniform --rate 5000`, while a component in one of the 12 shards does this:
