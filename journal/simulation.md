@@ -48,22 +48,40 @@ exits. The second escrow sees the proof, refunds, and then gets `commit`. The al
 Refusal alone would commit half of the example's delivery, so a delivery that both sends to an unresolved promise and exits now traps.
 A termination in a later delivery can still cancel a waiting message; the SDK manual says to send such messages to references.
 
+## A reverted move
+
+About once in 70,000 seeds, a new leader with an outdated map moved its group back to the nodes that it had just left. The drained
+node was then removed while it was a voter again, and after the next restart the shard waited for it for ever.
+
+| Option | Assessment |
+|---|---|
+| Store only the map version in each membership, and ignore older targets | Only reasoned about. An outdated leader would have no target, so it could not finish the move |
+| Store the target and its version | Chosen. A leader follows the newer of its own and the committed one |
+| Also end a move only when the group has committed that version | Chosen. A move from A to B and back looked finished while the voters were still A, although a later leader could yet adopt B. Found by reasoning, confirmed by a scripted test |
+
+A new target that changes no member now costs one log entry. A forced recovery of the control group can lose maps whose targets the
+groups have recorded, so it gives every placement a new version. Each of the three parts has a test that fails without it.
+
+## A full queue on a promise
+
+A session was refused for ever, because the queue of a promise that never settles was full at the tiny limit of 8. We first took this
+for ordinary backpressure and made the workload avoid it. That was wrong: a suspended component can be resumed, but a cycle of promises
+never settles, and the refused sequence number blocks every later command of the session.
+
+The call now gets a stored `Invalid` error, which consumes its number. The queue of a settled promise drains, so it still answers
+`Overloaded`. The workload sends to promises under every limit again. 12 of 4,000 seeds reach the error, and the model checks that
+enough other messages could have filled the queue, and that the refused one is neither stored nor delivered.
+
 ## What was not a bug
 
-- A session was refused for ever, because the queue of a promise that never settles was full at the tiny limit of 8. That is
-  backpressure from a stuck target, as with a suspended component. The workload now avoids it.
 - A destroyed node was not replaced because every other candidate was draining or removed. The simulated operator now adds one.
 - A founder crashed before its first record was durable and another was wiped: two lost replicas of three. The group rightly waits.
 - Two kinds of leak were the simulator's: a promise whose rejection contained itself, and dead letters beyond the first page.
 
-## The longest run
+## The longest runs
 
-Of seeds 0 to 69,999, seven failed. Both causes were in the simulator. In six, `AddShard` waited for a node that the operator never
+In the first, of seeds 0 to 69,999, seven failed. Both causes were in the simulator. In six, `AddShard` waited for a node that the operator never
 added. In one, a guest "forged" a name that it had been given inside a rejection's cause. In 84 others a group lost its majority.
-
-Seed 70,874 is open. After a move had finished, a new leader moved the group back to its previous nodes, evidently from an outdated
-map, and the drained node was then removed while it was a voter again. The likely fix is to store the map version in each membership
-and to ignore an older target.
 
 ## Cost
 
