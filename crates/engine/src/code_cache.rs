@@ -2,7 +2,7 @@
 //!
 //! A file is named after the hash of its instrumented Wasm. It holds a checksum, keyed by that hash,
 //! and then Wasmtime's serialization, which carries the compiler's version and settings. Every file
-//! can be recomputed, so none is synced and any failure is a cache miss.
+//! can be recomputed, so any failure is a cache miss.
 
 use std::{
     cmp::Reverse,

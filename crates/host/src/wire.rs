@@ -93,7 +93,7 @@ pub enum PeerMessage {
     Join(NodeDescriptor),
     /// A request that is addressed to the receiving node itself.
     NodeRequest(Request),
-    /// The sender is still compiling its stored modules, and should not be handed a leadership.
+    /// The sender is compiling modules, and should not be handed a leadership. Sent at each tick.
     Compiling,
 }
 

@@ -72,6 +72,10 @@ pub struct Host {
     /// No other map is requested before this time, unless the requested one arrives.
     map_request_deadline: MonotonicTime,
     is_report_due: bool,
+    /// Whether the node has been ready since its start.
+    has_been_ready: bool,
+    /// Until then, a peer that shares a group with this node counts as compiling.
+    peer_compilation_deadline: MonotonicTime,
     shutdown: Option<status::Shutdown>,
     start_time: MonotonicTime,
     next_tick_time: MonotonicTime,
@@ -111,6 +115,8 @@ impl Host {
             removed_node_addresses: BTreeMap::new(),
             map_request_deadline: now.monotonic,
             is_report_due: false,
+            has_been_ready: false,
+            peer_compilation_deadline: now.monotonic,
             shutdown: None,
             start_time: now.monotonic,
             next_tick_time: now.monotonic,
@@ -208,8 +214,12 @@ impl Host {
         self.handle_peer_events(now);
         self.workers.broadcast_command(now, || Command::Tick);
         self.handle_membership_tick(now);
+        self.has_been_ready = self.has_been_ready || self.is_ready();
         if self.workers.get_summary().is_compiling {
-            self.peers.broadcast_message(&PeerMessage::Compiling);
+            let peers = self.peers.iter_monitored_peers().filter(|&peer| self.peers.is_up(peer));
+            for peer in Vec::from_iter(peers) {
+                self.peers.send_message(peer, &PeerMessage::Compiling);
+            }
         }
         self.tick_count = self.tick_count.wrapping_add(1);
     }
@@ -247,9 +257,7 @@ impl Host {
             }
             PeerMessage::Map(map) => self.update_map(now, |cache| cache.replace_map(map)),
             PeerMessage::Join(descriptor) => self.handle_join(now, from, descriptor),
-            PeerMessage::Compiling => {
-                self.workers.broadcast_command(now, || Command::PostponeFailback(from))
-            }
+            PeerMessage::Compiling => self.handle_compiling_peer(now, from),
             PeerMessage::NodeRequest(request) => self.dispatch_request(now, request),
         }
     }

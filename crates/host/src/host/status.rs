@@ -10,11 +10,23 @@ use vatwork_types::{
 };
 
 use super::Host;
-use crate::{routes::Target, wire::PeerMessage, worker::Command};
+use crate::{
+    TICK_INTERVAL,
+    routes::Target,
+    wire::PeerMessage,
+    worker::{Command, WorkerSummary},
+};
 
-const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(3);
+const HANDOVER_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long a node that is shutting down keeps serving, because a successor would have to wait for
+/// its modules. See `journal/rolling-restarts.md`.
+const PEER_COMPILATION_TIMEOUT: Duration = Duration::from_secs(15);
+/// Three intervals of [`PeerMessage::Compiling`].
+const COMPILING_MESSAGE_LIFETIME: Duration = TICK_INTERVAL.saturating_mul(3);
 
 pub struct Shutdown {
+    has_handover_started: bool,
+    /// Of the wait for compiling peers, and then of the handover.
     deadline: MonotonicTime,
     /// The shards that the node has led since the shutdown began.
     shards: BTreeSet<ShardId>,
@@ -28,7 +40,7 @@ impl Host {
             node: self.config.node,
             boot_id: self.config.boot_id,
             uptime_ms: now.monotonic.duration_since(self.start_time).as_millis() as u64,
-            is_ready: self.is_ready_with(&summary.replicas) && !summary.is_compiling,
+            is_ready: self.is_ready_with(&summary),
             is_shutting_down: self.shutdown.is_some(),
             map_version: self.map_cache.get_map().version,
             replicas: summary.replicas,
@@ -44,11 +56,10 @@ impl Host {
     /// Whether the node is in the map, and every replica placed on it is a voter that has caught up
     /// and knows a leader, with its modules compiled. A rolling restart can then proceed.
     pub fn is_ready(&self) -> bool {
-        let summary = self.workers.get_summary();
-        self.is_ready_with(&summary.replicas) && !summary.is_compiling
+        self.is_ready_with(&self.workers.get_summary())
     }
 
-    fn is_ready_with(&self, replicas: &[ReplicaSummary]) -> bool {
+    fn is_ready_with(&self, summary: &WorkerSummary) -> bool {
         let (node, map) = (self.config.node, self.map_cache.get_map());
         let is_serving = |replica: &ReplicaSummary| {
             matches!(replica.role, ReplicaRole::Leader | ReplicaRole::Follower)
@@ -58,24 +69,31 @@ impl Host {
         let mut placed_shards =
             map.shards.iter().filter(|(_, placement)| placement.replicas.contains(&node));
         self.shutdown.is_none()
+            // An upgrade makes all nodes compile at once, and must not make them all unready.
+            && (self.has_been_ready || !summary.is_compiling)
             && !self.workers.has_stalled_thread()
             && self.map_cache.has_stored_map()
             && map.nodes.contains_key(&node)
             && placed_shards.all(|(&shard, _)| {
-                replicas.iter().any(|replica| replica.shard == shard && is_serving(replica))
+                summary.replicas.iter().any(|replica| replica.shard == shard && is_serving(replica))
             })
     }
 
-    /// Starts transferring every leadership. The driver runs turns until [`Self::is_handed_over`].
+    /// Transfers every leadership, once no peer is compiling. The driver runs turns until
+    /// [`Self::is_handed_over`].
     pub fn begin_shutdown(&mut self, now: Now) {
-        let deadline = now.monotonic + SHUTDOWN_TIMEOUT;
         self.shutdown.get_or_insert(Shutdown {
-            deadline,
+            has_handover_started: false,
+            deadline: now.monotonic + PEER_COMPILATION_TIMEOUT,
             shards: BTreeSet::new(),
             is_handed_over: false,
         });
         self.update_shutdown(now);
-        self.workers.broadcast_command(now, || Command::BeginShutdown);
+    }
+
+    pub(super) fn handle_compiling_peer(&mut self, now: Now, peer: NodeId) {
+        self.peer_compilation_deadline = now.monotonic + COMPILING_MESSAGE_LIFETIME;
+        self.workers.broadcast_command(now, || Command::PostponeFailback(peer));
     }
 
     /// Whether clients have been told a new leader for each shard that can have one, or the
@@ -86,6 +104,13 @@ impl Host {
 
     pub(super) fn update_shutdown(&mut self, now: Now) {
         let Some(shutdown) = &mut self.shutdown else { return };
+        if !shutdown.has_handover_started
+            && now.monotonic >= shutdown.deadline.min(self.peer_compilation_deadline)
+        {
+            shutdown.has_handover_started = true;
+            shutdown.deadline = now.monotonic + HANDOVER_TIMEOUT;
+            self.workers.broadcast_command(now, || Command::BeginShutdown);
+        }
         let local_shards = self.replica_leaders.keys();
         shutdown
             .shards

@@ -6,7 +6,7 @@ use vatwork_types::{NodeId, ShardId};
 
 use crate::count_ticks;
 
-/// Longer than a shutdown takes, so that a leadership that was handed over is not handed back.
+/// Longer than a shutdown's handover takes, so that a leadership is not handed back.
 const INITIAL_DELAY_TICK_COUNT: u32 = count_ticks(Duration::from_secs(4));
 const MAX_DELAY_TICK_COUNT: u32 = count_ticks(Duration::from_secs(120));
 const POSTPONEMENT_TICK_COUNT: u32 = count_ticks(Duration::from_secs(1));

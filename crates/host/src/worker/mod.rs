@@ -50,7 +50,7 @@ pub struct Worker {
     engine: Rc<dyn Engine>,
     replicator: Replicator,
     written_modules: mpsc::Receiver<(ModuleHash, Bytes)>,
-    /// The modules that replicas had when they were opened, and that are not compiled yet.
+    /// The modules of the replicas that are not compiled yet.
     uncompiled_modules: Vec<ModuleHash>,
     map: Arc<ClusterMap>,
     /// The boot ID of each peer that is up.
@@ -127,6 +127,10 @@ impl Worker {
         }
         for (module, wasm) in self.written_modules.try_iter() {
             self.engine.prepare_module(module, wasm);
+            if is_compiling(&*self.engine, module) {
+                self.uncompiled_modules.push(module);
+                self.is_summary_stale = true;
+            }
         }
         if mem::take(&mut self.is_summary_stale) {
             self.send_summary();
@@ -215,9 +219,7 @@ impl Worker {
             }
             Command::PostponeFailback(peer) => self.failback.postpone_transfers(peer),
             Command::Tick => {
-                self.uncompiled_modules.retain(|&module| {
-                    matches!(self.engine.get_module_status(module), ModuleStatus::Compiling)
-                });
+                self.uncompiled_modules.retain(|&module| is_compiling(&*self.engine, module));
                 self.leaders.values_mut().for_each(|leader| leader.cuts.expire_cuts(now.monotonic));
                 self.transfer_leaderships(now);
                 self.is_summary_stale = true;
@@ -355,6 +357,10 @@ impl Worker {
             });
         }
     }
+}
+
+fn is_compiling(engine: &dyn Engine, module: ModuleHash) -> bool {
+    matches!(engine.get_module_status(module), ModuleStatus::Compiling)
 }
 
 fn iter_kernels(leaders: &mut BTreeMap<ShardId, Leader>) -> impl Iterator<Item = &mut Kernel> {

@@ -1,9 +1,10 @@
-//! The return of a leadership to a restarted node.
+//! Leadership transfers, which wait for the successor to compile its modules.
 
 use std::{cell::Cell, rc::Rc, time::Duration};
 
 use bytes::Bytes;
 use vatwork_engine::WasmtimeEngine;
+use vatwork_sim::cluster::Cluster;
 use vatwork_types::{
     NodeId, ShardId,
     abi::ModuleHash,
@@ -31,8 +32,11 @@ impl Engine for StallableEngine {
     }
 }
 
-#[test]
-fn a_restarted_node_neither_leads_nor_is_ready_until_its_modules_are_compiled() {
+const NODE: NodeId = NodeId(2);
+const SHARD: ShardId = ShardId(2);
+
+/// `NODE` leads `SHARD`, which has a counter. While the flag is set, no compilation finishes.
+fn start_stallable_cluster() -> (Cluster, Rc<Cell<bool>>) {
     let is_stalled = Rc::new(Cell::new(false));
     let flag = is_stalled.clone();
     let mut cluster = start_cluster_with_engine(
@@ -40,18 +44,50 @@ fn a_restarted_node_neither_leads_nor_is_ready_until_its_modules_are_compiled() 
         |config| config.worker_count = 2,
         move |inner| Rc::new(StallableEngine { inner, is_stalled: flag.clone() }),
     );
-    let (node, shard) = (NodeId(2), ShardId(2));
-    Counter::deploy(&mut cluster, NodeId(1), shard, shard);
-    cluster.disks[&node].state.flush_all();
-    cluster.crash_node(node);
-    cluster.run_for(Duration::from_secs(2));
-    is_stalled.set(true);
-    cluster.start_node(node);
-    cluster.run_for(Duration::from_secs(15));
-    assert_ne!(cluster.get_leader(shard).unwrap(), node);
-    assert!(!cluster.get_statuses()[&node].is_ready);
+    Counter::deploy(&mut cluster, NodeId(1), SHARD, SHARD);
+    cluster.disks[&NODE].state.flush_all();
+    (cluster, is_stalled)
+}
 
-    is_stalled.set(false);
-    cluster.wait_until(|cluster| cluster.get_leader(shard) == Some(node));
-    assert!(cluster.get_statuses()[&node].is_ready);
+#[test]
+fn a_restarted_node_neither_leads_nor_is_ready_until_its_modules_are_compiled() {
+    for is_wiped in [false, true] {
+        let (mut cluster, is_stalled) = start_stallable_cluster();
+        cluster.crash_node(NODE);
+        if is_wiped {
+            cluster.disks.remove(&NODE);
+        }
+        cluster.run_for(Duration::from_secs(2));
+        is_stalled.set(true);
+        cluster.start_node(NODE);
+        cluster.run_for(Duration::from_secs(15));
+        assert_ne!(cluster.get_leader(SHARD).unwrap(), NODE, "is_wiped={is_wiped}");
+        assert!(!cluster.get_statuses()[&NODE].is_ready, "is_wiped={is_wiped}");
+
+        is_stalled.set(false);
+        cluster.wait_until(|cluster| cluster.get_leader(SHARD) == Some(NODE));
+        assert!(cluster.get_statuses()[&NODE].is_ready);
+    }
+}
+
+#[test]
+fn a_shutdown_waits_for_a_compiling_follower_until_a_timeout() {
+    for does_compilation_finish in [true, false] {
+        let (mut cluster, is_stalled) = start_stallable_cluster();
+        cluster.crash_node(NODE);
+        is_stalled.set(true);
+        cluster.start_node(NODE);
+        cluster.run_for(Duration::from_secs(2));
+
+        let (leader, shard) = (NodeId(1), ShardId(1));
+        let now = cluster.get_now(leader);
+        cluster.get_host(leader).begin_shutdown(now);
+        cluster.run_for(Duration::from_secs(4));
+        assert_eq!(cluster.get_leader(shard), Some(leader));
+
+        is_stalled.set(!does_compilation_finish);
+        cluster.run_for(Duration::from_secs(2));
+        assert_eq!(cluster.get_host(leader).is_handed_over(), does_compilation_finish);
+        cluster.wait_until(|cluster| cluster.get_leader(shard).is_some_and(|node| node != leader));
+    }
 }
