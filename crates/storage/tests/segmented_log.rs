@@ -3,11 +3,11 @@
 use std::{collections::BTreeMap, ffi::OsString, fs, path::Path, sync::mpsc, time::Duration};
 
 use bytes::Bytes;
-use rand::{Rng, SeedableRng};
+use rand::{Rng, SeedableRng, seq::IteratorRandom};
 use rand_chacha::ChaCha8Rng;
 use tempfile::{TempDir, tempdir, tempdir_in};
 use vatwork_storage::{
-    EntryKind, LogEntry, LogRecord, LogStore, MemoryLog,
+    EntryKind, LogEntry, LogRecord, LogStore, MemoryLog, StoredReplica,
     rocks::{OpenError, OpenMode},
     segmented_log::SegmentedLog,
 };
@@ -265,4 +265,101 @@ fn locked_log_is_not_reported_as_damage() {
     let _log = open_log(directory.path());
     let result = SegmentedLog::open(directory.path(), OpenMode::Existing, SEGMENT_BYTES);
     assert!(matches!(result, Err(OpenError::Unavailable { .. })));
+}
+
+fn mutate_bytes(bytes: &mut Vec<u8>, random: &mut ChaCha8Rng) {
+    let start = random.random_range(0..=bytes.len());
+    let end = bytes.len().min(start + [1, 1, 8, 512][random.random_range(0..4)]);
+    match random.random_range(0..6) {
+        0 => bytes.truncate(start),
+        1 => bytes[start..end].fill(0),
+        2 => bytes[start..end].fill(random.random_range(1..4)),
+        3 => random.fill(&mut bytes[start..end]),
+        4 => drop(bytes.splice(start..end, postcard::to_stdvec(&u64::MAX).unwrap())),
+        _ => {
+            let destination = random.random_range(0..=bytes.len() - (end - start));
+            bytes.copy_within(start..end, destination);
+        }
+    }
+}
+
+/// The metadata, and each replica with its entries.
+type LogContents = (Option<Bytes>, Vec<(ShardId, StoredReplica, Vec<LogEntry>)>);
+
+fn read_contents(log: &dyn LogStore) -> LogContents {
+    let replicas = log.list_shards().into_iter().map(|shard| {
+        let replica = log.load_replica(shard).unwrap();
+        let indexes = replica.entry_indexes.clone();
+        let entries = indexes.flat_map(|index| log.read_entries(shard, index..index + 1, 0));
+        (shard, replica, entries.collect())
+    });
+    (log.get_metadata("map"), replicas.collect())
+}
+
+/// Returns `None` if the log is reported as damaged.
+fn recover_contents(files: &Files) -> Option<LogContents> {
+    let directory = write_files(files);
+    match SegmentedLog::open(directory.path(), OpenMode::Existing, SEGMENT_BYTES) {
+        Err(OpenError::Damaged { .. }) => None,
+        result => Some(read_contents(&result.unwrap().create_handle(|| {}))),
+    }
+}
+
+#[test]
+fn mutated_segments_are_reported_as_damaged_or_hold_a_prefix_of_the_batches() {
+    let mut damaged_count = 0;
+    for seed in 0..20 {
+        let random = &mut ChaCha8Rng::seed_from_u64(seed);
+        let (directory, model) = (create_directory(), MemoryLog::default());
+        let mut prefixes = vec![read_contents(&model)];
+        for _ in 0..8 {
+            commit_batches(&open_log(directory.path()), [generate_batch(random, &model)]);
+            prefixes.push(read_contents(&model));
+        }
+        let intact_files = read_files(directory.path());
+        for _ in 0..200 {
+            let mut files = intact_files.clone();
+            for _ in 0..random.random_range(1..4) {
+                mutate_bytes(files.values_mut().choose(random).unwrap(), random);
+            }
+            match recover_contents(&files) {
+                Some(contents) => assert!(prefixes.contains(&contents), "seed={seed}"),
+                None => damaged_count += 1,
+            }
+        }
+    }
+    assert!((400..3600).contains(&damaged_count), "damaged_count={damaged_count}");
+}
+
+/// The valid checksum lets the mutations reach the decoder of operations, and the index.
+#[test]
+fn mutated_operations_with_a_valid_checksum_are_reported_as_damaged_or_are_readable() {
+    const HEADER_BYTES: usize = 29;
+    let directory = create_directory();
+    let log = SegmentedLog::open(directory.path(), OpenMode::Create, 32 * SEGMENT_BYTES).unwrap();
+    let (shard, value) = (SHARDS[1], Bytes::from_static(b"v"));
+    let entries = vec![LogEntry { term: 1, kind: EntryKind::WriteSet, payload: value.clone() }; 4];
+    let batch = vec![
+        LogRecord::SetReplicaRecord { shard, record: value.clone() },
+        LogRecord::Append { shard, first_index: 1, entries },
+        LogRecord::TruncatePrefix { shard, first_index: 2 },
+        LogRecord::SetMetadata { key: "map".to_owned(), value },
+    ];
+    commit_batches(&log, [batch]);
+    let frame_bytes = log.get_statistics().written_bytes as usize;
+    drop(log);
+    let mut files = read_files(directory.path());
+    let frame = files.values().next().unwrap()[..frame_bytes].to_vec();
+    let readable_seeds = (0..4000).filter(|&seed| {
+        let mut operations = frame[HEADER_BYTES..].to_vec();
+        mutate_bytes(&mut operations, &mut ChaCha8Rng::seed_from_u64(seed));
+        let length = (operations.len() as u64).to_le_bytes();
+        let fields = [&length, &frame[20..HEADER_BYTES], &operations].concat();
+        let checksum = crc32fast::hash(&[&0_u64.to_le_bytes(), &fields[..]].concat());
+        *files.values_mut().next().unwrap() =
+            [&frame[..8], &checksum.to_le_bytes(), &fields].concat();
+        recover_contents(&files).is_some()
+    });
+    let readable_count = readable_seeds.count();
+    assert!((400..3600).contains(&readable_count), "readable_count={readable_count}");
 }

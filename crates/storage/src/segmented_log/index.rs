@@ -69,6 +69,11 @@ impl LogIndex {
         let mut bytes = &frame[HEADER_BYTES..];
         while !bytes.is_empty() {
             let (operation, remainder) = decode_operation(bytes)?;
+            if let Operation::PutEntry { shard, index: index @ u64::MAX, .. } = operation {
+                return Err(create_damage_error(format!(
+                    "index={index} of shard={shard} is invalid"
+                )));
+            }
             let encoded = &bytes[..bytes.len() - remainder.len()];
             let location = Location {
                 segment_number,

@@ -51,7 +51,20 @@ pub(super) fn recover_log(directory: &Path) -> io::Result<(LogIndex, Vec<Segment
     if names[0].number > last_header.first_segment_number {
         return Err(describe_missing_segment(last_header.first_segment_number));
     }
+    check_consecutive_entries(&index)?;
     Ok((index, spares))
+}
+
+fn check_consecutive_entries(index: &LogIndex) -> io::Result<()> {
+    for (&shard, entries) in &index.entries {
+        let indexes = index.get_entry_indexes(shard);
+        if entries.len() as u64 != indexes.end - indexes.start {
+            return Err(create_damage_error(format!(
+                "indexes={indexes:?} of shard={shard} have a gap"
+            )));
+        }
+    }
+    Ok(())
 }
 
 fn describe_missing_segment(number: u64) -> io::Error {
