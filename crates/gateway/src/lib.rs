@@ -19,4 +19,4 @@ mod server;
 pub use backend::{Backend, IngressPermit, RequestBatch};
 pub use gateway::Gateway;
 pub use http::ApiError;
-pub use server::PUBLIC_PATH_PREFIX;
+pub use server::{MAX_CONNECTION_COUNT, PUBLIC_PATH_PREFIX};

@@ -27,7 +27,8 @@ use crate::{Gateway, grpc, http};
 
 /// Routes under this path need no token. They must serve only static files.
 pub const PUBLIC_PATH_PREFIX: &str = "/dashboard";
-const MAX_CONNECTION_COUNT: usize = 16_384;
+/// Further connections wait to be accepted.
+pub const MAX_CONNECTION_COUNT: usize = 16_384;
 /// A connection that presents no valid token within this time is closed.
 const AUTHENTICATION_TIMEOUT: Duration = Duration::from_secs(30);
 /// Detects clients that vanished without closing their connections.
@@ -48,6 +49,7 @@ impl Gateway {
         mut tls: rustls::ServerConfig,
         extra_routes: Router,
         runtimes: Vec<Handle>,
+        max_connection_count: usize,
     ) -> io::Result<()> {
         tracing::info!(address = %listener.local_addr()?, "serving clients");
         tls.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
@@ -62,7 +64,7 @@ impl Gateway {
         loop {
             tokio::select! {
                 Some(_) = connections.join_next() => {}
-                result = listener.accept(), if connections.len() < MAX_CONNECTION_COUNT => match result {
+                result = listener.accept(), if connections.len() < max_connection_count => match result {
                     Ok((stream, _)) => {
                         let runtime = runtimes.next().unwrap_or_else(Handle::current);
                         connections.spawn_on(server.clone().run_connection(stream), &runtime);

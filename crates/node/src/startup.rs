@@ -7,7 +7,7 @@ use tokio::{
     net::TcpListener,
     signal::unix::{SignalKind, signal},
 };
-use vatwork_gateway::Gateway;
+use vatwork_gateway::{Gateway, MAX_CONNECTION_COUNT};
 use vatwork_storage::rocks::exit_immediately;
 
 use crate::{
@@ -86,7 +86,9 @@ async fn serve_node(
         (0..config.gateway_thread_count).map(GatewayThread::start).collect::<Result<_, _>>()?;
     let runtimes = gateway_threads.iter().map(|thread| thread.runtime.clone()).collect();
     let gateway_task = tokio::spawn(async move {
-        gateway.serve(client_listener, tls.inbound_client, routes, runtimes).await
+        gateway
+            .serve(client_listener, tls.inbound_client, routes, runtimes, MAX_CONNECTION_COUNT)
+            .await
     });
     let NodeConfig { peer_address, client_address, worker_count, .. } = config;
     tracing::info!(%node, cluster_id = %cluster.cluster_id, %peer_address, %client_address, worker_count, "node started");

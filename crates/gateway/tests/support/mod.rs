@@ -13,6 +13,8 @@ use vatwork_types::{
 };
 
 pub const NODE: NodeId = NodeId(1);
+/// Reaching the limit of a node would take more file descriptors than a test may have.
+pub const MAX_CONNECTION_COUNT: usize = 64;
 
 pub struct TestGateway {
     pub gateway: Gateway,
@@ -59,7 +61,9 @@ pub async fn start_gateway(grant: Grant) -> TestGateway {
         ..ClusterMap::default()
     }));
     let server = gateway.clone();
-    tokio::spawn(async move { server.serve(listener, tls, axum::Router::new(), Vec::new()).await });
+    tokio::spawn(async move {
+        server.serve(listener, tls, axum::Router::new(), Vec::new(), MAX_CONNECTION_COUNT).await
+    });
     let config = ClientConfig {
         endpoints: vec![address],
         token: token.text,
