@@ -3,6 +3,7 @@
 use std::fs;
 
 use futures::{StreamExt, stream};
+use rustix::process::{Pid, Resource, Rlimit, prlimit};
 use serde_json::json;
 use tonic::transport::{Certificate, ClientTlsConfig, Endpoint};
 use vatwork_abi::{Value, limits::*};
@@ -11,11 +12,11 @@ use vatwork_api::{
     json::MAX_JSON_BYTES,
     proto::{self, gateway_client::GatewayClient},
 };
-use vatwork_client::SessionOptions;
+use vatwork_client::{Reference, SessionOptions};
 use vatwork_types::{
     NodeId, TraceId,
     control::ControlRequest,
-    request::RequestBody,
+    request::{RequestBody, Response},
     session::{Command, CommandId, SessionOperation},
 };
 
@@ -24,7 +25,22 @@ use crate::{
     support::{TestCluster, assert_contains},
 };
 
-const MAX_RESIDENT_MIB: u64 = 512;
+/// The node's `RLIMIT_DATA`. It also counts writable pages that are not resident, such as stacks.
+const MAX_MEMORY_MIB: u64 = 512;
+
+/// Starts a node in which an allocation beyond [`MAX_MEMORY_MIB`] fails, which aborts it.
+fn start_capped_node() -> TestCluster {
+    let cluster = TestCluster::start_with(1, |options| {
+        // Otherwise the allocator maps 1 GiB as writable before it uses any.
+        options.node_environment.push(("MIMALLOC_ARENA_EAGER_COMMIT".into(), "0".into()));
+        // The number of threads, and so of stacks, must not depend on the machine.
+        options.node_arguments.push("--core-count=4".into());
+    });
+    let pid = Pid::from_raw(cluster.nodes.get_pid(NodeId(1)).unwrap().cast_signed());
+    let limit_bytes = Some(MAX_MEMORY_MIB << 20);
+    prlimit(pid, Resource::Data, Rlimit { current: limit_bytes, maximum: limit_bytes }).unwrap();
+    cluster
+}
 
 fn check_peak_memory(cluster: &TestCluster) {
     let pid = cluster.nodes.get_pid(NodeId(1)).expect("the node is running");
@@ -32,7 +48,7 @@ fn check_peak_memory(cluster: &TestCluster) {
     let field = status.split("VmHWM:").nth(1).unwrap().split_whitespace().next().unwrap();
     let peak_mib = field.parse::<u64>().unwrap() >> 10;
     println!("peak_mib={peak_mib}");
-    assert!(peak_mib <= MAX_RESIDENT_MIB);
+    assert!(peak_mib <= MAX_MEMORY_MIB);
 }
 
 /// Sends one frame on a new connection, and leaves the stream open.
@@ -61,7 +77,7 @@ fn create_upload(byte_count: usize) -> ClientRequest {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn grpc_accepts_each_limit_and_refuses_one_more() {
-    let cluster = TestCluster::start(1);
+    let cluster = start_capped_node();
     cluster.run("deploy counter counter_v1.wasm");
     let client = cluster.connect().await;
     let session = client.open_session(SessionOptions::default()).await.unwrap();
@@ -100,7 +116,7 @@ async fn grpc_accepts_each_limit_and_refuses_one_more() {
 
 #[test]
 fn http_accepts_each_limit_and_refuses_one_more() {
-    let cluster = TestCluster::start(1);
+    let cluster = start_capped_node();
     cluster.run("deploy counter counter_v1.wasm");
     let client = HttpClient::new(&cluster, 1);
     let session = client.post_json("sessions", json!({}), 200)["session"].take();
@@ -127,23 +143,28 @@ fn http_accepts_each_limit_and_refuses_one_more() {
     check_peak_memory(&cluster);
 }
 
-/// Together they ask for 16 GB of responses.
-#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
-async fn clients_that_never_read_do_not_exhaust_memory() {
-    let cluster = TestCluster::start(1);
-    cluster.run("deploy recorder delivery_recorder.wasm");
-    let client = cluster.connect().await;
-    let session = client.open_session(SessionOptions::default()).await.unwrap();
-    let root = session.import_name("recorder").await.unwrap();
+/// Returns a call to the recorder `root` whose result has 1 MB.
+async fn prepare_large_read(root: &Reference) -> Command {
     let _: (u64, u32) =
         root.call("record_message", &json!({"message": "x".repeat(1_000_000)})).await.unwrap();
     let arguments = vatwork_abi::codec::encode_value(&json!({"start": 0, "end": 1})).unwrap();
-    let command = Command::Call {
+    Command::Call {
         target: root.get_name(),
         method: "list_deliveries".into(),
         arguments,
         names_promise: false,
-    };
+    }
+}
+
+/// Together they ask for 16 GB of responses.
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn clients_that_never_read_do_not_exhaust_memory() {
+    let cluster = start_capped_node();
+    cluster.run("deploy recorder delivery_recorder.wasm");
+    let client = cluster.connect().await;
+    let session = client.open_session(SessionOptions::default()).await.unwrap();
+    let root = session.import_name("recorder").await.unwrap();
+    let command = prepare_large_read(&root).await;
     session.submit_raw_command(Some("large".into()), command).await.unwrap().unwrap();
 
     let fetch = ClientRequest::from_operation(
@@ -159,5 +180,27 @@ async fn clients_that_never_read_do_not_exhaust_memory() {
     let (index, _): (u64, u32) =
         root.call("record_message", &json!({"message": ""})).await.unwrap();
     assert_eq!(index, 1);
+    check_peak_memory(&cluster);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn results_that_are_never_discarded_do_not_exhaust_memory() {
+    let cluster = start_capped_node();
+    cluster.run("deploy recorder delivery_recorder.wasm");
+    let client = cluster.connect().await;
+    let session = client.open_session(SessionOptions::default()).await.unwrap();
+    let root = session.import_name("recorder").await.unwrap();
+    let command = prepare_large_read(&root).await;
+    let send_operation = async |operation| {
+        let request = ClientRequest::from_operation(session.get_id(), operation);
+        let response = client.send_request(request).await.unwrap();
+        assert!(matches!(response, Response::Settled(Ok(value)) if value.body.len() > 1_000_000));
+    };
+    // The library has used sequence number 1, and does not discard results that it did not request.
+    for sequence in 2..MAX_MEMORY_MIB + 100 {
+        let (id, command) = (CommandId::Sequence(sequence), command.clone());
+        send_operation(SessionOperation::Submit { id, trace: TraceId(1), command }).await;
+    }
+    send_operation(SessionOperation::Fetch(CommandId::Sequence(2))).await;
     check_peak_memory(&cluster);
 }
