@@ -1,6 +1,12 @@
 //! Commands that inspect and change the cluster.
 
+use std::fs;
+
 use serde_json::json;
+use tokio::{
+    io::copy_bidirectional,
+    net::{TcpListener, TcpStream},
+};
 use vatwork_types::NodeId;
 
 use crate::support::{TestCluster, assert_contains, wait_until};
@@ -70,4 +76,34 @@ fn forced_recovery_restarts_a_shard_from_its_last_replica() {
         cluster.run(&format!("cluster force-recover {shard} {leader} --accept-data-loss"));
     }
     assert_eq!(cluster.run(&format!("call {} get", component.as_str().unwrap())), "3");
+}
+
+/// 5 s is also the longest wait for one node's status.
+#[test]
+fn status_reports_a_silent_node_within_a_short_timeout() {
+    let cluster = TestCluster::start(3);
+    cluster.nodes.pause_node(NodeId(3)).unwrap();
+    wait_until(|| {
+        let report = cluster.execute("cluster status --timeout 5").stdout;
+        String::from_utf8(report).unwrap().contains("node=3 is unreachable")
+    });
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn command_retries_its_first_connection() {
+    let mut cluster = TestCluster::start(1);
+    let proxy = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let node_address = cluster.nodes.get_client_address(NodeId(1)).unwrap();
+    let config = fs::read_to_string(&cluster.config_path).unwrap();
+    assert_contains(&config, &node_address);
+    let config = config.replace(&node_address, &proxy.local_addr().unwrap().to_string());
+    cluster.config_path = cluster.write_file("proxy.toml", config).into();
+    tokio::spawn(async move {
+        drop(proxy.accept().await.unwrap());
+        while let Ok((mut client, _)) = proxy.accept().await {
+            let mut node = TcpStream::connect(&node_address).await.unwrap();
+            tokio::spawn(async move { copy_bidirectional(&mut client, &mut node).await });
+        }
+    });
+    assert_contains(&cluster.run("cluster status"), "1 of 1 nodes");
 }

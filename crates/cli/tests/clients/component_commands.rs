@@ -170,3 +170,11 @@ fn dead_letter_can_be_redelivered_or_discarded() {
     wait_until(|| cluster.run("call counter get") == "0");
     assert_eq!(cluster.run_json("dead-letters counter"), json!([]));
 }
+
+#[test]
+fn line_break_in_a_rejection_cannot_forge_a_line_of_output() {
+    let cluster = TestCluster::start(1);
+    cluster.run("deploy probe test_probe.wasm");
+    // The component quotes the unknown action in its rejection.
+    cluster.assert_failure(r#"call probe run {"actions":["x\nforged"]}"#, "x\n  | forged");
+}
