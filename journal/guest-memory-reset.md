@@ -31,7 +31,24 @@ A fresh instance is clean by construction. A reused one is clean only if the res
   refused. The Rust examples contain none.
 - Memory cannot shrink, so an instance that grew is dropped. The SDK's allocator therefore starts inside the
   initial pages.
-- The cost is linear in the initial memory, which is why that is limited to 4 MiB and the guest stack is 64 KiB.
+- A full copy is linear in the initial memory, which kept the SDK's heap at 40 KiB until card marking replaced it.
+
+## Card marking
+
+`memmove` was 10% of a saturated `hub`'s profile, and a delivery that outgrew the small heap cost a new instance. Cheaper ways to
+restore all 128 KiB gained nothing in a microbenchmark: a copy took 1.51 µs, filling the zero parts 1.44 µs, and comparing before
+writing 1.75 to 1.96 µs. Remembering only the stack and heap extents was rejected, because a module that writes elsewhere would leak data to
+the next component.
+
+The engine now inserts a barrier before each store, which marks a 1 KiB card in a second memory, and restores only marked cards.
+
+| `measure_delivery`, three alternating runs | Full copy (`baseline`) | Card marking (`5714c58`) |
+|---|---|---|
+| One delivery, µs | 4.9; 5.2; 5.7 | 2.4; 2.5; 2.3 |
+| Compilation, ms | 189; 191; 213 | 230; 229; 235 |
+
+A store costs about 8 more fuel. In exchange the initial memory's size is free, so the SDK's heap is now 1 MiB. On 2-core machines the gain was
+lost in the noise: `hub` gave 44,100, 31,800 and 28,700 calls/s before, and 40,200, 30,900 and 47,400 after.
 
 ## Yielding
 

@@ -20,5 +20,5 @@ average of about 48 on 32 cores, so fuel is the steadier figure. `test-probe` is
 The allocator alone gains about 20 times. Both size reductions cost fuel on every delivery and save only compilation, which happens once
 and off the message path, so neither was kept. Every build has 2 initial pages.
 
-The heap is a static array, not the space after the data segment, so that its size does not depend on how much of the last page the data
+The heap became 1 MiB once [card marking](guest-memory-reset.md) made its size free. It is a static array, not the space after the data segment, so that its size does not depend on how much of the last page the data
 leaves. A bump allocator without free lists was only reasoned about: a loop over a large collection would reach the memory limit.

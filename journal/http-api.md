@@ -7,7 +7,7 @@ still needs its call to run once when a leader fails in the middle of it.
 
 ## Options
 
-Only the last was built; the others were reasoned about. In all of them the gateway runs the client library over an
+At first only the last was built; the others were reasoned about. In all of them the gateway runs the client library over an
 in-process transport, so there is one implementation of resending.
 
 | Option | Cost |
@@ -47,9 +47,24 @@ wrong: in four sampled runs the generator already held 400 to 650 descriptors th
 about half a core on the overloaded machine while it kept opening more connections. Opening its connections beforehand
 has not been tried.
 
-Not yet separated: the cost of opening 18,000 sessions; the extra hop when the node is not the leader; the limit of
-serving all of a node's HTTP connections on one thread; and the monitors. A forwarding node resets its clients' route
-every 3 s, so the gateway fetches the monitor of each cached remote component that often.
+## Closing the gap
+
+Four changes followed. Each figure is one run.
+
+| Change | Evidence |
+|---|---|
+| The generator opens its connections before the load | It no longer collapses: unchanged nodes on three 2-core machines served it 13,900 calls/s. |
+| One numbered session per shard, which *sheds load*: the kernel stores a refusal under the sequence number of a call to an overloaded component, so later calls proceed. A first call takes three round trips. | Log bytes per call fell from 495 to 315. |
+| A forwarding node resets its clients' route when requests stop, not every 3 s. Each reset had refetched the monitor of every cached remote component. | Measured only with the previous row: 13,900 → 16,500 calls/s and 188 → 141 µs per call, although the new build lacked link-time optimization. |
+| Gateway threads, one for every two cores | On 16 cores, 69,000 → 134,300 calls/s, for 6% more CPU per call. On 2-core machines HTTP did not change beyond the noise, but `hub` through gRPC rose from 32,200 to 46,900. At 3,000 calls/s they cost 1 to 10% more CPU. |
+
+Each gateway thread has its own single-threaded runtime. One multi-threaded runtime was only reasoned about: it runs a woken task
+next, so each request would leave in a frame of its own. Keyed calls keep a session per component, because a refusal cannot be stored
+under a key, and without that a delayed duplicate could run after the caller was told that nothing was sent. Dropping the monitors in favour of a
+termination check at admission was rejected too: a keyed call that was resent could then run on both the old and the new component.
+
+The result is in the [comparison with Restate](restate-comparison.md). On three 2-core machines, `http` reached 19,700, 17,800 and 17,500
+calls/s, and `http-keyed` 15,700, 14,500 and 14,300.
 
 ## Exact integers
 

@@ -33,7 +33,7 @@ Three 2-core machines, one 6 s run each, no link-time optimization. The second b
 | `chain` | 1,374 → 1,312 | 5,500 → 9,700 | 169 → 107 |
 
 With 16 KiB arguments a slice delivered fewer than the eight guaranteed requests, and every call spilled again (50 KB of
-log each). A request now uses one more of the eight for each 2 KiB.
+log each). A request now uses one more of the eight for each 2 KiB, which brought that to 1.7 KB.
 
 ## Left open
 
