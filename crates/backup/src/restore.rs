@@ -74,7 +74,7 @@ async fn create_shards(
     let get_last_id = |shards: &BTreeSet<ShardId>| shards.last().map_or(0, |shard| shard.0);
     let additions = (get_last_id(&shards)..get_last_id(required_shards)).map(|_| async {
         let key = format!("restore-{}", vatwork_client::generate_key());
-        cluster.apply_timeout(ShardId::CONTROL, cluster.operator.add_shard(&key, false)).await
+        cluster.apply_timeout(ShardId::CONTROL, cluster.operator.create_shard(&key, false)).await
     });
     shards.extend(try_join_all(additions).await?);
     if let Some(shard) = required_shards.difference(&shards).next() {

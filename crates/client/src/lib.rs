@@ -35,7 +35,8 @@ pub use client::{Client, generate_key, generate_trace};
 pub use dispatch::ClientStatistics;
 pub use error::{Error, Result};
 pub use operator::{
-    Deployment, EncodedArguments, Operator, SpawnOptions, StartArguments, collect_pages,
+    Deployment, EncodedArguments, Operator, SHARD_PROPAGATION_TIMEOUT, SpawnOptions,
+    StartArguments, collect_pages,
 };
 pub use pending::Pending;
 pub use pool::SessionPool;

@@ -88,7 +88,7 @@ impl Arguments {
             Some(shard) => ShardId(shard),
             // Repeating a failed deployment reuses its shard.
             None if self.dedicated => {
-                operator.add_shard(&format!("deploy {}", self.name), true).await?
+                operator.create_shard(&format!("deploy {}", self.name), true).await?
             }
             None => operator.get_client().get_topology().choose_shard()?,
         })

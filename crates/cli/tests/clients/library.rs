@@ -1,23 +1,26 @@
 //! The Rust client.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use serde::Serialize;
 use serde_json::json;
 use tokio::time::{sleep, timeout};
-use vatwork_abi::{Reason, services::Placement};
+use vatwork_abi::{
+    ModuleHash, Reason,
+    services::{self, Placement, SpawnArguments},
+};
 use vatwork_api::ClientRequest;
 use vatwork_client::{
-    Cleanup, Client, Error, NoArguments, Operator, Reference, SessionOptions, SessionPool,
+    Cleanup, Client, Error, NoArguments, Operator, Reference, Session, SessionOptions, SessionPool,
     SpawnOptions,
 };
 use vatwork_types::{
     SessionId, ShardId,
     request::RequestError,
-    session::{CommandId, SessionOperation},
+    session::{Capability, CommandId, SessionOperation},
 };
 
-use crate::support::{TestCluster, assert_contains};
+use crate::support::{CONDITION_TIMEOUT, TestCluster, assert_contains};
 
 #[derive(Serialize)]
 struct Echo<T> {
@@ -194,8 +197,17 @@ async fn upgrade_and_termination_are_told_apart() {
     assert!(probe.check_proof(&termination.await.unwrap()).await.unwrap());
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
-async fn spawn_into_a_new_shard_waits_for_a_leader_whose_map_lags() {
+/// A partitioned cluster in which the leader of `session` has not learned of `new_shard`.
+struct LaggingLeader {
+    cluster: TestCluster,
+    operator: Operator,
+    module: ModuleHash,
+    session: Session,
+    spawner: Reference,
+    new_shard: ShardId,
+}
+
+async fn create_shard_during_partition() -> LaggingLeader {
     let cluster = TestCluster::start_with(6, |options| options.is_partitionable = true);
     let module = cluster.run("upload counter_v1.wasm").parse().unwrap();
     let operator = Operator::new(&cluster.connect().await);
@@ -205,15 +217,47 @@ async fn spawn_into_a_new_shard_waits_for_a_leader_whose_map_lags() {
         .find(|(_, route)| route.replicas.iter().all(|node| !control_nodes.contains(node)))
         .unwrap();
     let session = operator.get_pool().get_session(lagging_shard).await.unwrap();
-    let options = SpawnOptions { session: Some(session), ..Default::default() };
-    operator.spawn(module, &NoArguments {}, options.clone()).await.unwrap();
+    let spawner = session.import(Capability::Spawner).await.unwrap();
+    let options = SpawnOptions { session: Some(session.clone()), ..Default::default() };
+    operator.spawn(module, &NoArguments {}, options).await.unwrap();
 
     cluster.nodes.partition(control_nodes, &route.replicas).unwrap();
-    let shard = operator.add_shard("new", true).await.unwrap();
-    let options = SpawnOptions { placement: Placement::Shard(shard.0), ..options };
-    let (deployment, ()) = tokio::join!(operator.spawn(module, &NoArguments {}, options), async {
-        sleep(Duration::from_secs(1)).await;
-        cluster.nodes.heal_partitions().unwrap();
-    });
-    assert_eq!(deployment.unwrap().component.shard, shard);
+    let new_shard = operator.create_shard("new", true).await.unwrap();
+    LaggingLeader { cluster, operator, module, session, spawner, new_shard }
+}
+
+async fn heal_partitions_after_delay(cluster: &TestCluster) {
+    sleep(Duration::from_secs(1)).await;
+    cluster.nodes.heal_partitions().unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn spawn_into_a_new_shard_waits_for_a_leader_whose_map_lags() {
+    let LaggingLeader { cluster, operator, module, session, new_shard, .. } =
+        create_shard_during_partition().await;
+    let placement = Placement::Shard(new_shard.0);
+    let options = SpawnOptions { placement, session: Some(session), ..Default::default() };
+    let (deployment, ()) = tokio::join!(
+        operator.spawn(module, &NoArguments {}, options),
+        heal_partitions_after_delay(&cluster)
+    );
+    assert_eq!(deployment.unwrap().component.shard, new_shard);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn spawn_into_a_propagated_shard_needs_no_retry() {
+    let LaggingLeader { cluster, operator, module, session, spawner, new_shard } =
+        create_shard_during_partition().await;
+    let arguments = SpawnArguments {
+        module,
+        arguments: session.encode_value(&NoArguments {}).unwrap(),
+        labels: BTreeMap::new(),
+        placement: Placement::Shard(new_shard.0),
+    };
+    let spawn_once = async {
+        operator.wait_for_shard_propagation(new_shard, CONDITION_TIMEOUT).await.unwrap();
+        spawner.call::<BTreeMap<String, Reference>>(services::SPAWN, &arguments).await.unwrap()
+    };
+    let (spawned, ()) = tokio::join!(spawn_once, heal_partitions_after_delay(&cluster));
+    assert_eq!(spawned["root"].identify().await.unwrap().shard, new_shard);
 }

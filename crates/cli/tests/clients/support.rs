@@ -13,7 +13,7 @@ use vatwork_client::{Client, ClientConfig};
 use vatwork_launcher::{ClusterOptions, LocalCluster};
 
 pub const BINARY: &str = env!("CARGO_BIN_EXE_vatwork");
-const CONDITION_TIMEOUT: Duration = Duration::from_secs(120);
+pub const CONDITION_TIMEOUT: Duration = Duration::from_secs(120);
 
 pub struct TestCluster {
     pub nodes: LocalCluster,

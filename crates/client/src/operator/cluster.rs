@@ -6,13 +6,13 @@ use bytes::Bytes;
 use vatwork_abi::{ModuleHash, limits::MAX_MODULE_BYTES};
 use vatwork_api::token::{NewToken, generate_token};
 use vatwork_types::{
-    ComponentId, NodeId, ShardId, TokenId,
+    ComponentId, NodeId, TokenId,
     cluster_map::{ClusterMap, Grant},
     control::{AuditRecord, ControlRequest, ControlResponse},
     hash_module,
 };
 
-use super::{MAP_POLL_INTERVAL, Operator, PAGE_LIMIT};
+use super::{Operator, PAGE_LIMIT};
 use crate::{Error, Result, error::check_limit};
 
 impl Operator {
@@ -44,23 +44,6 @@ impl Operator {
                 response => return Err(Error::from_unexpected_response(response)),
             }
         }
-    }
-
-    /// Creates one shard for each distinct `key`.
-    pub async fn add_shard(&self, key: &str, is_dedicated: bool) -> Result<ShardId> {
-        let request = ControlRequest::AddShard { key: key.to_owned(), is_dedicated };
-        let shard = match self.send_control(request).await? {
-            Some(ControlResponse::Shard(shard)) => shard,
-            response => return Err(Error::from_unexpected_response(response)),
-        };
-        // Requests go to the shard's replicas only once the topology lists them. Any other node
-        // might not know the shard yet.
-        let mut poll_interval = tokio::time::interval(MAP_POLL_INTERVAL);
-        while !self.client.get_topology().shards.contains_key(&shard) {
-            poll_interval.tick().await;
-            self.client.refresh_topology().await?;
-        }
-        Ok(shard)
     }
 
     pub async fn create_token(&self, label: &str, grant: Grant) -> Result<NewToken> {

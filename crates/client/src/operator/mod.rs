@@ -3,11 +3,13 @@
 mod cluster;
 mod inspection;
 mod lifecycle;
+mod shards;
 
 use std::{sync::Arc, time::Duration};
 
 pub use inspection::collect_pages;
 pub use lifecycle::{Deployment, EncodedArguments, SpawnOptions, StartArguments};
+pub use shards::SHARD_PROPAGATION_TIMEOUT;
 use vatwork_types::SessionId;
 
 use crate::{Client, Reference, SessionPool, pool::Cache};

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use serde_json::json;
-use vatwork_client::{Operator, generate_key};
+use vatwork_client::{Operator, SHARD_PROPAGATION_TIMEOUT, generate_key};
 use vatwork_types::{
     NodeId, ShardId,
     control::{ControlRequest, ControlResponse},
@@ -154,7 +154,10 @@ pub fn run_add_shard(arguments: AddShardArguments) -> Result<()> {
     arguments.connection.run_command(async |operator| {
         let mut shards = Vec::new();
         for _ in 0..arguments.count {
-            shards.push(operator.add_shard(&generate_key(), arguments.dedicated).await?);
+            shards.push(operator.create_shard(&generate_key(), arguments.dedicated).await?);
+        }
+        if let Some(&last_shard) = shards.last() {
+            operator.wait_for_shard_propagation(last_shard, SHARD_PROPAGATION_TIMEOUT).await?;
         }
         let summary = format!("Added shards: {}", format_list(&shards));
         arguments.output.print_summary(&json!({"shards": shards}), summary)
