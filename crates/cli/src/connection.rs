@@ -58,7 +58,7 @@ impl ConnectionOptions {
         let result = timeout(Duration::from_secs(self.timeout), request).await.map_err(|_| {
             anyhow!(
                 "no answer within --timeout={} seconds, and the request may still take effect; \
-                 see `vatwork cluster status`",
+                 see `vatwork cluster status` and `vatwork inspect`",
                 self.timeout
             )
         })?;

@@ -32,7 +32,7 @@ pub fn read_arguments(source: &str) -> Result<Value<String>> {
         }
         None => source.into(),
     };
-    parse_json(&json).context("cannot parse the arguments")
+    parse_json(&json).context(r#"cannot parse the arguments, which have the form '{"amount": 2}'"#)
 }
 
 fn read_file(path: &Path, max_bytes: usize) -> Result<Vec<u8>> {

@@ -65,7 +65,7 @@ impl GuestInstance {
                 .clone(),
             describe: instance
                 .get_typed_func(&mut store, "vatwork_describe")
-                .context("the module must export `vatwork_describe()`")?,
+                .context("the module must export `vatwork_describe()`, as `component!` does")?,
             deliver: instance
                 .get_typed_func(&mut store, "vatwork_deliver")
                 .context("the module must export `vatwork_deliver(i32)`")?,

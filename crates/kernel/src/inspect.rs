@@ -47,7 +47,11 @@ impl Kernel {
                 Report::Logs(page.into_iter().map(|(_, record)| record).collect())
             }
             Query::DeadLetters { component, after, limit } => {
-                let holder = self.require_component(component)?;
+                let holder = match component.into() {
+                    // This holder has no row until its first dead letter.
+                    HolderId::KERNEL => HolderId::KERNEL,
+                    _ => self.require_component(component)?,
+                };
                 let page =
                     self.read_page(holder, after.map(|after| DeadLetterKey(holder, after)), limit);
                 Report::DeadLetters(page.into_iter().map(|(_, letter)| letter.summary).collect())

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use serde::Serialize;
-use vatwork_abi::{LocalName, Outcome};
+use vatwork_abi::{LocalName, Outcome, Reason};
 use vatwork_api::json::{JsonBody, JsonRejection};
 use vatwork_client::{Cleanup, Operator, Reference, SessionOptions, generate_key};
 use vatwork_types::{TraceId, session::Command};
@@ -21,6 +21,7 @@ const NAMED_SESSION_IDLE_TIMEOUT: Duration = Duration::from_secs(24 * 60 * 60);
 pub struct Arguments {
     /// A component's name or ID, or with --session a local name such as object:3.17
     target: String,
+    /// One of the methods that `vatwork inspect` lists
     method: String,
     /// A JSON object keyed by parameter name, @FILE, or - for standard input
     #[arg(default_value = "{}")]
@@ -114,7 +115,13 @@ impl Arguments {
             Err(rejection) => {
                 let report = RejectionReport { error: JsonRejection::new(rejection), trace };
                 self.output.print_report(&report, |_| ())?;
-                bail!("{}", report.error);
+                let hint = match rejection.reason {
+                    Reason::NoSuchMethod { .. } | Reason::InvalidArguments { .. } => {
+                        "; `vatwork inspect` lists a component's methods and parameters"
+                    }
+                    _ => "",
+                };
+                bail!("{}{hint}", report.error);
             }
         };
         if self.session.is_none() && !value.slots.is_empty() {

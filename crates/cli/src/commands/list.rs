@@ -77,6 +77,7 @@ fn describe_components(text: &mut Text, rows: &[ComponentRow]) {
         "MODULE",
         "QUEUED",
         "TRAPS",
+        "DEAD LETTERS",
         "LABELS",
     ]);
     for ComponentRow { name, summary } in rows {
@@ -88,6 +89,7 @@ fn describe_components(text: &mut Text, rows: &[ComponentRow]) {
             &format_args!("{:.12}", summary.module),
             &summary.queued_event_count,
             &summary.trap_count,
+            &summary.dead_letter_count,
             &format_labels(summary),
         ]);
     }

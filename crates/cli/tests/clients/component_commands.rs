@@ -18,6 +18,7 @@ fn counter_keeps_its_state_through_upgrade_and_rollback() {
     assert_contains(&cluster.run("inspect counter"), "reset() -> u64");
 
     cluster.assert_failure("rollback counter", "reset");
+    cluster.assert_failure("rollback counter", "--allow-removed-methods");
     assert_eq!(cluster.run_json("rollback counter --allow-removed-methods")["incarnation"], 3);
     assert_eq!(cluster.run("call counter get"), "2");
 }
@@ -62,6 +63,8 @@ fn bad_input_fails_with_its_cause_and_loses_nothing() {
         ("call c1.77.77 get", "c1.77.77 does not exist"),
         ("inspect c99.1.1", "shard=99"),
         ("call counter decrement", r#"no method "decrement""#),
+        ("call counter decrement", "`vatwork inspect` lists"),
+        ("call counter increment amount=2", r#"the form '{"amount": 2}'"#),
         ("call counter increment", "amount"),
         (r#"call counter increment {"amount":"2"}"#, "amount"),
         (r#"call counter increment {"amount":-1}"#, "amount"),
@@ -163,6 +166,8 @@ fn dead_letter_can_be_redelivered_or_discarded() {
     cluster.run("call counter reset --one-way");
     wait_until(|| cluster.run_json("dead-letters counter")[1]["entry_point"] == "reset");
     let letters = cluster.run_json("dead-letters counter");
+    assert_eq!(cluster.run("list").split_whitespace().last(), Some("2"));
+    assert_eq!(cluster.run_json("dead-letters c1.0.0"), json!([]));
     cluster.run("upgrade counter counter_v2.wasm");
     cluster.run(&format!("dead-letters counter --discard {}", letters[0]["sequence"]));
     assert_eq!(cluster.run("call counter get"), "5");

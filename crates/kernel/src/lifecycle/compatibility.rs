@@ -56,7 +56,11 @@ pub fn compare_manifests(
         }
         // References to transient objects end with the upgrade, so their interface is free to change.
         let protects_callers = old_kind.durability == Durability::Durable && !allow_removed_methods;
+        let first_index = comparison.problems.len();
         comparison.compare_methods(old_kind, new_kind, protects_callers);
+        for problem in &mut comparison.problems[first_index..] {
+            problem.push_str(" (--allow-removed-methods permits this)");
+        }
     }
     comparison
 }
