@@ -55,7 +55,8 @@ one run, whose history passed the checker.
 
 - Backup took 19 to 34 s, of which the command used about 3.5 s of CPU in three of the four timed runs. One 64 KiB chunk per shard is in flight, so the
   hub shard's round trips probably set the time. Larger chunks were not tried, because each blocks a leader while it is read.
-- Restore took 39, 46 and 69 s on 1, 3 and 5 nodes.
+- Restore took 39, 46 and 69 s on 1, 3 and 5 nodes, and a recount 45, 59, 66 and 132 s. The 32 cores had a load average of 80 to 150.
+- Archives had 115 to 120 MiB. `backup` peaked at 32 MB of memory, `restore` at 34 MB, and the largest restoring node at 210 MB.
 - One backup was cut in the middle of the hub's sweep. On five nodes, the sweep's remaining 1.7 million entries were
   freed, the hub again decided exactly 200,000 promises, and a recount found no mismatch.
 - The recount needs 6.5 GB for 3 million references. It would need about ten times that at scale 10; its graph would have
