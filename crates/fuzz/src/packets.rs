@@ -31,7 +31,7 @@ pub fn receive_packet(input: &[u8]) {
     let get_time = |turn: u64| Now { monotonic: MonotonicTime(turn * 20_000), unix_us: 1 << 50 };
     let (config, disk) = (create_cluster(1).create_config(NodeId(1)), Disk::default());
     let mut host =
-        Host::new(config, disk.create_stores(), Rc::new(NativeEngine::default()), get_time(0))
+        Host::new(config, disk.clone().into(), Rc::new(NativeEngine::default()), get_time(0))
             .unwrap();
     for turn in 0..40 {
         if turn == 24

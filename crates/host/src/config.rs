@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use vatwork_control::{BootstrapConfig, BootstrapError, ControlConfig};
 use vatwork_kernel::KernelConfig;
 use vatwork_replication::ReplicationConfig;
-use vatwork_storage::{LogStore, StateStore};
+use vatwork_storage::{LogStore, MemoryDisk, StateStore};
 use vatwork_types::{NodeId, ShardId, cluster_map::NodeDescriptor};
 
 #[derive(Clone)]
@@ -58,6 +58,12 @@ impl HostConfig {
 pub struct Stores {
     pub log: Arc<dyn LogStore>,
     pub state: Arc<dyn StateStore>,
+}
+
+impl From<MemoryDisk> for Stores {
+    fn from(MemoryDisk { log, state }: MemoryDisk) -> Self {
+        Self { log, state }
+    }
 }
 
 #[derive(Debug, thiserror::Error)]

@@ -5,6 +5,7 @@ use std::{rc::Rc, time::Duration};
 use bytes::Bytes;
 use vatwork_host::{Host, PacketError, StartError};
 use vatwork_sim::cluster::{Cluster, OPERATOR};
+use vatwork_storage::StateStore;
 use vatwork_types::{
     NodeId, ShardId, TokenId,
     abi::{ModuleHash, Reason, codec::decode_value, services::ServiceError},
@@ -85,7 +86,7 @@ fn followers_compile_stored_modules_also_after_a_restart() {
     };
     cluster.wait_until(|cluster| is_compiled(cluster, 5) && is_compiled(cluster, 6));
     assert!(!is_compiled(&cluster, 2));
-    cluster.disks[&NodeId(5)].create_stores().state.request_flush();
+    cluster.disks[&NodeId(5)].state.request_flush();
     cluster.run_for(Duration::from_secs(1));
     cluster.crash_node(NodeId(5));
     cluster.start_node(NodeId(5));
@@ -160,7 +161,7 @@ fn a_malformed_packet_is_refused_without_effect() {
 fn a_node_refuses_the_disk_of_another_node() {
     let mut cluster = start_cluster(3);
     let engine: Rc<dyn Engine> = cluster.processes[&NodeId(1)].engine.clone();
-    let stores = cluster.disks[&NodeId(1)].clone_durable().create_stores();
+    let stores = cluster.disks[&NodeId(1)].clone_durable().into();
     let result =
         Host::new(cluster.create_config(NodeId(2)), stores, engine, cluster.get_now(NodeId(1)));
     assert!(matches!(

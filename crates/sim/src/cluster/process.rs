@@ -4,7 +4,8 @@ use std::{collections::BTreeSet, mem, rc::Rc, sync::Arc};
 
 use rand::Rng;
 use vatwork_host::{Host, HostConfig, Outputs, Stores, Worker, WorkerInput};
-use vatwork_storage::{LogSequence, MemoryLog, MemoryState};
+use vatwork_storage::LogSequence;
+pub use vatwork_storage::MemoryDisk as Disk;
 use vatwork_types::{
     MonotonicTime, NodeId, Now, cluster_map::ClusterMap, engine::Engine, request::Request,
 };
@@ -13,23 +14,6 @@ use super::{Timing, network::Packet};
 
 /// The wall-clock time at which every simulation starts.
 const START_UNIX_US: u64 = 1_800_000_000_000_000;
-
-#[derive(Default)]
-pub struct Disk {
-    pub log: Arc<MemoryLog>,
-    pub state: Arc<MemoryState>,
-}
-
-impl Disk {
-    /// Returns an independent disk with what a power loss would preserve now.
-    pub fn clone_durable(&self) -> Self {
-        Self { log: self.log.clone_durable().into(), state: self.state.clone_durable().into() }
-    }
-
-    pub fn create_stores(&self) -> Stores {
-        Stores { log: self.log.clone(), state: self.state.clone() }
-    }
-}
 
 /// Converts between simulated time and the clocks of one process.
 pub struct Clock {

@@ -1,26 +1,15 @@
 //! One simulated machine: a disk, and the process that may be running on it.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::collections::BTreeMap;
 
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 use vatwork_replication::Replicator;
-use vatwork_storage::{LogSequence, MemoryLog, MemoryState};
+use vatwork_storage::LogSequence;
+pub use vatwork_storage::MemoryDisk as Disk;
 use vatwork_types::{NodeId, ShardId};
 
 use super::workload::Writer;
-
-#[derive(Default)]
-pub struct Disk {
-    pub log: Arc<MemoryLog>,
-    pub state: Arc<MemoryState>,
-}
-
-impl Disk {
-    pub fn clone_durable(&self) -> Self {
-        Self { log: self.log.clone_durable().into(), state: self.state.clone_durable().into() }
-    }
-}
 
 pub struct Process {
     pub replicator: Replicator,
