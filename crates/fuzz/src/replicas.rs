@@ -79,7 +79,7 @@ impl Group {
             {
                 replicator.set_peer_liveness(self.now, peer, Some(boot_id));
             }
-            replicator.set_target_nodes(self.now, SHARD, &NODES.into());
+            replicator.set_target_nodes(self.now, SHARD, 0, &NODES.into());
             let _ = replicator.propose(SHARD, create_write_sets().remove(0).into());
             replicator.run_step(self.now);
             while let Some((receiver, message)) = replicator.poll_message() {
