@@ -77,6 +77,6 @@ items. Its effect on latency under overload was not measured.
 | 4bfa124 | Skips the JSON round trip beyond the nesting limit | It counts brackets rather than depth, so it also skips wide documents. Left so. |
 | d051e0c | The operator adds a node for a waiting shard | Only while there are fewer eligible nodes than replicas. |
 | f2046c6 | A name in a rejection's cause is not a forgery | The component was given that name. |
-| 6e083da, 7b6b53b, 8b9c837, 91e3803, 111ce5d | | Stricter. |
+| 6e083da, 7b6b53b, 8b9c837, 91e3803, 111ce5d, 907dad6 | | Stricter. |
 
-The other such commits only added tests, moved code or followed an interface.
+The other such commits up to 579003f only added tests, moved code or followed an interface.
