@@ -54,4 +54,4 @@ client; the queues above hold a few tenths of a second of work at most.
 
 The quota counted only messages. The audit's component that doubled its timers gained 23,000 events a second, and one
 that doubled 500 KB messages gained 160 a second. With timers and sizes counted it measured 1,200 and 8. Throttling never
-stops a component, so its queue still grows until an operator acts.
+stops a component; the [storage quota](storage-quota.md) does.

@@ -22,6 +22,8 @@ pub struct KernelConfig {
     pub table_cache_bytes: usize,
     /// Deliveries and ingress pause while more than this waits for replication.
     pub max_unapplied_bytes: usize,
+    /// A delivery traps if it would grow its component's state and queued rows past this.
+    pub storage_quota_bytes: u64,
 
     /// How long writes that no output depends on wait for a commit to share.
     pub lazy_commit_delay: Duration,
@@ -69,6 +71,7 @@ impl Default for KernelConfig {
             max_yielded_execution_count: 8,
             table_cache_bytes: 4 << 20,
             max_unapplied_bytes: 32 << 20,
+            storage_quota_bytes: 16 << 30,
             lazy_commit_delay: Duration::from_millis(50),
             lazy_frame_delay: Duration::from_millis(100),
             retransmit_timeout: Duration::from_millis(400),

@@ -9,6 +9,7 @@ use vatwork_types::inspect::DeadLetter;
 use crate::{
     Kernel,
     identity::{HolderId, Sender},
+    quota::get_dead_letter_charge,
     storage::{
         rows::{Component, Event, Lane, Status, StoredDeadLetter},
         schema::{ComponentKey, DeadLetterKey},
@@ -70,7 +71,9 @@ impl Kernel {
         let (sequence, unix_time_us) = (usage.last_dead_letter_sequence, self.now.unix_us);
         let cause = describe_reason(reason);
         let summary = DeadLetter { sequence, unix_time_us, trace, entry_point, cause };
-        self.store.insert(DeadLetterKey(component, sequence), StoredDeadLetter { summary, event });
+        let letter = StoredDeadLetter { summary, event };
+        self.add_charge(get_dead_letter_charge(component.to_component(self.shard).into(), &letter));
+        self.store.insert(DeadLetterKey(component, sequence), letter);
     }
 
     /// Sends the dead letter again, as a new message from `requester`.
@@ -108,6 +111,8 @@ impl Kernel {
         let letter = self.store.remove(DeadLetterKey(component, sequence));
         let letter = letter.ok_or(ServiceError::UnknownDeadLetter { sequence })?;
         self.store.get_usage_mut(component).dead_letter_count -= 1;
+        let owner = component.to_component(self.shard).into();
+        self.remove_charge(get_dead_letter_charge(owner, &letter));
         Ok(letter.event)
     }
 }

@@ -175,6 +175,7 @@ impl Kernel {
     }
 
     fn resume_delivery(&mut self, component: HolderId, mut delivery: ActiveDelivery) {
+        let quota_bytes = self.config.storage_quota_bytes;
         let mut scope = self.open_scope(&mut delivery.transaction);
         let (result, fuel_used) = match delivery.execution.resume(&mut scope) {
             ExecutionStatus::Yielded => {
@@ -183,7 +184,14 @@ impl Kernel {
             }
             ExecutionStatus::Trapped { message } => (Err(message), 0),
             ExecutionStatus::Finished { output, fuel_used } => {
-                (scope.stage_completion(&output, &delivery.purpose), fuel_used)
+                let (lane, purpose) = (delivery.lane, &delivery.purpose);
+                let result = match scope.stage_completion(&output, purpose) {
+                    Ok(None) => {
+                        scope.check_storage_quota(quota_bytes, lane, purpose).map(|()| None)
+                    }
+                    result => result,
+                };
+                (result, fuel_used)
             }
         };
         self.store.add_cost(fuel_used.min(self.config.execution_limits.slice_fuel) / FUEL_PER_NS);

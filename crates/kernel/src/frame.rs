@@ -20,6 +20,8 @@ pub enum Item {
     Subscribe(PromiseId),
     /// Ends one count that the receiver keeps on the sender's behalf.
     Decrement(Identity),
+    /// A change of the bytes that the sender stores for a component of the receiver.
+    Charge(HolderId, i64),
 }
 
 impl Item {
@@ -28,7 +30,7 @@ impl Item {
         match self {
             Self::Message(message) => Some(message.target),
             Self::Subscribe(promise) => Some(Identity::Promise(*promise)),
-            Self::Settle(..) | Self::Decrement(_) => None,
+            Self::Settle(..) | Self::Decrement(_) | Self::Charge(..) => None,
         }
     }
 
@@ -37,7 +39,7 @@ impl Item {
         let (arguments, outcome) = match self {
             Self::Message(message) => (&message.arguments.slots[..], None),
             Self::Settle(_, outcome) => (&[][..], Some(outcome)),
-            Self::Subscribe(_) | Self::Decrement(_) => (&[][..], None),
+            Self::Subscribe(_) | Self::Decrement(_) | Self::Charge(..) => (&[][..], None),
         };
         arguments.iter().chain(outcome.into_iter().flat_map(iter_outcome_slots))
     }

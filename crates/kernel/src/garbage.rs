@@ -107,8 +107,8 @@ impl Kernel {
     fn free_elements(&mut self, holder: HolderId, collection: Collection, mut range: KeyRange) {
         for (key, record) in self.store.scan_bounded_page::<ElementKey>(&mut range, PAGE_ROW_COUNT)
         {
+            self.recount_record(holder, collection.get_element_role(&key.3), Some(&record), None);
             self.store.delete(key);
-            self.recount_record(holder, collection.get_element_role(), Some(&record), None);
         }
         if !range.is_empty() {
             self.queue_garbage(Garbage::Elements(holder, collection, range));

@@ -107,7 +107,7 @@ impl fmt::Display for PromiseId {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Resolver {
     pub promise: PromiseId,
-    /// The promise's creator, in `promise.shard`. For inspection only.
+    /// The promise's creator, in `promise.shard`.
     pub creator: HolderId,
     pub role: ResolverRole,
 }
@@ -123,6 +123,10 @@ pub enum ResolverRole {
 }
 
 impl Resolver {
+    pub fn get_creator(self) -> Sender {
+        Sender { shard: self.promise.shard, holder: self.creator }
+    }
+
     /// This resolver as another component receives it.
     pub fn into_forwarded(self) -> Self {
         match self.role {

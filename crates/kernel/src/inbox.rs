@@ -4,6 +4,7 @@
 use crate::{
     Kernel,
     identity::{HolderId, Message},
+    quota::get_message_charge,
     scheduler::LaneClass,
     storage::{
         Store,
@@ -74,6 +75,7 @@ impl Kernel {
         if let Some(message) = message {
             self.enforce_sender_quota(component, message, lane_length);
             self.signal_congestion(component, message);
+            self.add_charge(get_message_charge(message));
         }
         self.store.insert(EventKey(component, lane, index), event);
     }
@@ -90,7 +92,11 @@ impl Kernel {
         if new_class.is_none() {
             self.store.delete(LaneKey(component, lane));
         }
-        self.store.remove(EventKey(component, lane, index)).expect("lane is dense")
+        let event = self.store.remove(EventKey(component, lane, index)).expect("lane is dense");
+        if let Event::Message(message) = &event {
+            self.remove_charge(get_message_charge(message));
+        }
+        event
     }
 
     pub(crate) fn pop_message(&mut self, component: HolderId, lane: Lane) -> Box<Message> {

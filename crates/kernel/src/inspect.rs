@@ -7,7 +7,7 @@ use vatwork_types::{
     ComponentId,
     inspect::{
         AwaitedPromise, ComponentDetails, ComponentStatus, ComponentSummary, DecidedPromise, Query,
-        Report, TableSizes, TransientHolders, WatcherSummary,
+        Report, StorageUsage, TableSizes, TransientHolders, WatcherSummary,
     },
     request::RequestError,
 };
@@ -18,7 +18,7 @@ use crate::{
     names::get_lifetime,
     storage::{
         Key, KeyPart, KeyRange,
-        rows::{Component, Referent, Status},
+        rows::{Component, Referent, Status, Usage},
         schema::{
             ComponentKey, DeadLetterKey, EntryKey, HistoryKey, ImportNameKey, LogKey, ManifestKey,
             WatcherKey,
@@ -153,7 +153,12 @@ impl Kernel {
             });
         };
         let history = self.store.get(HistoryKey(holder)).cloned().unwrap_or_default();
-        let counts = self.store.get_usage(holder).live;
+        let Usage { live: counts, queued_bytes, .. } = self.store.get_usage(holder);
+        let storage = StorageUsage {
+            state_bytes: counts.get_state_bytes(),
+            queued_bytes,
+            quota_bytes: self.config.storage_quota_bytes,
+        };
         let tables = TableSizes {
             durable_object_count: counts.durable_objects,
             transient_object_count: counts.transient_objects,
@@ -163,7 +168,7 @@ impl Kernel {
             watcher_count: counts.watchers,
             timer_count: counts.timers,
         };
-        Ok(ComponentDetails { summary, manifest, history, tables })
+        Ok(ComponentDetails { summary, manifest, history, tables, storage })
     }
 
     fn list_decided_promises(
@@ -180,7 +185,7 @@ impl Kernel {
             Some(DecidedPromise {
                 resolver: name,
                 promise: promise.to_string(),
-                creator: Sender { shard: promise.shard, holder: held.resolver.creator }.to_string(),
+                creator: held.resolver.get_creator().to_string(),
                 incarnation: get_lifetime(name),
                 is_durable: held.is_durable,
             })

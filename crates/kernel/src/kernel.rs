@@ -31,7 +31,7 @@ use crate::{
     session::SessionActivity,
     storage::{
         Store,
-        schema::{HeaderKey, SCHEMA_VERSION},
+        schema::{ChargeKey, HeaderKey, SCHEMA_VERSION},
     },
 };
 
@@ -169,6 +169,7 @@ impl Kernel {
 
     fn resume_work(&mut self) {
         self.propose_epoch();
+        self.store.load_table::<ChargeKey>();
         self.load_lanes();
         self.load_channels();
         self.load_sweeps();

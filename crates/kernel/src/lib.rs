@@ -9,6 +9,7 @@
 //! | `routing`, `channels`, `frame`, `dead_letters` | Moving messages, exactly once. |
 //! | `promises`, `watchers`, `alarms` | Settlement, continuations and timers. |
 //! | `inbox`, `scheduler`, `backpressure`, `congestion` | What runs next. |
+//! | `quota` | Charging components for what they queue. |
 //! | `delivery`, `executions`, `transaction` | Running guest code atomically. |
 //! | `lifecycle` | Modules, spawn, upgrade, migration, termination and the sweeper. |
 //! | `session` | Durable client sessions. |
@@ -39,6 +40,7 @@ mod kernel;
 mod lifecycle;
 mod names;
 mod promises;
+mod quota;
 mod reference_table;
 mod references;
 mod routing;

@@ -12,8 +12,10 @@ use crate::{
     backpressure::get_message_weight,
     frame::Item,
     identity::{
-        Identity, Message, PromiseId, Resolver, ResolverRole, RetryChain, iter_outcome_slots,
+        HolderId, Identity, Message, PromiseId, Resolver, ResolverRole, RetryChain,
+        iter_outcome_slots,
     },
+    quota::{get_follower_charge, get_message_charge},
     references::is_counted,
     routing::{create_failure, create_unknown_component_failure, wrap_rejection},
     storage::{
@@ -37,10 +39,12 @@ impl Kernel {
     pub(crate) fn create_promise(
         &mut self,
         promise: PromiseId,
+        creator: HolderId,
         callee: Option<ComponentId>,
         retry: RetryChain,
     ) {
-        let row = Promise { reference_count: 1, callee, retry, ..Promise::default() };
+        let creator = (!creator.is_session).then_some(creator);
+        let row = Promise { reference_count: 1, callee, retry, creator, ..Promise::default() };
         self.store.insert(PromiseKey(promise), row);
     }
 
@@ -76,6 +80,9 @@ impl Kernel {
 
     fn free_promise(&mut self, promise: PromiseId) {
         let row = self.store.remove(PromiseKey(promise)).expect("freed promise has a row");
+        if let Some(charge) = row.get_charge(self.shard) {
+            self.remove_charge(charge);
+        }
         if let Some(parent) = row.parent {
             self.send_item(parent, Item::Decrement(Identity::Promise(promise)));
         }
@@ -106,12 +113,16 @@ impl Kernel {
         let row = self.store.get_mut(PromiseKey(promise)).filter(|row| row.outcome.is_none());
         let Some(row) = row else { return self.release_outcome(&outcome) };
         row.outcome = Some(outcome);
+        let charge = row.get_charge(self.shard);
         let was_subscribed = std::mem::take(&mut row.is_subscribed);
         // Notifying a follower settles another promise, so it goes through the queue, not the stack.
         let is_simple = self.settlement_count == 0
             && row.messages.is_empty()
             && row.subscribers.end <= 1
             && !matches!(row.first_subscriber, Some(Subscriber::Follower(_)));
+        if let Some(charge) = charge {
+            self.add_charge(charge);
+        }
         if !is_simple {
             self.queue_settlement(promise);
         } else if let Some(subscriber) = self.pop_subscriber(promise) {
@@ -128,6 +139,9 @@ impl Kernel {
         promise: PromiseId,
         subscriber: Subscriber,
     ) -> Subscription {
+        if let Subscriber::Follower(resolver) = subscriber {
+            self.add_charge(get_follower_charge(resolver));
+        }
         self.adjust_promise(promise, 1);
         let row = self.get_promise_mut(promise);
         let index = push_index(&mut row.subscribers);
@@ -160,6 +174,7 @@ impl Kernel {
         if index - first_index >= self.config.sender_queue_quota {
             self.throttle_sender(message.sender, get_message_weight(&message));
         }
+        self.add_charge(get_message_charge(&message));
         self.store.insert(PipelinedKey(promise, index), message);
         self.request_outcome(promise);
     }
@@ -212,7 +227,9 @@ impl Kernel {
         self.store.add_cost(STEP_COST_NS);
         if let Some(index) = self.get_promise_mut(promise).messages.next() {
             let message = self.store.remove(PipelinedKey(promise, index));
-            self.forward_message(promise, message.expect("message queue is dense"));
+            let message = message.expect("message queue is dense");
+            self.remove_charge(get_message_charge(&message));
+            self.forward_message(promise, message);
             return true;
         }
         let Some(subscriber) = self.pop_subscriber(promise) else { return false };
@@ -256,6 +273,7 @@ impl Kernel {
             Subscriber::Watcher(component, name) => self.notify_watcher(component, name),
             Subscriber::Command(session, command) => self.settle_command(session, command, promise),
             Subscriber::Follower(resolver) => {
+                self.remove_charge(get_follower_charge(resolver));
                 let outcome = self.exchange_for_outcome(promise);
                 let resolver = Resolver { role: ResolverRole::ForwardedCall, ..resolver };
                 self.resolve_promise(resolver, outcome);

@@ -64,7 +64,9 @@ impl Kernel {
         self.adjust_names(holder, &new_slots[shared_count..], 1);
         self.adjust_names(holder, &old_slots[shared_count..], -1);
 
-        if old.map(|record| record.schema_version) != new.map(|record| record.schema_version) {
+        let get_counted_fields =
+            |record: &Record| (record.schema_version, role.get_record_bytes(record));
+        if old.map(get_counted_fields) != new.map(get_counted_fields) {
             let counts = &mut self.store.get_usage_mut(holder).live;
             for (record, delta) in [(new, 1), (old, -1)] {
                 if let Some(record) = record {

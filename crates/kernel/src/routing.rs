@@ -6,7 +6,6 @@ use vatwork_types::{ComponentId, ShardId};
 use crate::{
     Kernel,
     backpressure::get_message_weight,
-    frame::Item,
     identity::{HolderId, Identity, Message},
     storage::{
         rows::{Event, Lane},
@@ -59,7 +58,7 @@ impl Kernel {
         if self.is_channel_congested(shard) {
             self.throttle_sender(message.sender, get_message_weight(&message));
         }
-        self.send_item(shard, Item::Message(message));
+        self.send_message_item(shard, message);
     }
 
     /// Queues a message whose target is in this shard.

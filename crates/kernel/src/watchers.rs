@@ -21,6 +21,12 @@ pub enum Trigger {
     },
 }
 
+impl Trigger {
+    pub fn count_promises(&self) -> usize {
+        if let Self::Promises(promises) = self { promises.len() } else { 0 }
+    }
+}
+
 /// What the outcomes of a watcher's promises mean for its scheduling.
 #[derive(Default)]
 struct OutcomeSummary {

@@ -95,6 +95,8 @@ define_settings! {
     worker_count: NonZeroU8 = choose_worker_count(core_count),
     /// Threads that serve clients; with 0, the socket thread does [default: core_count / 2, at most 8]
     gateway_thread_count: u8 = (core_count.get() / 2).min(MAX_DEFAULT_WORKER_COUNT) as u8,
+    /// Most state and queued messages of one component, in MiB [default: 16384]
+    storage_quota_mib: NonZeroU32 = const { NonZeroU32::new(16_384).unwrap() },
     /// Block cache of the state store, in MiB [default: 48]
     state_cache_mib: NonZeroU16 = const { NonZeroU16::new(48).unwrap() },
     /// Size of one memtable of the state store, in MiB [default: 16]

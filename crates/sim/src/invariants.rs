@@ -13,8 +13,8 @@ use crate::{cluster::Cluster, program::Marker};
 const PERMANENT_TABLES: [&str; 7] =
     ["header", "manifests", "components", "usage", "history", "logs", "channels"];
 /// The tables in which a cycle of promises keeps rows.
-const PROMISE_TABLES: [&str; 4] =
-    ["promises", "subscribers", "pipelined_messages", "remote_objects"];
+const PROMISE_TABLES: [&str; 5] =
+    ["promises", "subscribers", "pipelined_messages", "remote_objects", "charges"];
 
 fn list_kernel_shards(cluster: &Cluster) -> Vec<ShardId> {
     cluster.commit_log.lock().iter_shards().filter(|shard| *shard != ShardId::CONTROL).collect()

@@ -134,6 +134,16 @@ pub struct ComponentDetails {
     /// Oldest first; the first element is the spawn.
     pub history: Vec<UpgradeRecord>,
     pub tables: TableSizes,
+    pub storage: StorageUsage,
+}
+
+/// A delivery traps if it would grow `state_bytes + queued_bytes` past `quota_bytes`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StorageUsage {
+    pub state_bytes: u64,
+    /// The component's undelivered messages and the results that it holds, in all shards.
+    pub queued_bytes: u64,
+    pub quota_bytes: u64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

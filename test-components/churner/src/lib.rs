@@ -1,4 +1,4 @@
-//! Retries calls for ever, and replaces objects, collections, promises and timers in a loop.
+//! Multiplies retries and messages, and replaces objects, collections, promises and timers in a loop.
 
 use vatwork_sdk::prelude::*;
 
@@ -51,6 +51,13 @@ impl Churner {
     #[handler]
     fn repeat_calls(&self, target: ChurnerRef, call_count: u32, _outcome: Outcome<()>) {
         self.retry_for_ever(target, call_count);
+    }
+
+    /// Each delivery sends two more messages to `peer`, which does the same in return.
+    pub fn multiply_messages(&self, peer: ChurnerRef, payload: String) {
+        for _ in 0..2 {
+            peer.multiply_messages(Self::get_ref(), payload.clone()).send();
+        }
     }
 
     /// In each round, replaces one of the bundles that `peer` holds.

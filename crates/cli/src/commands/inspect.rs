@@ -1,6 +1,7 @@
 //! `vatwork inspect`
 
 use anyhow::Result;
+use indicatif::HumanBytes;
 use serde::Serialize;
 use vatwork_abi::{Durability, Manifest};
 use vatwork_client::collect_pages;
@@ -70,7 +71,10 @@ fn describe_identity(
     }
 }
 
-fn describe_sizes(text: &mut Text, ComponentDetails { summary, tables, .. }: &ComponentDetails) {
+fn describe_sizes(
+    text: &mut Text,
+    ComponentDetails { summary, tables, storage, .. }: &ComponentDetails,
+) {
     text.add_line("");
     for (label, count) in [
         ("Queued events", summary.queued_event_count),
@@ -87,6 +91,13 @@ fn describe_sizes(text: &mut Text, ComponentDetails { summary, tables, .. }: &Co
         ("Pending cleanup", summary.pending_cleanup_count),
     ] {
         text.add_row(&[&label, &count]);
+    }
+    for (label, bytes) in [
+        ("Storage for state", storage.state_bytes),
+        ("Storage for queues", storage.queued_bytes),
+        ("Storage quota", storage.quota_bytes),
+    ] {
+        text.add_row(&[&label, &HumanBytes(bytes)]);
     }
 }
 

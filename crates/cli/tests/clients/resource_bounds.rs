@@ -2,7 +2,9 @@
 
 use std::time::Instant;
 
-use crate::support::{TestCluster, wait_until};
+use serde_json::json;
+
+use crate::support::{TestCluster, assert_contains, wait_until};
 
 fn start_cluster() -> TestCluster {
     let cluster = TestCluster::start(3);
@@ -35,6 +37,30 @@ fn endless_and_multiplying_retries_add_a_few_rows_a_second_at_most() {
     // Beyond 512 watchers of three rows each, rejections are at least 64 ms apart.
     let limit = 2_000 + 50 * start_time.elapsed().as_secs();
     assert!(added_row_count < limit, "added_row_count={added_row_count} exceeds limit={limit}");
+}
+
+#[test]
+fn storage_quota_stops_components_that_multiply_messages_between_shards() {
+    let cluster = TestCluster::start_with(3, |options| {
+        options.node_arguments.push("--storage-quota-mib=1".into());
+    });
+    cluster.run("deploy owner churner.wasm --shard 1");
+    cluster.run("deploy peer churner.wasm --shard 2");
+    let arguments = json!({"peer": {"$ref": "root:peer"}, "payload": "x".repeat(4000)});
+    cluster.run(&format!("call owner multiply_messages {arguments}"));
+    let list_dead_letters =
+        || cluster.run("dead-letters owner") + &cluster.run("dead-letters peer");
+    wait_until(|| list_dead_letters().contains("exceeds storage_quota_bytes=1048576"));
+    wait_until(|| {
+        let row_counts = &cluster.run_json("recount")["table_row_counts"];
+        row_counts["events"].is_null() && row_counts["segments"].is_null()
+    });
+
+    assert_contains(&cluster.run("inspect owner"), "1.00 MiB");
+    cluster.assert_failure("call owner refuse_call", "refused");
+    cluster.run("upgrade owner churner.wasm");
+    cluster.run("terminate owner");
+    cluster.run("recount");
 }
 
 #[test]

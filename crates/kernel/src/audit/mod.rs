@@ -1,5 +1,6 @@
 //! Recomputes every count from the stored rows of all shards, and compares it with the stored one.
 
+mod charges;
 mod graph;
 mod recount;
 
@@ -40,6 +41,7 @@ pub fn audit_shards(shards: &[(ShardId, &dyn StateReader)]) -> AuditReport {
             std::ops::ControlFlow::Continue(())
         });
     }
+    graph.mismatches.extend(charges::find_charge_mismatches(&readers));
     AuditReport {
         mismatches: graph.find_mismatches(),
         cycles: graph.find_cycles(),

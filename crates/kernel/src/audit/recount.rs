@@ -13,7 +13,15 @@ use crate::{
     storage::{Key, KeyRange, decode, rows::*, schema::*},
 };
 
-type Readers<'a> = BTreeMap<ShardId, &'a dyn StateReader>;
+pub type Readers<'a> = BTreeMap<ShardId, &'a dyn StateReader>;
+
+pub fn visit_rows<K: Key>(reader: &dyn StateReader, mut visit: impl FnMut(K, K::Row)) {
+    let range = KeyRange::from_prefix::<K>(());
+    reader.scan(&range.start, &range.end, &mut |key, value| {
+        visit(K::from_bytes(key), decode(value));
+        ControlFlow::Continue(())
+    });
+}
 
 pub struct ShardAuditor<'a> {
     shard: ShardId,
@@ -60,11 +68,7 @@ impl<'a> ShardAuditor<'a> {
     }
 
     fn visit_table<K: Key>(&mut self, mut visit: impl FnMut(&mut Self, K, K::Row)) {
-        let range = KeyRange::from_prefix::<K>(());
-        self.readers[&self.shard].scan(&range.start, &range.end, &mut |key, value| {
-            visit(self, K::from_bytes(key), decode(value));
-            ControlFlow::Continue(())
-        });
+        visit_rows(self.readers[&self.shard], |key, row| visit(self, key, row));
     }
 
     fn read_row<K: Key>(&self, shard: ShardId, key: K) -> Option<K::Row> {
@@ -203,7 +207,7 @@ impl<'a> ShardAuditor<'a> {
         }
         match self.collections.get(&(holder, name)) {
             Some((collection, source)) => {
-                self.count_record(*source, holder, collection.get_element_role(), &record)
+                self.count_record(*source, holder, collection.get_element_role(&key.3), &record)
             }
             None => self
                 .graph
@@ -318,7 +322,7 @@ impl<'a> ShardAuditor<'a> {
                     self.graph.add_resolver(promise)
                 }
                 Item::Decrement(identity) => self.graph.add_identity_edge(None, peer, identity),
-                Item::Settle(..) | Item::Subscribe(_) => {}
+                Item::Settle(..) | Item::Subscribe(_) | Item::Charge(..) => {}
             }
         }
     }

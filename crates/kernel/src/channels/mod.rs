@@ -15,7 +15,8 @@ use crate::{
     Kernel,
     deferral::{MAX_DEFERRABLE_SEGMENT_LENGTH, is_deferrable},
     frame::{Frame, Item, Signals},
-    identity::HolderId,
+    identity::{HolderId, Message},
+    quota::get_message_charge,
     references::is_counted,
     storage::{
         encode_into,
@@ -32,6 +33,8 @@ const MAX_FRAME_BYTES: usize = 128 << 10;
 const WINDOW_BYTES: usize = 1 << 20;
 /// Added to each segment's size, so that the window also bounds the number of small segments.
 const SEGMENT_OVERHEAD_BYTES: usize = 512;
+/// An outbox with fewer segments is not charged to its senders, which saves a write for each.
+const MIN_CHARGED_OUTBOX_LENGTH: u64 = 256;
 const ITEM_COST_NS: u64 = 500;
 
 #[derive(Default)]
@@ -157,6 +160,18 @@ impl Kernel {
         }
     }
 
+    /// Like [`Self::send_item`], and charges the sender while `message` waits in a long outbox.
+    pub(crate) fn send_message_item(&mut self, peer: ShardId, message: Box<Message>) {
+        let outbox =
+            self.store.get(ChannelKey(peer)).map_or(0..0, |channel| channel.outbox.clone());
+        if outbox.end - outbox.start >= MIN_CHARGED_OUTBOX_LENGTH {
+            let charge = get_message_charge(&message);
+            self.add_charge(charge);
+            self.channels.open_segments.entry(peer).or_default().summary.charges.push(charge);
+        }
+        self.send_item(peer, Item::Message(message));
+    }
+
     /// Attributes the next item for `peer` to `sender`. Does nothing if `peer` is this shard.
     pub(crate) fn record_item_sender(&mut self, peer: ShardId, sender: HolderId) {
         if peer != self.shard {
@@ -270,6 +285,7 @@ impl Kernel {
             let segment = self.store.remove(SegmentKey(peer, sequence)).expect("outbox is dense");
             item_count += segment.summary.item_count;
             self.release_identities(&segment.summary.targets);
+            segment.summary.charges.into_iter().for_each(|charge| self.remove_charge(charge));
             let link = self.channels.get_link_mut(peer);
             link.in_transit_bytes -= link.in_transit.pop_front().unwrap_or(0);
         }

@@ -82,6 +82,9 @@ impl Kernel {
             Item::Settle(promise, outcome) => self.settle_promise(promise, outcome),
             Item::Subscribe(promise) => self.handle_subscribe(peer, promise),
             Item::Decrement(identity) => self.release_identity(&identity),
+            Item::Charge(component, delta_bytes) => {
+                self.adjust_queued_bytes(component, delta_bytes)
+            }
         }
     }
 }

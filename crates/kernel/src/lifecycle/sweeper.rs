@@ -114,6 +114,7 @@ impl Kernel {
         let resolver_count = std::mem::take(&mut counts.transient_resolvers);
         let object_count = std::mem::take(&mut counts.transient_objects);
         let element_count = std::mem::take(&mut counts.transient_elements);
+        counts.transient_bytes = 0;
         let get_key = |phase| SweepKey(component, phase, ended);
         if resolver_count > 0 {
             let range = KeyRange::from_prefix::<EntryKey>((component, NameKind::Resolver, ended));

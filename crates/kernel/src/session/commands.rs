@@ -228,7 +228,12 @@ impl Kernel {
         match action {
             Action::Call { mut message, names_promise } => {
                 let promise = self.names.allocate_promise(self.shard);
-                self.create_promise(promise, message.target.get_component(), RetryChain::default());
+                self.create_promise(
+                    promise,
+                    session,
+                    message.target.get_component(),
+                    RetryChain::default(),
+                );
                 result.state = CommandState::Pending(self.add_subscriber(promise, subscriber));
                 if names_promise {
                     result.promise_name =

@@ -6,7 +6,10 @@ use serde::{Deserialize, Serialize};
 use vatwork_abi::{LocalName, Record};
 
 use super::rows::SchemaIndex;
-use crate::names::{DURABLE, get_lifetime};
+use crate::{
+    names::{DURABLE, get_lifetime},
+    quota::{IMPORT_BYTES, ROW_BYTES, get_value_bytes},
+};
 
 /// Transient counts cover the current incarnation only.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -20,6 +23,9 @@ pub struct LiveCounts {
     pub imports: u64,
     pub watchers: u64,
     pub timers: u64,
+    /// The sums of [`RecordRole::get_record_bytes`].
+    pub durable_bytes: u64,
+    pub transient_bytes: u64,
     /// Records that survive an upgrade, by schema and version. No count is 0.
     pub records: BTreeMap<(SchemaIndex, u32), u64>,
 }
@@ -30,6 +36,12 @@ pub fn adjust_count(count: &mut u64, delta: i64) {
 }
 
 impl LiveCounts {
+    /// What the holder's own tables count toward its storage quota.
+    pub fn get_state_bytes(&self) -> u64 {
+        let resolver_bytes = ROW_BYTES * (self.durable_resolvers + self.transient_resolvers);
+        self.durable_bytes + self.transient_bytes + IMPORT_BYTES * self.imports + resolver_bytes
+    }
+
     pub fn adjust_record_count(&mut self, schema: SchemaIndex, record: &Record, delta: i64) {
         let key = (schema, record.schema_version);
         let count = self.records.entry(key).or_default();
@@ -44,12 +56,19 @@ impl LiveCounts {
         let (count, schema) = match role {
             RecordRole::DurableObject(kind) => (&mut self.durable_objects, Some(kind)),
             RecordRole::TransientObject => (&mut self.transient_objects, None),
-            RecordRole::DurableElement(schema) => (&mut self.durable_elements, schema),
-            RecordRole::TransientElement => (&mut self.transient_elements, None),
-            RecordRole::Watcher(handler) => (&mut self.watchers, Some(handler)),
+            RecordRole::DurableElement { schema, .. } => (&mut self.durable_elements, schema),
+            RecordRole::TransientElement { .. } => (&mut self.transient_elements, None),
+            RecordRole::Watcher { handler, .. } => (&mut self.watchers, Some(handler)),
             RecordRole::Timer(handler) => (&mut self.timers, Some(handler)),
         };
         adjust_count(count, delta);
+        let total_bytes = match role {
+            RecordRole::TransientObject | RecordRole::TransientElement { .. } => {
+                &mut self.transient_bytes
+            }
+            _ => &mut self.durable_bytes,
+        };
+        adjust_count(total_bytes, delta * role.get_record_bytes(record) as i64);
         if let Some(schema) = schema {
             self.adjust_record_count(schema, record, delta);
         }
@@ -68,9 +87,9 @@ impl LiveCounts {
 pub enum RecordRole {
     DurableObject(SchemaIndex),
     TransientObject,
-    DurableElement(Option<SchemaIndex>),
-    TransientElement,
-    Watcher(SchemaIndex),
+    DurableElement { schema: Option<SchemaIndex>, key_bytes: usize },
+    TransientElement { key_bytes: usize },
+    Watcher { handler: SchemaIndex, promise_count: usize },
     Timer(SchemaIndex),
 }
 
@@ -81,11 +100,34 @@ impl RecordRole {
             _ => Self::TransientObject,
         }
     }
+
+    pub fn from_watcher(handler: SchemaIndex, promise_count: usize) -> Self {
+        match promise_count {
+            0 => Self::Timer(handler),
+            _ => Self::Watcher { handler, promise_count },
+        }
+    }
+
+    /// What `record` counts toward the storage quota. It is rounded up, so that most updates of a
+    /// record do not write the [`Usage`] row.
+    pub fn get_record_bytes(self, record: &Record) -> u64 {
+        let index_bytes = match self {
+            Self::DurableObject(_) | Self::TransientObject => 0,
+            Self::DurableElement { key_bytes, .. } | Self::TransientElement { key_bytes } => {
+                key_bytes as u64
+            }
+            Self::Watcher { promise_count, .. } => ROW_BYTES * promise_count as u64,
+            Self::Timer(_) => ROW_BYTES,
+        };
+        ROW_BYTES + (index_bytes + get_value_bytes(&record.value)).next_multiple_of(ROW_BYTES)
+    }
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Usage {
     pub live: LiveCounts,
+    /// The sum of what all shards have reported; see [`crate::quota`].
+    pub queued_bytes: u64,
     pub trap_count: u64,
     /// The part of `trap_count` that belongs to the current incarnation.
     pub incarnation_trap_count: u64,

@@ -9,7 +9,7 @@ use super::{
     rows::{Lane, SweepPhase},
 };
 use crate::{
-    identity::{HolderId, Identity, ObjectId, PromiseId},
+    identity::{HolderId, Identity, ObjectId, PromiseId, Sender},
     names::{compose_name, get_lifetime, get_serial},
 };
 
@@ -149,7 +149,7 @@ macro_rules! encode_as_postcard {
     )+};
 }
 
-encode_as_postcard!(bool, NameKind, Lane, SweepPhase, TokenId, String);
+encode_as_postcard!(bool, NameKind, Lane, Sender, SweepPhase, TokenId, String);
 
 fn read_postcard<T: serde::de::DeserializeOwned>(input: &mut &[u8]) -> T {
     let part;

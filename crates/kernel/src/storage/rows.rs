@@ -13,7 +13,10 @@ use vatwork_types::{
 
 use super::KeyRange;
 pub use super::counts::{LiveCounts, RecordRole, Usage, adjust_count};
-use crate::identity::{HolderId, Identity, Message, PromiseId, Resolver, RetryChain, Sender};
+use crate::{
+    identity::{HolderId, Identity, Message, PromiseId, Resolver, RetryChain, Sender},
+    quota::{Charge, get_outcome_charge},
+};
 
 /// The indexes in a queue. `next()` pops one, and [`push_index`] appends one.
 pub type QueueBounds = Range<u64>;
@@ -142,10 +145,12 @@ impl Collection {
         }
     }
 
-    pub fn get_element_role(&self) -> RecordRole {
+    pub fn get_element_role(&self, key: &[u8]) -> RecordRole {
         match self.lifetime {
-            crate::names::DURABLE => RecordRole::DurableElement(self.schema),
-            _ => RecordRole::TransientElement,
+            crate::names::DURABLE => {
+                RecordRole::DurableElement { schema: self.schema, key_bytes: key.len() }
+            }
+            _ => RecordRole::TransientElement { key_bytes: key.len() },
         }
     }
 }
@@ -176,6 +181,15 @@ pub struct Promise {
     /// For a call's result: the called component, and the rejections that led to the call.
     pub callee: Option<ComponentId>,
     pub retry: RetryChain,
+    /// The component that created the promise. `None` in a proxy.
+    pub creator: Option<HolderId>,
+}
+
+impl Promise {
+    /// The charge for the outcome of this row of `shard`.
+    pub fn get_charge(&self, shard: ShardId) -> Option<Charge> {
+        Some(get_outcome_charge(Sender { shard, holder: self.creator? }, self.outcome.as_ref()?))
+    }
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -210,10 +224,7 @@ pub struct Watcher {
 
 impl Watcher {
     pub fn get_context_role(&self) -> RecordRole {
-        match self.subscriptions.is_empty() {
-            true => RecordRole::Timer(self.handler),
-            false => RecordRole::Watcher(self.handler),
-        }
+        RecordRole::from_watcher(self.handler, self.subscriptions.len())
     }
 }
 
@@ -302,6 +313,8 @@ pub struct SegmentSummary {
     pub targets: Vec<Identity>,
     /// Who sent its messages and resolutions, which a termination proof must not overtake.
     pub senders: Vec<HolderId>,
+    /// For the messages that joined a long outbox. Removed at the acknowledgement.
+    pub charges: Vec<Charge>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

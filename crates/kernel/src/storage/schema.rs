@@ -23,7 +23,7 @@ use super::{
     key::KeyPart,
     rows::*,
 };
-use crate::identity::{HolderId, Identity, Message, ObjectId, PromiseId};
+use crate::identity::{HolderId, Identity, Message, ObjectId, PromiseId, Sender};
 
 pub const SCHEMA_VERSION: u8 = 1;
 
@@ -167,4 +167,6 @@ define_tables! {
     29 Lazy restore: RestoreKey(unit: ()) => RestoreProgress;
     /// Queue of records that the control group has yet to add to the audit log.
     30 Lazy admin_records: AdminRecordKey(index: u64) => AdminRecord;
+    /// The bytes in this shard that each component is charged for outside its own tables. Never 0.
+    31 Resident charges: ChargeKey(component: Sender) => u64;
 }

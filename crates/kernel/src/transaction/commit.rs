@@ -28,7 +28,7 @@ impl Kernel {
         let Transaction { component, trace, retry, changes, .. } = transaction;
         let component = HolderId::from(component);
         for (promise, callee) in &changes.promises {
-            self.create_promise(*promise, *callee, retry);
+            self.create_promise(*promise, component, *callee, retry);
         }
         // Every new entry must exist before a record counts its name.
         let new_names = self.insert_new_entries(component, &changes);
@@ -132,7 +132,7 @@ impl Kernel {
             let old = if was_empty { None } else { self.store.get_slot(key.clone()).take() };
             self.recount_record(
                 component,
-                collection.get_element_role(),
+                collection.get_element_role(&key.3),
                 old.as_ref(),
                 new.as_ref(),
             );

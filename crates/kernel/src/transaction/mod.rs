@@ -8,6 +8,7 @@
 mod commit;
 mod envelope;
 mod messaging;
+mod quota;
 mod state;
 mod translation;
 

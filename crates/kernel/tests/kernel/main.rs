@@ -8,6 +8,7 @@ mod random_faults;
 mod random_guest;
 mod scheduling;
 mod sessions;
+mod storage_quota;
 mod support;
 mod termination;
 mod transactions;

@@ -20,7 +20,7 @@ pub const ROUND_TIME: Duration = Duration::from_millis(1);
 
 #[derive(Default)]
 pub struct ShardState {
-    rows: RefCell<BTreeMap<Vec<u8>, Vec<u8>>>,
+    pub rows: RefCell<BTreeMap<Vec<u8>, Vec<u8>>>,
     /// Point reads, seeks and scanned rows.
     pub read_count: Cell<u64>,
 }

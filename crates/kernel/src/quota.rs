@@ -1,0 +1,94 @@
+//! Charges each component for the rows that it causes outside its own tables: its undelivered
+//! messages, and the outcomes and followers of the promises that it created.
+//!
+//! The shard that stores such rows keeps their exact total for each component. Only whole units of
+//! that total are added to the component's usage, through the channel if it is in another shard, so
+//! a short queue causes no write and no traffic. See `journal/storage-quota.md`.
+
+use vatwork_abi::{Outcome, Value};
+
+use crate::{
+    Kernel,
+    frame::Item,
+    identity::{HolderId, Identity, Message, Resolver, Sender},
+    promises::get_outcome_bytes,
+    storage::{
+        rows::{Event, StoredDeadLetter, adjust_count},
+        schema::ChargeKey,
+    },
+};
+
+/// The charge for the key and the fixed fields of a row, and for each slot of a value.
+pub const ROW_BYTES: u64 = 64;
+/// An import has an entry, a reverse entry and a count.
+pub const IMPORT_BYTES: u64 = 3 * ROW_BYTES;
+const REPORT_UNIT_BYTES: u64 = 64 << 10;
+/// An outcome up to this size is covered by the charge for whatever holds its promise.
+const MAX_UNCHARGED_OUTCOME_BYTES: u64 = 512;
+
+/// Who is charged for a row, and how many bytes. Sessions have no quota.
+pub type Charge = (Sender, u64);
+
+pub fn get_value_bytes<N>(value: &Value<N>) -> u64 {
+    value.body.len() as u64 + ROW_BYTES * value.slots.len() as u64
+}
+
+pub fn get_message_charge(message: &Message) -> Charge {
+    let header_bytes = 2 * ROW_BYTES + message.method.len() as u64;
+    (message.sender, header_bytes + get_value_bytes(&message.arguments))
+}
+
+/// `owner` keeps the letter. The watcher of a notification is still part of its state.
+pub fn get_dead_letter_charge(owner: Sender, letter: &StoredDeadLetter) -> Charge {
+    let (sender, bytes) = match &letter.event {
+        Event::Message(message) => get_message_charge(message),
+        _ => (owner, ROW_BYTES),
+    };
+    (sender, bytes + letter.summary.cause.len() as u64)
+}
+
+pub fn get_outcome_charge(creator: Sender, outcome: &Outcome<Identity>) -> Charge {
+    (creator, (get_outcome_bytes(outcome) as u64).saturating_sub(MAX_UNCHARGED_OUTCOME_BYTES))
+}
+
+/// A follower has a subscriber row, and keeps the followed promise's row.
+pub fn get_follower_charge(resolver: Resolver) -> Charge {
+    (resolver.get_creator(), 2 * ROW_BYTES)
+}
+
+/// The part of one shard's `total_bytes` that counts toward the component's usage.
+pub fn get_reported_bytes(total_bytes: u64) -> i64 {
+    (total_bytes - total_bytes % REPORT_UNIT_BYTES) as i64
+}
+
+impl Kernel {
+    pub(crate) fn add_charge(&mut self, (sender, bytes): Charge) {
+        self.adjust_charge(sender, bytes as i64);
+    }
+
+    pub(crate) fn remove_charge(&mut self, (sender, bytes): Charge) {
+        self.adjust_charge(sender, -(bytes as i64));
+    }
+
+    fn adjust_charge(&mut self, sender: Sender, delta_bytes: i64) {
+        if sender.holder.is_session || delta_bytes == 0 {
+            return;
+        }
+        let total_bytes = self.store.get_slot(ChargeKey(sender)).get_or_insert_default();
+        let previous_bytes = get_reported_bytes(*total_bytes);
+        adjust_count(total_bytes, delta_bytes);
+        let reported_delta = get_reported_bytes(*total_bytes) - previous_bytes;
+        if *total_bytes == 0 {
+            self.store.delete(ChargeKey(sender));
+        }
+        match reported_delta {
+            0 => {}
+            delta if sender.shard == self.shard => self.adjust_queued_bytes(sender.holder, delta),
+            delta => self.send_item(sender.shard, Item::Charge(sender.holder, delta)),
+        }
+    }
+
+    pub(crate) fn adjust_queued_bytes(&mut self, component: HolderId, delta_bytes: i64) {
+        adjust_count(&mut self.store.get_usage_mut(component).queued_bytes, delta_bytes);
+    }
+}

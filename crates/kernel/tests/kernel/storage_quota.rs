@@ -1,0 +1,218 @@
+//! The hard limit on what one component stores and queues.
+
+use std::time::Duration;
+
+use vatwork_abi::{codec::Slot, services::*, *};
+use vatwork_kernel::KernelConfig;
+use vatwork_types::inspect::StorageUsage;
+
+use crate::support::*;
+
+const QUOTA_BYTES: u64 = 256 << 10;
+const TRAP_TEXT: &str = "exceeds storage_quota_bytes=262144";
+
+fn create_client() -> Client {
+    let (storage_quota_bytes, max_rejection_backoff) = (QUOTA_BYTES, Duration::ZERO);
+    let config = KernelConfig { storage_quota_bytes, max_rejection_backoff, ..Default::default() };
+    Client::with_config(2, config)
+}
+
+fn get_storage(client: &mut Client, root: Slot) -> StorageUsage {
+    client.run_until_idle();
+    client.audit_state();
+    client.inspect_owner(root).storage
+}
+
+/// Repeats a call until the quota traps it, and returns how often it succeeded.
+fn call_until_trapped(
+    client: &mut Client,
+    target: Slot,
+    method: &str,
+    arguments: impl serde::Serialize,
+) -> u64 {
+    for success_count in 0..5000 {
+        match client.try_call(target, method, &arguments).map_err(|rejection| rejection.reason) {
+            Ok(_) => {}
+            Err(Reason::Trapped { message }) if message.contains(TRAP_TEXT) => {
+                return success_count;
+            }
+            Err(reason) => panic!("unexpected reason={reason:?}"),
+        }
+    }
+    panic!("method={method} never reached the quota");
+}
+
+/// Starts a component that calls `run_step` in every delivery, and asserts that the quota stops it.
+fn assert_runaway_stops(run_step: fn(&mut Guest) -> GuestResult<()>) {
+    let mut client = create_client();
+    let module =
+        client.engine.register_module(create_manifest(&["run"], &["run"], 1), move |guest, _| {
+            guest
+                .run_syscall(Syscall::WriteObject { object: guest.root, record: to_record(()) })?;
+            run_step(guest).map(|()| Completion::Return(Value::null()))
+        });
+    let root = from_value::<Spawned>(&client.try_spawn(1, module, ()).unwrap()).root;
+    client.run_until(|cluster| cluster.get_statistics(1).trap_count > 0);
+    client.audit_state();
+    client.run_until_idle();
+    client.audit_state();
+    assert_eq!(client.inspect_owner(root).summary.queued_event_count, 0);
+    let rows = client.get_shard(1).state.rows.borrow();
+    let stored_bytes: usize = rows.iter().map(|(key, value)| key.len() + value.len()).sum();
+    assert!(stored_bytes as u64 <= 3 * QUOTA_BYTES, "stored_bytes={stored_bytes}");
+}
+
+fn create_send(target: LocalName, method: &str, reply: ReplyMode) -> Syscall {
+    Syscall::Send { target, method: method.into(), arguments: Value::null(), reply }
+}
+
+fn set_timer(guest: &mut Guest, delay_us: u64, context: Record) -> GuestResult<()> {
+    guest.run_syscall(Syscall::SetTimer { delay_us, handler: "run".into(), context }).map(drop)
+}
+
+#[test]
+fn multiplying_messages_stop_at_the_quota() {
+    assert_runaway_stops(|guest| {
+        let send = create_send(guest.root, "run", ReplyMode::OneWay);
+        (0..2).try_for_each(|_| guest.run_syscall(send.clone()).map(drop))
+    });
+}
+
+#[test]
+fn multiplying_timers_stop_at_the_quota() {
+    assert_runaway_stops(|guest| (0..2).try_for_each(|_| set_timer(guest, 0, to_record(()))));
+}
+
+#[test]
+fn multiplying_retries_stop_at_the_quota() {
+    assert_runaway_stops(|guest| {
+        (0..2).try_for_each(|_| {
+            let promise =
+                guest.obtain_name(create_send(guest.root, "absent", ReplyMode::Promise))?;
+            let (promises, context) = (vec![promise], to_record(()));
+            guest.run_syscall(Syscall::Watch { promises, handler: "run".into(), context }).map(drop)
+        })
+    });
+}
+
+#[test]
+fn endless_chain_of_followers_stops_at_the_quota() {
+    assert_runaway_stops(|guest| {
+        let resolver = guest.obtain_name(Syscall::TakeResolver)?;
+        let promise = guest.obtain_name(create_send(guest.root, "run", ReplyMode::Promise))?;
+        let resolution = Resolution::Follow { promise };
+        guest.run_syscall(Syscall::Resolve { resolver, resolution }).map(drop)
+    });
+}
+
+#[test]
+fn large_outcomes_of_held_promises_stop_at_the_quota() {
+    assert_runaway_stops(|guest| {
+        let SyscallResult::Promise { promise, resolver } =
+            guest.run_syscall(Syscall::CreatePromise)?
+        else {
+            panic!("expected a promise");
+        };
+        let resolution = Resolution::Fulfill(to_value("x".repeat(20_000)));
+        guest.run_syscall(Syscall::Resolve { resolver, resolution })?;
+        set_timer(guest, 3_600_000_000, to_record(Slot(promise)))?;
+        set_timer(guest, 0, to_record(()))
+    });
+}
+
+#[test]
+fn component_at_its_quota_still_serves_upgrades_and_terminates() {
+    let mut client = create_client();
+    let Spawned { root, admin } = client.spawn_service(1);
+    for object_count in [100, 1] {
+        call_until_trapped(&mut client, root, "create", ("durable", object_count, None::<Slot>));
+    }
+    let full_storage = get_storage(&mut client, root);
+    assert!((QUOTA_BYTES - 128..=QUOTA_BYTES).contains(&full_storage.state_bytes));
+
+    client.restart_leader(1);
+    assert_eq!(call_until_trapped(&mut client, root, "set_timers", [1]), 0);
+    assert_eq!(client.call_method::<u64>(root, "add", 5), 5);
+    let upgrade = create_upgrade(client.service_module, ());
+    assert_eq!(client.call_method::<UpgradeReport>(admin, UPGRADE, upgrade).incarnation, 2);
+    assert_eq!(get_storage(&mut client, root), full_storage);
+
+    let growing_module =
+        client.engine.register_module(create_service_manifest(1), |guest, event| {
+            if let Event::Start { .. } = event {
+                let (delay_us, context) = (3_600_000_000, to_record("x".repeat(10_000)));
+                guest.run_syscall(Syscall::SetTimer {
+                    delay_us,
+                    handler: "fired".into(),
+                    context,
+                })?;
+            }
+            run_service(guest, event)
+        });
+    client.call_method::<UpgradeReport>(admin, UPGRADE, create_upgrade(growing_module, ()));
+    assert!(get_storage(&mut client, root).state_bytes > QUOTA_BYTES);
+    assert_eq!(client.call_method::<u64>(root, "add", 5), 10);
+
+    client.call_method::<()>(admin, TERMINATE, TerminateArguments { reason: "full".into() });
+    assert_eq!(get_storage(&mut client, root).state_bytes, 0);
+}
+
+#[test]
+fn upgrade_frees_the_quota_of_transient_state() {
+    let mut client = create_client();
+    let Spawned { root, admin } = client.spawn_service(1);
+    let arguments = ("transient", 100, None::<Slot>);
+    let success_count = call_until_trapped(&mut client, root, "create", arguments);
+    let upgrade = create_upgrade(client.service_module, ());
+    client.call_method::<UpgradeReport>(admin, UPGRADE, upgrade);
+    assert_eq!(call_until_trapped(&mut client, root, "create", arguments), success_count);
+    client.audit_state();
+}
+
+#[test]
+fn queued_messages_are_charged_to_their_sender_until_they_are_delivered() {
+    for target_shard in [1, 2] {
+        let mut client = create_client();
+        let (sender, target) = (client.spawn_service(1).root, client.spawn_service(target_shard));
+        client.call_method::<()>(target.admin, SUSPEND, ());
+        let success_count = call_until_trapped(&mut client, sender, "flood", (target.root, 100));
+        client.run_until_idle();
+        [1, 2].into_iter().for_each(|shard| client.restart_leader(shard));
+        assert_eq!(get_storage(&mut client, sender).queued_bytes, QUOTA_BYTES);
+        assert_eq!(get_storage(&mut client, target.root).queued_bytes, 0);
+
+        client.call_method::<()>(target.admin, RESUME, ());
+        assert_eq!(get_storage(&mut client, sender).queued_bytes, 0);
+        assert_eq!(client.call_method::<u64>(target.root, "add", 0), 100 * success_count);
+        client.call_method::<()>(sender, "flood", (target.root, 100));
+    }
+}
+
+#[test]
+fn dead_letters_are_charged_to_their_sender_until_they_are_discarded() {
+    let mut client = create_client();
+    let (sender, target) = (client.spawn_service(1).root, client.spawn_service(2));
+    client.call_method::<()>(target.admin, TERMINATE, TerminateArguments { reason: "".into() });
+    let success_count = call_until_trapped(&mut client, sender, "flood", (target.root, 100));
+    assert_eq!(get_storage(&mut client, sender).queued_bytes, QUOTA_BYTES);
+    for sequence in 1..=100 * success_count {
+        client.call_method::<()>(
+            target.admin,
+            DISCARD_DEAD_LETTER,
+            DeadLetterArguments { sequence },
+        );
+    }
+    assert_eq!(get_storage(&mut client, sender).queued_bytes, 0);
+}
+
+#[test]
+fn messages_to_an_unreachable_shard_stop_at_the_quota_and_all_arrive() {
+    let mut client = create_client();
+    let (sender, target) = (client.spawn_service(1).root, client.spawn_service(2).root);
+    client.broken_links.insert((1, 2));
+    let success_count = call_until_trapped(&mut client, sender, "flood", (target, 10));
+    client.audit_state();
+    client.broken_links.clear();
+    assert_eq!(get_storage(&mut client, sender).queued_bytes, 0);
+    assert_eq!(client.call_method::<u64>(target, "add", 0), 10 * success_count);
+}
