@@ -83,7 +83,7 @@ clock jumps caused no stall. The destroyed machine's replicas were rebuilt withi
 | 11 | Medium | A resent session close failed with `UnknownSession`: 26 of 12,542 across three leader crashes. It is the likely cause of run 3's incomplete history. | Changed in the Rust client; not rechecked there. Open for HTTP: 7 of 52,078 at d172551. |
 | 2 | Low | A waiting call did not keep a session with a short idle timeout open. | Fixed and rechecked. |
 | 3 | Low | A panic message could forge a line of the CLI's output. Promises that follow each other in a cycle never settle. | The first is fixed and rechecked. The second is open. |
-| 6 | Low | No workload gives the checker evidence of order between components, or samples of durable state. It accepts an unexplained rejection, and the fulfilment of an orphaned promise. | The missing evidence is now documented. |
+| 6 | Low | No workload gives the checker evidence of order between components, or samples of durable state. It accepts an unexplained rejection, and the fulfilment of an orphaned promise. | Since these runs, `chain` supplies the first and `settlement` the second. |
 | 9 | Low | `cluster status --timeout 5` printed no status while a machine was silent. | Fixed; not rechecked. |
 | 10 | Low | A command failed at once if no node accepted its first connection, despite `--timeout`. Three upgrades failed so, with no effect. | It now retries for 3 s, as documented. |
 

@@ -192,10 +192,12 @@ impl TargetCheck<'_> {
             });
         }
         if let Some((count, out_of_order_count)) = stream.received {
-            delivered_count = count.into();
+            if deliveries.is_empty() || u64::from(count) < delivered_count {
+                delivered_count = count.into();
+            }
             let rejected_count = stream.unconfirmed.values().filter(|value| !**value).count();
             let limit = sent.submitted.saturating_sub(rejected_count as u64);
-            self.require(delivered_count <= limit, || {
+            self.require(u64::from(count) <= limit, || {
                 format!("received count={count} from sender={sender}, which sent count={limit}")
             });
             self.require(out_of_order_count == 0, || {

@@ -59,8 +59,8 @@ pub enum Event {
     Unconfirmed { message: MessageId, may_be_delivered: bool },
     /// The target's final count of the deliveries that `Delivered` events number.
     DeliveryCount { target: Actor, count: u32 },
-    /// The target's final summary of a stream that has no `Delivered` events. A message is out of
-    /// order if its sequence number is not greater than that of its predecessor.
+    /// The target's final summary of a stream whose messages carry their sequence numbers. The
+    /// stream needs no `Delivered` events, but if it has any, they must be complete.
     StreamReceived { sender: Actor, target: Actor, count: u32, out_of_order_count: u32 },
 
     /// `name` designated the object or promise `identity` in the table of `holder`. The workload

@@ -159,6 +159,14 @@ fn lost_message_violates_g1() {
 }
 
 #[test]
+fn summary_of_a_stream_does_not_hide_a_missing_receipt() {
+    let summary =
+        StreamReceived { sender: CLIENT, target: ESCROW, count: 3, out_of_order_count: 0 };
+    let added = [create_stream(ESCROW, 3, 0), summary];
+    assert_violations(&[create_stream(ESCROW, 2, 0)], &added, &[G1]);
+}
+
+#[test]
 fn message_that_was_never_sent_violates_g1() {
     assert_violations(&[create_stream(ESCROW, 2, 0)], &[create_stream(ESCROW, 1, 0)], &[G1]);
 }

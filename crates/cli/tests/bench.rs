@@ -9,7 +9,7 @@ use std::{
 
 use serde_json::Value;
 use tempfile::tempdir;
-use vatwork_checker::{Event, EventBlock, HistoryWriter};
+use vatwork_checker::{Event, EventBlock, HistoryWriter, read_history};
 use vatwork_launcher::{ClusterOptions, LocalCluster};
 
 const BINARY: &str = env!("CARGO_BIN_EXE_vatwork");
@@ -45,6 +45,13 @@ fn get_verdict<'a>(report: &'a Value, guarantee: &str) -> &'a Value {
     verdicts.iter().find(|verdict| verdict["guarantee"] == guarantee).unwrap()
 }
 
+fn read_events(directory: &Path) -> Vec<Event> {
+    let mut events = Vec::new();
+    let file = File::open(directory.join("history")).unwrap();
+    read_history(file, |event| events.push(event)).unwrap();
+    events
+}
+
 #[test]
 fn run_reports_every_figure_and_leaves_only_the_requested_files() {
     let directory = tempdir().unwrap();
@@ -67,6 +74,12 @@ fn run_reports_every_figure_and_leaves_only_the_requested_files() {
     {
         assert_eq!(get_verdict(&report, guarantee)["status"], expected);
     }
+
+    let count_messages = |event: &Event| match event {
+        Event::StreamReceived { count, .. } => u64::from(*count),
+        _ => 0,
+    };
+    assert!(read_events(directory.path()).iter().map(count_messages).sum::<u64>() > 0);
 
     let recheck = parse_report(run_command(directory.path(), "check history --json"));
     assert_eq!(recheck["verdicts"], report["checker"]["verdicts"]);
@@ -166,9 +179,17 @@ fn settlement_reports_one_retry_for_each_rejection_with_its_other_options() {
     for (options, expected_count) in
         [("--retry on-upgrade --hub-references durable", 1_000), ("--retry durable-resolver", 0)]
     {
-        let arguments = format!("bench settlement {SMALL_RUN} --nodes 1 {options}");
+        let arguments =
+            format!("bench settlement {SMALL_RUN} --nodes 1 --history history {options}");
         let report = parse_report(run_command(directory.path(), &arguments));
         assert_eq!(get_verdict(&report, "G3")["status"], "passed");
+        let events = read_events(directory.path());
+        let [old_count, new_count] = [1, 2].map(|expected| {
+            let is_sample = |event: &&Event| matches!(event, Event::StateObserved { incarnation, .. } if *incarnation == expected);
+            events.iter().filter(is_sample).count()
+        });
+        assert!(old_count > 0 && old_count == new_count, "{old_count} and {new_count} samples");
+        fs::remove_file(directory.path().join("history")).unwrap();
         assert_eq!(report["upgrade_rejection_count"], expected_count);
         assert_eq!(report["retry_count"], expected_count);
         for key in [

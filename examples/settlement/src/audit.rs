@@ -49,6 +49,14 @@ pub struct AuditSummary {
     pub version: CodeVersion,
 }
 
+/// Durable state that trading does not change, as `incarnation` reads it.
+#[data]
+#[derive(Debug)]
+pub struct FixedState {
+    pub incarnation: u32,
+    pub fields: Vec<String>,
+}
+
 /// Which object a reference reached, and the object's local name in its owner's table.
 #[data]
 #[derive(Debug, PartialEq, Eq)]

@@ -8,7 +8,7 @@ use vatwork_sdk::prelude::*;
 
 use crate::{
     MemberId,
-    audit::{AuditLog, AuditLogRef, Receipt, Topic},
+    audit::{AuditLog, AuditLogRef, FixedState, Receipt, Topic},
     contract::{ContractRef, Price},
     exit_notifier::ExitNotifierRef,
     funds::{Asset, Funds},
@@ -172,6 +172,15 @@ impl Escrow {
 
     pub fn get_permit_store(&self) -> PermitStoreRef {
         self.permit_store
+    }
+
+    pub fn get_fixed_state(&self) -> FixedState {
+        let fields = vec![
+            self.approval_count.to_string(),
+            self.exit_notifier.to_string(),
+            self.permit_store.to_string(),
+        ];
+        FixedState { incarnation: get_incarnation(), fields }
     }
 
     pub fn get_audit_log(&self) -> AuditLogRef {

@@ -8,7 +8,7 @@ use vatwork_sdk::prelude::*;
 
 use crate::{
     MemberId,
-    audit::{AuditLog, AuditLogRef, Receipt, Topic},
+    audit::{AuditLog, AuditLogRef, FixedState, Receipt, Topic},
     contract::{ContractArguments, Price},
     escrow::{EscrowArguments, EscrowRef},
     exit_notifier::{ExitNotifier, ExitNotifierRef},
@@ -20,6 +20,8 @@ use crate::{
 
 /// The most permits that one call issues, which bounds its fuel and output.
 pub const MAX_PERMIT_BATCH_SIZE: u32 = 500;
+/// The members that `get_fixed_state` describes.
+const SAMPLED_MEMBER_COUNT: usize = 1000;
 /// One permit in this many is registered to its holder. The others are bearer permits.
 const REGISTERED_PERMIT_INTERVAL: u64 = 16;
 
@@ -204,6 +206,15 @@ impl Hub {
 
     pub fn get_exit_notifier(&self) -> ExitNotifierRef {
         self.exit_notifier
+    }
+
+    pub fn get_fixed_state(&self) -> FixedState {
+        let members = self.members.iter().take(SAMPLED_MEMBER_COUNT);
+        let members =
+            members.map(|(id, Member { role, root, .. })| format!("{id} {role:?} {root};"));
+        let fields =
+            vec![members.collect(), self.members.len().to_string(), self.exit_notifier.to_string()];
+        FixedState { incarnation: get_incarnation(), fields }
     }
 
     pub fn get_audit_log(&self) -> AuditLogRef {

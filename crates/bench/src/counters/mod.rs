@@ -168,6 +168,13 @@ impl Workload for Counters {
                 let event = Event::StreamSent { sender, target, count, unacknowledged_count: 0 };
                 context.recorder.record(event);
             }
+            if actor % self.get_chain_length() != 0 {
+                let out_of_order_count =
+                    counter.root.call("get_out_of_order_count", &NoArguments {}).await?;
+                let (sender, target) = (actor - 1, actor);
+                let event = Event::StreamReceived { sender, target, count, out_of_order_count };
+                context.recorder.record(event);
+            }
             Ok(operator.terminate(counter.component, "the benchmark has finished").await?)
         })
         .await?;

@@ -17,6 +17,7 @@ use vatwork_client::NoArguments;
 use super::{
     RetryMode,
     controller::{Controller, REQUEST_CONCURRENCY, run_concurrently, wait_for_value},
+    fixed_state::record_fixed_state,
     hub_upgrade::count_retries,
     layout::HUB,
     lifecycle::{record_termination, record_termination_request},
@@ -47,6 +48,7 @@ pub async fn audit_run(controller: &Controller, timeline: &Timeline) -> Result<F
     let evidence = collect_observations(controller, Evidence::default()).await?;
     evidence.subscriptions.record_missing_proofs(controller);
     record_balances(controller).await?;
+    record_fixed_state(controller).await?;
     probe_permits_after_upgrade(controller).await?;
 
     context.report_progress("Closing every contract");

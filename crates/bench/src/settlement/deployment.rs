@@ -18,6 +18,7 @@ use vatwork_types::{ComponentId, session::Capability};
 use super::{
     SettlementOptions,
     controller::{Controller, run_concurrently},
+    fixed_state::record_fixed_state,
     layout::{HUB, Layout},
     permits,
     subscriptions::verify_promise_tables,
@@ -115,6 +116,7 @@ pub async fn deploy_components(
     permits::verify_permit_tables(&controller).await?;
     permits::probe_permits(&controller, &controller.permit_samples, 1).await?;
     record_initial_state(&controller);
+    record_fixed_state(&controller).await?;
     Ok((Deployment { components: controller.components.clone() }, controller))
 }
 

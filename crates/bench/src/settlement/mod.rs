@@ -6,6 +6,7 @@
 mod audit;
 mod controller;
 mod deployment;
+mod fixed_state;
 mod hub_termination;
 mod hub_upgrade;
 mod layout;
