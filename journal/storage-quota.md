@@ -30,3 +30,20 @@ sum exceeds the quota.
 
 Reading the schema showed three more ways to grow that the audit had not tried: large outcomes of stored promises,
 endless chains of followers, and the outbox to an unreachable shard. Each is charged and has a test.
+
+## Results
+
+The kernel's `call` benchmark, before and after; for the second row, each call went through a relay component. The
+machine was too loaded for timings, so we counted instructions with Cachegrind: one run each of 38,400 calls, with their
+set-up and the driver. Writes are those of the configuration with two shards.
+
+| | Instructions | Writes per call | Log bytes per call |
+|---|---|---|---|
+| Client to component | 2,336M, 2,368M (+1.4%) | 6.23, 6.23 | 223, 224 |
+| Component to component | 4,348M, 4,442M (+2.2%) | 11.23, 11.23 | 359, 363 |
+
+The settlement hub at scale 0.005 uses 2.16 MiB. That extrapolates to 4.2 GiB at scale 10, so the default is 16 GiB.
+
+The simulator's recount found the one accounting bug within its first seeds: an upgrade did not reset the transient
+bytes. It then passed 2,000 seeds. Its queues are short, so we repeated those with a unit of 200 bytes, and with the
+thresholds for outcomes and outboxes at 1. They passed too.
