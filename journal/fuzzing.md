@@ -35,7 +35,14 @@ libFuzzer added one wrong oracle: a body nested 65 deep is rendered as JSON, alt
 We wrote the validation of replication messages from reading the code, before the fuzzer existed, and expected the fuzzer
 to find further assertions in raft-rs. It found none. With that validation disabled, the seeded test fails at once.
 
+## Segment files
+
+The log's module needs RocksDB to build, so `crates/storage/tests/segmented_log.rs` mutates its files, with seeds and
+without coverage guidance. Each of 4,000 mutated logs was reported as damaged or held a prefix of its batches.
+
+Another 4,000 inputs get a valid checksum, to reach the decoder. They found that an entry at index 2⁶⁴ − 1 caused an overflow
+when the log opened. Reading that code showed that a gap between entries would panic at the first read. Both are now damage.
+
 ## Not covered
 
-The segment files of the log, whose module needs RocksDB to build; Wasm bytes; and rows in a backup with valid checksums,
-which a restore trusts.
+Wasm bytes, and rows in a backup with valid checksums, which a restore trusts.
