@@ -76,7 +76,7 @@ clock jumps caused no stall. The destroyed machine's replicas were rebuilt withi
 | | Severity | Finding | State |
 |---|---|---|---|
 | 4 | High | After `force-recover` from a replica that lacked one exchange, *new* acknowledged messages were lost in both directions, and the shard looked healthy. | Fixed and rechecked: the shard now refuses to serve. Only a restore ends that. |
-| 8 | High | A restarted node took its leaderships back with no module compiled. Stalls lasted 4 s in a rolling restart, and 6.2 s after a pause, which matches an earlier unexplained one. | Those stalls are gone. Still open: a power loss empties recent files of compiled code, which are not synced. Two of 15 SIGTERM restarts stalled for 1.0 and 1.4 s, and a wiped node's return for 1.5 s, cause unknown. |
+| 8 | High | A restarted node took its leaderships back with no module compiled. Stalls lasted 4 s in a rolling restart, and 6.2 s after a pause, which matches an earlier unexplained one. | Those stalls are gone. Still open: a power loss empties recent files of compiled code, which are not synced. Two of 15 SIGTERM restarts stalled for 1.0 and 1.4 s, and a wiped node's return for 1.5 s; see [rolling restarts](rolling-restarts.md). |
 | 1 | Medium | Of two concurrent requests with one idempotency key, the first got no answer in 20 s. | Fixed and rechecked. |
 | 5 | Medium | Timers escaped the sender quota, which also ignored sizes. A queue grew by 23,000 timers, or 160 messages of 500 KB, per second. | Now 1,200 and 8. A [storage quota](storage-quota.md), added after these runs, stops the growth. |
 | 7 | Medium | Each leader change restarted the retention of every idempotency key. Found by reading. | Fixed; not rechecked. |

@@ -78,13 +78,13 @@ fn forced_recovery_restarts_a_shard_from_its_last_replica() {
     assert_eq!(cluster.run(&format!("call {} get", component.as_str().unwrap())), "3");
 }
 
-/// 5 s is also the longest wait for one node's status.
+/// The timeout is below the usual wait of 5 s for one node's status.
 #[test]
 fn status_reports_a_silent_node_within_a_short_timeout() {
     let cluster = TestCluster::start(3);
     cluster.nodes.pause_node(NodeId(3)).unwrap();
     wait_until(|| {
-        let report = cluster.execute("cluster status --timeout 5").stdout;
+        let report = cluster.execute("cluster status --timeout 3").stdout;
         String::from_utf8(report).unwrap().contains("node=3 is unreachable")
     });
 }
