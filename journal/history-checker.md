@@ -39,3 +39,13 @@ With one component, the radix sort's buffer doubles the 16 bytes per delivery.
   spawning them, so their numbers no longer matched their chains.
 - A settlement run whose audit had failed was reported as losing all funds, because no closing balance had been read.
   A history without any closing balance now leaves conservation "not exercised".
+
+## Evidence from inside components
+
+The audit found that no workload recorded `StreamReceived` or `StateObserved`. The receipts of `chain` already ordered
+the messages between its counters, but they return through the kernel under test. Each counter now also numbers its
+messages for its successor to check. A summary used to replace the count of receipts, which would have hidden a missing
+one, so the checker takes the lower count.
+
+`settlement` samples fixed fields with two calls to the hub and to each upgraded account. Our first sample included the
+approved contracts, and the checker rightly reported a change: a termination removes one.

@@ -47,3 +47,8 @@ The settlement hub at scale 0.005 uses 2.16 MiB. That extrapolates to 4.2 GiB at
 The simulator's recount found the one accounting bug within its first seeds: an upgrade did not reset the transient
 bytes. It then passed 2,000 seeds. Its queues are short, so we repeated those with a unit of 200 bytes, and with the
 thresholds for outcomes and outboxes at 1. They passed too.
+
+We also ran it once with a quota of 2,500 bytes, which took three temporary changes. The model had to allow any delivery
+to trap. A quota trap must not suspend, because such a component never drained its queue. And dead letters could not be
+redelivered: the model expects their original order, which failed 7 of 500 seeds. With those changes, 2,000 seeds passed.
+The regular simulation never reaches the quota.
