@@ -126,7 +126,7 @@ impl Simulation {
     }
 
     /// With too few eligible nodes, no replica can be replaced and no shard added.
-    fn add_missing_node(&mut self) {
+    pub fn add_missing_node(&mut self) {
         let map = self.workload.cluster.get_map();
         let eligible_count = map.nodes.len() - map.draining_nodes.union(&map.down_nodes).count();
         let have_all_joined =

@@ -90,7 +90,12 @@ impl Simulation {
             if scenario.has_teardown {
                 self.tear_down();
             }
-            self.wait_while(|simulation| find_replica_difference(&simulation.workload.cluster));
+            self.wait_while(|simulation| {
+                let difference = find_replica_difference(&simulation.workload.cluster)?;
+                // A drain that committed after the repair can leave too few eligible nodes.
+                simulation.add_missing_node();
+                Some(difference)
+            });
         }
         let Workload { cluster, model, modules, .. } = self.workload;
         let mut coverage = model.finish_checks();
