@@ -83,6 +83,11 @@ enough other messages could have filled the queue, and that the refused one is n
 In the first, of seeds 0 to 69,999, seven failed. Both causes were in the simulator. In six, `AddShard` waited for a node that the operator never
 added. In one, a guest "forged" a name that it had been given inside a rejection's cause. In 84 others a group lost its majority.
 
+The second ran seeds 0 to 99,999 on commit `3caaeb6`: 399 simulated hours in 400 s on 24 threads. 99,999 passed, 105 of them for safety
+only because a group lost its majority. Seed 78,742 failed the progress check through a gap in the simulator. Drains that committed after
+the cluster looked healthy left two eligible nodes for three replicas, and the operator added nodes in the earlier waits but not in the last.
+The move rightly waited. With the operator active there too, that seed passes on that commit.
+
 ## Cost
 
 The aim was 50 ms of CPU time for a seed. The first version took 69 to 87 ms, and 100 ms once it had long promise queues and slow
