@@ -186,8 +186,8 @@ impl Replica {
             return;
         }
         self.expire_leader(environment);
+        self.check_for_removal(environment);
         if self.get_leader().is_some() {
-            self.check_for_removal(environment);
             return;
         }
         let deadline = *self.election.deadline.get_or_insert_with(|| {
@@ -226,8 +226,19 @@ impl Replica {
             let interval = environment.config.retransmit_interval * REMOVAL_CHECK_INTERVAL_FACTOR;
             self.election.removal_check_deadline = environment.now + interval;
             self.broadcast_find_leader(environment);
+            self.query_target_nodes(environment);
         }
         self.schedule_step(self.election.removal_check_deadline);
+    }
+
+    /// If no listed member remembers this replica's removal, only the current ones can report it.
+    pub(super) fn query_target_nodes(&self, environment: &mut Environment) {
+        let nodes = &self.get_target().nodes;
+        if !nodes.contains(&self.address.node) {
+            for &node in nodes.iter().filter(|node| !self.membership.members.contains_key(node)) {
+                self.send_message(environment, Address::from_node(node), Body::FindLeader);
+            }
+        }
     }
 
     pub(super) fn broadcast_find_leader(&self, environment: &mut Environment) {

@@ -222,13 +222,7 @@ impl Replica {
         for member in members.filter(|member| member.node != self.address.node) {
             self.send_message(environment, member, Body::RecoveryQuery { nonce: query.nonce });
         }
-        // If no listed member remembers this replica's removal, only the current ones can report it.
-        let nodes = &self.get_target().nodes;
-        if !nodes.contains(&self.address.node) {
-            for &node in nodes.iter().filter(|node| !self.membership.members.contains_key(node)) {
-                self.send_message(environment, Address::from_node(node), Body::FindLeader);
-            }
-        }
+        self.query_target_nodes(environment);
     }
 
     /// Ends the current wait on the operator's word: first for the missing answers, then for a log

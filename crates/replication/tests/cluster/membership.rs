@@ -107,3 +107,16 @@ fn leader_with_an_outdated_target_does_not_revert_a_finished_move() {
     let status = cluster.get_status(NODE_2);
     assert_eq!((status.voters, status.learners), (create_node_set([1, 2, 5]), [].into()));
 }
+
+#[test]
+fn reconnected_node_deletes_its_replica_although_its_peers_were_removed_before_it() {
+    let mut cluster = Cluster::start(6, 3);
+    cluster.isolate_node(NODE_1);
+    for numbers in [[1, 4, 5], [4, 5, 6]] {
+        cluster.set_target_nodes(SHARD, create_node_set(numbers));
+        cluster.run_for_ms(10_000);
+        assert_eq!(cluster.get_status(NODE_4).voters, create_node_set(numbers));
+    }
+    cluster.network.blocked_links.clear();
+    cluster.wait_until(|cluster| cluster.find_status(NODE_1, SHARD).is_none());
+}
