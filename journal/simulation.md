@@ -88,6 +88,10 @@ only because a group lost its majority. Seed 78,742 failed the progress check th
 the cluster looked healthy left two eligible nodes for three replicas, and the operator added nodes in the earlier waits but not in the last.
 The move rightly waited. With the operator active there too, that seed passes on that commit.
 
+Seeds 0 to 29,999 on `9dce4b1` found a leak, in seed 29,498. An isolated replica was removed after both of its peers, whose tombstones
+therefore still listed it, so it kept its rows. Only a restarted replica asked the target nodes; now every replica that the target
+excludes does. On `8492b53`, which has that fix, seeds 0 to 19,999 all passed.
+
 ## Cost
 
 The aim was 50 ms of CPU time for a seed. The first version took 69 to 87 ms, and 100 ms once it had long promise queues and slow
