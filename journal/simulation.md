@@ -92,9 +92,9 @@ Seeds 0 to 29,999 on `9dce4b1` found a leak, in seed 29,498. An isolated replica
 therefore still listed it, so it kept its rows. Only a restarted replica asked the target nodes; now every replica that the target
 excludes does.
 
-On `8492b53`, which has that fix, 99,999 of seeds 0 to 99,999 passed, 109 of them for safety only. Seed 34,824 is open: a delivered
-message was still stored when the simulator judged the cluster idle. A timer had just sent it to another shard, and its delivery was the
-last commit before the check. The likely cause, not confirmed, is that the check ran before the deletion of its outbox row had committed.
+On `8492b53`, which has that fix, 99,999 of seeds 0 to 99,999 passed, 109 of them for safety only. In seed 34,824 a delivered
+message was still stored when the simulator judged the cluster idle. The simulator was wrong: a timer caused five deliveries between its
+two idle checks, so the deletion of the outbox row had not committed. Idle now also requires no delivery between the checks.
 
 ## Cost
 

@@ -5,7 +5,11 @@ use std::time::Duration;
 
 use vatwork_abi::services::{TERMINATE, TerminateArguments};
 use vatwork_native_engine::to_value;
-use vatwork_types::{control::ControlRequest, inspect::ComponentStatus, status::ReplicaSummary};
+use vatwork_types::{
+    control::ControlRequest,
+    inspect::{ComponentStatus, ShardStatistics},
+    status::ReplicaSummary,
+};
 
 use crate::{
     cluster::CONDITION_TIMEOUT,
@@ -14,8 +18,8 @@ use crate::{
     simulation::Simulation,
 };
 
-/// Longer than a kernel delays a commit, so a cluster that was idle at two consecutive checks has
-/// committed everything.
+/// Longer than a kernel delays a commit, so a cluster that was idle at two consecutive checks, with
+/// no delivery between them, has committed everything.
 pub const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// How long a cluster that has lost a disk gets to repair itself before an operator looks at it.
 const OPERATOR_DELAY: Duration = Duration::from_secs(40);
@@ -137,10 +141,13 @@ impl Simulation {
     }
 
     fn wait_until_idle(&mut self) {
-        let mut was_idle = false;
+        let mut previous_idle_count = None;
         self.wait_while(|simulation| {
             let wait_reason = simulation.find_pending_work();
-            let is_confirmed = std::mem::replace(&mut was_idle, wait_reason.is_none());
+            // A timer can fire, and its work can drain, between two checks.
+            let idle_count = wait_reason.is_none().then(|| simulation.count_deliveries());
+            let is_confirmed =
+                std::mem::replace(&mut previous_idle_count, idle_count) == idle_count;
             if wait_reason.is_some() {
                 simulation.resume_components();
                 simulation.add_missing_node();
@@ -149,11 +156,24 @@ impl Simulation {
         });
     }
 
+    fn list_statistics(&self) -> Vec<ShardStatistics> {
+        let statuses = self.workload.cluster.get_statuses().into_values();
+        statuses
+            .flat_map(|status| status.replicas)
+            .filter_map(|replica| replica.statistics)
+            .collect()
+    }
+
+    fn count_deliveries(&self) -> u64 {
+        self.list_statistics()
+            .iter()
+            .map(|shard| shard.message_count + shard.notification_count)
+            .sum()
+    }
+
     fn find_pending_work(&self) -> Option<String> {
-        let cluster = &self.workload.cluster;
-        let replicas = cluster.get_statuses().into_values().flat_map(|status| status.replicas);
-        let statistics: Vec<_> = replicas.filter_map(|replica| replica.statistics).collect();
-        if statistics.len() + 1 != cluster.get_map().shards.len() {
+        let statistics = self.list_statistics();
+        if statistics.len() + 1 != self.workload.cluster.get_map().shards.len() {
             return Some("not every shard has one kernel".into());
         }
         let busy_shard = statistics.iter().find(|shard| {
@@ -166,9 +186,7 @@ impl Simulation {
     }
 
     fn record_statistics(&mut self) {
-        let replicas =
-            self.workload.cluster.get_statuses().into_values().flat_map(|status| status.replicas);
-        for statistics in replicas.filter_map(|replica| replica.statistics) {
+        for statistics in self.list_statistics() {
             let coverage = &mut self.workload.model.coverage;
             coverage.add_count("throttled message", statistics.throttled_message_count);
             coverage.add_count("delayed rejection", statistics.delayed_rejection_count);
