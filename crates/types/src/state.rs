@@ -7,7 +7,7 @@ use std::ops::ControlFlow;
 
 use bytes::Bytes;
 pub use layer::Layer;
-pub use row_map::{RowKey, RowMap};
+pub use row_map::{RowKey, RowMap, RowValue};
 use serde::{Deserialize, Serialize};
 
 /// Reads the writes that have been applied to one shard.

@@ -5,7 +5,7 @@
 
 use std::collections::{VecDeque, hash_map};
 
-use vatwork_types::hashing::SeededHashMap;
+use vatwork_types::{hashing::SeededHashMap, state::RowValue};
 
 use super::{Key, decode, encode_into, overlay::Overlay};
 
@@ -39,10 +39,10 @@ impl Backend {
         key.write_to(&mut self.key_buffer);
     }
 
-    fn read_value<K: Key>(&mut self, key: &K) -> Option<Vec<u8>> {
+    fn read_value<K: Key>(&mut self, key: &K) -> Option<RowValue> {
         self.buffer_key(key);
-        let value = self.overlay.get(&self.key_buffer).map(|value| value.into_owned());
-        self.cost_ns += READ_COST_NS + value.as_ref().map_or(0, Vec::len) as u64;
+        let value = self.overlay.get(&self.key_buffer).map(|value| value.into_owned().into());
+        self.cost_ns += READ_COST_NS + value.as_ref().map_or(0, RowValue::len) as u64;
         value
     }
 
@@ -57,12 +57,12 @@ struct CachedRow<R> {
     /// `None` if the row is known to be absent.
     row: Option<R>,
     /// What the overlay shows for this key.
-    stored: Option<Vec<u8>>,
+    stored: Option<RowValue>,
     is_dirty: bool,
 }
 
 impl<R: serde::de::DeserializeOwned> CachedRow<R> {
-    fn from_stored(stored: Option<Vec<u8>>) -> Self {
+    fn from_stored(stored: Option<RowValue>) -> Self {
         Self { row: stored.as_deref().map(decode), stored, is_dirty: false }
     }
 
@@ -138,7 +138,7 @@ impl<K: Key> TableCache<K> {
     }
 
     pub fn preload_row(&mut self, key: K, stored: Vec<u8>) {
-        let cached = CachedRow::from_stored(Some(stored));
+        let cached = CachedRow::from_stored(Some(stored.into()));
         self.newer_heap_bytes += cached.get_heap_bytes();
         self.newer.insert(key, cached);
     }
@@ -216,12 +216,13 @@ fn write_back<K: Key>(backend: &mut Backend, key: &K, cached: &mut CachedRow<K::
     };
     backend.value_buffer.clear();
     encode_into(row, &mut backend.value_buffer);
-    if cached.stored.as_ref() == Some(&backend.value_buffer) {
+    if cached.stored.as_deref() == Some(&backend.value_buffer[..]) {
         return;
     }
     backend.buffer_key(key);
-    let value = backend.value_buffer.clone();
-    match cached.stored.replace(value.clone()) {
+    // `RowValue::clone` would copy one byte at a time.
+    let value = RowValue::from_slice(&backend.value_buffer);
+    match cached.stored.replace(RowValue::from_slice(&value)) {
         Some(_) => backend.overlay.put(&backend.key_buffer, value),
         None => backend.overlay.insert_new(&backend.key_buffer, value),
     }

@@ -2,12 +2,14 @@
 
 use std::{borrow::Cow, collections::VecDeque};
 
-use vatwork_types::state::{Layer, RowKey, RowMap, RowVisitor, StateReader, Write, WriteSet};
+use vatwork_types::state::{
+    Layer, RowKey, RowMap, RowValue, RowVisitor, StateReader, Write, WriteSet,
+};
 
 /// The newest unapplied write to one key.
 pub struct Row {
     /// `None` is a deletion.
-    value: Option<Vec<u8>>,
+    value: Option<RowValue>,
     status: RowStatus,
 }
 
@@ -56,15 +58,15 @@ impl Overlay {
         }
     }
 
-    pub fn put(&mut self, key: &[u8], value: Vec<u8>) {
-        self.write_row(key, Some(value), RowStatus::Unsealed);
+    pub fn put(&mut self, key: &[u8], value: impl Into<RowValue>) {
+        self.write_row(key, Some(value.into()), RowStatus::Unsealed);
     }
 
     /// Like `put`, for a `key` that the caller knows to be absent. If the same batch deletes it,
     /// neither write reaches the log.
-    pub fn insert_new(&mut self, key: &[u8], value: Vec<u8>) {
+    pub fn insert_new(&mut self, key: &[u8], value: impl Into<RowValue>) {
         debug_assert!(self.get(key).is_none(), "insert_new: key={key:?} is present");
-        self.write_row(key, Some(value), RowStatus::Inserted);
+        self.write_row(key, Some(value.into()), RowStatus::Inserted);
     }
 
     pub fn delete(&mut self, key: &[u8]) {
@@ -144,7 +146,7 @@ impl Overlay {
     }
 
     /// `initial_status` applies if `key` has no unapplied write.
-    fn write_row(&mut self, key: &[u8], value: Option<Vec<u8>>, initial_status: RowStatus) {
+    fn write_row(&mut self, key: &[u8], value: Option<RowValue>, initial_status: RowStatus) {
         let Some(row) = self.rows.get_mut(key) else {
             let row = Row { value, status: initial_status };
             self.unsealed.byte_count += row.get_unsealed_bytes(key);
@@ -187,7 +189,7 @@ impl Row {
     fn get_unsealed_bytes(&self, key: &[u8]) -> usize {
         match self.status {
             RowStatus::Sealed { .. } => 0,
-            _ => 1 + key.len() + self.value.as_ref().map_or(0, Vec::len),
+            _ => 1 + key.len() + self.value.as_ref().map_or(0, RowValue::len),
         }
     }
 }

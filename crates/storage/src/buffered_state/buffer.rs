@@ -1,6 +1,6 @@
 //! The net effect of consecutive write sets.
 
-use vatwork_types::state::{Layer, RowMap, Write, WriteSet};
+use vatwork_types::state::{Layer, RowMap, RowValue, Write, WriteSet};
 
 /// Estimated memory of a row apart from its key and value.
 const ROW_OVERHEAD_BYTES: usize = 100;
@@ -9,14 +9,14 @@ const RANGE_OVERHEAD_BYTES: usize = 32 << 10;
 
 pub(super) struct Row {
     /// `None` is a deletion.
-    value: Option<Vec<u8>>,
+    value: Option<RowValue>,
     /// The key is absent below this buffer, so deleting it leaves nothing to write.
     is_inserted: bool,
 }
 
 impl Row {
     fn estimate_size(&self, key: &[u8]) -> usize {
-        ROW_OVERHEAD_BYTES + key.len() + self.value.as_ref().map_or(0, Vec::len)
+        ROW_OVERHEAD_BYTES + key.len() + self.value.as_ref().map_or(0, RowValue::len)
     }
 }
 
@@ -44,7 +44,7 @@ impl WriteBuffer {
 
     fn write_row(&mut self, key: &[u8], value: Option<&[u8]>, is_inserted: bool) {
         let Some(row) = self.rows.get_mut(key) else {
-            let row = Row { value: value.map(Vec::from), is_inserted };
+            let row = Row { value: value.map(RowValue::from_slice), is_inserted };
             self.byte_count += row.estimate_size(key);
             return self.rows.insert(key, row);
         };
@@ -54,7 +54,7 @@ impl WriteBuffer {
         }
         match (&mut row.value, value) {
             (Some(old), Some(new)) if old.len() == new.len() => old.copy_from_slice(new),
-            (old, new) => *old = new.map(Vec::from),
+            (old, new) => *old = new.map(RowValue::from_slice),
         }
         self.byte_count += row.estimate_size(key);
     }

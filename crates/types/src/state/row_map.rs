@@ -16,7 +16,9 @@ use crate::hashing::SeededHashMap;
 const MIN_RETAINED_COUNT: usize = 1024;
 
 /// Most keys need no allocation.
-pub type RowKey = SmallVec<[u8; 24]>;
+pub type RowKey = SmallVec<[u8; 40]>;
+/// The values of table entries, promises and small elements need no allocation.
+pub type RowValue = SmallVec<[u8; 40]>;
 
 /// Sorts as its key does, mostly without calling `memcmp`.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
