@@ -20,8 +20,8 @@ use crate::{
 
 const DELIVERY_COST_NS: u64 = 3000;
 const FUEL_PER_NS: u64 = 2;
-/// The part of a slice in which a deferred segment can be applied. The rest is for its deliveries.
-const DEFERRED_BUDGET_NS: u64 = 700_000;
+/// A deferred segment is applied only if this much of the slice remains for its deliveries.
+const DEFERRED_SEGMENT_BUDGET_NS: u64 = 800_000;
 const SHORT_QUEUE_LENGTH: u64 = 4;
 pub const SETTLEMENT_BUDGET_NS: u64 = 200_000;
 
@@ -47,12 +47,10 @@ impl Kernel {
         let mut elapsed_ns = 0;
         let mut turns = 0..self.config.max_slice_event_count;
         self.ingress.begin_slice();
-        // Admission ends before the slice does, so that what it admitted is delivered in the same batch.
-        let admission_end_ns = start_ns + budget_ns / 8 * 7;
         while elapsed_ns < budget_ns
             && turns.next().is_some()
             && self.unmeasured_pause.is_none()
-            && let Some(component) = self.select_component(elapsed_ns, admission_end_ns)
+            && let Some(component) = self.select_component(start_ns, elapsed_ns, budget_ns)
         {
             let reserved_lane = self.claim_execution_slot(component);
             if let Some(delivery) = self.unpark_delivery(component) {
@@ -73,8 +71,14 @@ impl Kernel {
     }
 
     /// `None` ends the slice, whose deliveries have taken `elapsed_ns` so far.
-    fn select_component(&mut self, elapsed_ns: u64, admission_end_ns: u64) -> Option<HolderId> {
-        self.admit_requests(admission_end_ns);
+    fn select_component(
+        &mut self,
+        start_ns: u64,
+        elapsed_ns: u64,
+        budget_ns: u64,
+    ) -> Option<HolderId> {
+        // Admission ends before the slice does, so that what it admitted is delivered in the same batch.
+        self.admit_requests(start_ns + budget_ns / 8 * 7);
         if !self.scheduler.has_foreground_work() {
             if self.is_thread_backlogged {
                 // One delivery in each slice keeps background work from starving.
@@ -84,7 +88,7 @@ impl Kernel {
             let is_nearly_idle = self.scheduler.get_total_queue_length() < SHORT_QUEUE_LENGTH
                 || self.scheduler.count_background_components() <= self.executions.yielded.len();
             if self.deferred.get_item_count() > 0
-                && elapsed_ns < DEFERRED_BUDGET_NS
+                && elapsed_ns + DEFERRED_SEGMENT_BUDGET_NS < budget_ns
                 && is_nearly_idle
             {
                 self.apply_deferred_segment(0);

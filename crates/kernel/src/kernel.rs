@@ -38,6 +38,10 @@ use crate::{
 /// The time for one slice's deliveries, and for each other kind of work in it.
 const DELIVERY_BUDGET_NS: u64 = 1_500_000;
 const TASK_BUDGET_NS: u64 = 400_000;
+/// Unless foreground work is backlogged, deferred segments and the sweeper get more time, which
+/// amortizes the packets of a turn. See `journal/storm-profile.md`.
+const STORM_DELIVERY_BUDGET_NS: u64 = 2_500_000;
+const SWEEP_BUDGET_NS: u64 = 800_000;
 /// Writes that no output depends on are committed at once above this size.
 const MAX_LAZY_BYTES: usize = 64 << 10;
 const MAX_EARLY_FRAME_COUNT: usize = 16_384;
@@ -355,10 +359,12 @@ impl LeaderStateMachine for Kernel {
         self.poll_modules();
         self.scheduler.wake_due_components(now.monotonic);
         self.fire_alarms(TASK_BUDGET_NS);
-        self.run_sweeper(TASK_BUDGET_NS);
+        let is_backlogged = self.is_foreground_backlogged || self.is_thread_backlogged;
+        self.run_sweeper(if is_backlogged { TASK_BUDGET_NS } else { SWEEP_BUDGET_NS });
         self.apply_overdue_segments();
         self.run_settlements(TASK_BUDGET_NS);
-        self.run_deliveries(DELIVERY_BUDGET_NS);
+        let is_storm = !is_backlogged && self.deferred.get_item_count() > 0;
+        self.run_deliveries(if is_storm { STORM_DELIVERY_BUDGET_NS } else { DELIVERY_BUDGET_NS });
         self.is_foreground_backlogged =
             self.scheduler.has_foreground_work() || !self.ingress.is_empty();
         let is_behind = self.is_garbage_backlogged();
