@@ -57,3 +57,23 @@ figure is one run, and all have inline rows. Runs without latencies were stopped
 
 Without a gateway thread, one run at scale 1 had medians of 6.3 ms for bystanders and 8.1 ms for the hub's callers, against 7.4 to 7.9 and 9.8 to 14.9.
 The runs above did not repeat that gain, and the thread raises [peak throughput](http-api.md), so it stays.
+
+## Result at scale 1
+
+Default settings and four generators, in the order run. The checker passed in each. *New* is `3b08a1d` with both changes and thin LTO; *old* is
+`7277169` without LTO. Latencies are the worst 1-second p99 in ms, with that before the upgrade in parentheses. Times run from the request.
+
+| Build | Hub references | Bystanders | Hub's callers | Pause, ms | Recovery, s | Clean-up, s | RSS, MB |
+|---|---|---|---|---|---|---|---|
+| Old, under `perf` | transient | 135.5 (25.3) | 116.0 (42.6) | 2.9 | 23.2 | 57.8 | 203 |
+| New | transient | 34.9 (18.1) | 40.4 (24.0) | 4.2 | 10.7 | 28.9 | 217 |
+| Old | transient | 41.0 (25.8) | 43.8 (32.7) | 3.7 | 17.9 | 39.7 | 196 |
+| New | transient | 28.5 (19.8) | 47.5 (28.6) | 5.1 | 14.4 | 32.1 | 206 |
+| New, [plotted](../docs/images/hub-upgrade.svg) | transient | 27.4 (26.8) | 46.6 (36.4) | 3.2 | 13.1 | 31.9 | 214 |
+
+## What limits it now
+
+- **The storm.** The hub's thread serves 16,000 to 21,500 retries/s. Reaching 5 s needs a core about three times as fast, or durable resolvers.
+- **Bystanders.** Their worst seconds often fall after the storm, when only the hub's nodes have work left, and coincide with steal time. In the
+  first new run, one VM lost 86% of a core, against a median of 6%. At the 135 ms peak, three lost up to 71, 83 and 96%, one of them during a
+  compaction. Moving leadership away from such a node was not tried.
