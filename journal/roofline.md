@@ -54,8 +54,9 @@ alternated; the machines' speed drifts. Calls/s.
 
 So one component passes 50,000 messages/s at saturation, but without the margin to sustain that rate in every run. At 3,000 calls/s, the
 median of `call` was 7.8 to 11.5 ms, three to five times the limit, against 1.6 ms on one machine. That gap was not broken down. Those
-runs followed others on the same cluster, and runs at 100 calls/s between them counted 10 to 20 fsyncs a message instead of 3. We suspect the
-clean-up of earlier runs' components, but did not confirm it.
+runs followed others on the same cluster, and runs at 100 calls/s between them counted 10 to 20 fsyncs a message instead of 3. A later local test
+found the likely cause: after a run terminates its 6,000 components, their clean-up commits for about 12 s, with some 4,700 fsyncs a node. Over 60
+consecutive runs on one 3-node cluster, each node's anonymous memory rose to about 270 MB in the first 44 and then stayed there.
 
 ## What is left
 

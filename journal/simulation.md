@@ -95,6 +95,7 @@ excludes does.
 On `8492b53`, which has that fix, 99,999 of seeds 0 to 99,999 passed, 109 of them for safety only. In seed 34,824 a delivered
 message was still stored when the simulator judged the cluster idle. The simulator was wrong: a timer caused five deliveries between its
 two idle checks, so the deletion of the outbox row had not committed. Idle now also requires no delivery between the checks.
+On `6dfad3f`, all of seeds 0 to 99,999 passed.
 
 ## Cost
 
