@@ -1,11 +1,17 @@
 # Independent audit
 
-This is an independent audit by a model that wrote none of the code and fixed none of it. The question was whether what
-clients see under faults matches what the documents promise. The project's checker was written with the product, so it
-was not accepted as the only evidence.
+Two audits asked whether what clients see under faults matches what the documents promise. Each was made by a model that
+wrote none of the code and fixed none of it. The project's checker was written with the product, so it was not accepted as
+the only evidence.
+
+| Audit | Runs | Commits | Machines | Messages/s |
+|---|---|---|---|---|
+| First | 1 to 5 | 6e083da to d172551 | 5 | 3,000 |
+| Second, after the fixes | 6 to 9 | 23cba45, afd6110 and finally 6dfad3f | 24 | 25,000, and overload |
 
 Within the documented tolerance, no run lost, repeated or reordered a message, reused a name or showed a false
-termination. The audit found one loss of messages beyond that tolerance, and ten other [defects](#findings).
+termination. The first audit found one loss of messages beyond that tolerance, and ten other [defects](#findings). The
+second found two more, which only cause delays.
 
 ## Promises
 
@@ -35,8 +41,12 @@ check then compared that record with the final logs. These three are not in the 
 The check was tried on nine corrupted records. It missed one, because it did not compare a call's logged kind with the
 one sent. It was corrected before the runs below.
 
-The fault runs used five machines of 2 cores (AMD EPYC, joined by tunnels that use those cores), default settings, and
-`vatwork bench settlement --scale 0.25 --rate 3000 --threads 1` beside the witnesses. A power loss discarded unsynced writes.
+The machines had 2 cores (AMD EPYC, joined by tunnels that use those cores), and the nodes had default settings. A power
+loss discarded unsynced writes. A *silent* loss isolated the machine first, so that no connection was reset.
+
+### First audit
+
+`vatwork bench settlement --scale 0.25 --rate 3000 --threads 1` ran beside the witnesses.
 
 | Run | Commit | Faults | Witness calls | Witness check | Project's checker |
 |---|---|---|---|---|---|
@@ -50,9 +60,48 @@ Four further runs, at f4db1e9, b70f489, 01ca587 and d172551, used three local pr
 They wiped and rolled back a disk, alone and during a restart of all nodes, rolled back only the log or only the state, and
 overwrote bytes of each. All passed, and so did a recount of a backup taken under load. Each damaged table file stopped its node.
 
+### Second audit
+
+It used the same witnesses and check, beside `vatwork bench settlement --scale 1 --rate 25000 --threads 3` on a machine
+of 8 cores. The builds had no LTO. Each run was made once.
+
+| Run | Commit | Faults | Benchmark calls | Witness calls | Witness check | Project's checker |
+|---|---|---|---|---|---|---|
+| 6 | 23cba45 | Three silent losses; power loss of the hub's leader during its rejections; 20 IOPS on a leader; clocks off by ±2 days on 16 machines for 10 s; a rolling restart; power loss of all nodes | 4,050,302 | 32,064 | Finding 12 only | Passed |
+| 7 | afd6110 | Two silent losses of the hub's leader, the second between the upgrade's request and its switch, and long enough to move its replica; a wiped leader; power loss of all nodes | 2,847,913 | 21,617 | Passed | Passed |
+| 8 | afd6110 | Overload by `chain --rate 1500000` instead of `settlement`; power loss of one node, then of all | 1,907,029 | 6,098 | Passed | Passed |
+| 9 | 6dfad3f | Silent loss of the control leader; power loss of the hub's leader during its rejections; a partition through every replica group; power loss of all nodes | 2,250,206 | 15,624 | Passed | Passed |
+
+Each hub upgrade caused exactly 200,000 rejections and 200,000 retries. A recount of 9.3 million rows after run 7 found no
+mismatch. Run 8 served 108,000 messages/s and answered every call that was sent, the slowest after 124 s.
+
+Two further runs used local processes and the witnesses alone. Both passed.
+
+- At 23cba45, with five replicas and 5,695 calls, two nodes at a time were killed, paused, wiped or rolled back, the last
+  two also during a restart of all nodes. A shard answered with two nodes down, and waited with three.
+- At 6dfad3f, with 6,785 calls, the first audit's disk faults were repeated, followed by a backup, a recount and a restore.
+
 ## Times
 
 Each figure is the longest wait of a call that was due within 0.5 s of the stall's start, as the benchmark reports it.
+A normal p99 is at most twice the run's median one, which is lenient in a run with many faults.
+
+### At 25,000 messages/s
+
+| Fault | Run | Time to serve, s | To normal p99, s |
+|---|---|---|---|
+| A leader's machine is lost silently | 6, 6, 6, 9 | 1.12, 1.04, 1.06, 1.03 | the same |
+| The hub's leader is lost silently: before the upgrade; during it | 7 | 1.07; 0.79 | 1.10; 0.90 |
+| The hub's leader loses power during its rejections | 6, 9 | 0.78, 0.89 | 0.90, 0.89 |
+| A leader is killed and restarts with an empty disk | 7 | 1.35 | 1.35 |
+| A partition of 11 nodes from 13, for about 5 s | 9 | 6.25 | 6.25 |
+| Every node loses power for about 1 s | 6, 7, 9 | 4.14, 4.12, 3.95 | after the run's end, 4.30, 4.00 |
+
+All nine losses of a leader meet both targets. During the partition, a trade that needs both sides has to wait; the slowest
+witness call took 1.6 s. The slow disk, the clock skew and the rolling restart of 24 nodes caused no reported stall, and
+their slowest witness calls took 94, 52 and 176 ms.
+
+### At 3,000 messages/s
 
 | Fault | Run | Time to serve, s | To normal p99, s |
 |---|---|---|---|
@@ -67,7 +116,7 @@ Each figure is the longest wait of a call that was due within 0.5 s of the stall
 | The same, after those files were synced by hand | 5 | 3.2, 2.8 | 3.2, 2.8 |
 
 Run 3 has no complete verdict, so its times are only indicative; a recount of its 2.9 million rows found no mismatch.
-Both targets are met at this load. Normal means at most twice the run's median, which is lenient in a run with many faults.
+Both targets are met at this load.
 The slow disk raised the median of the shards that its node led from 11 to at most 22 ms, and no call took over 60 ms. The
 clock jumps caused no stall. The destroyed machine's replicas were rebuilt within 27 s.
 
@@ -76,16 +125,31 @@ clock jumps caused no stall. The destroyed machine's replicas were rebuilt withi
 | | Severity | Finding | State |
 |---|---|---|---|
 | 4 | High | After `force-recover` from a replica that lacked one exchange, *new* acknowledged messages were lost in both directions, and the shard looked healthy. | Fixed and rechecked: the shard now refuses to serve. Only a restore ends that. |
-| 8 | High | A restarted node took its leaderships back with no module compiled. Stalls lasted 4 s in a rolling restart, and 6.2 s after a pause, which matches an earlier unexplained one. | Those stalls are gone. Still open: a power loss empties recent files of compiled code, which are not synced. Two of 15 SIGTERM restarts stalled for 1.0 and 1.4 s, and a wiped node's return for 1.5 s; see [rolling restarts](rolling-restarts.md). |
+| 8 | High | A restarted node took its leaderships back with no module compiled. Stalls lasted 4 s in a rolling restart, and 6.2 s after a pause, which matches an earlier unexplained one. | Fixed in three steps, because rechecks found unsynced files of compiled code and [shorter stalls](rolling-restarts.md). None of the 24 restarts in run 6 stalled. |
 | 1 | Medium | Of two concurrent requests with one idempotency key, the first got no answer in 20 s. | Fixed and rechecked. |
-| 5 | Medium | Timers escaped the sender quota, which also ignored sizes. A queue grew by 23,000 timers, or 160 messages of 500 KB, per second. | Now 1,200 and 8. A [storage quota](storage-quota.md), added after these runs, stops the growth. |
-| 7 | Medium | Each leader change restarted the retention of every idempotency key. Found by reading. | Fixed; not rechecked. |
-| 11 | Medium | A resent session close failed with `UnknownSession`: 26 of 12,542 across three leader crashes. It is the likely cause of run 3's incomplete history. | Changed in the Rust client; not rechecked there. Open for HTTP: 7 of 52,078 at d172551. |
+| 5 | Medium | Timers escaped the sender quota, which also ignored sizes. A queue grew by 23,000 timers, or 160 messages of 500 KB, per second. | Fixed by the [storage quota](storage-quota.md). At afd6110, a quota of 1 MiB stopped four kinds of runaway component. The default is 16 GiB for each component, so it does not protect a smaller disk. |
+| 7 | Medium | Each leader change restarted the retention of every idempotency key. Found by reading. | Fixed. At 23cba45, a key with a retention of 30 s expired after 51 s, with its leader killed at 18 and 36 s. |
+| 11 | Medium | A resent session close failed with `UnknownSession`: 26 of 12,542 across three leader crashes. It is the likely cause of run 3's incomplete history. | Fixed. At 23cba45, none of 14,076 HTTP closes failed across three crashes. A partial fix had left only 7 in 52,078, so that sample is small. Runs 6 to 9 completed. |
 | 2 | Low | A waiting call did not keep a session with a short idle timeout open. | Fixed and rechecked. |
 | 3 | Low | A panic message could forge a line of the CLI's output. Promises that follow each other in a cycle never settle. | The first is fixed and rechecked. The second is open. |
 | 6 | Low | No workload gives the checker evidence of order between components, or samples of durable state. It accepts an unexplained rejection, and the fulfilment of an orphaned promise. | Since these runs, `chain` supplies the first and `settlement` the second. |
-| 9 | Low | `cluster status --timeout 5` printed no status while a machine was silent. | Fixed; not rechecked. |
-| 10 | Low | A command failed at once if no node accepted its first connection, despite `--timeout`. Three upgrades failed so, with no effect. | It now retries for 3 s, as documented. |
+| 9 | Low | `cluster status --timeout 5` printed no status while a machine was silent. | Fixed and rechecked at 23cba45. |
+| 10 | Low | A command failed at once if no node accepted its first connection, despite `--timeout`. Three upgrades failed so, with no effect. | It now retries for 3 s, as documented. Rechecked at 23cba45. |
+| 12 | Low | In run 6, 45 timers of 3 s had not fired when the check ran, so it failed. The 18 that were traced had been set just before a clock that was two days ahead was corrected. | Open, and [documented](../docs/operations.md). After all clocks were advanced by two days, each timer fired once and the unchanged check passed. |
+| 13 | Low | Run 7 had two stalls, of 1.07 and 0.96 s, with no fault at that time. Each began within 0.3 s of a snapshot for a replica move. No witness's shard was affected. | Open; the cause is unknown. |
+
+## Changed tests
+
+The second audit read the changes to existing fault tests and oracles in 8a669c4, ab44a7d, 111ce5d, 7277169, 907dad6,
+b924b9d, ef68069, eec27c0, 517b1cb, ea6bf20 and 877f868, and accepted all of them. [An earlier review](speed-change-review.md)
+covers the others. Four permit something new:
+
+| Commit | Change | Why it is acceptable |
+|---|---|---|
+| 111ce5d | A message to a full promise queue may be refused | The workload avoided that case before. The message must not be acknowledged, stored or delivered. The model counts all messages ever sent to the promise, so it could miss an early refusal. |
+| eec27c0 | Rows of `charges` may remain at the end | Only with a promise cycle, and each total is recounted exactly. |
+| ea6bf20 | The operator may add a node during the last wait | Only while there are fewer eligible nodes than replicas. |
+| 877f868 | The final checks wait until no delivery occurs between two idle checks | The old condition could hold before a commit. The checks, seeds and timeout are the same. |
 
 ## Wrong guesses and limits
 
@@ -94,5 +158,8 @@ clock jumps caused no stall. The destroyed machine's replicas were rebuilt withi
   the old map from the last one and correctly waited.
 - Reading recovery, channels, the upgrade switch, proofs, reference counts, the write buffer, the segmented log and the
   write barrier found nothing within the tolerance.
-- Not tried: five replicas, peak load, overload, rollouts, the Python client, forged names from inside a component, names
-  from uncommitted transactions, and torn sectors.
+- Run 6's failed check looked like lost timers. They were only late: finding 12.
+- Run 8 looked stuck for a minute after its load had ended. It was still answering the generator's backlog.
+- The slow disk, clock skew, rolling restart, overload and five replicas were not repeated on 6dfad3f.
+- Not tried: rollouts, the Python client, forged names from inside a component, names from uncommitted transactions,
+  and torn sectors.
