@@ -72,7 +72,7 @@ of 8 cores. The builds had no LTO. Each run was made once.
 | 8 | afd6110 | Overload by `chain --rate 1500000` instead of `settlement`; power loss of one node, then of all | 1,907,029 | 6,098 | Passed | Passed |
 | 9 | 6dfad3f | Silent loss of the control leader; power loss of the hub's leader during its rejections; a partition through every replica group; power loss of all nodes | 2,250,206 | 15,624 | Passed | Passed |
 
-Each hub upgrade caused exactly 200,000 rejections and 200,000 retries. A recount of 9.3 million rows after run 7 found no
+Each hub upgrade caused exactly 200,000 rejections and 200,000 retries. Recounts of 9 million rows after runs 7 and 9 found no
 mismatch. Run 8 served 108,000 messages/s and answered every call that was sent, the slowest after 124 s.
 
 Two further runs used local processes and the witnesses alone. Both passed.
