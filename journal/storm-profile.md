@@ -70,10 +70,13 @@ Default settings and four generators, in the order run. The checker passed in ea
 | Old | transient | 41.0 (25.8) | 43.8 (32.7) | 3.7 | 17.9 | 39.7 | 196 |
 | New | transient | 28.5 (19.8) | 47.5 (28.6) | 5.1 | 14.4 | 32.1 | 206 |
 | New, [plotted](../docs/images/hub-upgrade.svg) | transient | 27.4 (26.8) | 46.6 (36.4) | 3.2 | 13.1 | 31.9 | 214 |
+| New | durable | 23.8 (20.0) | 53.1 (30.0) | 2.6 | 15.7 | 18.3 | 197 |
+
+Another durable run recovered in 18.1 s, and was stopped before the checker. An earlier build took 16.3 s, so **with durable references no gain is shown**.
 
 ## What limits it now
 
-- **The storm.** The hub's thread serves 16,000 to 21,500 retries/s. Reaching 5 s needs a core about three times as fast, or durable resolvers.
+- **The storm.** The hub's thread serves 13,000 to 21,500 retries/s. Reaching 5 s needs a core at least three times as fast, or durable resolvers.
 - **Bystanders.** Their worst seconds often fall after the storm, when only the hub's nodes have work left, and coincide with steal time. In the
   first new run, one VM lost 86% of a core, against a median of 6%. At the 135 ms peak, three lost up to 71, 83 and 96%, one of them during a
   compaction. Moving leadership away from such a node was not tried.
