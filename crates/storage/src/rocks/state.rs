@@ -18,8 +18,8 @@ use std::{
 
 use bytes::Bytes;
 use rocksdb::{
-    BlockBasedOptions, Cache, DB, DBCompressionType, DataBlockIndexType, Options, ReadOptions,
-    ReadTier, Snapshot, WriteBatch, WriteOptions,
+    BlockBasedIndexType, BlockBasedOptions, Cache, DB, DBCompressionType, DataBlockIndexType,
+    Options, ReadOptions, ReadTier, Snapshot, WriteBatch, WriteOptions,
 };
 use vatwork_types::{
     ShardId,
@@ -152,12 +152,25 @@ fn build_options(sizes: StateOptions) -> Options {
     options.set_memtable_whole_key_filtering(true);
     // Level 0 is short-lived; the last element applies to every deeper level.
     options.set_compression_per_level(&[DBCompressionType::None, DBCompressionType::Lz4]);
-    let mut table_options = BlockBasedOptions::default();
-    // Indexes and filters stay outside the cache, so a read of a missing key needs no block.
-    table_options.set_block_cache(&Cache::new_lru_cache(sizes.cache_bytes));
-    table_options.set_bloom_filter(10.0, false);
-    table_options.set_data_block_index_type(DataBlockIndexType::BinaryAndHash);
-    options.set_block_based_table_factory(&table_options);
+    options.set_block_based_table_factory(&build_table_options(&Cache::new_lru_cache(
+        sizes.cache_bytes,
+    )));
+    options
+}
+
+/// Indexes and filters are partitioned and live in `cache`, so memory does not grow with the data.
+/// Only their top levels, and those of level 0, which every read consults, are pinned.
+fn build_table_options(cache: &Cache) -> BlockBasedOptions {
+    let mut options = BlockBasedOptions::default();
+    options.set_block_cache(cache);
+    options.set_bloom_filter(10.0, false);
+    options.set_data_block_index_type(DataBlockIndexType::BinaryAndHash);
+    options.set_index_type(BlockBasedIndexType::TwoLevelIndexSearch);
+    options.set_partition_filters(true);
+    options.set_cache_index_and_filter_blocks(true);
+    options.set_cache_index_and_filter_blocks_with_high_priority(true);
+    options.set_pin_top_level_index_and_filter(true);
+    options.set_pin_l0_filter_and_index_blocks_in_cache(true);
     options
 }
 
