@@ -6,7 +6,7 @@ use tokio::time::Instant;
 use vatwork_api::{ClientFrame, ClientRequest, TARGET_FRAME_BYTES};
 use vatwork_types::NodeId;
 
-use super::{Action, compute_backoff, compute_transfer_allowance};
+use super::{Action, coalescing::Coalescer, compute_backoff, compute_transfer_allowance};
 
 /// How long requests wait for a first connection to a node before they use another node.
 const FIRST_CONNECT_WAIT: Duration = Duration::from_millis(250);
@@ -38,6 +38,15 @@ struct OpenConnection {
     transfer_deadline: Instant,
     frame: ClientFrame,
     frame_bytes: usize,
+    coalescer: Coalescer,
+}
+
+impl OpenConnection {
+    fn take_frame(&mut self, now: Instant) -> ClientFrame {
+        self.frame_bytes = 0;
+        self.coalescer.handle_sent_frame(now);
+        mem::take(&mut self.frame)
+    }
 }
 
 struct Connection {
@@ -50,6 +59,8 @@ struct Connection {
 pub(super) struct Connections {
     connections: BTreeMap<NodeId, Connection>,
     nodes_with_frames: Vec<NodeId>,
+    /// When the first frame that is waiting for more requests is due.
+    pub next_flush_at: Option<Instant>,
     pub actions: Vec<Action>,
 }
 
@@ -92,6 +103,7 @@ impl Connections {
             transfer_deadline: now,
             frame: ClientFrame::default(),
             frame_bytes: 0,
+            coalescer: Coalescer::new(now),
         });
     }
 
@@ -100,6 +112,7 @@ impl Connections {
             self.connections.get_mut(&node)
         {
             (open.received_at, open.ping_deadline, *failure_count) = (now, None, 0);
+            open.coalescer.handle_received_frame();
         }
     }
 
@@ -133,25 +146,37 @@ impl Connections {
         size: usize,
     ) {
         let open = find_open_connection(&mut self.connections, node).expect("node is connected");
-        if open.frame.requests.is_empty() {
+        if open.frame.requests.is_empty() && !self.nodes_with_frames.contains(&node) {
             self.nodes_with_frames.push(node);
         }
         open.frame.requests.push(request);
         open.frame_bytes += size;
+        open.coalescer.handle_request(now);
         if open.frame_bytes >= TARGET_FRAME_BYTES {
             open.transfer_deadline =
                 open.transfer_deadline.max(now + compute_transfer_allowance(size));
-            self.flush_frames();
+            self.actions.push(Action::Send(node, open.take_frame(now)));
         }
     }
 
-    pub fn flush_frames(&mut self) {
-        for node in self.nodes_with_frames.drain(..) {
-            if let Some(open) = find_open_connection(&mut self.connections, node) {
-                open.frame_bytes = 0;
-                self.actions.push(Action::Send(node, mem::take(&mut open.frame)));
+    pub fn flush_frames(&mut self, now: Instant) {
+        self.next_flush_at = None;
+        self.nodes_with_frames.retain(|&node| {
+            let Some(open) = find_open_connection(&mut self.connections, node) else {
+                return false;
+            };
+            let request_count = open.frame.requests.len();
+            if request_count == 0 {
+                return false;
             }
-        }
+            let deadline =
+                open.coalescer.get_send_deadline(request_count).filter(|&time| now < time);
+            if deadline.is_none() {
+                self.actions.push(Action::Send(node, open.take_frame(now)));
+            }
+            self.next_flush_at = self.next_flush_at.into_iter().chain(deadline).min();
+            deadline.is_some()
+        });
     }
 }
 

@@ -1,6 +1,7 @@
 //! The client's sans-IO core: routes requests, batches them into frames, and resends them until
 //! they are answered.
 
+mod coalescing;
 mod connections;
 mod queue;
 mod routes;
@@ -113,7 +114,8 @@ impl Dispatcher {
     }
 
     pub fn get_next_deadline(&self) -> Option<Instant> {
-        (!self.queues.is_empty()).then_some(self.next_tick_at)
+        let tick_at = (!self.queues.is_empty()).then_some(self.next_tick_at);
+        tick_at.into_iter().chain(self.connections.next_flush_at).min()
     }
 
     pub fn set_topology(&mut self, topology: Arc<Topology>) {
@@ -216,7 +218,7 @@ impl Dispatcher {
         let mut ready_queues = mem::take(&mut self.ready_queues);
         ready_queues.drain(..).for_each(|key| self.send_requests(now, key));
         self.ready_queues = ready_queues;
-        self.connections.flush_frames();
+        self.connections.flush_frames(now);
         mem::take(&mut self.connections.actions)
     }
 

@@ -78,6 +78,23 @@ fn ready_calls_share_one_frame_to_the_leader() {
 }
 
 #[test]
+fn only_a_busy_connection_coalesces_frames_while_the_node_is_silent() {
+    for (earlier_call_count, expected_lengths) in [(1, &[2; 5][..]), (100, &[2, 8])] {
+        let mut simulation = start_simulation();
+        simulation.submit_calls(earlier_call_count);
+        simulation.run_for_milliseconds(1);
+        simulation.isolated_nodes.insert(NODES[0]);
+        simulation.sent_frames.clear();
+        for _ in 0..5 {
+            simulation.submit_calls(2);
+            simulation.run_for_milliseconds(1);
+        }
+        let lengths = simulation.sent_frames.iter().map(|(_, calls)| calls.len());
+        assert_eq!(Vec::from_iter(lengths), expected_lengths);
+    }
+}
+
+#[test]
 fn silent_connection_is_replaced_within_one_second() {
     let mut simulation = start_simulation();
     simulation.are_outcomes_withheld = true;
