@@ -103,12 +103,13 @@ impl<W: Workload> Coordinator<'_, W> {
     async fn run_measured_period(
         &self,
         context: &Context,
-        Schedule { measurement_start_us: start_us, .. }: Schedule,
+        schedule: Schedule,
         scenario: impl Future<Output = Result<()>>,
         pool: &WorkerPool,
         remotes: &mut RemoteGenerators,
     ) -> Result<()> {
         context.report_progress("Measuring");
+        let start_us = schedule.measurement_start_us + context.options.ramp.get_duration_us();
         let duration_us = context.options.duration.as_micros() as u64;
         let faults = async {
             let Some(target) = self.target else { return Ok(()) };
@@ -134,6 +135,7 @@ impl<W: Workload> Coordinator<'_, W> {
     ) -> Result<Report> {
         let class_names = &[self.workload.get_class_names(), &["failed"]].concat();
         let all_classes: Vec<_> = (0..class_names.len()).collect();
+        let ramp = context.options.ramp.take_steps(&mut measurement.timeline, class_names);
         let load = LoadFigures::new(&mut measurement, class_names, context.options.rate.is_some());
         let settings = Settings::new(self.workload.get_name(), context);
         let (timeline, markers) = (&measurement.timeline, &context.progress.finish());
@@ -155,6 +157,7 @@ impl<W: Workload> Coordinator<'_, W> {
             resources: usage.compute_figures(timeline),
             load,
             figures: figures.unwrap_or_default(),
+            ramp,
             disruptions: find_disruptions(timeline, &all_classes, markers),
             violation_count,
             checker,
@@ -175,7 +178,7 @@ async fn warm_up(
     let schedule = Schedule { warmup_start_us, measurement_start_us };
     pool.start_load(schedule);
     remotes.start_load(schedule).await?;
-    context.clock.sleep_until(measurement_start_us).await;
+    context.clock.sleep_until(measurement_start_us + context.options.ramp.get_duration_us()).await;
     Ok(schedule)
 }
 

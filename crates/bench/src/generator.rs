@@ -20,6 +20,7 @@ use tokio_timerfd::Delay;
 use vatwork_checker::Event;
 
 use crate::{
+    Ramp,
     timeline::{BUCKET_US, get_or_extend},
     workload::{Clock, Completion, Random, Recorder, Timeline, Worker},
 };
@@ -42,6 +43,7 @@ pub(crate) enum Pacing {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Schedule {
     pub warmup_start_us: u64,
+    /// The start of the ramp, if there is one.
     pub measurement_start_us: u64,
 }
 
@@ -110,6 +112,8 @@ pub(crate) struct Generator {
     pub state: Arc<LoadState>,
     pub schedule: Schedule,
     pub pacing: Pacing,
+    /// In this worker's operations per second.
+    pub ramp: Ramp,
     /// The latency class of failed and unanswered operations.
     pub failure_class: usize,
     /// After the stop time, the longest wait for the next answer.
@@ -147,7 +151,10 @@ impl Generator {
                     .push(worker.start_operation(&mut random).map(move |result| (due_us, result)));
                 now_us = self.clock.get_time_us();
                 tracker.record_start(due_us, now_us);
-                next_due_us += mean_interval_us.unwrap_or(0.0) * random.sample::<f64, _>(Exp1);
+                let offset_us = due_us.saturating_sub(self.schedule.measurement_start_us);
+                let ramp_interval_us = self.ramp.find_rate(offset_us).map(|rate| 1e6 / rate);
+                next_due_us += ramp_interval_us.or(mean_interval_us).unwrap_or(0.0)
+                    * random.sample::<f64, _>(Exp1);
             }
             // A worker that is slightly late gets one more bucket of time to send what is due.
             let is_behind = mean_interval_us.is_some() && (next_due_us as u64) < stop_us;
@@ -222,7 +229,8 @@ impl<'a> Tracker<'a> {
     fn record_start(&mut self, due_us: u64, now_us: u64) {
         *self.get_pending_count(due_us) += 1;
         self.measurement.started_count += 1;
-        if due_us >= self.generator.schedule.measurement_start_us {
+        let Generator { schedule, ramp, .. } = self.generator;
+        if due_us >= schedule.measurement_start_us + ramp.get_duration_us() {
             self.measurement.lags_us.push((now_us - due_us).try_into().unwrap_or(u32::MAX));
         }
     }
@@ -316,6 +324,7 @@ mod tests {
             state: Arc::new(LoadState { stop_us: STOP_US.into(), ..LoadState::default() }),
             schedule: Schedule { warmup_start_us: 0, measurement_start_us: 0 },
             pacing,
+            ramp: Ramp::default(),
             failure_class: 1,
             drain_timeout: Duration::from_millis(if is_answering { 60_000 } else { 10 }),
         };

@@ -15,6 +15,7 @@ mod options;
 pub mod payload;
 mod plot;
 mod progress;
+mod ramp;
 mod recorder;
 mod report;
 mod resources;
@@ -27,5 +28,6 @@ pub mod workload;
 
 pub use faults::{FaultKind, FaultOptions};
 pub use options::{Interface, LoadOptions, RunOptions};
+pub use ramp::Ramp;
 pub use report::Report;
 pub use run::run_workload;

@@ -5,7 +5,7 @@ use std::{ops::RangeInclusive, path::PathBuf, time::Duration};
 use clap::{Args, Command, FromArgMatches, ValueEnum, value_parser};
 use serde::{Deserialize, Serialize};
 
-use crate::{FaultOptions, payload::PAYLOAD_BYTES};
+use crate::{FaultOptions, Ramp, payload::PAYLOAD_BYTES};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
@@ -43,7 +43,7 @@ pub struct LoadOptions {
     #[arg(long, default_value = "1", value_parser = |text: &str| parse_number(text, 0.001..=100.0))]
     pub scale: f64,
     /// Messages per second, over all generators [default: set by the workload and the scale]
-    #[arg(long, value_parser = |text: &str| parse_number(text, 1.0..=1e8))]
+    #[arg(long, value_parser = parse_rate)]
     pub rate: Option<f64>,
     /// Find peak throughput: keep this many calls in flight, instead of sending at a rate
     #[arg(long, value_name = "CALLS", conflicts_with = "rate")]
@@ -57,6 +57,8 @@ pub struct LoadOptions {
     #[arg(long, value_name = "SECONDS", default_value = "2")]
     #[arg(value_parser = |text: &str| parse_seconds(text, 0.0))]
     pub warmup: Duration,
+    #[command(flatten)]
+    pub ramp: Ramp,
     /// Seed of the keys, payloads, send times and faults [default: random]
     #[arg(long, default_value_t = rand::random::<u32>().into(), hide_default_value = true)]
     pub seed: u64,
@@ -130,6 +132,10 @@ impl Default for RunOptions {
 fn parse_number(text: &str, range: RangeInclusive<f64>) -> Result<f64, String> {
     let number = text.parse().ok().filter(|number| range.contains(number));
     number.ok_or_else(|| format!("expected a number from {} to {}", range.start(), range.end()))
+}
+
+pub(crate) fn parse_rate(text: &str) -> Result<f64, String> {
+    parse_number(text, 1.0..=1e8)
 }
 
 pub(crate) fn parse_seconds(text: &str, minimum: f64) -> Result<Duration, String> {

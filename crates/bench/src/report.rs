@@ -10,6 +10,7 @@ use crate::{
     Interface,
     disruption::Disruption,
     generator::Measurement,
+    ramp::StepFigures,
     resources::ResourceFigures,
     workload::{Figures, KeyDistribution, LatencySummary, LoadOptions, SessionPlacement},
 };
@@ -27,6 +28,8 @@ pub struct Report {
     pub(crate) resources: ResourceFigures,
     #[serde(flatten)]
     pub(crate) figures: Figures,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub(crate) ramp: Vec<StepFigures>,
     pub(crate) disruptions: Vec<Disruption>,
     pub(crate) violation_count: u64,
     pub(crate) checker: CheckReport,
@@ -114,16 +117,13 @@ impl LoadFigures {
         let all_classes: Vec<_> = (0..class_names.len()).collect();
         let latency = timeline.summarize(&all_classes, range_us.clone());
         let due_count = latency.map_or(0, |latency| latency.sample_count) + unsent_count;
-        let summarize_class = |&class: &usize| {
-            Some((class_names[class], timeline.summarize(&[class], range_us.clone())?))
-        };
         Self {
             duration_s,
             messages_per_second: round_figure(message_count as f64 / duration_s),
             calls_per_second: round_figure(call_count as f64 / duration_s),
             latency,
             worst_p99_ms: timeline.get_worst_p99_ms(&all_classes, range_us.clone()),
-            classes: all_classes.iter().filter_map(summarize_class).collect(),
+            classes: timeline.summarize_classes(class_names),
             generator_lag: LatencySummary::from_samples(&mut measurement.lags_us),
             generator_cpu_us_per_call: round_figure(
                 measurement.cpu_us as f64 / measurement.started_count as f64,
@@ -188,6 +188,7 @@ impl fmt::Display for LoadFigures {
 impl fmt::Display for Report {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "{}\n{}\n{}", self.settings, self.load, self.resources)?;
+        self.ramp.iter().try_for_each(|step| writeln!(formatter, "{step}"))?;
         if !self.figures.is_empty() {
             writeln!(formatter, "\nWorkload")?;
         }

@@ -2,7 +2,7 @@
 //!
 //! A sample takes 4 bytes, so the samples are kept and percentiles are exact.
 
-use std::ops::Range;
+use std::{collections::BTreeMap, ops::Range};
 
 use serde::{Deserialize, Serialize};
 
@@ -99,6 +99,14 @@ impl Timeline {
         copy
     }
 
+    /// Removes and returns the first `duration_us`, which is a multiple of [`BUCKET_US`].
+    pub(crate) fn take_prefix(&mut self, duration_us: u64) -> Self {
+        let bucket_count = self.buckets.len().min((duration_us / BUCKET_US) as usize);
+        let range_us = self.range_us.start..self.range_us.start + bucket_count as u64 * BUCKET_US;
+        self.range_us.start = range_us.end;
+        Self { range_us, buckets: self.buckets.drain(..bucket_count).collect() }
+    }
+
     /// Adds the samples of `other`, which has the same start.
     pub(crate) fn merge(&mut self, other: Self) {
         self.set_end(self.range_us.end.max(other.range_us.end));
@@ -126,6 +134,16 @@ impl Timeline {
     /// whole buckets.
     pub fn summarize(&self, classes: &[usize], range_us: Range<u64>) -> Option<LatencySummary> {
         self.summarize_buckets(classes, self.get_bucket_indexes(range_us))
+    }
+
+    /// Summarizes each class that has samples, over the whole period.
+    pub(crate) fn summarize_classes(
+        &self,
+        class_names: &[&'static str],
+    ) -> BTreeMap<&'static str, LatencySummary> {
+        let summarize_class =
+            |(class, &name)| Some((name, self.summarize(&[class], self.get_range_us())?));
+        class_names.iter().enumerate().filter_map(summarize_class).collect()
     }
 
     /// The highest p99 of any 1-second window in `range_us`. Windows start every 100 ms.

@@ -134,6 +134,7 @@ async fn run_worker<W: Workload>(
         state,
         schedule: schedule_receiver.await?,
         pacing: get_pacing(workload, context),
+        ramp: context.options.ramp.scale_rates(get_rate_factor(workload, context)),
         failure_class: workload.get_class_names().len(),
         drain_timeout: DRAIN_TIMEOUT,
     };
@@ -158,13 +159,17 @@ fn get_thread_cpu_us() -> u64 {
     (time.tv_sec * 1_000_000 + time.tv_nsec / 1000) as u64
 }
 
+/// Converts the run's messages per second to this worker's operations per second.
+fn get_rate_factor(workload: &impl Workload, context: &Context) -> f64 {
+    1.0 / (workload.get_messages_per_operation() * f64::from(context.worker_count))
+}
+
 /// This worker's share of the load.
 fn get_pacing(workload: &impl Workload, context: &Context) -> Pacing {
     let Context { options, worker_index, worker_count, .. } = context;
     match options.rate {
         Some(rate) => {
-            let total = rate / workload.get_messages_per_operation();
-            Pacing::OpenLoop { operations_per_second: total / f64::from(*worker_count) }
+            Pacing::OpenLoop { operations_per_second: rate * get_rate_factor(workload, context) }
         }
         None => {
             let total = options.concurrency.expect("the coordinator sets rate or concurrency");
