@@ -108,7 +108,7 @@ impl Scope<'_> {
             }
         }
         for effect in &changes.effects {
-            if let Effect::CancelTimer(name) = effect {
+            if let Effect::CancelTimer(name) | Effect::ReplaceContext(name, _) = effect {
                 bytes += get_watcher_bytes(self.store, holder, *name);
             }
         }

@@ -158,6 +158,28 @@ fn component_at_its_quota_still_serves_upgrades_and_terminates() {
 }
 
 #[test]
+fn component_at_its_quota_migrates_the_contexts_of_its_timers() {
+    let mut client = create_client();
+    let [old_module, new_module] = [1, 2].map(|schema_version| {
+        let manifest = create_manifest(&["run"], &["run"], schema_version);
+        client.engine.register_module(manifest, |guest, event| match event {
+            Event::Migration { record, .. } => Ok(Completion::Return(record.value)),
+            Event::Start { .. } => guest
+                .run_syscall(Syscall::WriteObject { object: guest.root, record: to_record(()) })
+                .map(|_| Completion::Return(Value::null())),
+            _ => set_timer(guest, 3_600_000_000, to_record("x".repeat(10_000)))
+                .map(|()| Completion::Return(Value::null())),
+        })
+    });
+    let Spawned { root, admin } = from_value(&client.try_spawn(1, old_module, ()).unwrap());
+    call_until_trapped(&mut client, root, "run", ());
+    let full_storage = get_storage(&mut client, root);
+    client.call_method::<UpgradeReport>(admin, UPGRADE, create_upgrade(new_module, ()));
+    client.try_call(admin, MIGRATE, ()).unwrap();
+    assert_eq!(get_storage(&mut client, root), full_storage);
+}
+
+#[test]
 fn upgrade_frees_the_quota_of_transient_state() {
     let mut client = create_client();
     let Spawned { root, admin } = client.spawn_service(1);
