@@ -49,3 +49,10 @@ one, so the checker takes the lower count.
 
 `settlement` samples fixed fields with two calls to the hub and to each upgraded account. Our first sample included the
 approved contracts, and the checker rightly reported a change: a termination removes one.
+
+## Outcomes without a cause
+
+The checker accepted any fulfilment, because the decider might have given it before the upgrade, and any ordinary rejection
+of a promise that was not orphaned. A kernel that fulfilled orphaned promises, or rejected a terminated decider's promises
+with the wrong kind, would have passed G3. Each outcome now needs the decider's own event. `settlement` already recorded
+its fulfilments, and its deciders reject nothing.

@@ -74,7 +74,11 @@ pub enum Event {
     /// promise must settle.
     PromiseHeld { promise: u64, decider: Actor, incarnation: u32, is_durable: bool },
     /// The decider fulfilled `promise` with a live resolver, so a watcher must see it fulfilled.
+    /// Without this event, none may.
     PromiseFulfilled { promise: u64 },
+    /// The same for [`Outcome::Rejected`]: the decider rejected `promise`, dropped its resolver or
+    /// failed the call.
+    PromiseRejected { promise: u64 },
     /// A handler of `watcher` ran for `promise`. One event for each run.
     PromiseSettled { promise: u64, watcher: Actor, outcome: Outcome },
     /// A call to an object that `owner` created in `created_in` was rejected with `Abandoned`.

@@ -1,5 +1,5 @@
 //! G3: an upgrade rejects exactly the promises that the ended incarnation was deciding, each once
-//! and with the upgrade marker. Every other promise still settles.
+//! and with the upgrade marker. Every other outcome is the one that the decider gave, or its termination.
 
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -19,6 +19,7 @@ struct Resolver {
 struct Promise {
     resolver: Option<Resolver>,
     is_fulfilled: bool,
+    is_rejected: bool,
     /// What the first watcher saw.
     outcome: Option<Outcome>,
 }
@@ -52,6 +53,9 @@ impl Promises {
             }
             Event::PromiseFulfilled { promise } => {
                 self.promises.entry(promise).or_default().is_fulfilled = true;
+            }
+            Event::PromiseRejected { promise } => {
+                self.promises.entry(promise).or_default().is_rejected = true;
             }
             Event::PromiseSettled { promise, watcher, outcome } => {
                 self.promises.entry(promise).or_default().outcome.get_or_insert(outcome);
@@ -99,7 +103,7 @@ impl Promises {
 
 fn check_outcome(
     number: u64,
-    &Promise { resolver, is_fulfilled, outcome }: &Promise,
+    &Promise { resolver, is_fulfilled, is_rejected, outcome }: &Promise,
     versions: &Versions,
     terminations: &Terminations,
     findings: &mut Findings,
@@ -107,11 +111,14 @@ fn check_outcome(
     findings.require(Guarantee::G3, !is_fulfilled || outcome == Some(Outcome::Fulfilled), || {
         format!("promise={number} was fulfilled, but its watcher saw outcome={outcome:?}")
     });
+    findings.require(Guarantee::G3, !is_rejected || outcome == Some(Outcome::Rejected), || {
+        format!("promise={number} was rejected, but its watcher saw outcome={outcome:?}")
+    });
+    let is_decided = is_fulfilled || is_rejected;
     let Some(Resolver { decider, incarnation, is_durable }) = resolver else {
-        // The call was still queued, so no upgrade may reject it.
-        let is_marker = matches!(outcome, Some(Outcome::Upgraded { .. }));
-        return findings.require(Guarantee::G3, !is_marker, || {
-            format!("an upgrade rejected promise={number}, which no component was deciding")
+        // The call was still queued, so no upgrade may reject it, and nothing else explains an outcome.
+        return findings.require(Guarantee::G3, is_decided || outcome.is_none(), || {
+            format!("promise={number} has outcome={outcome:?}, but no component was deciding it")
         });
     };
     let describe = || {
@@ -120,13 +127,13 @@ fn check_outcome(
              is_durable={is_durable} has outcome={outcome:?}"
         )
     };
-    let is_orphaned = !is_durable && !is_fulfilled && versions.has_ended(decider, incarnation);
+    let is_orphaned = !is_durable && !is_decided && versions.has_ended(decider, incarnation);
     let is_terminated = terminations.is_requested(decider);
     let is_valid = match outcome {
         Some(Outcome::Upgraded { incarnation: marker }) => is_orphaned && marker == incarnation,
-        // The decider may have fulfilled it before the upgrade.
-        Some(Outcome::Fulfilled) => true,
-        Some(Outcome::Terminated | Outcome::Rejected) | None => !is_orphaned,
+        Some(Outcome::Fulfilled) => is_fulfilled,
+        Some(Outcome::Rejected) => is_rejected,
+        Some(Outcome::Terminated) | None => !is_orphaned,
     };
     findings.add_evidence(Guarantee::G3, versions.has_any_upgrade_attempt().into());
     findings.require(Guarantee::G3, is_valid, describe);

@@ -248,6 +248,31 @@ fn lost_fulfilment_violates_g3() {
 }
 
 #[test]
+fn outcome_that_no_decider_gave_violates_g3() {
+    // Promise 1 is orphaned, 2 is durable, 3 has a decider that was not upgraded, and 4 has none.
+    for promise in 1..=4 {
+        let removed = Vec::from_iter((promise == 1).then(|| create_notification(1, MARKER)));
+        for (outcome, decision) in [
+            (Outcome::Fulfilled, PromiseFulfilled { promise }),
+            (Outcome::Rejected, PromiseRejected { promise }),
+        ] {
+            assert_violations(&removed, &[create_notification(promise, outcome)], &[G3]);
+            assert_violations(&removed, &[create_notification(promise, outcome), decision], &[]);
+        }
+    }
+}
+
+#[test]
+fn termination_of_a_promise_without_a_decider_violates_g3() {
+    assert_violations(&[], &[create_notification(4, Outcome::Terminated)], &[G3]);
+}
+
+#[test]
+fn lost_rejection_violates_g3() {
+    assert_violations(&[], &[PromiseRejected { promise: 3 }], &[G3]);
+}
+
+#[test]
 fn watchers_that_disagree_violate_g3() {
     let notification = PromiseSettled { promise: 1, watcher: CLIENT, outcome: Outcome::Fulfilled };
     assert_violations(&[], &[notification], &[G3]);
