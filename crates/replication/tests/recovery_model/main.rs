@@ -7,10 +7,17 @@ mod consensus;
 mod model;
 mod recovery;
 mod state;
+mod symmetry;
 
-use model::RecoveryModel;
+use std::collections::BTreeSet;
+
+use model::{CONSISTENT_COMMITS, RecoveryModel, UNIQUE_LEADERS};
+use rand::{SeedableRng, seq::IteratorRandom};
+use rand_chacha::ChaCha8Rng;
 use recovery::Rule;
-use stateright::{Checker, Model};
+use state::Group;
+use stateright::{Checker, HasDiscoveries, Model};
+use symmetry::{find_representative, hash_equivalence_class};
 
 const THREAD_COUNT: usize = 2;
 
@@ -32,13 +39,41 @@ const TWO_OF_FIVE_ROLLED_BACK: RecoveryModel =
 const CHANGING_MEMBERSHIP: RecoveryModel =
     RecoveryModel { max_log_length: 2, max_membership_changes: 2, ..THREE_VOTERS };
 
-/// Prints the number of states explored, and any counterexample.
-fn is_safe(model: RecoveryModel) -> bool {
-    let checker = model.checker().threads(THREAD_COUNT).spawn_dfs().join();
-    let counterexample = checker.discovery("safety").map(|path| path.into_actions());
+/// Prints the number of states explored, and any counterexample to one of `properties`.
+fn has_counterexample(model: RecoveryModel, properties: &[&'static str]) -> bool {
+    let mut builder = model.checker().threads(THREAD_COUNT);
+    if model.max_membership_changes == 0 && model.voter_count == model.replica_count {
+        builder = builder.symmetry_fn(find_representative);
+    }
+    let end_condition = HasDiscoveries::AnyOf(properties.iter().copied().collect());
+    let checker = builder.finish_when(end_condition).spawn_dfs().join();
+    let path = properties.iter().find_map(|property| checker.discovery(property));
+    let counterexample = path.map(|path| path.into_actions());
     let state_count = checker.unique_state_count();
     println!("{model:?}: state_count={state_count}, counterexample={counterexample:?}");
-    counterexample.is_none()
+    counterexample.is_some()
+}
+
+fn is_safe(model: RecoveryModel) -> bool {
+    !has_counterexample(model, &[UNIQUE_LEADERS, CONSISTENT_COMMITS])
+}
+
+/// The reduction is sound if equivalent states have equivalent successors.
+#[test]
+fn representative_has_the_same_successors_as_its_state() {
+    let model = RecoveryModel { max_log_length: 2, max_restarts: 1, ..TWO_OF_FIVE_ROLLED_BACK };
+    let list_successor_classes = |group: &Group| -> BTreeSet<u64> {
+        model.next_states(group).iter().chain([group]).map(hash_equivalence_class).collect()
+    };
+    let mut random = ChaCha8Rng::seed_from_u64(0);
+    for _ in 0..20 {
+        let mut next = model.init_states().pop();
+        while let Some(group) = next {
+            let actual = list_successor_classes(&find_representative(&group));
+            assert_eq!(actual, list_successor_classes(&group), "group={group:?}");
+            next = model.next_states(&group).into_iter().choose(&mut random);
+        }
+    }
 }
 
 #[test]
@@ -160,13 +195,42 @@ fn rule_is_safe_while_a_fourth_replica_replaces_a_voter() {
 }
 
 #[test]
-#[ignore = "large state space"]
 fn five_voters_keep_commits_after_a_rollback() {
     assert!(is_safe(RecoveryModel { max_log_length: 1, ..FIVE_VOTERS }));
 }
 
 #[test]
-#[ignore = "large state space"]
 fn five_voters_elect_one_leader_per_term_after_two_concurrent_rollbacks() {
     assert!(is_safe(TWO_OF_FIVE_ROLLED_BACK));
+}
+
+/// The entry commits on the forgotten acknowledgement, after the three peers have answered.
+#[test]
+fn querying_three_of_four_peers_loses_a_commit() {
+    let model = RecoveryModel { rule: Rule::QueryAllButOne, max_log_length: 1, ..FIVE_VOTERS };
+    assert!(has_counterexample(model, &[CONSISTENT_COMMITS]));
+}
+
+#[test]
+#[ignore = "large state space"]
+fn five_voters_keep_commits_after_two_concurrent_rollbacks() {
+    assert!(is_safe(RecoveryModel { max_log_length: 1, ..TWO_OF_FIVE_ROLLED_BACK }));
+}
+
+#[test]
+#[ignore = "large state space"]
+fn five_voters_keep_two_commits_after_a_rollback() {
+    assert!(is_safe(RecoveryModel { max_log_length: 2, ..FIVE_VOTERS }));
+}
+
+#[test]
+#[ignore = "large state space"]
+fn five_voters_lose_a_commit_after_three_concurrent_rollbacks() {
+    let model = RecoveryModel {
+        max_log_length: 1,
+        max_rollbacks: 3,
+        max_concurrent_rollbacks: 3,
+        ..FIVE_VOTERS
+    };
+    assert!(has_counterexample(model, &[CONSISTENT_COMMITS]));
 }

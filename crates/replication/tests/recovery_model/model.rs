@@ -11,6 +11,10 @@ use crate::{
     state::{Entry, Group, Membership, Position, Replica, ReplicaSet, Role},
 };
 
+/// The names of the properties. A path ends at its first violation of either.
+pub const UNIQUE_LEADERS: &str = "a term has at most one leader";
+pub const CONSISTENT_COMMITS: &str = "all commits agree";
+
 #[derive(Clone, Copy, Debug)]
 pub struct RecoveryModel {
     pub rule: Rule,
@@ -239,6 +243,9 @@ impl Model for RecoveryModel {
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
-        vec![Property::always("safety", |_, group: &Group| group.is_safe())]
+        vec![
+            Property::always(UNIQUE_LEADERS, |_, group: &Group| !group.has_duplicate_leader),
+            Property::always(CONSISTENT_COMMITS, |_, group: &Group| !group.has_conflicting_commit),
+        ]
     }
 }
