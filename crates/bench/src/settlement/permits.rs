@@ -16,8 +16,8 @@ use super::{
 };
 use crate::workload::Random;
 
-const BATCH_SIZE: u64 = 250;
-const BATCH_CONCURRENCY: usize = 32;
+const BATCH_SIZE: u64 = 320;
+const BATCH_CONCURRENCY: usize = 96;
 const SAMPLED_BATCH_COUNT: usize = 2_000;
 
 #[derive(Clone, Copy)]
