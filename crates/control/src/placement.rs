@@ -23,6 +23,15 @@ const REPLICA_RATE_DIVISOR: u64 = 4;
 pub struct Weight {
     pub leader: u64,
     pub replica: u64,
+    /// What running the deliveries adds to the cost of the leader's replica.
+    pub execution: u64,
+}
+
+impl Weight {
+    /// What replica moves balance, so that followers leave the node that leads a busy shard.
+    pub fn get_total(self) -> u64 {
+        self.replica + self.execution
+    }
 }
 
 pub fn get_shard_weight(
@@ -35,7 +44,12 @@ pub fn get_shard_weight(
     }
     let rate = rates.get(&shard).copied().map_or(0, u64::from);
     let base_weight = if placement.is_dedicated { DEDICATED_BASE_WEIGHT } else { BASE_WEIGHT };
-    Weight { leader: base_weight + rate, replica: base_weight + rate / REPLICA_RATE_DIVISOR }
+    let applied_rate = rate / REPLICA_RATE_DIVISOR;
+    Weight {
+        leader: base_weight + rate,
+        replica: base_weight + applied_rate,
+        execution: rate - applied_rate,
+    }
 }
 
 #[derive(Default)]
@@ -83,6 +97,7 @@ impl ClusterLoad {
             }
             if *node == placement.preferred_leader {
                 load.weight.leader += weight.leader;
+                load.weight.execution += weight.execution;
                 load.dedicated_leader_count += usize::from(placement.is_dedicated);
             }
         }
@@ -110,8 +125,9 @@ impl ClusterLoad {
             .min_by_key(|(node, load)| {
                 (
                     self.count_domain_conflicts(**node, members),
-                    load.weight.replica / BASE_WEIGHT,
+                    load.weight.get_total() / BASE_WEIGHT,
                     members.difference(&load.peers).count(),
+                    load.weight.get_total(),
                 )
             })
             .map(|(&node, _)| node)

@@ -7,7 +7,7 @@ use vatwork_types::{
     cluster_map::{ClusterMap, ShardPlacement},
 };
 
-use crate::placement::{ClusterLoad, DeliveryRates, get_shard_weight};
+use crate::placement::{ClusterLoad, DeliveryRates, Weight, get_shard_weight};
 
 /// Most snapshots that one node receives at a time.
 const MAX_INCOMING_MOVE_COUNT: usize = 2;
@@ -91,15 +91,18 @@ impl<'a> Planner<'a> {
     }
 
     fn balance_replicas(&self) -> Option<Change> {
-        let get_node_weight = |node| self.load.nodes[&node].weight.replica;
+        let get_node_weight = |node| self.load.nodes[&node].weight.get_total();
         let eligible_nodes = self.load.nodes.values().filter(|load| load.is_eligible);
-        let least_weight = eligible_nodes.map(|load| load.weight.replica).min()?;
+        let least_weight = eligible_nodes.map(|load| load.weight.get_total()).min()?;
         let mut candidates = Vec::new();
         for (shard, placement) in self.iter_balanceable_shards() {
-            let weight = get_shard_weight(shard, placement, self.rates).replica;
+            let Weight { replica: weight, execution, .. } =
+                get_shard_weight(shard, placement, self.rates);
             for &node in &placement.replicas {
-                if is_imbalanced(get_node_weight(node), least_weight, weight) {
-                    let is_leader = node == placement.preferred_leader;
+                let is_leader = node == placement.preferred_leader;
+                // Only `balance_leaders` moves execution, so the two cannot undo each other's moves.
+                let is_movable = !is_leader || execution == 0;
+                if is_movable && is_imbalanced(get_node_weight(node), least_weight, weight) {
                     candidates.push((
                         Reverse(get_node_weight(node)),
                         is_leader,

@@ -154,6 +154,22 @@ fn other_leaders_leave_the_node_of_a_busy_shard() {
 }
 
 #[test]
+fn followers_leave_the_leader_of_a_busy_shard_and_the_placement_settles() {
+    let mut fixture = Fixture::new(create_bootstrap(1..=30, 30));
+    let mut versions = Vec::new();
+    for _ in 0..20 {
+        let rates = (1..=30).map(|shard| (ShardId(shard), 3_000 + 18_000 / shard));
+        fixture.send_report(NodeId(1), |report| report.delivery_rates.extend(rates));
+        fixture.run_for(Duration::from_secs(10));
+        fixture.complete_moves();
+        versions.push(fixture.map.version);
+    }
+    assert_eq!(versions[10], versions[19]);
+    let leader = fixture.map.shards[&ShardId(1)].preferred_leader;
+    assert_eq!(count_replicas(&fixture.map)[leader.0 as usize - 1], 1);
+}
+
+#[test]
 fn even_load_that_is_reported_at_different_times_moves_nothing() {
     let mut fixture = Fixture::new(create_bootstrap(1..=3, 6));
     let version = fixture.map.version;
