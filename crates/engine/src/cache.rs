@@ -1,6 +1,6 @@
 //! The process-wide cache of compiled modules, and the threads that fill it.
 
-use std::{collections::VecDeque, path::PathBuf, sync::Arc};
+use std::{collections::VecDeque, sync::Arc};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -8,23 +8,23 @@ use rustc_hash::FxHashMap;
 use vatwork_abi::ModuleHash;
 
 use crate::{
-    code_cache::CodeCache,
-    compile::{CompiledModule, InvalidModule, compile_module},
+    code_cache::{CodeCache, MAX_CONCURRENT_COMPILATIONS},
+    compile::{CompiledModule, InvalidModule, compile_module, link_module},
 };
 
 /// Above this size the least recently used modules that no kernel holds are evicted.
 const CACHE_CAPACITY_BYTES: usize = 64 << 20;
 /// What a cached refusal counts against the capacity, besides its message.
 const REFUSAL_BYTES: usize = 4 << 10;
-/// More than one, so that a large module does not delay small ones.
-const MAX_COMPILER_THREAD_COUNT: usize = 3;
+/// A module is not compiled ahead of its use if this much is already waiting for that.
+const MAX_PRECOMPILE_QUEUE_BYTES: usize = 16 << 20;
 
 /// Where `prepare_module` compiles.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum CompileMode {
     /// On low-priority threads that exist only while there is work.
     Background,
-    /// On the calling thread, which keeps tests and simulations deterministic.
+    /// Before it returns, which keeps tests and simulations deterministic.
     Blocking,
 }
 
@@ -32,7 +32,7 @@ pub enum CompileMode {
 #[derive(Clone)]
 pub struct ModuleCache {
     mode: CompileMode,
-    code_cache: Option<CodeCache>,
+    code_cache: Option<Arc<CodeCache>>,
     state: Arc<Mutex<CacheState>>,
 }
 
@@ -50,6 +50,8 @@ struct CacheState {
     use_count: u64,
     queue: VecDeque<(ModuleHash, Bytes)>,
     compiler_thread_count: usize,
+    /// Modules that nothing needs yet. A thread works on the first, and exists while there is one.
+    precompile_queue: VecDeque<Bytes>,
 }
 
 impl ModuleCache {
@@ -57,9 +59,9 @@ impl ModuleCache {
         Self { mode, code_cache: None, state: Arc::default() }
     }
 
-    /// Also keeps machine code in `directory`, for the next process.
-    pub fn with_code_directory(self, directory: PathBuf) -> Self {
-        Self { code_cache: Some(CodeCache::new(directory)), ..self }
+    /// Obtains machine code through `code_cache`.
+    pub fn with_code_cache(self, code_cache: Arc<CodeCache>) -> Self {
+        Self { code_cache: Some(code_cache), ..self }
     }
 
     pub(crate) fn get_entry(&self, module: ModuleHash) -> Option<CacheEntry> {
@@ -81,23 +83,50 @@ impl ModuleCache {
         }
         state.insert_entry(module, CacheEntry::Compiling);
         state.queue.push_back((module, wasm));
-        if state.compiler_thread_count < MAX_COMPILER_THREAD_COUNT {
+        if state.compiler_thread_count < MAX_CONCURRENT_COMPILATIONS {
             state.compiler_thread_count += 1;
-            let cache = self.clone();
-            std::thread::Builder::new()
-                .name("compiler".to_owned())
-                .spawn(move || cache.run_compiler())
-                .expect("cannot spawn a compiler thread");
+            self.spawn_compiler(Self::run_compiler);
+        }
+    }
+
+    /// Fills the code cache, and keeps nothing in memory.
+    pub(crate) fn precompile_module(&self, wasm: Bytes) {
+        let queue = &mut self.state.lock().precompile_queue;
+        let queued_bytes: usize = queue.iter().map(Bytes::len).sum();
+        if self.code_cache.is_some() && queued_bytes < MAX_PRECOMPILE_QUEUE_BYTES {
+            queue.push_back(wasm);
+            if queue.len() == 1 {
+                self.spawn_compiler(Self::run_precompiler);
+            }
+        }
+    }
+
+    fn spawn_compiler(&self, run: fn(&Self)) {
+        let cache = self.clone();
+        let thread = std::thread::Builder::new().name("compiler".to_owned()).spawn(move || {
+            lower_thread_priority();
+            run(&cache);
+        });
+        thread.expect("cannot spawn a compiler thread");
+    }
+
+    fn run_precompiler(&self) {
+        let mut next_wasm = self.state.lock().precompile_queue.front().cloned();
+        while let Some(wasm) = next_wasm {
+            // An invalid module is reported when something needs it.
+            drop(link_module(&wasm, self.code_cache.as_deref()));
+            let queue = &mut self.state.lock().precompile_queue;
+            queue.pop_front();
+            next_wasm = queue.front().cloned();
         }
     }
 
     fn compile_entry(&self, wasm: &[u8]) -> CacheEntry {
-        compile_module(wasm, self.code_cache.as_ref())
+        compile_module(wasm, self.code_cache.as_deref())
             .map_or_else(CacheEntry::Invalid, |module| CacheEntry::Ready(module.into()))
     }
 
     fn run_compiler(&self) {
-        lower_thread_priority();
         while let Some((module, wasm)) = self.take_job() {
             let entry = self.compile_entry(&wasm);
             self.state.lock().insert_entry(module, entry);
@@ -151,7 +180,7 @@ impl CacheEntry {
 
 /// Niceness 10 still gets a tenth of a saturated core, so an upgrade under overload finishes. Only
 /// Linux applies niceness to one thread. Failure leaves the priority unchanged, which is harmless.
-fn lower_thread_priority() {
+pub fn lower_thread_priority() {
     if cfg!(target_os = "linux") {
         let _ = rustix::process::nice(10);
     }

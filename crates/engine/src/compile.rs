@@ -13,11 +13,11 @@ use vatwork_types::{
     hash_module,
     manifest::decode_manifest,
 };
-use wasmtime::{Config, InstancePre, Linker, Module, Result, bail};
+use wasmtime::{InstancePre, Linker, Result, bail};
 
 use crate::{
     code_cache::CodeCache,
-    compile_cost::check_compile_cost,
+    compiler::{ENGINE, compile_uncached},
     execution::{FiberExecution, poll_once},
     imports::{GuestContext, create_linker},
     instance::{EntryPoint, GuestInstance},
@@ -25,23 +25,8 @@ use crate::{
     memory_image::MemoryImage,
 };
 
-const MAX_WASM_STACK_BYTES: usize = 512 << 10;
-
-static LINKER: LazyLock<Linker<GuestContext>> = LazyLock::new(|| {
-    let mut config = Config::new();
-    config
-        .consume_fuel(true)
-        .max_wasm_stack(MAX_WASM_STACK_BYTES)
-        .async_stack_size(2 * MAX_WASM_STACK_BYTES)
-        .wasm_memory64(false)
-        .wasm_relaxed_simd(false)
-        .wasm_backtrace_max_frames(None)
-        .generate_address_map(false)
-        // Copy-on-write images cost a file descriptor for each module, and instances are reused.
-        .memory_init_cow(false);
-    let engine = wasmtime::Engine::new(&config).expect("the Wasmtime configuration is constant");
-    create_linker(&engine).expect("import names are distinct")
-});
+static LINKER: LazyLock<Linker<GuestContext>> =
+    LazyLock::new(|| create_linker(&ENGINE).expect("import names are distinct"));
 
 /// Bytes are not a Vatwork component.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -81,7 +66,7 @@ pub(crate) struct CompiledModule {
     pub manifest: Arc<Manifest>,
 }
 
-/// Validates and compiles `wasm` on this thread, and returns its manifest.
+/// Validates and compiles `wasm`, and returns its manifest.
 pub fn describe_module(wasm: &[u8]) -> Result<Manifest, InvalidModule> {
     compile_module(wasm, None).map(|module| Arc::unwrap_or_clone(module.manifest))
 }
@@ -95,7 +80,7 @@ pub(crate) fn compile_module(
         .map_err(|error| InvalidModule { message: format!("{error:#}") })
 }
 
-fn link_module(wasm: &[u8], code_cache: Option<&CodeCache>) -> Result<LinkedModule> {
+pub(crate) fn link_module(wasm: &[u8], code_cache: Option<&CodeCache>) -> Result<LinkedModule> {
     if wasm.len() > MAX_MODULE_BYTES {
         bail!("module length={} exceeds the limit of {MAX_MODULE_BYTES} bytes", wasm.len());
     }
@@ -103,10 +88,9 @@ fn link_module(wasm: &[u8], code_cache: Option<&CodeCache>) -> Result<LinkedModu
         bail!("not a WebAssembly module: the header is missing");
     }
     let instrumented = instrument_module(wasm)?;
-    check_compile_cost(&instrumented.wasm)?;
     let module = match code_cache {
-        Some(code_cache) => code_cache.load_or_compile(LINKER.engine(), &instrumented.wasm)?,
-        None => Module::new(LINKER.engine(), instrumented.wasm)?,
+        Some(code_cache) => code_cache.load_module(instrumented.wasm.into())?,
+        None => compile_uncached(&instrumented.wasm)?,
     };
     Ok(LinkedModule {
         hash: hash_module(wasm),

@@ -27,9 +27,11 @@ fn check_limit(parameter: &str, value: u64, limit: u64) -> Result<()> {
     Ok(())
 }
 
-pub(crate) fn check_compile_cost(wasm: &[u8]) -> Result<()> {
+/// Returns how many of the module's functions can be compiled at once in the memory that one
+/// function at the limit would take.
+pub(crate) fn check_compile_cost(wasm: &[u8]) -> Result<usize> {
     let mut validator = Validator::new_with_features(WasmFeatures::all());
-    let mut module_cost = 0;
+    let (mut module_cost, mut max_function_cost) = (0, 1);
     for payload in Parser::new(0).parse_all(wasm) {
         let payload = payload?;
         check_section(&payload)?;
@@ -38,10 +40,11 @@ pub(crate) fn check_compile_cost(wasm: &[u8]) -> Result<()> {
             let cost = estimate_function_cost(function.into_validator(Default::default()), &body)?;
             check_limit(&parameter, cost, MAX_FUNCTION_COST)?;
             module_cost += cost;
+            max_function_cost = max_function_cost.max(cost);
             check_limit("module_cost", module_cost, MAX_MODULE_COST)?;
         }
     }
-    Ok(())
+    Ok((MAX_FUNCTION_COST / max_function_cost) as usize)
 }
 
 fn check_section(payload: &Payload<'_>) -> Result<()> {

@@ -30,6 +30,10 @@ impl Engine for WasmtimeEngine {
         self.cache.prepare_module(module, wasm);
     }
 
+    fn precompile_module(&self, wasm: Bytes) {
+        self.cache.precompile_module(wasm);
+    }
+
     fn get_module_status(&self, module: ModuleHash) -> ModuleStatus {
         match self.cache.get_entry(module) {
             None => ModuleStatus::Unknown,

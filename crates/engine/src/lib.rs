@@ -6,8 +6,10 @@
 
 mod cache;
 mod code_cache;
+mod code_files;
 mod compile;
 mod compile_cost;
+mod compiler;
 mod engine;
 mod execution;
 mod imports;
@@ -16,6 +18,8 @@ mod instrument;
 mod memory_image;
 mod write_barrier;
 
-pub use cache::{CompileMode, ModuleCache};
+pub use cache::{CompileMode, ModuleCache, lower_thread_priority};
+pub use code_cache::{Artifact, CodeCache, CodeKey, CodeSource, WasmProvider};
 pub use compile::{InvalidModule, describe_module};
+pub use compiler::COMPILER_FINGERPRINT;
 pub use engine::WasmtimeEngine;

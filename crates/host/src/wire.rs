@@ -117,6 +117,13 @@ pub enum LeaderInput {
 }
 
 impl LeaderInput {
+    pub fn get_uploaded_module(&self) -> Option<&Bytes> {
+        let Self::Request(Request { body: RequestBody::Control(request), .. }) = self else {
+            return None;
+        };
+        if let ControlRequest::PutModule { wasm } = request { Some(wasm) } else { None }
+    }
+
     /// Approximates the memory that the input occupies.
     pub fn get_size_hint(&self) -> usize {
         let payload_bytes = match self {

@@ -3,7 +3,7 @@
 //! Each iteration gives the host all inputs that are ready, runs one turn, and queues the outputs.
 //! Batches therefore grow with load, and nothing waits for a batching timer.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use tokio::{sync::mpsc::UnboundedReceiver, task::yield_now, time};
 use vatwork_gateway::Gateway;
@@ -12,6 +12,7 @@ use vatwork_types::{NodeId, Now};
 
 use crate::{
     clock::Clock,
+    code_exchange::CodeClient,
     event::Event,
     peer::PeerLinks,
     status::{ProcessStatus, StatusReport},
@@ -29,6 +30,7 @@ pub(crate) struct EventLoop {
     pub workers: Vec<WorkerThread>,
     pub store: Store,
     pub links: PeerLinks,
+    pub code_client: Arc<CodeClient>,
     pub gateway: Gateway,
     pub events: UnboundedReceiver<Event>,
     pub clock: Clock,
@@ -111,6 +113,7 @@ impl EventLoop {
                 tracing::warn!(node = %self.node, "stopping because this node was removed");
                 self.host.begin_shutdown(self.clock.read_time());
             }
+            self.code_client.set_cluster_map(cluster_map.clone());
             self.gateway.set_cluster_map(cluster_map);
         }
         for (peer, packet) in packets {

@@ -1,9 +1,9 @@
 //! Opens the store and starts the host and its worker threads on it.
 
-use std::{rc::Rc, time::Duration};
+use std::{rc::Rc, sync::Arc, time::Duration};
 
 use anyhow::Result;
-use vatwork_engine::{CompileMode, ModuleCache, WasmtimeEngine};
+use vatwork_engine::{CodeCache, CompileMode, ModuleCache, WasmtimeEngine};
 use vatwork_host::{Host, HostConfig, StartError};
 use vatwork_replication::OpenError;
 use vatwork_storage::rocks::StateOptions;
@@ -19,11 +19,11 @@ use crate::{
 pub(crate) fn start_host(
     config: &NodeConfig,
     cluster: &ClusterFile,
+    code_cache: Arc<CodeCache>,
     clock: Clock,
     events: &EventSender,
 ) -> Result<(Host, Vec<WorkerThread>, Store)> {
-    let modules =
-        ModuleCache::new(CompileMode::Background).with_code_directory(config.data_dir.join("code"));
+    let modules = ModuleCache::new(CompileMode::Background).with_code_cache(code_cache);
     let engine = Rc::new(WasmtimeEngine::new(modules.clone()));
     // Runs twice at most: a store that is marked as damaged is replaced by an empty one.
     let (host, host_config, store) = loop {

@@ -3,6 +3,7 @@
 mod address;
 mod clock;
 mod cluster_file;
+mod code_exchange;
 mod config;
 mod endpoints;
 mod event;

@@ -7,12 +7,14 @@ use tokio::{
     net::TcpListener,
     signal::unix::{SignalKind, signal},
 };
+use vatwork_engine::CodeCache;
 use vatwork_gateway::{Gateway, MAX_CONNECTION_COUNT};
 use vatwork_storage::rocks::exit_immediately;
 
 use crate::{
     Address, ClusterFile, Handshake, NodeConfig,
     clock::Clock,
+    code_exchange::{CodeClient, CodeServer},
     endpoints::build_monitoring_routes,
     event::{Event, EventSender, create_event_queue},
     event_loop::EventLoop,
@@ -67,17 +69,31 @@ async fn serve_node(
     let (sender, events) = create_event_queue();
     forward_signals(sender.clone())?;
     let clock = Clock::start();
-    let (host, workers, store) = start_host(config, cluster, clock, &sender)?;
+    let identity = Handshake { cluster_id: cluster.cluster_id, sender: node };
+    let authenticator = Arc::new(Authenticator::new(identity, &tls));
+    let code_client = Arc::new(CodeClient::new(authenticator.clone()));
+    let (code_directory, core_count) = (config.data_dir.join("code"), config.core_count.into());
+    let code_cache = Arc::new(CodeCache::new(code_directory, code_client.clone(), core_count));
+    let code_server = CodeServer::new(code_cache.clone(), code_client.clone());
+    let (host, workers, store) = start_host(config, cluster, code_cache, clock, &sender)?;
 
     // Until the node can answer, a refused connection makes peers and clients use other nodes.
     let peer_listener = bind_listener("peer_listen_address", &config.peer_listen_address).await?;
     let client_listener =
         bind_listener("client_listen_address", &config.client_listen_address).await?;
-    let identity = Handshake { cluster_id: cluster.cluster_id, sender: node };
-    let links = PeerLinks::start(Authenticator::new(identity, &tls), peer_listener, sender.clone());
+    let links = PeerLinks::start(authenticator, code_server, peer_listener, sender.clone());
     let gateway = Gateway::new(node, Arc::new(sender.clone()));
-    let mut event_loop =
-        EventLoop { node, host, workers, store, links, gateway: gateway.clone(), events, clock };
+    let mut event_loop = EventLoop {
+        node,
+        host,
+        workers,
+        store,
+        links,
+        code_client,
+        gateway: gateway.clone(),
+        events,
+        clock,
+    };
     let ca_certificate = std::fs::read_to_string(&config.ca_certificate_file)?;
     let dashboard =
         vatwork_dashboard::build_routes(config.client_address.to_string(), ca_certificate);

@@ -13,7 +13,7 @@ use rustls::{
 };
 use vatwork_types::NodeId;
 
-use crate::NodeConfig;
+use crate::{NodeConfig, code_exchange::CODE_PROTOCOL_NAME};
 
 /// The DNS name in a certificate that proves a node's ID to its peers. It is never resolved.
 pub fn format_node_tls_name(node: NodeId) -> String {
@@ -53,6 +53,8 @@ impl TlsConfigs {
             )
             .with_single_cert(chain.clone(), key.clone_key())?;
         inbound_peer.send_tls13_tickets = 0;
+        // A connection for packets names no protocol.
+        inbound_peer.alpn_protocols = vec![CODE_PROTOCOL_NAME.into()];
         let inbound_client = ServerConfig::builder_with_provider(provider.clone())
             .with_protocol_versions(&[&TLS13])?
             .with_no_client_auth()

@@ -10,6 +10,9 @@ pub trait Engine {
     /// Starts compiling `wasm` off this thread, unless `module` is already known.
     fn prepare_module(&self, module: ModuleHash, wasm: Bytes);
 
+    /// A hint that some node is about to prepare `wasm`. It changes no status.
+    fn precompile_module(&self, _wasm: Bytes) {}
+
     /// Never blocks. A caller polls this while the module is `Compiling`.
     fn get_module_status(&self, module: ModuleHash) -> ModuleStatus;
 }

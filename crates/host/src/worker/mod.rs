@@ -160,6 +160,9 @@ impl Worker {
                     }),
             } => self.handle_backup_request(now, shard, reply_to, principal, request),
             Command::Deliver { shard, input } => {
+                if let Some(wasm) = input.get_uploaded_module() {
+                    self.engine.precompile_module(wasm.clone());
+                }
                 let refusal =
                     self.leaders.get_mut(&shard).and_then(|leader| leader.handle_input(now, input));
                 self.events.extend(refusal.map(|output| Event::Released {

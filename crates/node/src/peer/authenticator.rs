@@ -1,8 +1,14 @@
 //! Turns a TCP connection into a mutually authenticated stream to a known node of this cluster.
 
-use std::{io, time::Duration};
+use std::{
+    io::{self, Read, Write},
+    net::{self, ToSocketAddrs},
+    time::Duration,
+};
 
-use rustls::{client::verify_server_name, server::ParsedCertificate};
+use rustls::{
+    ClientConnection, StreamOwned, client::verify_server_name, server::ParsedCertificate,
+};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt, BufReader},
@@ -28,6 +34,7 @@ const READ_BUFFER_BYTES: usize = 32 << 10;
 /// The ciphertext that one system call can write.
 const TLS_BUFFER_LIMIT: Option<usize> = Some(1 << 20);
 
+pub(crate) type InboundStream = tokio_rustls::server::TlsStream<BufReader<TcpStream>>;
 pub(crate) type PeerStream = Box<TlsStream<BufReader<TcpStream>>>;
 
 pub(crate) struct Authenticator {
@@ -45,7 +52,7 @@ impl Authenticator {
         }
     }
 
-    pub(super) fn get_local_node(&self) -> NodeId {
+    pub(crate) fn get_local_node(&self) -> NodeId {
         self.identity.sender
     }
 
@@ -54,7 +61,34 @@ impl Authenticator {
         timeout(HANDSHAKE_TIMEOUT, self.authenticate_outbound(peer, socket)).await?
     }
 
-    pub(super) async fn accept_peer(&self, socket: TcpStream) -> io::Result<(NodeId, PeerStream)> {
+    /// Connects to `peer` for `protocol`, outside the runtime. `timeout` applies to each operation.
+    /// The TLS handshake, which proves the peer's ID, precedes the stream's first read or write.
+    pub(crate) fn connect_blocking(
+        &self,
+        peer: NodeId,
+        address: &str,
+        protocol: &[u8],
+        timeout: Duration,
+    ) -> io::Result<impl Read + Write + use<>> {
+        let mut result = Err(io::ErrorKind::AddrNotAvailable.into());
+        for address in address.to_socket_addrs()? {
+            result =
+                result.or_else(|_: io::Error| net::TcpStream::connect_timeout(&address, timeout));
+        }
+        let mut socket = result?;
+        socket.set_nodelay(true)?;
+        set_timeouts(&socket, timeout)?;
+        socket.write_all(&self.identity.to_bytes())?;
+        socket.read_exact(&mut [0; Handshake::BYTE_COUNT])?;
+        let (config, name) = (self.connector.config().clone(), get_server_name(peer));
+        let connection = ClientConnection::new_with_alpn(config, name, vec![protocol.into()]);
+        Ok(StreamOwned::new(connection.map_err(refuse_peer)?, socket))
+    }
+
+    pub(super) async fn accept_peer(
+        &self,
+        socket: TcpStream,
+    ) -> io::Result<(NodeId, InboundStream)> {
         timeout(HANDSHAKE_TIMEOUT, self.authenticate_inbound(socket)).await?
     }
 
@@ -74,7 +108,7 @@ impl Authenticator {
         Ok(Box::new(stream.into()))
     }
 
-    async fn authenticate_inbound(&self, socket: TcpStream) -> io::Result<(NodeId, PeerStream)> {
+    async fn authenticate_inbound(&self, socket: TcpStream) -> io::Result<(NodeId, InboundStream)> {
         let (claimed_node, socket) = self.exchange_handshakes(socket).await?;
         let mut stream = self.acceptor.accept(socket).await?;
         let connection = stream.get_mut().1;
@@ -87,7 +121,7 @@ impl Authenticator {
                 verify_server_name(&certificate, &get_server_name(claimed_node))
             })
             .map_err(refuse_peer)?;
-        Ok((claimed_node, Box::new(stream.into())))
+        Ok((claimed_node, stream))
     }
 
     /// Returns the ID that the remote node claims, which is not verified yet.
@@ -127,6 +161,11 @@ async fn connect_socket(address: &str) -> io::Result<TcpStream> {
     result
 }
 
+pub(crate) fn set_timeouts(socket: &net::TcpStream, timeout: Duration) -> io::Result<()> {
+    socket.set_read_timeout(Some(timeout))?;
+    socket.set_write_timeout(Some(timeout))
+}
+
 fn configure_socket(socket: &TcpStream) -> io::Result<()> {
     socket.set_nodelay(true)?;
     let socket = SockRef::from(socket);
@@ -136,6 +175,6 @@ fn configure_socket(socket: &TcpStream) -> io::Result<()> {
 }
 
 /// Has the kind that rustls gives to certificate errors.
-pub(super) fn refuse_peer(cause: impl Into<Box<dyn std::error::Error + Send + Sync>>) -> io::Error {
+pub(crate) fn refuse_peer(cause: impl Into<Box<dyn std::error::Error + Send + Sync>>) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, cause)
 }

@@ -6,7 +6,7 @@ use std::{collections::HashMap, io, sync::Arc, time::Duration};
 use bytes::Bytes;
 use tokio::{
     io::AsyncWriteExt,
-    net::TcpListener,
+    net::{TcpListener, TcpStream},
     sync::{
         Semaphore,
         mpsc::{self, UnboundedReceiver, UnboundedSender},
@@ -20,7 +20,10 @@ use super::{
     authenticator::{Authenticator, PeerStream},
     framing::{ByteBudget, QueuedPacket, read_packets, write_packets},
 };
-use crate::event::{Event, EventSender};
+use crate::{
+    code_exchange::CodeServer,
+    event::{Event, EventSender},
+};
 
 /// Per peer. Packets beyond it are dropped.
 const OUTGOING_LIMIT_BYTES: u32 = 32 << 20;
@@ -71,6 +74,7 @@ pub(crate) struct PeerLinks {
 #[derive(Clone)]
 struct TaskContext {
     authenticator: Arc<Authenticator>,
+    code_server: CodeServer,
     incoming_budget: ByteBudget,
     events: EventSender,
 }
@@ -78,13 +82,13 @@ struct TaskContext {
 impl PeerLinks {
     /// Starts accepting connections from `listener`.
     pub(crate) fn start(
-        authenticator: Authenticator,
+        authenticator: Arc<Authenticator>,
+        code_server: CodeServer,
         listener: TcpListener,
         events: EventSender,
     ) -> Self {
         let incoming_budget = ByteBudget::new(INCOMING_LIMIT_BYTES);
-        let context =
-            TaskContext { authenticator: Arc::new(authenticator), incoming_budget, events };
+        let context = TaskContext { authenticator, code_server, incoming_budget, events };
         tokio::spawn(context.clone().accept_connections(listener));
         Self {
             context,
@@ -225,16 +229,23 @@ impl TaskContext {
             };
             let context = self.clone();
             tokio::spawn(async move {
-                match context.authenticator.accept_peer(socket).await {
-                    Ok((peer, stream)) => {
-                        context.events.send(Event::Link(LinkEvent::Accepted { peer, stream }))
-                    }
+                if let Err(error) = context.accept_connection(socket).await {
                     // Anyone can cause this record. A misconfigured node logs a warning itself.
-                    Err(error) => tracing::debug!(%address, %error, "refused a peer connection"),
+                    tracing::debug!(%address, %error, "refused a peer connection");
                 }
                 drop(slot);
             });
         }
+    }
+
+    async fn accept_connection(&self, socket: TcpStream) -> io::Result<()> {
+        let (peer, stream) = self.authenticator.accept_peer(socket).await?;
+        if stream.get_ref().1.alpn_protocol().is_some() {
+            return self.code_server.start_request(peer, stream);
+        }
+        let stream = Box::new(stream.into());
+        self.events.send(Event::Link(LinkEvent::Accepted { peer, stream }));
+        Ok(())
     }
 
     async fn run_connection(

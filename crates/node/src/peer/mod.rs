@@ -6,6 +6,6 @@ mod framing;
 pub(crate) mod handshake;
 mod links;
 
-pub(crate) use authenticator::Authenticator;
+pub(crate) use authenticator::{Authenticator, InboundStream, refuse_peer, set_timeouts};
 pub(crate) use framing::QueuedPacket;
 pub(crate) use links::{LinkEvent, PeerLinks};

@@ -1,0 +1,76 @@
+//! Arranges the live nodes in a tree. Each asks its parent for machine code, and the root compiles.
+
+use std::collections::BTreeSet;
+
+use vatwork_types::{NodeId, cluster_map::ClusterMap};
+
+const MAX_CHILD_COUNT: usize = 16;
+
+/// Nodes in level order: those without a dedicated shard, then followers of one, then leaders.
+pub(super) struct SourceTree {
+    nodes: Vec<NodeId>,
+    dedicated_nodes: BTreeSet<NodeId>,
+}
+
+impl SourceTree {
+    pub(super) fn from_map(map: &ClusterMap) -> Self {
+        let placements = || map.shards.values().filter(|placement| placement.is_dedicated);
+        let leaders = BTreeSet::from_iter(placements().map(|placement| placement.preferred_leader));
+        let dedicated_nodes: BTreeSet<_> =
+            placements().flat_map(|placement| placement.iter_nodes()).collect();
+        let mut nodes: Vec<_> =
+            map.nodes.keys().copied().filter(|node| !map.down_nodes.contains(node)).collect();
+        nodes.sort_by_key(|node| (leaders.contains(node), dedicated_nodes.contains(node)));
+        Self { nodes, dedicated_nodes }
+    }
+
+    /// A node outside the tree ranks last.
+    pub(super) fn get_rank(&self, node: NodeId) -> usize {
+        self.nodes.iter().position(|&member| member == node).unwrap_or(self.nodes.len())
+    }
+
+    /// A node of lower rank. The nodes of a hub ask the root, which saves their upgrades a hop.
+    pub(super) fn find_parent(&self, node: NodeId) -> Option<NodeId> {
+        let index = self.get_rank(node).checked_sub(1)? / MAX_CHILD_COUNT;
+        Some(self.nodes[if self.dedicated_nodes.contains(&node) { 0 } else { index }])
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use vatwork_types::{
+        ShardId,
+        cluster_map::{NodeDescriptor, ShardPlacement},
+    };
+
+    use super::*;
+
+    /// Node 1 leads a dedicated shard on nodes 1 to 3.
+    fn create_map(node_count: u32) -> ClusterMap {
+        let (peer_address, client_address, failure_domain) = Default::default();
+        let descriptor = NodeDescriptor { peer_address, client_address, failure_domain };
+        let placement = ShardPlacement::new([1, 2, 3].map(NodeId).into(), NodeId(1));
+        ClusterMap {
+            nodes: (1..=node_count).map(|id| (NodeId(id), descriptor.clone())).collect(),
+            shards: [(ShardId(1), ShardPlacement { is_dedicated: true, ..placement })].into(),
+            ..ClusterMap::default()
+        }
+    }
+
+    #[test]
+    fn every_node_reaches_one_live_root_without_a_hub_in_three_hops() {
+        let map = ClusterMap { down_nodes: [NodeId(4)].into(), ..create_map(1000) };
+        let tree = SourceTree::from_map(&map);
+        for node in (1..=1001).map(NodeId) {
+            let path = std::iter::successors(Some(node), |&node| tree.find_parent(node));
+            assert_eq!(path.take(4).last(), Some(NodeId(5)));
+        }
+    }
+
+    #[test]
+    fn follower_compiles_if_every_node_holds_the_hub() {
+        let tree = SourceTree::from_map(&create_map(3));
+        let parents = [1, 2, 3].map(|id| tree.find_parent(NodeId(id)));
+        assert_eq!(parents, [Some(NodeId(2)), None, Some(NodeId(2))]);
+    }
+}
