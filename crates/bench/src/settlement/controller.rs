@@ -13,7 +13,6 @@ use vatwork_types::{ComponentId, inspect::ComponentDetails};
 
 use super::{
     SettlementOptions,
-    deployment::Modules,
     hub_upgrade::{HubTimes, HubUpgrade},
     layout::Layout,
     permits::PermitSample,
@@ -31,7 +30,6 @@ pub struct Controller {
     pub(super) options: SettlementOptions,
     pub(super) layout: Layout,
     pub(super) operator: Operator,
-    pub(super) v2_modules: Modules,
     /// Indexed by `MemberId`.
     pub(super) components: Vec<ComponentId>,
     pub(super) permit_samples: Vec<PermitSample>,

@@ -47,7 +47,7 @@ pub struct Modules {
 }
 
 impl Modules {
-    async fn upload_version(context: &Context, version: u32) -> Result<Self> {
+    pub async fn upload_version(context: &Context, version: u32) -> Result<Self> {
         let upload_module = async |component| {
             context.upload_module(&format!("settlement_{component}_v{version}")).await
         };
@@ -80,15 +80,16 @@ pub async fn deploy_components(
     );
     let layout = Layout::from_scale(scale)?;
     let operator = Operator::new(&context.client);
-    let (v1_modules, v2_modules) =
-        try_join!(Modules::upload_version(context, 1), Modules::upload_version(context, 2))?;
+    let v1_modules = Modules::upload_version(context, 1).await?;
+    if options.upload_early {
+        Modules::upload_version(context, 2).await?;
+    }
     let hub = spawn_hub(context, &operator, v1_modules.hub, options.retry.into()).await?;
     let mut controller = Controller {
         context: context.clone(),
         options,
         layout: layout.clone(),
         operator,
-        v2_modules,
         components: vec![hub],
         permit_samples: Vec::new(),
         hub_upgrade: None,

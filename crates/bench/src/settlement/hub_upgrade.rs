@@ -83,13 +83,17 @@ pub async fn wait_for_cleanup(controller: &Controller) -> Result<u64> {
     Ok(controller.context.add_marker("hub clean-up finished"))
 }
 
-/// Calls the hub at every `PROBE_INTERVAL` until the upgrade is answered, and returns that time.
+/// Uploads and upgrades, as `vatwork upgrade` does, and calls the hub at every `PROBE_INTERVAL`
+/// meanwhile. Returns the time of the answer.
 async fn request_upgrade(controller: &Controller) -> Result<(UpgradeReport, u64)> {
-    let Controller { context, operator, components, v2_modules, layout, .. } = controller;
+    let Controller { context, operator, components, layout, .. } = controller;
     let sender = context.allocate_session_actor();
     let stream = CallStream::new(context, sender, HUB, controller.get_root(HUB).await?);
     let (hub, options) = (components[HUB as usize], UpgradeOptions::default());
-    let upgrade = operator.upgrade(hub, Some(v2_modules.hub), &NoArguments {}, options);
+    let upgrade = async {
+let module = context.upload_module("settlement_hub_v2").await?;
+anyhow::Ok(operator.upgrade(hub, Some(module), &NoArguments {}, options).await?)
+};
     tokio::pin!(upgrade);
     let probes = FuturesUnordered::new();
     let mut interval = tokio::time::interval(PROBE_INTERVAL);

@@ -13,6 +13,7 @@ use vatwork_client::Error;
 
 use super::{
     controller::{Controller, run_concurrently},
+    deployment::Modules,
     layout::HUB,
     trade::{Parties, Trader},
 };
@@ -29,14 +30,15 @@ const FINAL_TRADE_INTERVAL: Duration = Duration::from_millis(1);
 
 /// Upgrades the wave's members to version 2, through the hub.
 pub async fn upgrade_members(controller: &Controller) -> Result<()> {
-    let Controller { context, layout, v2_modules, .. } = controller;
+    let Controller { context, layout, .. } = controller;
     context.add_marker("wave of upgrades started");
+let v2_modules = &Modules::upload_version(context, 2).await?;
     let members = layout.list_upgraded_members().enumerate();
     run_concurrently(members, UPGRADE_CONCURRENCY, async |(index, member)| {
         if index.is_multiple_of(FAILING_UPGRADE_INTERVAL) {
             // These are the most active accounts, so that messages arrive during the attempts.
             let account = layout.accounts.start + (index / FAILING_UPGRADE_INTERVAL) as MemberId;
-            attempt_failing_upgrades(controller, account).await?;
+            attempt_failing_upgrades(controller, v2_modules, account).await?;
         }
         let module = v2_modules.get_module(layout.get_role(member));
         let arguments = json!({"member": member, "module": module});
@@ -50,12 +52,12 @@ pub async fn upgrade_members(controller: &Controller) -> Result<()> {
 }
 
 /// Tries a module that cannot read the account's state, and a `start` that refuses its arguments.
-async fn attempt_failing_upgrades(controller: &Controller, account: MemberId) -> Result<()> {
+async fn attempt_failing_upgrades(controller: &Controller, v2_modules: &Modules, account: MemberId) -> Result<()> {
     for (role, arguments) in
         [(Role::Registry, json!({})), (Role::Escrow, json!({"max_leg_amount": 0}))]
     {
         let component = controller.components[account as usize];
-        let module = Some(controller.v2_modules.get_module(role));
+        let module = Some(v2_modules.get_module(role));
         let options = UpgradeOptions::default();
         match (role, controller.operator.upgrade(component, module, &arguments, options).await) {
             (Role::Registry, Err(Error::Service(ServiceError::Incompatible { .. })))

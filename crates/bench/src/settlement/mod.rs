@@ -37,6 +37,9 @@ pub struct SettlementOptions {
     /// Terminate the hub instead of upgrading it, and skip the steps that need it afterwards
     #[arg(long)]
     pub terminate_hub: bool,
+    /// Upload version 2 during the set-up, so that it is compiled before the upgrade is requested
+    #[arg(long)]
+    pub upload_early: bool,
 }
 
 #[derive(clap::ValueEnum, Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize)]
