@@ -50,7 +50,7 @@ pub async fn write_backup(cluster: Cluster<'_>, path: &Path) -> Result<ArchiveSu
         };
         let file = capture_cluster(cluster, "start a backup", create_writer).await?.finish()?;
         file.as_file().sync_all()?;
-        let summary = verify_archive(file.path(), |_, _| {})?;
+        let summary = verify_archive(file.path(), |_, _| Ok(()))?;
         file.persist_noclobber(&path)?;
         directory.sync_all()?;
         Ok(summary)
@@ -61,7 +61,7 @@ pub async fn write_backup(cluster: Cluster<'_>, path: &Path) -> Result<ArchiveSu
 /// Reads a whole archive, passes each chunk to `visit`, and checks that they form a consistent cut.
 pub fn verify_archive(
     path: &Path,
-    mut visit: impl FnMut(ShardId, Bytes),
+    mut visit: impl FnMut(ShardId, Bytes) -> Result<()>,
 ) -> Result<ArchiveSummary> {
     let mut read_file = || {
         let file = File::open(path)?;
@@ -75,7 +75,7 @@ pub fn verify_archive(
                 row_count += rows.len();
                 checker.add_rows(shard, &rows)?;
             }
-            visit(shard, chunk);
+            visit(shard, chunk)?;
         }
         checker.check_channels()?;
         let id = reader.get_checksum();

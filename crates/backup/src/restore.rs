@@ -34,7 +34,7 @@ pub struct RestoreSummary {
 
 /// Changes nothing unless the archive is intact and the cluster has never had a component.
 pub async fn restore_backup(cluster: Cluster<'_>, path: &Path) -> Result<RestoreSummary> {
-    let archive = verify_archive(path, |_, _| {})?;
+    let archive = verify_archive(path, |_, _| Ok(()))?;
     let (mut reader, header) = ArchiveReader::open(File::open(path)?)?;
     let restore = Restore { cluster, archive: archive.id };
     let step = RestoreStep::Begin { generation: choose_generation(&header.generations) };

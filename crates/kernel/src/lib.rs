@@ -51,7 +51,7 @@ mod trace;
 mod transaction;
 mod watchers;
 
-pub use audit::{AuditReport, audit_shards};
+pub use audit::{AuditReport, AuditScratch, SortedTable, Sorter, audit_shards, audit_with_scratch};
 pub use backup::{CutChecker, CutError, ShardLoader, expire_sessions};
 pub use config::KernelConfig;
 pub use frame::has_frame_items;

@@ -58,14 +58,20 @@ pub fn run_restore(ArchiveArguments { file, output, connection }: ArchiveArgumen
 }
 
 pub fn run_recount(arguments: RecountArguments) -> Result<()> {
-    let AuditReport { mut mismatches, mut cycles, row_count, table_row_counts } =
-        match &arguments.file {
-            Some(path) => recount_archive(path)?,
-            None => run_transfer(&arguments.connection, recount_cluster)?,
-        };
-    let (mismatch_count, cycle_member_count) = (mismatches.len(), cycles.len());
-    mismatches.truncate(arguments.limit);
-    cycles.truncate(arguments.limit);
+    let limit = arguments.limit;
+    let AuditReport {
+        mismatches,
+        mismatch_count,
+        cycles,
+        cycle_member_count,
+        row_count,
+        table_row_counts,
+    } = match &arguments.file {
+        Some(path) => recount_archive(path, limit)?,
+        None => run_transfer(&arguments.connection, async |cluster| {
+            recount_cluster(cluster, limit).await
+        })?,
+    };
     let report = json!({
         "row_count": row_count,
         "table_row_counts": table_row_counts,

@@ -1,19 +1,28 @@
 //! The graph of counted rows and the references between them, across all shards.
+//!
+//! The graph is never held in memory. Each element of a [`Sorter`] is a node's key followed by some
+//! [`Fact`]s, so sorting brings together all that is known about each node.
 
 use std::fmt;
 
-use rustc_hash::{FxHashMap, FxHashSet};
-use vatwork_abi::{Incarnation, LocalName, NameKind};
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use vatwork_abi::{Incarnation, LocalName};
 use vatwork_types::ShardId;
 
+use super::Sorter;
 use crate::{
     identity::{Identity, ObjectId, PromiseId, Sender},
     reference_table::is_name_counted,
     references::is_counted,
+    storage::{KeyPart, encode_into},
 };
 
+/// Consecutive facts about one row share an element up to this size.
+const MAX_ELEMENT_BYTES: usize = 1024;
+
 /// A row that has a reference count.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Node {
     Entry(Sender, LocalName),
     RemoteObject(ShardId, ObjectId),
@@ -32,27 +41,70 @@ impl fmt::Display for Node {
     }
 }
 
-#[derive(Default)]
+/// No node's key is a prefix of another's.
+impl KeyPart for Node {
+    fn write_to(&self, output: &mut Vec<u8>) {
+        match *self {
+            Self::Entry(holder, name) => (0u64, holder, name).write_to(output),
+            Self::RemoteObject(shard, object) => (1u64, shard, object).write_to(output),
+            Self::Promise(shard, promise) => (2u64, shard, promise).write_to(output),
+        }
+    }
+
+    fn read_from(input: &mut &[u8]) -> Self {
+        match u64::read_from(input) {
+            0 => Self::Entry(Sender::read_from(input), LocalName::read_from(input)),
+            1 => Self::RemoteObject(ShardId::read_from(input), ObjectId::read_from(input)),
+            _ => Self::Promise(ShardId::read_from(input), PromiseId::read_from(input)),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub enum Fact<'a> {
+    StoredCount(u64),
+    /// The node owns a count of the node with this key.
+    Holds(#[serde(with = "serde_bytes")] &'a [u8]),
+    HeldByNode,
+    /// The roots are root objects, sessions, watchers and queues.
+    HeldByRoot,
+    /// The node is reported if it is unreachable. Other nodes only stand for an original.
+    Original,
+    /// The garbage queue or the sweeper is about to examine the node.
+    QueuedForFreeing,
+    PendingPromise,
+    /// A resolver of the promise exists, or its resolution is in transit.
+    HasResolver,
+}
+
 pub struct ReferenceGraph {
     pub live_incarnations: FxHashMap<Sender, Incarnation>,
-    pub stored_counts: FxHashMap<Node, u64>,
-    /// The nodes that are reported if they are unreachable; the others only stand for them.
-    pub originals: Vec<Node>,
-    /// Nodes that the garbage queue or the sweeper is about to examine.
-    pub queued_for_freeing: FxHashSet<Node>,
-    pub pending_promises: Vec<PromiseId>,
-    /// Resolvers, and resolutions in transit, of each promise.
-    pub resolver_counts: FxHashMap<PromiseId, u64>,
-    pub mismatches: Vec<String>,
-    /// `None` stands for the roots: root objects, sessions, watchers and queues.
-    edges: FxHashMap<Option<Node>, Vec<Node>>,
+    sorter: Box<dyn Sorter>,
+    /// The node of `open_element`, which the sorter has yet to receive.
+    open_node: Option<Node>,
+    open_element: Vec<u8>,
+    target_buffer: Vec<u8>,
 }
 
 impl ReferenceGraph {
+    pub fn new(sorter: Box<dyn Sorter>) -> Self {
+        let (live_incarnations, open_element, target_buffer) = Default::default();
+        Self { live_incarnations, sorter, open_node: None, open_element, target_buffer }
+    }
+
+    pub fn add_fact(&mut self, node: Node, fact: Fact<'_>) {
+        if self.open_node != Some(node) || self.open_element.len() >= MAX_ELEMENT_BYTES {
+            self.close_element();
+            self.open_node.insert(node).write_to(&mut self.open_element);
+        }
+        encode_into(&fact, &mut self.open_element);
+    }
+
+    /// The `source` `None` stands for the roots.
     pub fn add_name_edge(&mut self, source: Option<Node>, holder: Sender, name: LocalName) {
         let incarnation = self.live_incarnations.get(&holder);
         if incarnation.is_some_and(|incarnation| is_name_counted(name, *incarnation)) {
-            self.edges.entry(source).or_default().push(Node::Entry(holder, name));
+            self.add_edge(source, Node::Entry(holder, name));
         }
     }
 
@@ -67,56 +119,41 @@ impl ReferenceGraph {
             Identity::Promise(promise) => Node::Promise(shard, promise),
             _ => return,
         };
-        self.edges.entry(source).or_default().push(target);
+        self.add_edge(source, target);
     }
 
     pub fn add_resolver(&mut self, promise: PromiseId) {
-        *self.resolver_counts.entry(promise).or_default() += 1;
+        self.add_fact(Node::Promise(promise.shard, promise), Fact::HasResolver);
     }
 
-    pub fn find_mismatches(&self) -> Vec<String> {
-        let mut recounts: FxHashMap<Node, u64> =
-            self.stored_counts.keys().map(|node| (*node, 0)).collect();
-        self.edges.values().flatten().for_each(|node| *recounts.entry(*node).or_default() += 1);
-        let mut mismatches = self.mismatches.clone();
-        mismatches.extend(
-            recounts.into_iter().filter_map(|(node, recount)| self.check_count(node, recount)),
-        );
-        for promise in &self.pending_promises {
-            let resolver_count = self.resolver_counts.get(promise).copied().unwrap_or(0);
-            if resolver_count != 1 {
-                mismatches.push(format!("pending {promise} has resolver_count={resolver_count}"));
+    /// Visits each fact and its multiplicity, in the order of the nodes' keys.
+    pub fn visit_facts(mut self, mut visit: impl FnMut(Node, Fact<'_>, u64)) {
+        self.close_element();
+        self.sorter.visit_sorted(&mut |mut element, multiplicity| {
+            let node = Node::read_from(&mut element);
+            while let Ok((fact, remainder)) = postcard::take_from_bytes(element) {
+                visit(node, fact, multiplicity);
+                element = remainder;
             }
-        }
-        mismatches.sort_unstable();
-        mismatches
+        });
     }
 
-    fn check_count(&self, node: Node, recount: u64) -> Option<String> {
-        let is_resolver = matches!(node, Node::Entry(_, name) if name.kind == NameKind::Resolver);
-        match self.stored_counts.get(&node) {
-            None if is_resolver => None,
-            None => Some(format!("{node} has no row, but recount={recount}")),
-            Some(count) if *count != recount => {
-                Some(format!("{node} has count={count}, but recount={recount}"))
-            }
-            Some(0) if !self.queued_for_freeing.contains(&node) => {
-                Some(format!("{node} has count=0, but nothing will free it"))
-            }
-            Some(_) => None,
+    fn add_edge(&mut self, source: Option<Node>, target: Node) {
+        let mut element = std::mem::take(&mut self.target_buffer);
+        element.clear();
+        target.write_to(&mut element);
+        if let Some(source) = source {
+            self.add_fact(source, Fact::Holds(&element));
         }
+        encode_into(&source.map_or(Fact::HeldByRoot, |_| Fact::HeldByNode), &mut element);
+        self.sorter.insert_element(&element);
+        self.target_buffer = element;
     }
 
-    pub fn find_cycles(&self) -> Vec<String> {
-        let mut reached = self.queued_for_freeing.clone();
-        let mut sources: Vec<_> = reached.iter().copied().map(Some).chain([None]).collect();
-        while let Some(source) = sources.pop() {
-            let targets = self.edges.get(&source).into_iter().flatten();
-            sources.extend(targets.filter(|node| reached.insert(**node)).map(|node| Some(*node)));
+    fn close_element(&mut self) {
+        if self.open_node.take().is_some() {
+            self.sorter.insert_element(&self.open_element);
+            self.open_element.clear();
         }
-        let unreachable = self.originals.iter().filter(|node| !reached.contains(node));
-        let mut cycles: Vec<_> = unreachable.map(Node::to_string).collect();
-        cycles.sort_unstable();
-        cycles
     }
 }

@@ -1,51 +1,114 @@
 //! Recomputes every count from the stored rows of all shards, and compares it with the stored one.
 
 mod charges;
+mod counts;
 mod graph;
+mod reachability;
 mod recount;
+mod scratch;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeMap;
 
 use crate::storage::schema::get_table_name;
 use graph::ReferenceGraph;
+use reachability::AdjacencyTable;
 use recount::ShardAuditor;
+pub use scratch::{AuditScratch, SortedTable, Sorter};
 use vatwork_types::{ShardId, state::StateReader};
 
-/// The findings of [`audit_shards`], sorted.
+/// The findings of [`audit_shards`], sorted. Their counts include those that are not listed.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct AuditReport {
     /// Counts that differ from their recount, references to missing rows, rows that nothing will
     /// free, and pending promises without exactly one resolver. Each one is a kernel bug.
     pub mismatches: Vec<String>,
+    pub mismatch_count: u64,
     /// Objects, collections and promises that only a reference cycle keeps alive.
     pub cycles: Vec<String>,
+    pub cycle_member_count: u64,
     /// Rows in all shards.
     pub row_count: u64,
     /// The same by table, for the tables that have any.
     pub table_row_counts: BTreeMap<&'static str, u64>,
 }
 
+/// Counts findings, and keeps the text of the first ones.
+struct Findings {
+    count: u64,
+    listed: Vec<String>,
+    max_listed_count: usize,
+}
+
+impl Findings {
+    fn new(max_listed_count: usize) -> Self {
+        Self { count: 0, listed: Vec::new(), max_listed_count }
+    }
+
+    fn push(&mut self, finding: impl ToString) {
+        self.count += 1;
+        if self.listed.len() < self.max_listed_count {
+            self.listed.push(finding.to_string());
+        }
+    }
+
+    fn extend(&mut self, findings: impl IntoIterator<Item = String>) {
+        findings.into_iter().for_each(|finding| self.push(finding));
+    }
+
+    fn into_sorted(mut self) -> Vec<String> {
+        self.listed.sort_unstable();
+        self.listed
+    }
+}
+
 /// Audits a consistent cut of every shard, such as their committed states at one instant. Work in
-/// progress and messages in transit are accounted for. Time and memory are linear in the state.
+/// progress and messages in transit are accounted for. Memory is linear in the state.
 pub fn audit_shards(shards: &[(ShardId, &dyn StateReader)]) -> AuditReport {
+    audit_with_scratch(shards, AuditScratch::default())
+}
+
+/// [`audit_shards`], with everything that is kept for each reference in `scratch`.
+pub fn audit_with_scratch(
+    shards: &[(ShardId, &dyn StateReader)],
+    AuditScratch { sorter, table, max_listed_count }: AuditScratch,
+) -> AuditReport {
     let readers: BTreeMap<_, _> = shards.iter().copied().collect();
-    let mut graph = ReferenceGraph::default();
+    let (mut graph, mut mismatches) =
+        (ReferenceGraph::new(sorter), Findings::new(max_listed_count));
     for shard in readers.keys() {
-        ShardAuditor::new(*shard, &readers, &mut graph).record_holders();
+        ShardAuditor::new(*shard, &readers, &mut graph, &mut mismatches).record_holders();
     }
-    let mut table_row_counts = BTreeMap::new();
-    for (shard, reader) in &readers {
-        ShardAuditor::new(*shard, &readers, &mut graph).recount_tables();
-        reader.scan(&[], &[u8::MAX], &mut |key, _| {
-            *table_row_counts.entry(get_table_name(key[0])).or_default() += 1;
-            std::ops::ControlFlow::Continue(())
-        });
+    for shard in readers.keys() {
+        ShardAuditor::new(*shard, &readers, &mut graph, &mut mismatches).recount_tables();
     }
-    graph.mismatches.extend(charges::find_charge_mismatches(&readers));
+    mismatches.extend(charges::find_charge_mismatches(&readers));
+    let (mut adjacency, mut cycles) = (AdjacencyTable::new(table), Findings::new(max_listed_count));
+    counts::check_counts(graph, &mut adjacency, &mut mismatches);
+    adjacency.find_unreachable_originals(&mut cycles);
+    let table_row_counts = count_table_rows(&readers);
     AuditReport {
-        mismatches: graph.find_mismatches(),
-        cycles: graph.find_cycles(),
+        mismatch_count: mismatches.count,
+        mismatches: mismatches.into_sorted(),
+        cycle_member_count: cycles.count,
+        cycles: cycles.into_sorted(),
         row_count: table_row_counts.values().sum(),
         table_row_counts,
     }
+}
+
+fn count_table_rows(readers: &recount::Readers) -> BTreeMap<&'static str, u64> {
+    let mut counts_by_tag = [0; 256];
+    for reader in readers.values() {
+        reader.scan(&[], &[u8::MAX], &mut |key, _| {
+            counts_by_tag[usize::from(key[0])] += 1;
+            std::ops::ControlFlow::Continue(())
+        });
+    }
+    let mut row_counts = BTreeMap::new();
+    for (tag, row_count) in (0..=u8::MAX).zip(counts_by_tag).filter(|(_, count)| *count > 0) {
+        *row_counts.entry(get_table_name(tag)).or_default() += row_count;
+    }
+    row_counts
 }

@@ -1,16 +1,23 @@
 //! Reads one shard's tables into the reference graph, and recomputes its live counts.
 
-use std::{collections::BTreeMap, ops::ControlFlow};
+use std::{
+    collections::BTreeMap,
+    hash::{DefaultHasher, Hasher},
+    ops::ControlFlow,
+};
 
 use vatwork_abi::{Incarnation, LocalName, Record};
 use vatwork_types::{ShardId, state::StateReader};
 
-use super::graph::{Node, ReferenceGraph};
+use super::{
+    Findings,
+    graph::{Fact, Node, ReferenceGraph},
+};
 use crate::{
     frame::{Item, decode_items},
     identity::{HolderId, Identity, Message, PromiseId, Sender, iter_outcome_slots},
     names::{DURABLE, get_lifetime, has_ended, is_root},
-    storage::{Key, KeyRange, decode, rows::*, schema::*},
+    storage::{Key, KeyRange, decode, encode, rows::*, schema::*},
 };
 
 pub type Readers<'a> = BTreeMap<ShardId, &'a dyn StateReader>;
@@ -27,14 +34,22 @@ pub struct ShardAuditor<'a> {
     shard: ShardId,
     readers: &'a Readers<'a>,
     graph: &'a mut ReferenceGraph,
+    mismatches: &'a mut Findings,
     live_counts: BTreeMap<HolderId, LiveCounts>,
-    /// Each collection, and its node unless it is being freed.
-    collections: BTreeMap<(HolderId, LocalName), (Collection, Option<Node>)>,
+    /// The collections whose elements are in the garbage queue.
+    freed_collections: BTreeMap<(HolderId, LocalName), Collection>,
+    import_checksum: u64,
 }
 
 impl<'a> ShardAuditor<'a> {
-    pub fn new(shard: ShardId, readers: &'a Readers<'a>, graph: &'a mut ReferenceGraph) -> Self {
-        Self { shard, readers, graph, live_counts: BTreeMap::new(), collections: BTreeMap::new() }
+    pub fn new(
+        shard: ShardId,
+        readers: &'a Readers<'a>,
+        graph: &'a mut ReferenceGraph,
+        mismatches: &'a mut Findings,
+    ) -> Self {
+        let (live_counts, freed_collections, import_checksum) = Default::default();
+        Self { shard, readers, graph, mismatches, live_counts, freed_collections, import_checksum }
     }
 
     /// Must run for every shard before `recount_tables` runs for any.
@@ -54,7 +69,7 @@ impl<'a> ShardAuditor<'a> {
         self.visit_table(|auditor, _: GarbageKey, garbage| auditor.count_garbage(garbage));
         self.visit_table(Self::count_entry);
         self.visit_table(Self::count_element);
-        self.visit_table(Self::check_import_name);
+        self.check_imports();
         self.visit_table(Self::count_remote_object);
         self.visit_table(Self::count_promise);
         self.visit_table(|auditor, key: SubscriberKey, row| auditor.count_subscriber(key.0, row));
@@ -112,9 +127,7 @@ impl<'a> ShardAuditor<'a> {
     fn count_abandoned_record(&mut self, job: SweepKey, key: &impl Key, record: Option<&Record>) {
         let holder = job.0;
         match self.read_row(self.shard, job) {
-            None => {
-                self.graph.mismatches.push(format!("no job sweeps {key:?} in shard={}", self.shard))
-            }
+            None => self.mismatches.push(format!("no job sweeps {key:?} in shard={}", self.shard)),
             Some(job) if job.remaining.contains(&key.to_bytes()) => {
                 self.count_names(
                     None,
@@ -130,11 +143,11 @@ impl<'a> ShardAuditor<'a> {
         match garbage {
             Garbage::Entry(holder, name) => {
                 let node = Node::Entry(self.get_sender(holder), name);
-                self.graph.queued_for_freeing.insert(node);
+                self.graph.add_fact(node, Fact::QueuedForFreeing);
             }
             Garbage::Elements(holder, collection, range) => {
                 let name = ElementKey::from_bytes(&range.start).2;
-                self.collections.insert((holder, name), (collection, None));
+                self.freed_collections.insert((holder, name), collection);
             }
             Garbage::Identities(identities) => {
                 identities.into_iter().for_each(|identity| self.add_root(identity))
@@ -144,6 +157,9 @@ impl<'a> ShardAuditor<'a> {
     }
 
     fn count_entry(&mut self, key @ EntryKey(holder, name): EntryKey, entry: Entry) {
+        if let Referent::Import(identity) = entry.referent {
+            self.toggle_import(holder, name, identity);
+        }
         let Some(incarnation) = self.get_live_incarnation(holder) else {
             return match entry.referent {
                 Referent::Import(identity) => self.add_root(identity),
@@ -160,16 +176,13 @@ impl<'a> ShardAuditor<'a> {
             Referent::Object(Object { kind, record }) => {
                 let source = (!is_root(name)).then_some(node);
                 if let Some(record) = record {
-                    self.graph.originals.extend(source);
+                    source.into_iter().for_each(|node| self.graph.add_fact(node, Fact::Original));
                     self.count_record(source, holder, RecordRole::from_object(name, kind), &record);
                 }
             }
             Referent::Import(identity) => {
                 self.graph.add_identity_edge(Some(node), self.shard, identity);
                 self.live_counts.entry(holder).or_default().imports += 1;
-                if self.read_row(self.shard, ImportNameKey(identity, holder)) != Some(name) {
-                    self.graph.mismatches.push(format!("{node} has no reverse entry"));
-                }
                 if holder.is_session
                     && entry.reference_count
                         > self.read_row(self.shard, KeyedUseKey(holder, name)).unwrap_or(0)
@@ -180,7 +193,7 @@ impl<'a> ShardAuditor<'a> {
             Referent::Resolver(held) => {
                 self.graph.add_resolver(held.resolver.promise);
                 if has_ended(name, incarnation) && !held.is_durable {
-                    self.graph.queued_for_freeing.insert(node);
+                    self.graph.add_fact(node, Fact::QueuedForFreeing);
                 } else {
                     self.live_counts
                         .entry(holder)
@@ -188,13 +201,10 @@ impl<'a> ShardAuditor<'a> {
                         .adjust_resolver_count(held.is_durable, 1);
                 }
             }
-            Referent::Collection(collection) => {
-                self.graph.originals.push(node);
-                self.collections.insert((holder, name), (collection, Some(node)));
-            }
+            Referent::Collection(_) => self.graph.add_fact(node, Fact::Original),
         }
         if !is_root(name) {
-            self.graph.stored_counts.insert(node, entry.reference_count);
+            self.graph.add_fact(node, Fact::StoredCount(entry.reference_count));
         }
     }
 
@@ -205,14 +215,55 @@ impl<'a> ShardAuditor<'a> {
             let job = SweepKey(holder, SweepPhase::Elements, lifetime);
             return self.count_abandoned_record(job, &key, Some(&record));
         }
-        match self.collections.get(&(holder, name)) {
+        match self.find_collection(holder, name) {
             Some((collection, source)) => {
-                self.count_record(*source, holder, collection.get_element_role(&key.3), &record)
+                self.count_record(source, holder, collection.get_element_role(&key.3), &record)
             }
-            None => self
-                .graph
-                .mismatches
-                .push(format!("{key:?} in shard={} has no collection", self.shard)),
+            None => {
+                self.mismatches.push(format!("{key:?} in shard={} has no collection", self.shard))
+            }
+        }
+    }
+
+    /// Returns the collection, and its node unless it is being freed.
+    fn find_collection(
+        &self,
+        holder: HolderId,
+        name: LocalName,
+    ) -> Option<(Collection, Option<Node>)> {
+        match self.read_row(self.shard, EntryKey(holder, name)).map(|entry| entry.referent) {
+            Some(Referent::Collection(collection)) => {
+                Some((collection, Some(Node::Entry(self.get_sender(holder), name))))
+            }
+            _ => Some((*self.freed_collections.get(&(holder, name))?, None)),
+        }
+    }
+
+    /// Called for an import's entry and for its reverse entry, which then cancel out.
+    fn toggle_import(&mut self, holder: HolderId, name: LocalName, identity: Identity) {
+        let mut hasher = DefaultHasher::new();
+        hasher.write(&encode(&(holder, name, identity)));
+        self.import_checksum ^= hasher.finish();
+    }
+
+    /// Looking up each import's other row is a random read, so it is done only to name a difference.
+    fn check_imports(&mut self) {
+        self.visit_table(|auditor, ImportNameKey(identity, holder), name| {
+            auditor.toggle_import(holder, name, identity);
+        });
+        if self.import_checksum != 0 {
+            self.visit_table(Self::check_import_entry);
+            self.visit_table(Self::check_import_name);
+        }
+    }
+
+    fn check_import_entry(&mut self, EntryKey(holder, name): EntryKey, entry: Entry) {
+        if let Referent::Import(identity) = entry.referent
+            && self.get_live_incarnation(holder).is_some()
+            && self.read_row(self.shard, ImportNameKey(identity, holder)) != Some(name)
+        {
+            let node = Node::Entry(self.get_sender(holder), name);
+            self.mismatches.push(format!("{node} has no reverse entry"));
         }
     }
 
@@ -225,23 +276,23 @@ impl<'a> ShardAuditor<'a> {
             self.read_row(self.shard, EntryKey(holder, name)).map(|entry| entry.referent);
         if !matches!(referent, Some(Referent::Import(imported)) if imported == identity) {
             let node = Node::Entry(self.get_sender(holder), name);
-            self.graph.mismatches.push(format!("{node} has only a reverse entry"));
+            self.mismatches.push(format!("{node} has only a reverse entry"));
         }
     }
 
     fn count_remote_object(&mut self, RemoteObjectKey(object): RemoteObjectKey, row: RemoteObject) {
         let node = Node::RemoteObject(self.shard, object);
-        self.graph.stored_counts.insert(node, row.reference_count);
+        self.graph.add_fact(node, Fact::StoredCount(row.reference_count));
         self.graph.add_identity_edge(Some(node), row.parent, Identity::Object(object));
     }
 
     fn count_promise(&mut self, PromiseKey(promise): PromiseKey, row: Promise) {
         let (node, identity) = (Node::Promise(self.shard, promise), Identity::Promise(promise));
-        self.graph.stored_counts.insert(node, row.reference_count);
+        self.graph.add_fact(node, Fact::StoredCount(row.reference_count));
         if promise.shard == self.shard {
-            self.graph.originals.push(node);
+            self.graph.add_fact(node, Fact::Original);
             if row.outcome.is_none() && !promise.is_monitor {
-                self.graph.pending_promises.push(promise);
+                self.graph.add_fact(node, Fact::PendingPromise);
             }
         }
         if let Some(parent) = row.parent {
@@ -331,9 +382,7 @@ impl<'a> ShardAuditor<'a> {
         let recount = self.live_counts.remove(&holder).unwrap_or_default();
         if recount != usage.live {
             let holder = self.get_sender(holder);
-            self.graph
-                .mismatches
-                .push(format!("{holder} has {:?}, but recount={recount:?}", usage.live));
+            self.mismatches.push(format!("{holder} has {:?}, but recount={recount:?}", usage.live));
         }
     }
 }
