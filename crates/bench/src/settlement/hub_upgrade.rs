@@ -91,9 +91,9 @@ async fn request_upgrade(controller: &Controller) -> Result<(UpgradeReport, u64)
     let stream = CallStream::new(context, sender, HUB, controller.get_root(HUB).await?);
     let (hub, options) = (components[HUB as usize], UpgradeOptions::default());
     let upgrade = async {
-let module = context.upload_module("settlement_hub_v2").await?;
-anyhow::Ok(operator.upgrade(hub, Some(module), &NoArguments {}, options).await?)
-};
+        let module = context.upload_module("settlement_hub_v2").await?;
+        anyhow::Ok(operator.upgrade(hub, Some(module), &NoArguments {}, options).await?)
+    };
     tokio::pin!(upgrade);
     let probes = FuturesUnordered::new();
     let mut interval = tokio::time::interval(PROBE_INTERVAL);

@@ -32,7 +32,7 @@ const FINAL_TRADE_INTERVAL: Duration = Duration::from_millis(1);
 pub async fn upgrade_members(controller: &Controller) -> Result<()> {
     let Controller { context, layout, .. } = controller;
     context.add_marker("wave of upgrades started");
-let v2_modules = &Modules::upload_version(context, 2).await?;
+    let v2_modules = &Modules::upload_version(context, 2).await?;
     let members = layout.list_upgraded_members().enumerate();
     run_concurrently(members, UPGRADE_CONCURRENCY, async |(index, member)| {
         if index.is_multiple_of(FAILING_UPGRADE_INTERVAL) {
@@ -52,7 +52,11 @@ let v2_modules = &Modules::upload_version(context, 2).await?;
 }
 
 /// Tries a module that cannot read the account's state, and a `start` that refuses its arguments.
-async fn attempt_failing_upgrades(controller: &Controller, v2_modules: &Modules, account: MemberId) -> Result<()> {
+async fn attempt_failing_upgrades(
+    controller: &Controller,
+    v2_modules: &Modules,
+    account: MemberId,
+) -> Result<()> {
     for (role, arguments) in
         [(Role::Registry, json!({})), (Role::Escrow, json!({"max_leg_amount": 0}))]
     {
