@@ -93,8 +93,10 @@ pub enum PeerMessage {
     Join(NodeDescriptor),
     /// A request that is addressed to the receiving node itself.
     NodeRequest(Request),
-    /// The sender is compiling modules, and should not be handed a leadership. Sent at each tick.
-    Compiling,
+    /// The sender should not be handed a leadership. Sent at each tick.
+    Ineligible {
+        is_compiling: bool,
+    },
 }
 
 /// What is routed to a group's leader.

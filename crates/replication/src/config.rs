@@ -21,6 +21,8 @@ pub struct ReplicationConfig {
     pub spare_append_delay: Duration,
     /// A leadership transfer is abandoned after this long.
     pub transfer_timeout: Duration,
+    /// How long a leader that is being removed waits for an eligible successor, before it takes any.
+    pub successor_timeout: Duration,
     /// A leader hands over once one of its log writes has been unsynced for this long.
     pub disk_stall_timeout: Duration,
     /// A leader replaces a replica that has been recovering for this long.
@@ -51,6 +53,7 @@ impl Default for ReplicationConfig {
             retransmit_interval: Duration::from_millis(100),
             spare_append_delay: Duration::ZERO,
             transfer_timeout: Duration::from_millis(500),
+            successor_timeout: Duration::from_secs(15),
             disk_stall_timeout: Duration::from_secs(2),
             recovery_timeout: Duration::from_secs(10),
             max_message_bytes: 256 << 10,

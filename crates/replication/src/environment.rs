@@ -27,6 +27,8 @@ pub(crate) struct Environment {
     pub state: Arc<dyn StateStore>,
     /// The boot ID of each peer that is up.
     pub live_peers: BTreeMap<NodeId, u64>,
+    /// Until its deadline, a peer would serve slowly if it were handed a leadership.
+    pub ineligibility_deadlines: BTreeMap<NodeId, MonotonicTime>,
     pub messages: VecDeque<(NodeId, Message)>,
     pub events: VecDeque<Event>,
     /// Each outgoing snapshot holds a clone, so the reference count tracks their number.
@@ -54,6 +56,7 @@ impl Environment {
             log: LogWriter::new(log),
             state,
             live_peers: BTreeMap::new(),
+            ineligibility_deadlines: BTreeMap::new(),
             messages: VecDeque::new(),
             events: VecDeque::new(),
             snapshot_permit: Arc::default(),
@@ -69,6 +72,10 @@ impl Environment {
 
     pub fn is_live(&self, peer: NodeId) -> bool {
         self.live_peers.contains_key(&peer)
+    }
+
+    pub fn is_eligible(&self, peer: NodeId) -> bool {
+        self.ineligibility_deadlines.get(&peer).is_none_or(|&deadline| deadline <= self.now)
     }
 
     pub fn generate_nonce(&mut self) -> u64 {

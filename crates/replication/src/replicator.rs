@@ -114,7 +114,25 @@ impl Replicator {
         }
     }
 
-    /// Starts handing leadership to `target`, or to the most current follower. Returns false if
+    /// Sets the successor that the local replica chooses among equally suitable ones.
+    pub fn set_preferred_leader(&mut self, now: MonotonicTime, shard: ShardId, node: NodeId) {
+        if let Some((replica, _)) = self.get_replica_mut(now, shard) {
+            replica.preferred_leader = Some(node);
+        }
+    }
+
+    /// Reports that `peer` would serve slowly as a leader until `deadline`. Handovers then avoid
+    /// it, or wait for it. Elections are not affected.
+    pub fn mark_peer_ineligible(&mut self, peer: NodeId, deadline: MonotonicTime) {
+        self.environment.ineligibility_deadlines.insert(peer, deadline);
+    }
+
+    /// Whether a replica has yet to install a snapshot, or to apply many committed entries.
+    pub fn is_catching_up(&self) -> bool {
+        self.slots.values().filter_map(Slot::get_replica).any(Replica::is_catching_up)
+    }
+
+    /// Starts handing leadership to `target`, or to the most suitable follower. Returns false if
     /// this node does not lead `shard`, or no such live and current voter exists.
     pub fn transfer_leadership(
         &mut self,

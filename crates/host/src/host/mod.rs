@@ -1,5 +1,6 @@
 //! The part of a node that faces peers and clients, and the turn that drives everything else.
 
+mod eligibility;
 mod founding;
 mod membership;
 mod routing;
@@ -76,6 +77,7 @@ pub struct Host {
     has_been_ready: bool,
     /// Until then, a peer that shares a group with this node counts as compiling.
     peer_compilation_deadline: MonotonicTime,
+    has_announced_compilation: bool,
     shutdown: Option<status::Shutdown>,
     start_time: MonotonicTime,
     next_tick_time: MonotonicTime,
@@ -117,6 +119,7 @@ impl Host {
             is_report_due: false,
             has_been_ready: false,
             peer_compilation_deadline: now.monotonic,
+            has_announced_compilation: false,
             shutdown: None,
             start_time: now.monotonic,
             next_tick_time: now.monotonic,
@@ -215,12 +218,7 @@ impl Host {
         self.workers.broadcast_command(now, || Command::Tick);
         self.handle_membership_tick(now);
         self.has_been_ready = self.has_been_ready || self.is_ready();
-        if self.workers.get_summary().is_compiling {
-            let peers = self.peers.iter_monitored_peers().filter(|&peer| self.peers.is_up(peer));
-            for peer in Vec::from_iter(peers) {
-                self.peers.send_message(peer, &PeerMessage::Compiling);
-            }
-        }
+        self.announce_ineligibility();
         self.tick_count = self.tick_count.wrapping_add(1);
     }
 
@@ -257,7 +255,9 @@ impl Host {
             }
             PeerMessage::Map(map) => self.update_map(now, |cache| cache.replace_map(map)),
             PeerMessage::Join(descriptor) => self.handle_join(now, from, descriptor),
-            PeerMessage::Compiling => self.handle_compiling_peer(now, from),
+            PeerMessage::Ineligible { is_compiling } => {
+                self.handle_ineligible_peer(now, from, is_compiling)
+            }
             PeerMessage::NodeRequest(request) => self.dispatch_request(now, request),
         }
     }
@@ -302,7 +302,11 @@ impl Host {
                 };
             }
             Event::Summary { worker_index, summary } => {
-                self.workers.set_summary(worker_index, summary)
+                let is_announcement_due = summary.is_compiling && !self.has_announced_compilation;
+                self.workers.set_summary(worker_index, summary);
+                if is_announcement_due {
+                    self.announce_ineligibility();
+                }
             }
             Event::MonitoredPeersChanged => self.update_monitored_peers(),
         }

@@ -11,7 +11,6 @@ use vatwork_types::{
 
 use super::Host;
 use crate::{
-    TICK_INTERVAL,
     routes::Target,
     wire::PeerMessage,
     worker::{Command, WorkerSummary},
@@ -21,8 +20,6 @@ const HANDOVER_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long a node that is shutting down keeps serving, because a successor would have to wait for
 /// its modules. See `journal/rolling-restarts.md`.
 const PEER_COMPILATION_TIMEOUT: Duration = Duration::from_secs(15);
-/// Three intervals of [`PeerMessage::Compiling`].
-const COMPILING_MESSAGE_LIFETIME: Duration = TICK_INTERVAL.saturating_mul(3);
 
 pub struct Shutdown {
     has_handover_started: bool,
@@ -70,7 +67,7 @@ impl Host {
             map.shards.iter().filter(|(_, placement)| placement.replicas.contains(&node));
         self.shutdown.is_none()
             // An upgrade makes all nodes compile at once, and must not make them all unready.
-            && (self.has_been_ready || !summary.is_compiling)
+            && (self.has_been_ready || !(summary.is_compiling || summary.is_catching_up))
             && !self.workers.has_stalled_thread()
             && self.map_cache.has_stored_map()
             && map.nodes.contains_key(&node)
@@ -89,11 +86,6 @@ impl Host {
             is_handed_over: false,
         });
         self.update_shutdown(now);
-    }
-
-    pub(super) fn handle_compiling_peer(&mut self, now: Now, peer: NodeId) {
-        self.peer_compilation_deadline = now.monotonic + COMPILING_MESSAGE_LIFETIME;
-        self.workers.broadcast_command(now, || Command::PostponeFailback(peer));
     }
 
     /// Whether clients have been told a new leader for each shard that can have one, or the

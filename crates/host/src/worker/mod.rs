@@ -220,7 +220,10 @@ impl Worker {
                 self.is_shutting_down = true;
                 self.transfer_leaderships(now);
             }
-            Command::PostponeFailback(peer) => self.failback.postpone_transfers(peer),
+            Command::MarkIneligible { peer, deadline } => {
+                self.replicator.mark_peer_ineligible(peer, deadline);
+                self.failback.postpone_transfers(peer);
+            }
             Command::Tick => {
                 self.uncompiled_modules.retain(|&module| is_compiling(&*self.engine, module));
                 self.leaders.values_mut().for_each(|leader| leader.cuts.expire_cuts(now.monotonic));
@@ -261,6 +264,7 @@ impl Worker {
                 placement.target_version,
                 &placement.replicas,
             );
+            self.replicator.set_preferred_leader(now.monotonic, shard, placement.preferred_leader);
         }
     }
 

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use vatwork_replication::Message;
 use vatwork_types::{
-    NodeId, ShardId, backup::CutId, cluster_map::ClusterMap, state_machine::Output,
+    MonotonicTime, NodeId, ShardId, backup::CutId, cluster_map::ClusterMap, state_machine::Output,
     status::ReplicaSummary,
 };
 
@@ -47,7 +47,11 @@ pub enum Command {
     ResetRoute(ShardId),
     VouchForDisk,
     ForceSoleVoter(ShardId),
-    PostponeFailback(NodeId),
+    /// `peer` should be handed no leadership until `deadline`.
+    MarkIneligible {
+        peer: NodeId,
+        deadline: MonotonicTime,
+    },
     BeginShutdown,
     Tick,
 }
@@ -104,6 +108,7 @@ pub struct WorkerSummary {
     pub monitored_peers: BTreeSet<NodeId>,
     /// A leader on this worker would have to wait for its modules.
     pub is_compiling: bool,
+    pub is_catching_up: bool,
     pub proposed_entry_count: u64,
     pub proposed_bytes: u64,
 }

@@ -17,6 +17,7 @@ impl Worker {
             replicas: shards.filter_map(|shard| self.summarize_replica(shard)).collect(),
             monitored_peers,
             is_compiling: !self.uncompiled_modules.is_empty(),
+            is_catching_up: self.replicator.is_catching_up(),
             proposed_entry_count: self.proposed_entry_count,
             proposed_bytes: self.proposed_bytes,
         }

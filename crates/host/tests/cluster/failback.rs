@@ -8,6 +8,7 @@ use vatwork_sim::cluster::Cluster;
 use vatwork_types::{
     NodeId, ShardId,
     abi::ModuleHash,
+    control::ControlRequest,
     engine::{Engine, ModuleStatus},
 };
 
@@ -90,4 +91,48 @@ fn a_shutdown_waits_for_a_compiling_follower_until_a_timeout() {
         assert_eq!(cluster.get_host(leader).is_handed_over(), does_compilation_finish);
         cluster.wait_until(|cluster| cluster.get_leader(shard).is_some_and(|node| node != leader));
     }
+}
+
+/// Drains `NODE` under load, onto a fourth node on which no compilation finishes while the flag is
+/// set. That node becomes the preferred leader of `SHARD`.
+fn start_drain_onto_compiling_node() -> (Cluster, Counter, Rc<Cell<bool>>) {
+    let is_stalled = Rc::new(Cell::new(true));
+    let (flag, engine_count) = (is_stalled.clone(), Cell::new(0));
+    let mut cluster = start_cluster_with_engine(
+        3,
+        |_| {},
+        move |inner| {
+            let is_founder = engine_count.replace(engine_count.get() + 1) < 3;
+            let is_stalled = if is_founder { Rc::default() } else { flag.clone() };
+            Rc::new(StallableEngine { inner, is_stalled })
+        },
+    );
+    let mut counter = Counter::deploy(&mut cluster, NodeId(1), SHARD, SHARD);
+    cluster.start_node(NodeId(4));
+    cluster.wait_until(|cluster| cluster.get_map().nodes.len() == 4);
+    let request = ControlRequest::SetDraining { node: NODE, is_draining: true };
+    cluster.execute_control(NodeId(1), request).unwrap();
+    counter.submit_increments(&mut cluster, 1000, Duration::from_millis(5));
+    assert_eq!(cluster.get_map().shards[&SHARD].preferred_leader, NodeId(4));
+    (cluster, counter, is_stalled)
+}
+
+#[test]
+fn a_moved_leader_serves_until_its_successor_has_compiled_and_hands_over_once() {
+    let (mut cluster, mut counter, is_stalled) = start_drain_onto_compiling_node();
+    is_stalled.set(false);
+    counter.submit_increments(&mut cluster, 1000, Duration::from_millis(1));
+    let latency = counter.verify_increments(&mut cluster).pop().unwrap();
+    assert!(latency < Duration::from_millis(20), "simulated latency={latency:?}");
+    let replicas = cluster.get_statuses().remove(&NodeId(4)).unwrap().replicas;
+    let replica = replicas.iter().find(|replica| replica.shard == SHARD).unwrap();
+    assert_eq!((replica.leader, replica.term), (Some(NodeId(4)), 2));
+}
+
+#[test]
+fn a_drain_ends_with_another_successor_if_the_preferred_one_keeps_compiling() {
+    let (mut cluster, mut counter, _) = start_drain_onto_compiling_node();
+    cluster.wait_until(|cluster| cluster.get_statuses()[&NODE].replicas.is_empty());
+    assert_ne!(cluster.get_leader(SHARD), Some(NodeId(4)));
+    counter.verify_increments(&mut cluster);
 }

@@ -12,8 +12,16 @@ use crate::{
 };
 
 const MAX_APPLIED_BYTES_PER_STEP: u64 = 256 << 10;
+/// A replica that is further behind would delay its group noticeably if it became the leader.
+const MAX_BACKLOG_BYTES: u64 = 4 * MAX_APPLIED_BYTES_PER_STEP;
 
 impl Replica {
+    pub fn is_catching_up(&self) -> bool {
+        let log = &self.raft.raft_log;
+        let backlog_bytes = self.get_bytes_after(log.applied) - self.get_bytes_after(log.committed);
+        (!self.has_state && self.get_leader().is_some()) || backlog_bytes > MAX_BACKLOG_BYTES
+    }
+
     pub(super) fn apply_committed_entries(&mut self, environment: &mut Environment) {
         let log = &self.raft.raft_log;
         if log.applied == log.committed {

@@ -1,4 +1,7 @@
 //! Leadership transfer: on request, before the leader's own removal, and when its disk stalls.
+//!
+//! A successor that has the whole log can still be slow to serve, for example until it has compiled
+//! its modules. The host reports such a node as ineligible. See `journal/replica-moves.md`.
 
 use bytes::Bytes;
 use vatwork_storage::EntryKind;
@@ -20,16 +23,26 @@ pub(super) struct Handover {
 }
 
 impl Replica {
-    /// The current voter with the longest log, on `node` if given, preferring the target nodes.
+    /// The most suitable current voter, on `node` if given.
     fn choose_successor(&self, environment: &Environment, node: Option<NodeId>) -> Option<Address> {
         let voters = self.membership.iter_voters();
         voters
             .filter(|&voter| voter != self.address && node.is_none_or(|node| node == voter.node))
             .filter(|&voter| self.get_health(environment, voter) == Health::Current)
             .max_by_key(|&voter| {
-                let is_target = self.get_target().nodes.contains(&voter.node);
-                (is_target, self.get_progress(voter).matched)
+                (
+                    self.get_target().nodes.contains(&voter.node),
+                    self.is_eligible(environment, voter),
+                    self.preferred_leader == Some(voter.node),
+                    self.get_progress(voter).matched,
+                )
             })
+    }
+
+    /// A promoted learner ignores `TimeoutNow` until it knows that its promotion is committed.
+    fn is_eligible(&self, environment: &Environment, voter: Address) -> bool {
+        environment.is_eligible(voter.node)
+            && self.get_progress(voter).committed_index >= self.membership.position.index
     }
 
     /// Returns whether a handover to `node`, or to any node if it is `None`, is now in progress.
@@ -50,11 +63,28 @@ impl Replica {
     }
 
     /// Starts a handover, unless one has failed recently: each failure delays proposals.
-    pub(super) fn start_automatic_handover(&mut self, environment: &Environment) {
+    fn start_automatic_handover(&mut self, environment: &Environment) {
         if environment.now < self.leadership.next_handover_time {
             self.schedule_step(self.leadership.next_handover_time);
         } else {
             self.start_handover(environment, None);
+        }
+    }
+
+    /// A leader that is being removed still serves well, so it waits for an eligible successor. It
+    /// waits for the preferred leader in particular, which saves a second handover.
+    pub(super) fn start_removal_handover(&mut self, environment: &Environment) {
+        let timeout = environment.config.successor_timeout;
+        let deadline = *self.leadership.successor_deadline.get_or_insert(environment.now + timeout);
+        let successor = self
+            .choose_successor(environment, self.preferred_leader)
+            .or_else(|| self.choose_successor(environment, None));
+        if deadline <= environment.now
+            || successor.is_some_and(|voter| self.is_eligible(environment, voter))
+        {
+            self.start_automatic_handover(environment);
+        } else {
+            self.schedule_step(environment.get_retransmit_deadline());
         }
     }
 

@@ -40,6 +40,8 @@ pub(super) struct Leadership {
     pub handover: Option<Handover>,
     /// The leader starts no handover by itself before this time.
     pub next_handover_time: MonotonicTime,
+    /// Set while the leader's own removal waits for an eligible successor.
+    pub successor_deadline: Option<MonotonicTime>,
     pub snapshot_count: u64,
 }
 

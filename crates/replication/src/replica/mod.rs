@@ -17,7 +17,7 @@ mod snapshot_sender;
 mod spare_voters;
 
 use raft::{Raft, StateRole};
-use vatwork_types::{MonotonicTime, ReplicaId, ShardId, status::ReplicaRole};
+use vatwork_types::{MonotonicTime, NodeId, ReplicaId, ShardId, status::ReplicaRole};
 
 pub use self::open::count_forced_recoveries;
 use self::{
@@ -41,6 +41,7 @@ pub(crate) struct Replica {
     pub membership: Membership,
     /// The newest target that the host has supplied, which can be older than that of `membership`.
     local_target: Target,
+    pub preferred_leader: Option<NodeId>,
     /// False if the state store lacks the entries before the log's base. Until it has installed a
     /// snapshot, such a replica accepts no entries and applies only memberships. Its log may be the
     /// only electable one, so it can lead, but only to replicate that log and hand over.

@@ -89,6 +89,7 @@ impl Replica {
             persistence: Persistence::new(&record),
             membership: record.membership,
             local_target: Default::default(),
+            preferred_leader: None,
             has_state: record.base.index == 0,
             incoming_snapshot: None,
             recovery: Default::default(),

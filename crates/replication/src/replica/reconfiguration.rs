@@ -124,8 +124,9 @@ impl Replica {
                 membership.position = Position { term: self.raft.term, index };
                 self.append_entry(EntryKind::Membership, encode_value(&membership));
                 self.raft.pending_conf_index = index;
+                self.leadership.successor_deadline = None;
             }
-            Some(Step::TransferLeadership) => self.start_automatic_handover(environment),
+            Some(Step::TransferLeadership) => self.start_removal_handover(environment),
             None => {}
         }
     }

@@ -1,0 +1,35 @@
+//! Tells peers when this node would serve slowly as a leader, so that they hand it no leadership.
+
+use std::time::Duration;
+
+use vatwork_types::{NodeId, Now};
+
+use super::Host;
+use crate::{TICK_INTERVAL, wire::PeerMessage, worker::Command};
+
+/// Three intervals of [`PeerMessage::Ineligible`].
+const ANNOUNCEMENT_LIFETIME: Duration = TICK_INTERVAL.saturating_mul(3);
+
+impl Host {
+    /// Runs at each tick, and when a compilation starts: a small shard's learner is promoted
+    /// within a tick of receiving its modules.
+    pub(super) fn announce_ineligibility(&mut self) {
+        let summary = self.workers.get_summary();
+        let is_compiling = summary.is_compiling;
+        self.has_announced_compilation = is_compiling;
+        if is_compiling || summary.is_catching_up || self.shutdown.is_some() {
+            let peers = self.peers.iter_monitored_peers().filter(|&peer| self.peers.is_up(peer));
+            for peer in Vec::from_iter(peers) {
+                self.peers.send_message(peer, &PeerMessage::Ineligible { is_compiling });
+            }
+        }
+    }
+
+    pub(super) fn handle_ineligible_peer(&mut self, now: Now, peer: NodeId, is_compiling: bool) {
+        let deadline = now.monotonic + ANNOUNCEMENT_LIFETIME;
+        if is_compiling {
+            self.peer_compilation_deadline = deadline;
+        }
+        self.workers.broadcast_command(now, || Command::MarkIneligible { peer, deadline });
+    }
+}
