@@ -6,7 +6,7 @@ const MIB: u64 = 1 << 20;
 
 #[derive(Clone, Debug)]
 pub struct ReplicationConfig {
-    /// A replica campaigns after a random delay of up to this once it has lost its leader.
+    /// A replica without a leader campaigns again after a random delay of one to two times this.
     pub election_jitter: Duration,
     /// How long a message from a leader counts as proof of life while its node is reported down.
     pub leader_contact_timeout: Duration,

@@ -38,6 +38,29 @@ fn a_lost_leader_is_routed_around_by_nodes_with_and_without_a_replica() {
 }
 
 #[test]
+fn a_leader_whose_process_exits_is_replaced_without_any_timeout() {
+    let mut cluster = start_cluster(6);
+    let mut counter = Counter::deploy(&mut cluster, NodeId(1), ShardId(2), ShardId(2));
+    for lagging_node in [NodeId(5), NodeId(6)] {
+        cluster.network.blocked_links.insert((NodeId(4), lagging_node));
+        counter.submit_increments(&mut cluster, 20, CALL_INTERVAL);
+        cluster.kill_node(NodeId(4));
+        cluster.run_for(CALL_INTERVAL);
+        // Real peers dial again as soon as their connections end.
+        for node in [NodeId(5), NodeId(6)] {
+            let now = cluster.get_now(node);
+            cluster.get_host(node).handle_connection_refused(now, NodeId(4));
+            cluster.run_for(CALL_INTERVAL);
+        }
+        let latency = counter.verify_increments(&mut cluster).pop().unwrap();
+        assert!(latency < Duration::from_millis(60), "simulated latency={latency:?}");
+        cluster.network.blocked_links.clear();
+        cluster.start_node(NodeId(4));
+        cluster.wait_until_healthy();
+    }
+}
+
+#[test]
 fn leadership_returns_to_a_restarted_node() {
     let mut cluster = start_configured_cluster(6, |config| config.worker_count = 2);
     let mut counter = Counter::deploy(&mut cluster, NodeId(2), ShardId(1), ShardId(2));

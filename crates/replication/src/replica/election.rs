@@ -4,14 +4,18 @@
 //! leader keeps telling its peers so with a `FindLeader`; that is also how followers learn
 //! that their leader has stepped down.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
 use raft::eraftpb::MessageType;
 use vatwork_types::{MonotonicTime, NodeId};
 
 use super::Replica;
 use crate::{
-    Event, environment::Environment, membership::Address, message::Body, raft_message::VoteKind,
+    Event,
+    environment::Environment,
+    membership::{Address, Position},
+    message::Body,
+    raft_message::VoteKind,
 };
 
 /// The election timeout doubles with each term that elects no leader, up to this many times, so
@@ -21,13 +25,16 @@ const MAX_BACKOFF_EXPONENT: u64 = 5;
 const FIRST_ELECTION_DELAY_FACTOR: u32 = 6;
 /// Shortens the timeout in term 0, where a pre-vote fails only because a voter does not exist yet.
 const FIRST_ELECTION_RETRY_DIVISOR: u32 = 4;
+/// Separates the first campaigns of two voters by this fraction of `election_jitter`.
+const CAMPAIGN_STAGGER_DIVISOR: u32 = 6;
 /// The interval of a surplus follower's `FindLeader`, in multiples of `retransmit_interval`.
 const REMOVAL_CHECK_INTERVAL_FACTOR: u32 = 10;
 
 #[derive(Default)]
 pub(super) struct Election {
     leader_boot_id: u64,
-    leader_contact_time: MonotonicTime,
+    /// Until then, a message from the leader outweighs a report that its node is down.
+    leader_contact_deadline: MonotonicTime,
     /// When to campaign or look for the leader. `None` while a leader is known.
     deadline: Option<MonotonicTime>,
     removal_check_deadline: MonotonicTime,
@@ -81,7 +88,8 @@ impl Replica {
             self.observe_role(environment);
         }
         self.election.leader_boot_id = boot_id;
-        self.election.leader_contact_time = environment.now;
+        self.election.leader_contact_deadline =
+            environment.now + environment.config.leader_contact_timeout;
     }
 
     /// Becomes a follower with no leader, in the same term.
@@ -173,7 +181,7 @@ impl Replica {
         if environment.live_peers.get(&leader.node) == Some(&self.election.leader_boot_id) {
             return;
         }
-        let expiry = self.election.leader_contact_time + environment.config.leader_contact_timeout;
+        let expiry = self.election.leader_contact_deadline;
         if expiry <= environment.now {
             self.step_down(environment);
         } else {
@@ -190,15 +198,39 @@ impl Replica {
         if self.get_leader().is_some() {
             return;
         }
-        let deadline = *self.election.deadline.get_or_insert_with(|| {
-            environment.now + environment.generate_delay(environment.config.election_jitter)
-        });
+        let first_deadline = environment.now + self.get_campaign_delay(environment);
+        let deadline = *self.election.deadline.get_or_insert(first_deadline);
         if deadline <= environment.now {
             self.election.restart_timeout(environment);
             self.seek_leader(environment);
         }
         if let Some(deadline) = self.election.deadline {
             self.schedule_step(deadline);
+        }
+    }
+
+    /// Live voters campaign in the order of their addresses, so that they rarely split the vote.
+    fn get_campaign_delay(&self, environment: &Environment) -> Duration {
+        let voters = self.membership.iter_voters();
+        let rank = voters.filter(|&voter| voter < self.address && environment.is_live(voter.node));
+        environment.config.election_jitter / CAMPAIGN_STAGGER_DIVISOR * rank.count() as u32
+    }
+
+    /// A candidate with an older log has lost the leader too, and would vote for this replica. So
+    /// this replica campaigns at once, unless an election has already begun.
+    pub(super) fn observe_candidate_log(&mut self, now: MonotonicTime, last_position: Position) {
+        if self.election.leaderless_term_count == 0
+            && self.get_leader().is_none()
+            && last_position < self.get_last_position()
+        {
+            self.election.deadline = Some(now);
+        }
+    }
+
+    /// A message that preceded a report about `peer` is no evidence against that report.
+    pub(super) fn discard_leader_contact(&mut self, peer: NodeId) {
+        if self.get_leader().is_some_and(|leader| leader.node == peer) {
+            self.election.leader_contact_deadline = MonotonicTime::default();
         }
     }
 

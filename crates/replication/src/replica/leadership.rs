@@ -185,6 +185,7 @@ impl Replica {
 
     pub fn handle_liveness_change(&mut self, environment: &Environment, peer: NodeId) {
         self.schedule_immediate_step();
+        self.discard_leader_contact(peer);
         let follower = self.leadership.followers.keys().find(|follower| follower.node == peer);
         let Some(&follower) = follower else { return };
         if environment.is_live(peer) {

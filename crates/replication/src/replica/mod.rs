@@ -166,6 +166,7 @@ impl Replica {
                 true
             }
             RaftBody::VoteRequest { kind, last_position, .. } => {
+                self.observe_candidate_log(environment.now, last_position);
                 self.admit_vote_request(environment, sender, message.term, kind)
                     && self.recovery.permits_vote(last_position)
             }
