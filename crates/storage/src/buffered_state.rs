@@ -5,6 +5,7 @@
 //! applies it to the store as one atomic write. See `journal/state-write-buffer.md`.
 
 mod buffer;
+mod snapshot;
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -20,7 +21,7 @@ use vatwork_types::{
     state::{Layer, RowVisitor, StateReader, WriteSet},
 };
 
-use self::buffer::WriteBuffer;
+use self::{buffer::WriteBuffer, snapshot::DeferredSnapshot};
 use crate::{AppliedState, SnapshotReader, StateStore};
 
 /// A shard with more sealed buffers than this waits for the writer thread.
@@ -77,6 +78,24 @@ impl BufferedState {
         let job = Box::new(move |store: &dyn StateStore| drop(sender.send(job(store))));
         jobs.send(job).expect("the writer thread must not panic");
         result
+    }
+
+    /// Runs `job` after the earlier writes to `shard`, and before the later ones.
+    fn submit_shard_job<T: Send + 'static>(
+        &self,
+        shard: ShardId,
+        job: impl FnOnce(&dyn StateStore) -> T + Send + 'static,
+    ) -> mpsc::Receiver<T> {
+        self.seal_buffer(shard);
+        // An empty sealed buffer makes direct writes to the store wait for the job.
+        let shared = self.get_buffers(shard);
+        let (mut buffers, shared) = (shared.write(), shared.clone());
+        buffers.sealed.push_front(Arc::default());
+        self.submit_job(move |store| {
+            let result = job(store);
+            shared.write().sealed.pop_back();
+            result
+        })
     }
 
     fn seal_buffer(&self, shard: ShardId) {
@@ -156,22 +175,17 @@ impl StateStore for BufferedState {
     }
 
     fn open_snapshot(&self, shard: ShardId) -> Box<dyn SnapshotReader> {
-        self.seal_buffer(shard);
-        // An empty sealed buffer makes direct writes to the store wait until the snapshot is open.
-        let shared = self.get_buffers(shard);
-        let (mut buffers, shared) = (shared.write(), shared.clone());
-        buffers.sealed.push_front(Arc::default());
-        let job = self.submit_job(move |store| {
-            let snapshot = store.open_snapshot(shard);
-            shared.write().sealed.pop_back();
-            snapshot
-        });
-        Box::new(DeferredSnapshot { job, reader: None })
+        let job = self.submit_shard_job(shard, move |store| store.open_snapshot(shard));
+        Box::new(DeferredSnapshot::Opening(job))
     }
 
     fn write_snapshot_chunk(&self, shard: ShardId, chunk: &[u8]) {
-        self.drain_buffers(shard, 0);
-        self.store.write_snapshot_chunk(shard, chunk);
+        let chunk = chunk.to_vec();
+        self.submit_shard_job(shard, move |store| store.write_snapshot_chunk(shard, &chunk));
+    }
+
+    fn count_pending_writes(&self, shard: ShardId) -> usize {
+        self.get_buffers(shard).read().sealed.len()
     }
 
     fn clear_shard(&self, shard: ShardId) {
@@ -216,18 +230,5 @@ impl StateReader for BufferedReader {
 
     fn scan(&self, start: &[u8], end: &[u8], visit: &mut RowVisitor<'_>) {
         self.scan_buffers(self.buffers.read_recursive().iter_buffers(), (start, end), visit);
-    }
-}
-
-/// A snapshot that the writer thread opens after the buffers that precede it.
-struct DeferredSnapshot {
-    job: mpsc::Receiver<Box<dyn SnapshotReader>>,
-    reader: Option<Box<dyn SnapshotReader>>,
-}
-
-impl SnapshotReader for DeferredSnapshot {
-    fn read_chunk(&mut self, max_bytes: usize) -> Option<Bytes> {
-        let wait_for_reader = || self.job.recv().expect("the writer thread must not panic");
-        self.reader.get_or_insert_with(wait_for_reader).read_chunk(max_bytes)
     }
 }

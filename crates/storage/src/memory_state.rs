@@ -23,6 +23,8 @@ struct StoreContents {
     current: BTreeMap<ShardId, ShardContents>,
     flushed: BTreeMap<ShardId, ShardContents>,
     is_flush_requested: bool,
+    /// Set while background work is blocked: the number of chunks written since then.
+    blocked_chunk_count: Option<usize>,
 }
 
 #[derive(Clone, Default)]
@@ -66,6 +68,11 @@ impl MemoryState {
         self.0.lock().is_flush_requested
     }
 
+    /// While blocked, no snapshot chunk is prefetched, and each written one counts as pending.
+    pub fn set_background_work_blocked(&self, is_blocked: bool) {
+        self.0.lock().blocked_chunk_count = is_blocked.then_some(0);
+    }
+
     /// Makes every write durable.
     pub fn flush_all(&self) {
         let mut contents = self.0.lock();
@@ -78,7 +85,7 @@ impl MemoryState {
     pub fn clone_durable(&self) -> Self {
         let flushed = self.0.lock().flushed.clone();
         let contents =
-            StoreContents { current: flushed.clone(), flushed, is_flush_requested: false };
+            StoreContents { current: flushed.clone(), flushed, ..StoreContents::default() };
         Self(Arc::new(Mutex::new(contents)))
     }
 }
@@ -110,11 +117,18 @@ impl StateStore for MemoryState {
     }
 
     fn open_snapshot(&self, shard: ShardId) -> Box<dyn SnapshotReader> {
-        Box::new(MemorySnapshot { rows: self.0.lock().get_rows(shard), start: Bound::Unbounded })
+        let rows = self.0.lock().get_rows(shard);
+        Box::new(MemorySnapshot { store: self.0.clone(), rows, start: Bound::Unbounded })
     }
 
     fn write_snapshot_chunk(&self, shard: ShardId, chunk: &[u8]) {
-        self.0.lock().current.entry(shard).or_default().apply_write_set(chunk);
+        let mut store = self.0.lock();
+        store.current.entry(shard).or_default().apply_write_set(chunk);
+        store.blocked_chunk_count = store.blocked_chunk_count.map(|count| count + 1);
+    }
+
+    fn count_pending_writes(&self, _shard: ShardId) -> usize {
+        self.0.lock().blocked_chunk_count.unwrap_or(0)
     }
 
     fn clear_shard(&self, shard: ShardId) {
@@ -141,6 +155,7 @@ impl StateReader for MemoryReader {
 }
 
 struct MemorySnapshot {
+    store: Arc<Mutex<StoreContents>>,
     rows: Rows,
     start: Bound<Bytes>,
 }
@@ -156,5 +171,9 @@ impl SnapshotReader for MemorySnapshot {
             }
         }
         (!chunk.is_empty()).then(|| chunk.into_bytes())
+    }
+
+    fn prefetch_chunk(&mut self, _max_bytes: usize) -> bool {
+        self.store.lock().blocked_chunk_count.is_none()
     }
 }

@@ -38,8 +38,14 @@ pub trait StateStore: Send + Sync {
     /// Captures the current rows of `shard`. Later writes do not affect the result.
     fn open_snapshot(&self, shard: ShardId) -> Box<dyn SnapshotReader>;
 
-    /// Applies `chunk`, an encoded write set, without storing an [`AppliedState`].
+    /// Applies `chunk`, an encoded write set, without storing an [`AppliedState`]. Unlike other
+    /// writes, it is not visible while it is pending.
     fn write_snapshot_chunk(&self, shard: ShardId, chunk: &[u8]);
+
+    /// The writes to `shard` that wait for a background thread. The writer of a snapshot bounds them.
+    fn count_pending_writes(&self, _shard: ShardId) -> usize {
+        0
+    }
 
     /// Deletes the rows and the [`AppliedState`] of `shard`, as one write.
     fn clear_shard(&self, shard: ShardId);
@@ -50,4 +56,10 @@ pub trait SnapshotReader: Send {
     /// Returns the next rows as an encoded write set of puts, ending with the row with which it
     /// reaches `max_bytes`. `None` once every row has been returned.
     fn read_chunk(&mut self, max_bytes: usize) -> Option<Bytes>;
+
+    /// Returns whether [`Self::read_chunk`] would return at once, and prepares that in the
+    /// background. The first call fixes `max_bytes` for all remaining chunks.
+    fn prefetch_chunk(&mut self, _max_bytes: usize) -> bool {
+        true
+    }
 }

@@ -61,7 +61,12 @@ fn reads_snapshots_and_stored_rows_match_an_unbuffered_store() {
                 0 => buffered.request_flush(),
                 1 => snapshots.push((buffered.open_snapshot(SHARD), read_all_rows(&expected))),
                 2 => _ = stores.map(|store| store.clear_shard(SHARD)),
-                3 => _ = stores.map(|store| store.write_snapshot_chunk(SHARD, &write_sets[0])),
+                3 => {
+                    _ = stores.map(|store| store.write_snapshot_chunk(SHARD, &write_sets[0]));
+                    while buffered.count_pending_writes(SHARD) > 0 {
+                        std::thread::yield_now();
+                    }
+                }
                 4 => {
                     assert_eq!(buffered.get_applied_state(SHARD), expected.get_applied_state(SHARD))
                 }
@@ -103,4 +108,24 @@ fn snapshot_keeps_its_rows_if_the_shard_is_cleared_before_the_writer_opens_it() 
     let mut snapshot = buffered.open_snapshot(SHARD);
     buffered.clear_shard(SHARD);
     assert!(snapshot.read_chunk(usize::MAX).as_ref() == Some(&write_sets[0]));
+}
+
+#[test]
+fn prefetched_chunks_equal_those_that_are_read_directly() {
+    let buffered = BufferedState::new(Arc::new(MemoryState::default()), usize::MAX).unwrap();
+    for index in 0..1000u32 {
+        let mut write_set = WriteSet::default();
+        write_set.push(Write::Put { key: &index.to_be_bytes(), value: b"value" });
+        buffered.write_snapshot_chunk(SHARD, write_set.as_bytes());
+    }
+    let [mut direct, mut prefetched] = [(); 2].map(|()| buffered.open_snapshot(SHARD));
+    let expected: Vec<_> = std::iter::from_fn(|| direct.read_chunk(500)).collect();
+    let actual = std::iter::from_fn(|| {
+        while !prefetched.prefetch_chunk(500) {
+            std::thread::yield_now();
+        }
+        prefetched.read_chunk(500)
+    });
+    assert!(expected.len() > 10);
+    assert_eq!(Vec::from_iter(actual), expected);
 }

@@ -44,6 +44,10 @@ impl StateStore for ModuleObserver {
         self.scan_write_set(shard, chunk);
     }
 
+    fn count_pending_writes(&self, shard: ShardId) -> usize {
+        self.store.count_pending_writes(shard)
+    }
+
     fn get_applied_state(&self, shard: ShardId) -> Option<AppliedState> {
         self.store.get_applied_state(shard)
     }

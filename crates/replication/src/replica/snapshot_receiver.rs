@@ -14,16 +14,26 @@ use crate::{
     record::encode_applied_state,
 };
 
-const FLUSH_POLL_INTERVAL: Duration = Duration::from_millis(10);
+const STORE_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 pub(super) struct IncomingSnapshot {
     sender: Address,
     transfer: TransferId,
     header: StateDescriptor,
     next_number: u64,
+    /// The store has completed the writes of the chunks before this one. Only those are acknowledged,
+    /// so the sender's window bounds the pending writes.
+    acknowledged_number: u64,
     pub received_bytes: u64,
     /// Every row is written, and a flush is requested.
     is_complete: bool,
+}
+
+impl IncomingSnapshot {
+    fn advance_acknowledged_number(&mut self, pending_write_count: usize) {
+        let written_number = self.next_number.saturating_sub(pending_write_count as u64);
+        self.acknowledged_number = self.acknowledged_number.max(written_number);
+    }
 }
 
 impl Replica {
@@ -70,6 +80,7 @@ impl Replica {
                 transfer,
                 header: header.clone(),
                 next_number: 1,
+                acknowledged_number: 1,
                 received_bytes: 0,
                 is_complete: false,
             });
@@ -91,17 +102,33 @@ impl Replica {
             }
             _ => {}
         }
-        Some(snapshot.next_number)
+        snapshot.advance_acknowledged_number(environment.state.count_pending_writes(self.shard));
+        Some(snapshot.acknowledged_number)
+    }
+
+    fn acknowledge_written_chunks(&mut self, environment: &mut Environment) {
+        let Some(snapshot) = &mut self.incoming_snapshot else { return };
+        let previous_number = snapshot.acknowledged_number;
+        snapshot.advance_acknowledged_number(environment.state.count_pending_writes(self.shard));
+        let IncomingSnapshot { sender, transfer, next_number, acknowledged_number, .. } = *snapshot;
+        if acknowledged_number > previous_number {
+            let ack = Body::SnapshotAck { transfer, next_number: Some(acknowledged_number) };
+            self.send_message(environment, sender, ack);
+        }
+        if acknowledged_number < next_number {
+            self.schedule_step(environment.now + STORE_POLL_INTERVAL);
+        }
     }
 
     pub(super) fn advance_incoming_snapshot(&mut self, environment: &mut Environment) {
+        self.acknowledge_written_chunks(environment);
         let Some(snapshot) = self.incoming_snapshot.take_if(|snapshot| snapshot.is_complete) else {
             return;
         };
         let index = snapshot.header.position.index;
         if !self.is_log_durable() || environment.state.get_flushed_index(self.shard) != index {
             self.incoming_snapshot = Some(snapshot);
-            self.schedule_step(environment.now + FLUSH_POLL_INTERVAL);
+            self.schedule_step(environment.now + STORE_POLL_INTERVAL);
             return;
         }
         tracing::info!(shard = %self.shard, index, bytes = snapshot.received_bytes, "installed a snapshot");

@@ -20,11 +20,14 @@ const MAX_UNACKNOWLEDGED_CHUNKS: usize = 4;
 const CHUNK_TIMEOUT_FACTOR: u32 = 3;
 /// A transfer is abandoned after this many consecutive timeouts.
 const MAX_TIMEOUT_COUNT: u32 = 8;
+const READ_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 pub(super) struct OutgoingSnapshot {
     transfer: TransferId,
     /// `None` once the last chunk has been read.
     reader: Option<Box<dyn SnapshotReader>>,
+    /// When to ask `reader` again for a chunk that was not ready.
+    read_time: MonotonicTime,
     /// The number of the first element of `unacknowledged_chunks`.
     first_number: u64,
     unacknowledged_chunks: VecDeque<ChunkContent>,
@@ -53,7 +56,8 @@ impl OutgoingSnapshot {
     }
 
     fn get_next_deadline(&self, environment: &Environment) -> Option<MonotonicTime> {
-        let send_time = self.has_sendable_chunk().then_some(environment.next_chunk_time);
+        let send_time =
+            self.has_sendable_chunk().then_some(environment.next_chunk_time.max(self.read_time));
         self.get_timeout_deadline(environment).into_iter().chain(send_time).min()
     }
 
@@ -69,7 +73,12 @@ impl OutgoingSnapshot {
         let number = self.next_number;
         let offset = (number - self.first_number) as usize;
         if offset == self.unacknowledged_chunks.len() {
-            let rows = self.reader.as_mut()?.read_chunk(environment.config.max_message_bytes);
+            let (reader, max_bytes) = (self.reader.as_mut()?, environment.config.max_message_bytes);
+            if !reader.prefetch_chunk(max_bytes) {
+                self.read_time = now + READ_POLL_INTERVAL;
+                return None;
+            }
+            let rows = reader.read_chunk(max_bytes);
             self.reader.take_if(|_| rows.is_none());
             self.unacknowledged_chunks
                 .push_back(rows.map_or(ChunkContent::End, ChunkContent::Rows));
@@ -169,6 +178,7 @@ impl Replica {
         follower.snapshot = Some(OutgoingSnapshot {
             transfer: TransferId { term: self.raft.term, sequence: self.leadership.snapshot_count },
             reader: Some(environment.state.open_snapshot(self.shard)),
+            read_time: environment.now,
             first_number: 0,
             unacknowledged_chunks: [ChunkContent::Header(header)].into(),
             next_number: 0,

@@ -120,3 +120,17 @@ fn snapshot_survives_loss_duplication_and_reordering() {
     cluster.network.max_extra_delay_ms = 30;
     cluster.wait_until_converged();
 }
+
+#[test]
+fn snapshot_waits_for_a_busy_store_on_either_side_while_writes_continue() {
+    for node in [NODE_1, NODE_3] {
+        let mut cluster = start_snapshot();
+        cluster.get_node(node).disk.state.set_background_work_blocked(true);
+        cluster.commit_writes(100);
+        cluster.run_for_ms(20_000);
+        let window_bytes = 4 * (create_small_config().max_message_bytes + 2 * VALUE_SIZE);
+        assert!(get_received_bytes(&cluster).unwrap() <= window_bytes as u64, "node={node}");
+        cluster.get_node(node).disk.state.set_background_work_blocked(false);
+        cluster.wait_until_converged();
+    }
+}
