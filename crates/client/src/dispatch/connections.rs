@@ -13,8 +13,9 @@ const FIRST_CONNECT_WAIT: Duration = Duration::from_millis(250);
 const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(50);
 const MAX_RECONNECT_DELAY: Duration = Duration::from_millis(500);
 /// Silence after which a connection with unanswered requests is pinged.
-const PING_INTERVAL: Duration = Duration::from_millis(250);
-const PING_TIMEOUT: Duration = Duration::from_millis(650);
+const PING_INTERVAL: Duration = Duration::from_millis(200);
+/// With [`PING_INTERVAL`], this is the silence after which nodes start to replace a leader.
+const PING_TIMEOUT: Duration = Duration::from_millis(400);
 
 pub(super) enum Availability {
     Connected,
