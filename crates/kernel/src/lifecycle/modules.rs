@@ -33,6 +33,8 @@ use crate::{
 };
 
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
+/// The dry runs of a rollout then store their module once in each shard, not once for each batch.
+const DRY_RUN_RETENTION: Duration = Duration::from_secs(1);
 
 /// Passes each module of a shard's state to `visit`, so that a follower can compile it early.
 pub fn visit_stored_modules(reader: &dyn StateReader, mut visit: impl FnMut(ModuleHash, &[u8])) {
@@ -74,11 +76,13 @@ pub struct Modules {
     /// Errors that their waiters have yet to receive.
     failures: BTreeMap<(HolderId, ModuleHash), ServiceError>,
     poll_time: Option<MonotonicTime>,
+    /// The module of the latest dry run, which is not deleted before this time.
+    retained: Option<(ModuleHash, MonotonicTime)>,
 }
 
 impl Modules {
     pub fn get_deadline(&self) -> Option<MonotonicTime> {
-        self.poll_time
+        self.poll_time.into_iter().chain(self.retained.map(|(_, time)| time)).min()
     }
 }
 
@@ -132,7 +136,14 @@ impl Kernel {
         self.poll_compilation(hash);
     }
 
+    pub(super) fn retain_dry_run_module(&mut self, hash: ModuleHash) {
+        self.modules.retained = Some((hash, self.now.monotonic + DRY_RUN_RETENTION));
+    }
+
     pub(crate) fn poll_modules(&mut self) {
+        if self.modules.retained.take_if(|(_, time)| *time <= self.now.monotonic).is_some() {
+            self.delete_unused_modules();
+        }
         if self.modules.poll_time.take_if(|time| *time <= self.now.monotonic).is_some() {
             for hash in self.modules.in_progress.clone() {
                 self.poll_compilation(hash);
@@ -213,13 +224,18 @@ impl Kernel {
         for tracked in self.modules.tracked.values_mut() {
             tracked.waiters.remove(&component);
         }
+        self.delete_unused_modules();
+    }
+
+    fn delete_unused_modules(&mut self) {
         for hash in self.modules.unused.clone() {
+            let is_retained = self.modules.retained.is_some_and(|(module, _)| module == hash);
             let is_awaited =
                 self.modules.tracked.get(&hash).is_some_and(|tracked| !tracked.waiters.is_empty());
             let is_starting = self.executions.yielded.values().any(
                 |delivery| matches!(&delivery.purpose, Purpose::Start(plan) if plan.module == hash),
             );
-            if !is_awaited && !is_starting {
+            if !is_retained && !is_awaited && !is_starting {
                 self.modules.unused.remove(&hash);
                 self.modules.in_progress.remove(&hash);
                 self.modules.tracked.remove(&hash);

@@ -82,6 +82,9 @@ impl Kernel {
         let Poll::Ready(module) = self.load_module(hash, component) else {
             return self.scheduler.block_lane(component, Lane::Admin);
         };
+        if options.dry_run {
+            self.retain_dry_run_module(hash);
+        }
         let result =
             module.and_then(|module| self.run_start(component, hash, &module, arguments, options));
         if let Err(error) = result {

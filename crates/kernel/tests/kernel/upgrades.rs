@@ -109,6 +109,22 @@ fn refused_spawns_and_upgrades_name_the_cause_and_leave_no_rows() {
 }
 
 #[test]
+fn module_of_a_dry_run_is_kept_for_the_next_one_and_then_deleted() {
+    let mut client = Client::new(1);
+    let component = client.spawn_service(1);
+    let mut manifest = create_service_manifest(1);
+    manifest.version = "next".into();
+    let module = client.engine.register_module(manifest, run_service);
+    let initial = release_and_audit(&mut client, &[]);
+
+    let mut dry_run = create_upgrade(module, ());
+    dry_run.options.dry_run = true;
+    assert!(client.try_call(component.admin, UPGRADE, dry_run).is_ok());
+    assert_eq!(client.audit_state().table_row_counts["module_uses"], 2);
+    assert_eq!(release_and_audit(&mut client, &[]), initial);
+}
+
+#[test]
 fn old_version_serves_until_the_new_module_is_ready_and_a_slow_start_is_measured() {
     let mut client = Client::new(1);
     let component = client.spawn_service(1);
