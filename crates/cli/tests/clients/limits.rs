@@ -12,7 +12,7 @@ use vatwork_api::{
     json::MAX_JSON_BYTES,
     proto::{self, gateway_client::GatewayClient},
 };
-use vatwork_client::{Reference, SessionOptions};
+use vatwork_client::{Client, Reference, SessionOptions};
 use vatwork_types::{
     NodeId, TraceId,
     control::ControlRequest,
@@ -28,8 +28,9 @@ use crate::{
 /// The node's `RLIMIT_DATA`. It also counts writable pages that are not resident, such as stacks.
 const MAX_MEMORY_MIB: u64 = 512;
 
-/// Starts a node in which an allocation beyond [`MAX_MEMORY_MIB`] fails, which aborts it.
-fn start_capped_node() -> TestCluster {
+/// Starts a node in which an allocation beyond [`MAX_MEMORY_MIB`] fails, which aborts it, and
+/// deploys `module` as `subject`.
+fn start_capped_node(module: &str) -> TestCluster {
     let cluster = TestCluster::start_with(1, |options| {
         // Otherwise the allocator maps 1 GiB as writable before it uses any.
         options.node_environment.push(("MIMALLOC_ARENA_EAGER_COMMIT".into(), "0".into()));
@@ -39,7 +40,15 @@ fn start_capped_node() -> TestCluster {
     let pid = Pid::from_raw(cluster.nodes.get_pid(NodeId(1)).unwrap().cast_signed());
     let limit_bytes = Some(MAX_MEMORY_MIB << 20);
     prlimit(pid, Resource::Data, Rlimit { current: limit_bytes, maximum: limit_bytes }).unwrap();
+    cluster.run(&format!("deploy subject {module}"));
     cluster
+}
+
+/// Imports the root of `subject` into a new session.
+async fn import_root(cluster: &TestCluster) -> (Client, Reference) {
+    let client = cluster.connect().await;
+    let session = client.open_session(SessionOptions::default()).await.unwrap();
+    (client, session.import_name("subject").await.unwrap())
 }
 
 fn check_peak_memory(cluster: &TestCluster) {
@@ -77,12 +86,9 @@ fn create_upload(byte_count: usize) -> ClientRequest {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn grpc_accepts_each_limit_and_refuses_one_more() {
-    let cluster = start_capped_node();
-    cluster.run("deploy counter counter_v1.wasm");
-    let client = cluster.connect().await;
-    let session = client.open_session(SessionOptions::default()).await.unwrap();
-    let root = session.import_name("counter").await.unwrap();
-    let (session, target) = (session.get_id(), root.get_name());
+    let cluster = start_capped_node("counter_v1.wasm");
+    let (client, root) = import_root(&cluster).await;
+    let (session, target) = (root.get_session().get_id(), root.get_name());
     let create_send = |[key_bytes, method_bytes, body_bytes, slot_count]: [usize; 4]| {
         let arguments = Value { body: vec![0; body_bytes], slots: vec![target; slot_count] };
         let command = Command::Send { target, method: "m".repeat(method_bytes), arguments };
@@ -116,13 +122,12 @@ async fn grpc_accepts_each_limit_and_refuses_one_more() {
 
 #[test]
 fn http_accepts_each_limit_and_refuses_one_more() {
-    let cluster = start_capped_node();
-    cluster.run("deploy counter counter_v1.wasm");
+    let cluster = start_capped_node("counter_v1.wasm");
     let client = HttpClient::new(&cluster, 1);
     let session = client.post_json("sessions", json!({}), 200)["session"].take();
     let session = format!("sessions/{}", session.as_str().unwrap());
     let root =
-        client.post_json(&format!("{session}/import/counter"), json!({}), 200)["result"].take();
+        client.post_json(&format!("{session}/import/subject"), json!({}), 200)["result"].take();
     let path = format!("{session}/references/{}/send/", root["$ref"].as_str().unwrap());
     for excess in [0, 1] {
         let depth = MAX_NESTING_DEPTH + excess;
@@ -159,12 +164,9 @@ async fn prepare_large_read(root: &Reference) -> Command {
 /// Together they ask for 16 GB of responses.
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn clients_that_never_read_do_not_exhaust_memory() {
-    let cluster = start_capped_node();
-    cluster.run("deploy recorder delivery_recorder.wasm");
-    let client = cluster.connect().await;
-    let session = client.open_session(SessionOptions::default()).await.unwrap();
-    let root = session.import_name("recorder").await.unwrap();
-    let command = prepare_large_read(&root).await;
+    let cluster = start_capped_node("delivery_recorder.wasm");
+    let (_client, root) = import_root(&cluster).await;
+    let (session, command) = (root.get_session(), prepare_large_read(&root).await);
     session.submit_raw_command(Some("large".into()), command).await.unwrap().unwrap();
 
     let fetch = ClientRequest::from_operation(
@@ -185,12 +187,9 @@ async fn clients_that_never_read_do_not_exhaust_memory() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn results_that_are_never_discarded_do_not_exhaust_memory() {
-    let cluster = start_capped_node();
-    cluster.run("deploy recorder delivery_recorder.wasm");
-    let client = cluster.connect().await;
-    let session = client.open_session(SessionOptions::default()).await.unwrap();
-    let root = session.import_name("recorder").await.unwrap();
-    let command = prepare_large_read(&root).await;
+    let cluster = start_capped_node("delivery_recorder.wasm");
+    let (client, root) = import_root(&cluster).await;
+    let (session, command) = (root.get_session(), prepare_large_read(&root).await);
     let send_operation = async |operation| {
         let request = ClientRequest::from_operation(session.get_id(), operation);
         let response = client.send_request(request).await.unwrap();
