@@ -1,5 +1,7 @@
 //! A cluster's certificate authority.
 
+use std::time::{Duration, SystemTime};
+
 use anyhow::Result;
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
@@ -9,6 +11,8 @@ use vatwork_node::{ClusterId, Member, format_node_tls_name};
 
 /// In a large cluster a node makes hundreds of handshakes, and P-384 takes over ten times the CPU.
 static KEY_ALGORITHM: &SignatureAlgorithm = &rcgen::PKCS_ECDSA_P256_SHA256;
+/// A certificate that expires is valid from this long ago, for nodes whose clocks are behind.
+const BACKDATING: Duration = Duration::from_hours(24);
 
 pub(crate) struct CertificateAuthority {
     parameters: CertificateParams,
@@ -36,11 +40,19 @@ impl CertificateAuthority {
 
     /// The certificate names the node ID, which peers verify; the common server name, which client
     /// libraries verify; and the client host, which `curl` and browsers verify.
-    pub(crate) fn issue_node_identity(&self, member: &Member) -> Result<Identity> {
+    pub(crate) fn issue_node_identity(
+        &self,
+        member: &Member,
+        validity: Option<Duration>,
+    ) -> Result<Identity> {
         let node_name = format_node_tls_name(member.id);
         let names = [&node_name, vatwork_api::TLS_SERVER_NAME, member.client_address.get_host()];
         let mut parameters = CertificateParams::new(names.map(str::to_owned))?;
         parameters.distinguished_name.push(DnType::CommonName, node_name);
+        if let Some(validity) = validity {
+            parameters.not_before = (SystemTime::now() - BACKDATING).into();
+            parameters.not_after = (SystemTime::now() + validity).into();
+        }
         parameters.use_authority_key_identifier_extension = true;
         parameters.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         parameters.extended_key_usages =

@@ -10,6 +10,7 @@ mod node_process;
 mod provisioning;
 mod proxy;
 mod readiness;
+mod rotation;
 
 pub use cluster::{ClusterOptions, LocalCluster};
 pub use disk::SavedDisk;

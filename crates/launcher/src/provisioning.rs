@@ -2,13 +2,13 @@
 //!
 //! ```text
 //! cluster.toml   identity and initial membership; written last, so it marks a complete directory
-//! ca.pem         certificate of the authority
-//! ca-key.pem     its private key, needed only to add nodes
+//! ca.pem         certificates of the trusted authorities, newest first
+//! ca-key.pem     the newest one's private key, needed only to issue certificates
 //! client.toml    endpoints and the first operator token
 //! node-N/        all that node N needs: node.toml, cluster.toml, ca.pem, node.pem, node-key.pem
 //! ```
 //!
-//! Directories have mode 0700 and files mode 0600. No file is ever overwritten.
+//! Directories have mode 0700 and files mode 0600. This module never overwrites a file.
 
 use std::{
     fs::{self, File},
@@ -31,11 +31,11 @@ use crate::certificates::CertificateAuthority;
 
 const CLUSTER_FILE: &str = "cluster.toml";
 const CLIENT_FILE: &str = "client.toml";
-const CA_CERTIFICATE_FILE: &str = "ca.pem";
-const CA_KEY_FILE: &str = "ca-key.pem";
+pub(crate) const CA_CERTIFICATE_FILE: &str = "ca.pem";
+pub(crate) const CA_KEY_FILE: &str = "ca-key.pem";
 const NODE_CONFIG_FILE: &str = "node.toml";
-const NODE_CERTIFICATE_FILE: &str = "node.pem";
-const NODE_KEY_FILE: &str = "node-key.pem";
+pub(crate) const NODE_CERTIFICATE_FILE: &str = "node.pem";
+pub(crate) const NODE_KEY_FILE: &str = "node-key.pem";
 const NODE_DIRECTORY_PREFIX: &str = "node-";
 
 const DEFAULT_REPLICA_COUNT: u32 = 3;
@@ -162,15 +162,20 @@ impl ClusterDirectory {
         nodes.iter().try_for_each(|node| self.write_node_directory(&template, node))
     }
 
+    pub(crate) fn load_authority(&self, cluster: &ClusterFile) -> Result<CertificateAuthority> {
+        let path = self.0.join(CA_KEY_FILE);
+        CertificateAuthority::from_private_key(cluster.cluster_id, &read_text_file(&path)?)
+            .with_context(|| format!("file={path:?} holds no usable private key"))
+    }
+
+    pub(crate) fn read_authorities(&self) -> Result<String> {
+        read_text_file(&self.0.join(CA_CERTIFICATE_FILE))
+    }
+
     fn load_node_template(&self, cluster: &ClusterFile) -> Result<NodeTemplate> {
-        let read_file = |name| {
-            let path = self.0.join(name);
-            fs::read_to_string(&path).with_context(|| format!("cannot read file={path:?}"))
-        };
-        let private_key = read_file(CA_KEY_FILE)?;
         Ok(NodeTemplate {
-            authority: CertificateAuthority::from_private_key(cluster.cluster_id, &private_key)?,
-            ca_certificate: read_file(CA_CERTIFICATE_FILE)?,
+            authority: self.load_authority(cluster)?,
+            ca_certificate: self.read_authorities()?,
             cluster_file_text: toml::to_string(cluster)?,
         })
     }
@@ -181,7 +186,7 @@ impl ClusterDirectory {
         node: &NodeSpecification,
     ) -> Result<()> {
         let member = &node.member;
-        let identity = template.authority.issue_node_identity(member)?;
+        let identity = template.authority.issue_node_identity(member, None)?;
         let settings = NodeSettings {
             node_id: NonZeroU32::new(member.id.0),
             data_dir: Some(".".into()),
@@ -222,6 +227,10 @@ fn build_cluster_file(
     };
     cluster.check_consistency().map_err(Error::msg)?;
     Ok(cluster)
+}
+
+pub(crate) fn read_text_file(path: &Path) -> Result<String> {
+    fs::read_to_string(path).with_context(|| format!("cannot read file={path:?}"))
 }
 
 /// Durably creates each `(name, contents)` in `directory`, readable by the owner only.

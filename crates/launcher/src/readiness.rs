@@ -25,7 +25,9 @@ pub(crate) struct ReadinessProbe {
 impl ReadinessProbe {
     pub(crate) fn new(config: &ClientConfig) -> Result<Self> {
         let mut roots = RootCertStore::empty();
-        roots.add(CertificateDer::from_pem_slice(config.ca_certificate.as_bytes())?)?;
+        for certificate in CertificateDer::pem_slice_iter(config.ca_certificate.as_bytes()) {
+            roots.add(certificate?)?;
+        }
         let tls_config = rustls::ClientConfig::builder_with_provider(create_crypto_provider())
             .with_safe_default_protocol_versions()?
             .with_root_certificates(roots)

@@ -8,7 +8,7 @@ use std::{sync::Arc, time::Duration};
 use tokio::{sync::mpsc::UnboundedReceiver, task::yield_now, time};
 use vatwork_gateway::Gateway;
 use vatwork_host::{Host, Outputs};
-use vatwork_types::{NodeId, Now};
+use vatwork_types::{NodeId, Now, status::Installation};
 
 use crate::{
     clock::Clock,
@@ -34,6 +34,7 @@ pub(crate) struct EventLoop {
     pub gateway: Gateway,
     pub events: UnboundedReceiver<Event>,
     pub clock: Clock,
+    pub installation: Installation,
 }
 
 impl EventLoop {
@@ -93,8 +94,9 @@ impl EventLoop {
             Event::LogSynced => {}
             Event::StatusRequested(sender) => {
                 let process = ProcessStatus::collect(self.store.log.get_statistics(), &self.links);
-                let (node, call_latency) =
+                let (mut node, call_latency) =
                     (self.host.get_status(now), self.gateway.get_call_latency());
+                node.installation = self.installation.clone();
                 // This fails only if the client has disconnected.
                 let _ = sender.send(StatusReport { node, process, call_latency });
             }

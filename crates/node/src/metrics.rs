@@ -1,7 +1,7 @@
 //! Renders a status report in Prometheus's text format.
 //!
 //! Every numeric field becomes a metric, so a new counter in the host or kernel needs no code here.
-//! Labels hold only numbers, so nothing needs escaping.
+//! Labels hold only numbers and the version, so nothing needs escaping.
 
 use std::collections::BTreeMap;
 
@@ -53,10 +53,13 @@ pub(crate) fn render_metrics(report: &StatusReport) -> String {
     let node_gauges = json!({
         "is_ready": node.is_ready,
         "uptime_ms": node.uptime_ms,
+        "certificate_expiry_unix_s": node.installation.certificate_expiry_unix_s,
         "map_version": node.map_version,
         "unreachable_peer_count": node.peers.values().filter(|&&is_reachable| !is_reachable).count(),
     });
     families.add_fields(MetricKind::Gauge, "node_", "", node_gauges);
+    let version_label = format!("{{version=\"{}\"}}", node.installation.version);
+    families.add_fields(MetricKind::Gauge, "build_", &version_label, json!({"info": 1}));
     families.add_fields(MetricKind::Counter, "node_", "", &node.counters);
     families.add_fields(MetricKind::Gauge, "process_", "", &process.gauges);
     families.add_fields(MetricKind::Counter, "process_", "", &process.counters);

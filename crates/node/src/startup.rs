@@ -10,6 +10,7 @@ use tokio::{
 use vatwork_engine::CodeCache;
 use vatwork_gateway::{Gateway, MAX_CONNECTION_COUNT};
 use vatwork_storage::rocks::exit_immediately;
+use vatwork_types::status::Installation;
 
 use crate::{
     Address, ClusterFile, Handshake, NodeConfig,
@@ -83,6 +84,10 @@ async fn serve_node(
         bind_listener("client_listen_address", &config.client_listen_address).await?;
     let links = PeerLinks::start(authenticator, code_server, peer_listener, sender.clone());
     let gateway = Gateway::new(node, Arc::new(sender.clone()));
+    let installation = Installation {
+        version: env!("CARGO_PKG_VERSION").to_owned(),
+        certificate_expiry_unix_s: tls.expiry.as_secs(),
+    };
     let mut event_loop = EventLoop {
         node,
         host,
@@ -93,6 +98,7 @@ async fn serve_node(
         gateway: gateway.clone(),
         events,
         clock,
+        installation,
     };
     let ca_certificate = std::fs::read_to_string(&config.ca_certificate_file)?;
     let dashboard =

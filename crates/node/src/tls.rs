@@ -1,11 +1,11 @@
 //! TLS 1.3 configurations. Peers authenticate each other by certificate; clients authenticate the
 //! node by certificate and themselves by token.
 
-use std::{path::Path, sync::Arc};
+use std::{path::Path, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use rustls::{
-    ClientConfig, RootCertStore, ServerConfig,
+    CertificateError, ClientConfig, RootCertStore, ServerConfig,
     client::{Resumption, WebPkiServerVerifier, danger::ServerCertVerifier},
     pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime, pem::PemObject},
     server::WebPkiClientVerifier,
@@ -28,13 +28,14 @@ pub(crate) struct TlsConfigs {
     pub outbound_peer: Arc<ClientConfig>,
     pub inbound_peer: Arc<ServerConfig>,
     pub inbound_client: ServerConfig,
+    pub expiry: UnixTime,
 }
 
 impl TlsConfigs {
     pub(crate) fn load(config: &NodeConfig) -> Result<Self> {
         let roots = Arc::new(read_roots(&config.ca_certificate_file)?);
         let chain = read_certificates(&config.certificate_file)?;
-        verify_own_certificate(config, &chain, roots.clone())?;
+        let expiry = verify_own_certificate(config, &chain, roots.clone())?;
         let key_file = &config.private_key_file;
         let key = PrivateKeyDer::from_pem_file(key_file)
             .with_context(|| format!("cannot read private_key_file={key_file:?}"))?;
@@ -63,6 +64,7 @@ impl TlsConfigs {
             outbound_peer: Arc::new(outbound_peer),
             inbound_peer: Arc::new(inbound_peer),
             inbound_client,
+            expiry,
         })
     }
 }
@@ -72,20 +74,49 @@ fn verify_own_certificate(
     config: &NodeConfig,
     chain: &[CertificateDer<'_>],
     roots: Arc<RootCertStore>,
-) -> Result<()> {
+) -> Result<UnixTime> {
     let NodeConfig { certificate_file, ca_certificate_file, node_id, .. } = config;
-    let name = get_server_name(config.get_node());
+    verify_chain(config.get_node(), chain, roots).with_context(|| {
+        format!(
+            "certificate_file={certificate_file:?} is not valid for node_id={node_id} under \
+             ca_certificate_file={ca_certificate_file:?}"
+        )
+    })
+}
+
+/// Checks that one of the authorities has issued the certificate to `node`.
+pub fn verify_node_certificate(
+    node: NodeId,
+    certificate_pem: &str,
+    authorities_pem: &str,
+) -> Result<()> {
+    let mut roots = RootCertStore::empty();
+    for certificate in CertificateDer::pem_slice_iter(authorities_pem.as_bytes()) {
+        roots.add(certificate?)?;
+    }
+    let certificate = CertificateDer::from_pem_slice(certificate_pem.as_bytes())?;
+    verify_chain(node, &[certificate], roots.into()).map(drop)
+}
+
+/// Returns the last time at which `chain` is valid.
+fn verify_chain(
+    node: NodeId,
+    chain: &[CertificateDer<'_>],
+    roots: Arc<RootCertStore>,
+) -> Result<UnixTime> {
     let verifier =
         WebPkiServerVerifier::builder_with_provider(roots, create_crypto_provider()).build()?;
-    verifier.verify_server_cert(&chain[0], &chain[1..], &name, &[], UnixTime::now()).with_context(
-        || {
-            format!(
-                "certificate_file={certificate_file:?} is not valid for node_id={node_id} under \
-             ca_certificate_file={ca_certificate_file:?}"
-            )
-        },
-    )?;
-    Ok(())
+    let name = get_server_name(node);
+    let verify_at = |time| verifier.verify_server_cert(&chain[0], &chain[1..], &name, &[], time);
+    verify_at(UnixTime::now())?;
+    // The verifier reports the end of each certificate that has expired, so no parser is needed.
+    let mut expiry = UnixTime::since_unix_epoch(Duration::MAX);
+    while let Err(rustls::Error::InvalidCertificate(error)) = verify_at(expiry)
+        && let CertificateError::ExpiredContext { not_after, .. } = error
+    {
+        expiry = not_after;
+    }
+    Ok(expiry)
 }
 
 fn read_roots(path: &Path) -> Result<RootCertStore> {

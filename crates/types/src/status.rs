@@ -24,6 +24,16 @@ pub struct NodeStatus {
     /// Peers with recent traffic, and whether packets pass in both directions.
     pub peers: BTreeMap<NodeId, bool>,
     pub counters: NodeCounters,
+    pub installation: Installation,
+}
+
+/// What a node's process was started with.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Installation {
+    /// Of the `vatwork` binary.
+    pub version: String,
+    /// The earliest in the node's certificate chain. Later connections to the node fail.
+    pub certificate_expiry_unix_s: u64,
 }
 
 /// Totals since the process started.

@@ -2,6 +2,7 @@
 
 mod access;
 mod backup;
+mod certificates;
 mod cluster_commands;
 mod component_commands;
 mod http;

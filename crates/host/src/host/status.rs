@@ -47,6 +47,7 @@ impl Host {
                 proposed_bytes: summary.proposed_bytes,
                 ..self.counters.clone()
             },
+            ..NodeStatus::default()
         }
     }
 

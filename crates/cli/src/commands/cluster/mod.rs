@@ -1,6 +1,7 @@
 //! `vatwork cluster`
 
 mod administration;
+mod certificates;
 mod down;
 mod init;
 mod status;
@@ -14,6 +15,9 @@ pub enum Command {
     Down(down::Arguments),
     /// Generate credentials and configuration files for nodes on separate machines
     Init(init::Arguments),
+    /// Renew the nodes' certificates, or replace their authority
+    #[command(subcommand)]
+    Certificates(certificates::Command),
     /// Show each node and shard, and what an unhealthy shard waits for
     Status(status::Arguments),
     /// Move every replica away from a node
@@ -35,6 +39,7 @@ pub fn run(command: Command) -> anyhow::Result<()> {
         Command::Up(arguments) => up::run(arguments),
         Command::Down(arguments) => down::run(arguments),
         Command::Init(arguments) => init::run(arguments),
+        Command::Certificates(command) => certificates::run(command),
         Command::Status(arguments) => status::run(arguments),
         Command::Drain(arguments) => administration::run_drain(arguments),
         Command::Undrain(arguments) => administration::run_undrain(arguments),

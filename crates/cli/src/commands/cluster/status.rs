@@ -1,6 +1,10 @@
 //! `vatwork cluster status`. It asks each node directly, so it works without any quorum.
 
-use std::{collections::BTreeMap, path::PathBuf, time::Duration};
+use std::{
+    collections::BTreeMap,
+    path::PathBuf,
+    time::{Duration, UNIX_EPOCH},
+};
 
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, stream};
@@ -15,10 +19,11 @@ use vatwork_types::{
 
 use crate::{
     connection::ConnectionOptions,
-    output::{OutputOptions, Text, format_list},
+    output::{OutputOptions, Text, format_list, format_time},
 };
 
 const NODE_STATUS_TIMEOUT: Duration = Duration::from_secs(5);
+const EXPIRY_WARNING_PERIOD: Duration = Duration::from_hours(30 * 24);
 const MAX_CONCURRENT_REQUEST_COUNT: usize = 128;
 
 #[derive(clap::Args)]
@@ -116,10 +121,24 @@ fn describe_cluster(text: &mut Text, report: &ClusterReport) {
         shards.iter().filter(|shard| shard.health == ShardHealth::Healthy).count(),
         shards.len(),
     ));
-    text.add_header(&["NODE", "STATE", "ADDRESS", "DOMAIN", "REPLICAS", "LEADERS", "UPTIME"]);
+    nodes
+        .iter()
+        .filter_map(|node| node.status.as_ref())
+        .for_each(|status| warn_of_expiry(text, status));
+    text.add_header(&[
+        "NODE", "STATE", "ADDRESS", "DOMAIN", "REPLICAS", "LEADERS", "UPTIME", "VERSION",
+    ]);
     nodes.iter().for_each(|node| describe_node(text, node, shards));
     text.add_header(&["SHARD", "HEALTH", "LEADER", "REPLICAS", "WAITING FOR"]);
     shards.iter().for_each(|shard| describe_shard(text, shard));
+}
+
+fn warn_of_expiry(text: &mut Text, NodeStatus { node, installation, .. }: &NodeStatus) {
+    let expiry = Duration::from_secs(installation.certificate_expiry_unix_s);
+    if expiry < UNIX_EPOCH.elapsed().unwrap_or_default() + EXPIRY_WARNING_PERIOD {
+        let time = format_time(expiry.as_micros() as u64);
+        text.add_line(format_args!("The certificate of node {node} expires at {time}"));
+    }
 }
 
 fn describe_node(text: &mut Text, report: &NodeReport, shards: &[ShardSummary]) {
@@ -134,6 +153,7 @@ fn describe_node(text: &mut Text, report: &NodeReport, shards: &[ShardSummary]) 
         &shards.iter().filter(|shard| shard.replicas.contains(&report.node)).count(),
         &shards.iter().filter(|shard| shard.leader == Some(report.node)).count(),
         &uptime,
+        &report.status.as_ref().map_or("-", |status| &status.installation.version),
     ]);
 }
 
