@@ -47,6 +47,11 @@ pub(super) struct Election {
 }
 
 impl Election {
+    /// Treats the current term as one that had a leader.
+    pub fn reset_backoff(&mut self) {
+        (self.deadline, self.leaderless_term_count) = (None, 0);
+    }
+
     fn restart_timeout(&mut self, environment: &mut Environment) {
         let factor = 1 << self.leaderless_term_count.saturating_sub(1).min(MAX_BACKOFF_EXPONENT);
         let jitter = environment.config.election_jitter;
@@ -114,7 +119,7 @@ impl Replica {
         self.reset_leadership(environment);
         let leader = current_leader.map(|(leader, _)| leader.node);
         if leader.is_some() {
-            (self.election.deadline, self.election.leaderless_term_count) = (None, 0);
+            self.election.reset_backoff();
         }
         tracing::info!(%shard, ?leader, term, "leader changed");
         environment.events.push_back(Event::LeaderChanged { shard, leader, term });
@@ -209,10 +214,13 @@ impl Replica {
         }
     }
 
-    /// Live voters campaign in the order of their addresses, so that they rarely split the vote.
+    /// Live voters campaign one after another, so that they rarely split the vote. The preferred
+    /// leader is first. The order of the others varies by shard, which spreads a lost node's load.
     fn get_campaign_delay(&self, environment: &Environment) -> Duration {
-        let voters = self.membership.iter_voters();
-        let rank = voters.filter(|&voter| voter < self.address && environment.is_live(voter.node));
+        let get_order = |node: NodeId| (self.preferred_leader != Some(node), node.0 ^ self.shard.0);
+        let rank = self.membership.iter_voters().filter(|voter| {
+            environment.is_live(voter.node) && get_order(voter.node) < get_order(self.address.node)
+        });
         environment.config.election_jitter / CAMPAIGN_STAGGER_DIVISOR * rank.count() as u32
     }
 

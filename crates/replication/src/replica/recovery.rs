@@ -252,6 +252,7 @@ impl Replica {
             self.raft.become_follower(query.highest_term, raft::INVALID_ID);
             self.raft.vote = self.address.to_raft_id();
             self.observe_role(environment);
+            self.election.reset_backoff();
             self.broadcast_find_leader(environment);
         }
     }
