@@ -4,8 +4,8 @@
 //! |---|---|
 //! | `v` | [`SCHEMA_VERSION`] |
 //! | `c`, element kind, ID | the latest `MapChange` of that element of the cluster map |
-//! | `m`, module hash | the module's size |
-//! | `w`, module hash | the module's bytes, unencoded |
+//! | `m`, module hash | the module's size, once all of its chunks are stored |
+//! | `w`, module hash, index | a chunk of the module, unencoded |
 //! | `n`, name | `ComponentId` |
 //! | `s`, key of `AddShard` | `ShardId` |
 //! | `i` | the last added `ShardId` |

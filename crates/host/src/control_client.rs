@@ -7,6 +7,7 @@ use vatwork_types::{
     MonotonicTime, NodeId, ShardId, TokenId,
     abi::ModuleHash,
     control::{ControlRequest, ControlResponse},
+    module_chunks::{get_next_chunk_index, is_last_chunk},
     request::{Principal, ReplyAddress, Request, RequestBody, RequestError, Response},
     state_machine::AdminRecord,
 };
@@ -23,6 +24,8 @@ struct PendingRequest {
     /// The shard whose kernel waits for the response.
     shard: Option<ShardId>,
     send_time: MonotonicTime,
+    /// The chunks before the one that `request` asks for.
+    module_prefix: Vec<u8>,
 }
 
 /// The control group's answer for a kernel.
@@ -44,7 +47,11 @@ impl ControlClient {
     }
 
     pub fn fetch_module(&mut self, shard: ShardId, module: ModuleHash) {
-        self.add_request(ControlRequest::GetModule { module }, HOST_PRINCIPAL, Some(shard));
+        self.add_request(
+            ControlRequest::GetModule { module, chunk_index: 0 },
+            HOST_PRINCIPAL,
+            Some(shard),
+        );
     }
 
     pub fn record_admin_action(&mut self, shard: ShardId, record: AdminRecord) {
@@ -70,9 +77,12 @@ impl ControlClient {
         principal: Principal,
         shard: Option<ShardId>,
     ) {
+        let (send_time, module_prefix) = Default::default();
+        self.insert_request(PendingRequest { request, principal, shard, send_time, module_prefix });
+    }
+
+    fn insert_request(&mut self, pending: PendingRequest) {
         self.last_request_id = self.last_request_id.wrapping_add(1);
-        let pending =
-            PendingRequest { request, principal, shard, send_time: MonotonicTime::default() };
         self.requests.insert(self.last_request_id, pending);
     }
 
@@ -91,19 +101,26 @@ impl ControlClient {
                 now + Duration::from_millis(retry_after_ms.into());
             return None;
         }
-        let pending = self.requests.remove(&request_id)?;
+        let mut pending = self.requests.remove(&request_id)?;
         let shard = pending.shard?;
         let module = match pending.request {
-            ControlRequest::GetModule { module } => module,
+            ControlRequest::GetModule { module, .. } => module,
             ControlRequest::RecordAction { key, .. } => {
                 return Some((shard, ControlAnswer::ActionRecorded { key }));
             }
             _ => return None,
         };
         let wasm = if let Response::Control(response) = response
-            && let ControlResponse::Module(wasm) = *response
+            && let ControlResponse::Module(chunk) = *response
         {
-            Some(wasm)
+            pending.module_prefix.extend_from_slice(&chunk);
+            if !is_last_chunk(&chunk) {
+                let chunk_index = get_next_chunk_index(&pending.module_prefix);
+                let request = ControlRequest::GetModule { module, chunk_index };
+                self.insert_request(PendingRequest { request, send_time: now, ..pending });
+                return None;
+            }
+            Some(pending.module_prefix.into())
         } else {
             None
         };

@@ -56,5 +56,7 @@ pub use backup::{CutChecker, CutError, ShardLoader, expire_sessions};
 pub use config::KernelConfig;
 pub use frame::has_frame_items;
 pub use kernel::Kernel;
-pub use lifecycle::modules::{parse_module_write, visit_stored_modules};
+pub use lifecycle::module_rows::{
+    ModuleWrite, parse_module_write, read_stored_module, visit_stored_modules,
+};
 pub use storage::Overlay;

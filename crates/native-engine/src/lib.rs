@@ -124,6 +124,8 @@ impl Execution for NativeExecution {
 
 /// Also the module registry.
 pub struct NativeEngine {
+    /// The bytes of later modules are padded to this length.
+    pub min_module_bytes: Cell<usize>,
     registered: Rc<RefCell<BTreeMap<ModuleHash, (Bytes, NativeModule)>>>,
     execution_count: Rc<Cell<u32>>,
     compile_poll_count: u32,
@@ -134,7 +136,13 @@ pub struct NativeEngine {
 impl Default for NativeEngine {
     fn default() -> Self {
         let (registered, execution_count, remaining_polls) = Default::default();
-        Self { registered, execution_count, compile_poll_count: 2, remaining_polls }
+        Self {
+            registered,
+            execution_count,
+            compile_poll_count: 2,
+            remaining_polls,
+            min_module_bytes: Cell::new(0),
+        }
     }
 }
 
@@ -145,6 +153,7 @@ impl NativeEngine {
             registered: self.registered.clone(),
             execution_count: self.execution_count.clone(),
             compile_poll_count,
+            min_module_bytes: self.min_module_bytes.clone(),
             remaining_polls: RefCell::default(),
         }
     }
@@ -155,7 +164,9 @@ impl NativeEngine {
         program: impl Fn(&mut Guest, Event) -> GuestResult + 'static,
     ) -> ModuleHash {
         let mut registered = self.registered.borrow_mut();
-        let wasm = Bytes::from(format!("module {}", registered.len()));
+        let mut wasm = format!("module {}", registered.len()).into_bytes();
+        wasm.resize(wasm.len().max(self.min_module_bytes.get()), 0);
+        let wasm = Bytes::from(wasm);
         let hash = hash_module(&wasm);
         registered.insert(
             hash,

@@ -21,9 +21,10 @@ pub enum ControlRequest {
     PutModule {
         wasm: Bytes,
     },
-    /// Returns `Module`.
+    /// Returns `Module` with one of the module's [chunks](crate::module_chunks).
     GetModule {
         module: ModuleHash,
+        chunk_index: u64,
     },
     /// A `Conflict` if `name` is bound to another component.
     BindName {

@@ -9,6 +9,7 @@ mod ids;
 pub mod inspect;
 pub mod latency;
 pub mod manifest;
+pub mod module_chunks;
 pub mod request;
 pub mod rollout;
 pub mod session;

@@ -216,6 +216,14 @@ impl Fixture {
         wait_for_future(&self.runtime, upgrades.join_all());
     }
 
+    /// Uploads a module of several chunks that no node has compiled. Later upgrades install it.
+    pub fn upload_new_module(&mut self) {
+        // An unnamed custom section of 1 MiB.
+        let mut wasm = [&read_recorder_module()[..], &[0, 0x80, 0x80, 0x40, 0]].concat();
+        wasm.resize(wasm.len() + (1 << 20) - 1, self.incarnation as u8);
+        self.module = wait_for_future(&self.runtime, self.operator.upload_module(wasm)).unwrap();
+    }
+
     /// Stops the load and checks every delivery.
     pub fn verify_history(mut self) {
         self.wait_for_progress();

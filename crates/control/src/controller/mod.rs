@@ -2,6 +2,7 @@
 
 mod administration;
 mod audit;
+mod names;
 mod registry;
 mod restore;
 mod rollouts;
@@ -63,6 +64,7 @@ pub struct Controller {
     earliest_planning_time: MonotonicTime,
     /// When the modules served so far will have been sent at the permitted rate.
     module_transfer_end: MonotonicTime,
+    uploads: registry::Uploads,
 }
 
 /// The circumstances of the request being handled.
@@ -105,6 +107,7 @@ impl Controller {
             needs_planning: true,
             earliest_planning_time: MonotonicTime::default(),
             module_transfer_end: MonotonicTime::default(),
+            uploads: registry::Uploads::default(),
         }
     }
 
@@ -193,9 +196,11 @@ impl Controller {
         request.check_permission(context.principal)?;
         let mut result = None;
         match request {
-            ControlRequest::PutModule { wasm } => self.put_module(context, wasm)?,
-            ControlRequest::GetModule { module } => {
-                result = Some(self.get_module(context, module)?)
+            ControlRequest::PutModule { wasm } => {
+                return self.put_module(context, wasm).map(|()| None);
+            }
+            ControlRequest::GetModule { module, chunk_index } => {
+                result = Some(self.get_module(context, module, chunk_index)?)
             }
             ControlRequest::BindName { name, component } => {
                 self.bind_name(context, &name, component)?
@@ -310,6 +315,7 @@ impl LeaderStateMachine for Controller {
     }
 
     fn take_batch(&mut self, _now: Now) -> Option<Batch> {
+        self.advance_uploads();
         let number = self.sealed_batch_number + 1;
         if mem::take(&mut self.is_map_dirty) && self.map != *self.sealed_map {
             self.map.version += 1;

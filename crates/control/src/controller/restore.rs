@@ -6,11 +6,11 @@ use serde::de::DeserializeOwned;
 use vatwork_types::{
     Now, ShardId,
     backup::{ArchiveId, BackupResponse, RestoreProgress, RestoreStep, Row, decode_chunk},
-    hash_module,
+    module_chunks::CHUNK_BYTES,
     request::{Principal, ReplyAddress, RequestError, Response},
 };
 
-use super::{Controller, RequestContext};
+use super::{Controller, RequestContext, registry::parse_chunk_key};
 use crate::{backup::is_copied_row, map_delta::MapChange, schema::Table};
 
 impl Controller {
@@ -68,7 +68,9 @@ impl Controller {
         } else if Table::ActionKeys.contains_key(key) {
             Table::ActionKeys.put_row(&mut self.state, &key[1..], &parse_value::<u64>(row)?);
         } else if Table::ModuleBytes.contains_key(key) {
-            self.store_module(hash_module(value), value.to_vec());
+            let parts = parse_chunk_key(key).filter(|_| value.len() <= CHUNK_BYTES);
+            let (module, chunk_index) = parts.ok_or_else(|| describe_malformed_row(key))?;
+            self.store_chunk(module, chunk_index, value);
         } else if Table::MapElements.contains_key(key) {
             if let MapChange::Shard(shard, Some(placement)) = parse_value(row)?
                 && placement.is_dedicated

@@ -10,6 +10,7 @@ use vatwork_types::{
     NodeId, Now, ShardId, TokenId,
     cluster_map::{ClusterMap, Grant, NodeDescriptor, ShardPlacement, TokenRecord},
     control::ControlRequest,
+    module_chunks::MAX_CHUNK_COUNT,
     request::{Principal, ReplyAddress, Response},
     state_machine::{LeaderStateMachine, Output},
 };
@@ -93,7 +94,7 @@ impl Fixture {
     ) -> Option<Response> {
         let reply_to = ReplyAddress { node: NodeId(1), connection_id: 1, request_id: 1 };
         self.controller.handle_request(self.now, reply_to, principal, request);
-        self.commit_batch()
+        (0..MAX_CHUNK_COUNT).find_map(|_| self.commit_batch())
     }
 
     pub fn execute_request(&mut self, request: ControlRequest) -> Response {

@@ -9,6 +9,7 @@ use vatwork_types::{
     cluster_map::{Grant, TokenRecord},
     control::{ControlRequest, ControlResponse},
     hash_module,
+    module_chunks::MAX_CHUNK_COUNT,
     request::{Principal, Response},
 };
 
@@ -34,8 +35,8 @@ fn names_and_modules_survive_a_leader_change() {
         fixture.execute_request(ControlRequest::BindName { name: name.into(), component });
     }
     fixture.replace_leader();
-    let response =
-        fixture.execute_request(ControlRequest::GetModule { module: hash_module(&wasm) });
+    let response = fixture
+        .execute_request(ControlRequest::GetModule { module: hash_module(&wasm), chunk_index: 0 });
     assert_eq!(response, ControlResponse::Module(wasm).into());
     let response =
         fixture.execute_request(ControlRequest::ListNames { after: Some("a".into()), limit: 2 });
@@ -143,9 +144,11 @@ fn invalid_requests_name_their_cause() {
 fn module_downloads_are_rate_limited() {
     let mut fixture = create_fixture();
     let wasm = Bytes::from(vec![0; MAX_MODULE_BYTES]);
-    let request = ControlRequest::GetModule { module: hash_module(&wasm) };
+    let request = ControlRequest::GetModule { module: hash_module(&wasm), chunk_index: 0 };
     fixture.execute_request(ControlRequest::PutModule { wasm });
-    assert!(matches!(fixture.execute_request(request.clone()), Response::Control(_)));
+    let responses = (0..MAX_CHUNK_COUNT).map(|_| fixture.execute_request(request.clone()));
+    // A backlog of 100 ms at 64 MB/s.
+    assert_eq!(responses.filter(|response| matches!(response, Response::Control(_))).count(), 25);
     assert_refused(fixture.execute_request(request.clone()), "overloaded");
     fixture.run_for(Duration::from_millis(200));
     assert!(matches!(fixture.execute_request(request), Response::Control(_)));

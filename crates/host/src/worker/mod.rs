@@ -74,7 +74,7 @@ pub struct Worker {
 impl Worker {
     pub fn new(config: &HostConfig, stores: Stores, engine: Rc<dyn Engine>) -> Self {
         let (modules, written_modules) = mpsc::channel();
-        let observer = Arc::new(ModuleObserver { store: stores.state.clone(), modules });
+        let observer = Arc::new(ModuleObserver::new(stores.state.clone(), modules));
         let replicator = Replicator::new(
             config.replication.clone(),
             config.node,
@@ -359,7 +359,7 @@ impl Worker {
     fn prepare_stored_modules(&mut self, shard: ShardId) {
         if shard != ShardId::CONTROL {
             visit_stored_modules(&*self.state.create_reader(shard), |module, wasm| {
-                self.engine.prepare_module(module, Bytes::copy_from_slice(wasm));
+                self.engine.prepare_module(module, wasm);
                 self.uncompiled_modules.push(module);
             });
         }

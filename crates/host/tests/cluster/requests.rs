@@ -14,6 +14,7 @@ use vatwork_types::{
     engine::{Engine, ModuleStatus},
     hash_module,
     inspect::Query,
+    module_chunks::{get_chunk, get_next_chunk_index},
     request::{Principal, RequestBody, RequestError, Response, ShardRequest},
 };
 
@@ -181,10 +182,11 @@ fn a_burst_of_large_requests_is_refused_in_part_and_then_completes() {
         bodies.map(|body| cluster.submit_request(NodeId(2), OPERATOR, body)).collect();
     for (request_id, wasm) in request_ids.into_iter().zip(modules) {
         assert_eq!(cluster.wait_for_response(request_id).0, Response::Done);
-        let request = ControlRequest::GetModule { module: hash_module(&wasm) };
-        assert!(
-            cluster.execute_control(NodeId(3), request) == Ok(Some(ControlResponse::Module(wasm)))
-        );
+        for chunk_index in 0..=get_next_chunk_index(&wasm) {
+            let request = ControlRequest::GetModule { module: hash_module(&wasm), chunk_index };
+            let expected = ControlResponse::Module(wasm.slice_ref(get_chunk(&wasm, chunk_index)));
+            assert!(cluster.execute_control(NodeId(3), request) == Ok(Some(expected)));
+        }
     }
     assert!(cluster.client.overload_refusal_count >= 4);
 }

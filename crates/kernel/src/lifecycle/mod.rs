@@ -3,6 +3,7 @@
 pub mod admin;
 mod compatibility;
 mod migration;
+pub mod module_rows;
 pub mod modules;
 mod progress;
 mod rejections;

@@ -5,7 +5,6 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    ops::ControlFlow,
     rc::Rc,
     task::Poll,
     time::Duration,
@@ -17,18 +16,18 @@ use vatwork_abi::{ModuleHash, services::ServiceError};
 use vatwork_types::{
     MonotonicTime,
     engine::{GuestModule, ModuleStatus},
-    state::{StateReader, Write},
+    module_chunks::{MAX_CHUNK_COUNT, get_chunk, is_last_chunk},
     state_machine::Output,
 };
 
+use super::module_rows::join_chunks;
 use crate::{
     Kernel,
     delivery::Purpose,
     identity::HolderId,
     storage::{
-        Key, KeyRange,
         rows::adjust_count,
-        schema::{ModuleBytesKey, ModuleUseKey},
+        schema::{ModuleChunkKey, ModuleUseKey},
     },
 };
 
@@ -36,27 +35,18 @@ const POLL_INTERVAL: Duration = Duration::from_millis(1);
 /// The dry runs of a rollout then store their module once in each shard, not once for each batch.
 const DRY_RUN_RETENTION: Duration = Duration::from_secs(1);
 
-/// Passes each module of a shard's state to `visit`, so that a follower can compile it early.
-pub fn visit_stored_modules(reader: &dyn StateReader, mut visit: impl FnMut(ModuleHash, &[u8])) {
-    let range = KeyRange::from_prefix::<ModuleBytesKey>(());
-    reader.scan(&range.start, &range.end, &mut |key, value| {
-        if let Some((module, wasm)) = parse_module_write(&Write::Put { key, value }) {
-            visit(module, wasm);
-        }
-        ControlFlow::Continue(())
-    });
-}
-
-/// Returns the module that a kernel's `write` stores, if it stores one.
-pub fn parse_module_write<'a>(write: &Write<'a>) -> Option<(ModuleHash, &'a [u8])> {
-    let Write::Put { key: [ModuleBytesKey::TAG, hash @ ..], value } = *write else { return None };
-    Some((ModuleHash(hash.try_into().ok()?), postcard::from_bytes(value).ok()?))
-}
-
 enum Stage {
     Fetching,
-    Compiling { wasm: Bytes },
-    Committing { batch_number: u64, module: Rc<dyn GuestModule> },
+    Compiling {
+        wasm: Bytes,
+    },
+    /// The batch `batch_number` holds the chunk `chunk_index`.
+    Committing {
+        batch_number: u64,
+        chunk_index: u64,
+        wasm: Bytes,
+        module: Rc<dyn GuestModule>,
+    },
     Ready(Rc<dyn GuestModule>),
 }
 
@@ -90,6 +80,10 @@ impl Kernel {
     pub(crate) fn load_module_uses(&mut self) {
         for ModuleUseKey(module) in self.store.load_table() {
             self.adjust_module_use(module, 0);
+            // The previous leader may have written only some of its chunks.
+            if self.modules.unused.contains(&module) && self.read_module(module).is_none() {
+                self.delete_module(module);
+            }
         }
     }
 
@@ -117,7 +111,7 @@ impl Kernel {
         } else if let ModuleStatus::Ready(module) = self.engine.get_module_status(hash) {
             self.set_module_stage(hash, Stage::Ready(module));
         } else {
-            let wasm = self.store.read_uncached(ModuleBytesKey(hash));
+            let wasm = self.read_module(hash);
             self.receive_module(hash, wasm);
         }
         self.load_module(hash, waiter)
@@ -173,18 +167,35 @@ impl Kernel {
             self.modules.tracked.remove(&hash);
             return;
         }
-        self.store.write_uncached(ModuleBytesKey(hash), &wasm);
         self.adjust_module_use(hash, 0);
-        self.is_commit_due = true;
-        self.set_module_stage(hash, Stage::Committing { batch_number: self.batch_number, module });
+        self.store_chunk(hash, wasm, 0, module);
     }
 
+    fn store_chunk(
+        &mut self,
+        hash: ModuleHash,
+        wasm: Bytes,
+        chunk_index: u64,
+        module: Rc<dyn GuestModule>,
+    ) {
+        let chunk = wasm.slice_ref(get_chunk(&wasm, chunk_index));
+        self.store.write_uncached(ModuleChunkKey(hash, chunk_index), &chunk);
+        self.is_commit_due = true;
+        let batch_number = self.batch_number;
+        self.set_module_stage(hash, Stage::Committing { batch_number, chunk_index, wasm, module });
+    }
+
+    /// Writes the next chunk of each module whose previous one has committed.
     pub(crate) fn release_stored_modules(&mut self, applied_number: u64) {
         for hash in self.modules.in_progress.clone() {
-            if let Stage::Committing { batch_number, module } = &self.modules.tracked[&hash].stage
+            if let Stage::Committing { batch_number, chunk_index, wasm, module } =
+                &self.modules.tracked[&hash].stage
                 && *batch_number <= applied_number
             {
-                self.set_module_stage(hash, Stage::Ready(module.clone()));
+                match is_last_chunk(get_chunk(wasm, *chunk_index)) {
+                    true => self.set_module_stage(hash, Stage::Ready(module.clone())),
+                    false => self.store_chunk(hash, wasm.clone(), chunk_index + 1, module.clone()),
+                }
             }
         }
     }
@@ -236,12 +247,20 @@ impl Kernel {
                 |delivery| matches!(&delivery.purpose, Purpose::Start(plan) if plan.module == hash),
             );
             if !is_retained && !is_awaited && !is_starting {
-                self.modules.unused.remove(&hash);
-                self.modules.in_progress.remove(&hash);
-                self.modules.tracked.remove(&hash);
-                self.store.delete(ModuleUseKey(hash));
-                self.store.delete(ModuleBytesKey(hash));
+                self.delete_module(hash);
             }
         }
+    }
+
+    fn delete_module(&mut self, hash: ModuleHash) {
+        self.modules.unused.remove(&hash);
+        self.modules.in_progress.remove(&hash);
+        self.modules.tracked.remove(&hash);
+        self.store.delete(ModuleUseKey(hash));
+        (0..MAX_CHUNK_COUNT).for_each(|index| self.store.delete(ModuleChunkKey(hash, index)));
+    }
+
+    fn read_module(&self, hash: ModuleHash) -> Option<Bytes> {
+        join_chunks(hash, |key| self.store.read_uncached(key))
     }
 }

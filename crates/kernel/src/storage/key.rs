@@ -130,9 +130,16 @@ encode_as_parts!(ObjectId, |object| (object.owner, object.name), |(owner, name)|
     owner,
     name
 });
-encode_as_parts!(ModuleHash, |module| module.0.to_vec(), |bytes| {
-    ModuleHash(Vec::try_into(bytes).expect("stored module hash is not 32 bytes"))
-});
+
+impl KeyPart for ModuleHash {
+    fn write_to(&self, output: &mut Vec<u8>) {
+        output.extend_from_slice(&self.0);
+    }
+
+    fn read_from(input: &mut &[u8]) -> Self {
+        Self(std::array::from_fn(|_| read_byte(input)))
+    }
+}
 
 /// Encodes types whose order does not matter.
 macro_rules! encode_as_postcard {

@@ -98,9 +98,9 @@ define_tables! {
     /// The schema version, the newest epoch and the bounds of the shard-wide queues.
     0 Resident header: HeaderKey(unit: ()) => ShardHeader;
 
-    /// The bytes of each module that a component runs or can roll back to.
-    1 Lazy module_bytes: ModuleBytesKey(module: ModuleHash) => Bytes;
-    /// How many components run a stored module or can roll back to it.
+    /// The chunks of each module that a component runs or can roll back to.
+    1 Lazy module_chunks: ModuleChunkKey(module: ModuleHash, chunk_index: u64) => Bytes;
+    /// How many components run a stored module or can roll back to it. Written with its first chunk.
     2 Lazy module_uses: ModuleUseKey(module: ModuleHash) => u64;
     /// The manifest of each module that ever ran here, for inspection.
     3 Lazy manifests: ManifestKey(module: ModuleHash) => Manifest;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use vatwork_abi::{codec::Slot, services::*, *};
-use vatwork_types::inspect::*;
+use vatwork_types::{inspect::*, module_chunks::CHUNK_BYTES};
 
 use crate::{garbage_collection::release_and_audit, support::*};
 
@@ -240,5 +240,31 @@ fn module_is_not_stored_for_a_component_that_exited_while_it_compiled() {
     client.submit_command(create_call(admin, UPGRADE, create_upgrade(module, ())));
     client.call_method::<()>(root, "flood_and_exit", (root, 0));
     client.run_until_idle();
-    assert_eq!(client.audit_state().table_row_counts.get("module_bytes"), None);
+    assert_eq!(client.audit_state().table_row_counts.get("module_chunks"), None);
+}
+
+#[test]
+fn large_module_takes_a_commit_for_each_chunk_and_survives_a_failover_after_any() {
+    for (module_bytes, failover_round) in [3 * CHUNK_BYTES, 3 * CHUNK_BYTES + 1]
+        .into_iter()
+        .flat_map(|module_bytes| (1..10).map(move |round| (module_bytes, round)))
+    {
+        let mut client = Client::new(1);
+        let Spawned { root, admin } = client.spawn_service(1);
+        client.engine.min_module_bytes.set(module_bytes);
+        let module = client.engine.register_module(create_service_manifest(1), run_service);
+        client.submit_command(create_call(admin, UPGRADE, create_upgrade(module, ())));
+        for round in 0..30 {
+            // The second leader has to compile from the chunks, whose hash the engine checks.
+            if round == failover_round || round == 25 {
+                client.restart_leader(1);
+            }
+            let written_bytes = client.traffic.write_bytes;
+            client.run_round();
+            assert!(client.traffic.write_bytes - written_bytes < CHUNK_BYTES as u64 + 4096);
+        }
+        assert_eq!(client.call_method::<u64>(root, "add", 1), 1);
+        assert_eq!(client.inspect_owner(root).history[1].module, module);
+        assert_eq!(client.audit_state().table_row_counts["module_chunks"], 1 + 4);
+    }
 }
