@@ -21,7 +21,7 @@ use crate::{
 /// Added to each payload's size, so that empty entries count toward the limits.
 const ENTRY_OVERHEAD_BYTES: u64 = 48;
 const MAX_CHECKPOINT_INTERVAL_BYTES: u64 = 8 << 10;
-/// The least number of checkpoints in a log of `max_log_bytes`.
+/// The least number of checkpoints in `max_log_bytes` or `max_unsynced_bytes` of entries.
 const MIN_CHECKPOINT_COUNT: u64 = 16;
 const LOAD_CHUNK_BYTES: usize = 1 << 20;
 
@@ -65,7 +65,8 @@ impl EntryLog {
             term_starts: vec![base],
             checkpoints: VecDeque::from([end]),
             checkpoint_interval: MAX_CHECKPOINT_INTERVAL_BYTES
-                .min(environment.config.max_log_bytes / MIN_CHECKPOINT_COUNT),
+                .min(environment.config.max_log_bytes / MIN_CHECKPOINT_COUNT)
+                .min(environment.config.max_unsynced_bytes / MIN_CHECKPOINT_COUNT),
             end,
             cache: VecDeque::new(),
             cached_bytes: 0,
