@@ -233,18 +233,19 @@ impl Kernel {
     }
 
     pub(crate) fn check_idle_session(&mut self, session: HolderId) {
-        let timeout = Duration::from_secs(self.get_session(session).idle_timeout_s.into());
+        let idle_timeout = Duration::from_secs(self.get_session(session).idle_timeout_s.into());
         let activity = self.sessions.get(&session);
         let is_waiting = activity.is_some_and(|activity| !activity.pending_replies.is_empty());
-        let timeout = if is_waiting { timeout.max(WAITING_TIMEOUT) } else { timeout };
+        let timeout = if is_waiting { idle_timeout.max(WAITING_TIMEOUT) } else { idle_timeout };
         let last_request_time =
             activity.map_or(self.start_time, |activity| activity.last_request_time);
         let remaining = (last_request_time + timeout).duration_since(self.now.monotonic);
         if remaining.is_zero() || self.is_restored_holder(session) {
             return self.close_session(session);
         }
+        // The wait can end at any time, and `idle_timeout` applies from then on.
         self.get_session_mut(session).alarm =
-            self.schedule_alarm(session, remaining, Alarm::CheckIdleSession);
+            self.schedule_alarm(session, remaining.min(idle_timeout), Alarm::CheckIdleSession);
     }
 
     fn close_session(&mut self, session: HolderId) {
