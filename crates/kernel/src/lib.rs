@@ -52,7 +52,7 @@ mod transaction;
 mod watchers;
 
 pub use audit::{AuditReport, AuditScratch, SortedTable, Sorter, audit_shards, audit_with_scratch};
-pub use backup::{CutChecker, CutError, ShardLoader, expire_sessions};
+pub use backup::{CutChecker, CutError, ShardLoader, expire_sessions, parse_command_write};
 pub use config::KernelConfig;
 pub use frame::has_frame_items;
 pub use kernel::Kernel;

@@ -10,8 +10,8 @@ use vatwork_types::{ShardId, state::StateReader};
 use crate::{cluster::Cluster, program::Marker};
 
 /// The tables whose rows are permanent: exit records, and what describes a shard or a channel.
-const PERMANENT_TABLES: [&str; 7] =
-    ["header", "manifests", "components", "usage", "history", "logs", "channels"];
+const PERMANENT_TABLES: [&str; 8] =
+    ["header", "manifests", "components", "usage", "history", "logs", "channels", "restore"];
 /// The tables in which a cycle of promises keeps rows.
 const PROMISE_TABLES: [&str; 5] =
     ["promises", "subscribers", "pipelined_messages", "remote_objects", "charges"];

@@ -5,9 +5,11 @@
 //! | [`cluster`] | Production hosts on in-memory links and disks. Scripted tests use it too. |
 //! | `scenario`, `faults` | What one seed does to that cluster. |
 //! | `program`, `workload` | Random components and clients. |
+//! | `backup`, `rollout` | An operator's protocols of several steps. |
 //! | `model`, `invariants` | What they must observe, and what must be stored. |
 //! | `simulation`, `recovery`, `operator` | The phases of a run. |
 
+mod backup;
 pub mod cluster;
 mod coverage;
 mod faults;
@@ -16,6 +18,7 @@ mod model;
 mod operator;
 mod program;
 mod recovery;
+mod rollout;
 mod scenario;
 mod simulation;
 mod workload;

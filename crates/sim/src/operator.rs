@@ -17,11 +17,10 @@ use vatwork_types::{
 use crate::{
     cluster::{CONDITION_TIMEOUT, OPERATOR},
     recovery::CHECK_INTERVAL,
+    scenario::LONG_IDLE_TIMEOUT_S,
     simulation::Simulation,
-    workload::create_opening,
+    workload::{create_opening, create_session_request},
 };
-
-const OPERATOR_SESSION_KEY: &str = "operator";
 
 impl Simulation {
     /// Performs `requests` concurrently, and returns their responses in the same order.
@@ -86,7 +85,7 @@ impl Simulation {
         if calls.is_empty() {
             return;
         }
-        let session = self.open_sessions(vec![create_opening(ShardId(1), OPERATOR_SESSION_KEY)])[0];
+        let session = self.open_sessions(vec![create_operator_opening()])[0];
         let imports = calls.iter().map(|(component, _)| {
             create_session_request(session, SessionOperation::Import(Capability::Admin(*component)))
         });
@@ -158,12 +157,11 @@ impl Simulation {
     /// A delayed duplicate of `OpenSession` can have reopened a closed session, so this waits for
     /// the packets in transit and then opens each session before it closes it.
     pub fn close_sessions(&mut self) {
-        self.workload.cancel_requests(|_| true);
+        let mut openings = self.workload.disconnect_sessions();
         let cluster = &self.workload.cluster;
         let last_arrival_time = cluster.network.get_last_arrival_time().unwrap_or_default();
         self.advance_time(last_arrival_time.duration_since(cluster.time));
-        let mut openings = self.workload.list_session_openings();
-        openings.push(create_opening(ShardId(1), OPERATOR_SESSION_KEY));
+        openings.push(create_operator_opening());
         let sessions = self.open_sessions(openings).into_iter();
         self.advance_time(CHECK_INTERVAL);
         self.execute_requests(
@@ -174,6 +172,6 @@ impl Simulation {
     }
 }
 
-fn create_session_request(session: SessionId, operation: SessionOperation) -> RequestBody {
-    RequestBody::Shard(session.shard, ShardRequest::Session { session, operation })
+fn create_operator_opening() -> RequestBody {
+    create_opening(ShardId(1), "operator", LONG_IDLE_TIMEOUT_S)
 }

@@ -16,6 +16,7 @@ use crate::{
     faults::add_node,
     invariants::{audit_reference_counts, find_leak, list_stored_messages},
     simulation::Simulation,
+    workload::Phase,
 };
 
 /// Longer than a kernel delays a commit, so a cluster that was idle at two consecutive checks, with
@@ -26,13 +27,21 @@ const OPERATOR_DELAY: Duration = Duration::from_secs(40);
 const MAX_DEAD_LETTER_PAGE_COUNT: u32 = 20;
 
 impl Simulation {
-    /// Returns false if the faults exceeded the tolerance of a group, which rightly waits.
+    /// Returns false if the faults exceeded the tolerance of a group, which rightly waits, or
+    /// made the restore fail.
     pub fn recover_from_faults(&mut self) -> bool {
         tracing::debug!(time_us = self.workload.cluster.time.0, "faults stop");
         self.workload.modules.recorder.borrow_mut().are_faults_stopped = true;
         if !self.wait_for_repair() {
             tracing::info!("a group lost its majority");
-            audit_reference_counts(&self.workload.cluster);
+            self.audit_state();
+            return false;
+        }
+        self.wait_while(|simulation| {
+            simulation.add_missing_node();
+            (simulation.workload.phase == Phase::Restoring).then(|| "the restore".into())
+        });
+        if self.workload.phase == Phase::RestoreFailed {
             return false;
         }
         self.wait_until_idle();

@@ -18,6 +18,9 @@ use crate::{
     workload::OPERATION_COUNT,
 };
 
+/// Longer than any run.
+pub const LONG_IDLE_TIMEOUT_S: u32 = 3600;
+
 #[derive(Clone, Debug)]
 pub struct Scenario {
     pub node_count: u32,
@@ -41,8 +44,14 @@ pub struct Scenario {
     pub has_early_faults: bool,
     /// Whether the run ends with the leak check.
     pub has_teardown: bool,
+    /// When a backup begins. The run then continues from it, on a second cluster.
+    pub backup_step: Option<u32>,
+    pub rollout_step: Option<u32>,
 
     pub session_count: usize,
+    /// Also the retention of idempotency keys. A run with a backup has the long one, because a
+    /// command that expires in the batch that admits it leaves no trace in the committed history.
+    pub idle_timeout_s: u32,
     pub max_component_count: usize,
     pub operation_weights: [u32; OPERATION_COUNT],
     /// A run either terminates components or redelivers dead letters. With both, the model could
@@ -67,6 +76,11 @@ fn choose_duration<const N: usize>(random: &mut impl Rng, values_ms: [u64; N]) -
 impl Scenario {
     pub fn generate(random: &mut impl Rng) -> Self {
         let replica_count = choose_value(random, [3, 3, 3, 5]);
+        let step_count = choose_value(random, [30, 30, 50, 50, 80, 160]);
+        let [backup_step, rollout_step] = [0.25, 0.3].map(|probability| {
+            random.random_bool(probability).then(|| random.random_range(0..step_count))
+        });
+        let has_expiry = backup_step.is_none() && random.random_bool(0.3);
         Self {
             node_count: replica_count + choose_value(random, [0, 0, 1, 2, 3]),
             shard_count: choose_value(random, [1, 2, 3, 3, 4]),
@@ -81,7 +95,7 @@ impl Scenario {
                 replacement_timeout: choose_duration(random, [100, 2000, 20_000]),
                 max_concurrent_moves: choose_value(random, [1, 8]),
             },
-            step_count: choose_value(random, [30, 30, 50, 50, 80, 160]),
+            step_count,
             step_interval: Delay::new(
                 Duration::from_micros(200),
                 choose_duration(random, [30, 300, 1000, 2000]),
@@ -94,7 +108,14 @@ impl Scenario {
             fault_weights: std::array::from_fn(|_| choose_value(random, [0, 0, 1, 4])),
             has_early_faults: random.random_bool(0.1),
             has_teardown: random.random(),
+            backup_step,
+            rollout_step,
             session_count: random.random_range(1..=3),
+            idle_timeout_s: if has_expiry {
+                choose_value(random, [1, 1, 3])
+            } else {
+                LONG_IDLE_TIMEOUT_S
+            },
             max_component_count: random.random_range(2..=7),
             operation_weights: std::array::from_fn(|_| choose_value(random, [0, 1, 2, 4])),
             has_terminations: random.random_bool(0.7),
@@ -104,6 +125,20 @@ impl Scenario {
                 max_padding_bytes: choose_value(random, [0, 0, 1000, 20_000]),
             },
         }
+    }
+
+    /// Another cluster with other faults, for the same programs.
+    pub fn generate_restore_target(&self, random: &mut impl Rng) -> Self {
+        Self {
+            has_terminations: self.has_terminations,
+            program: self.program.clone(),
+            has_early_faults: random.random(),
+            ..Self::generate(random)
+        }
+    }
+
+    pub fn has_expiry(&self) -> bool {
+        self.idle_timeout_s < LONG_IDLE_TIMEOUT_S
     }
 
     /// The number of workers can differ at each start of a node.

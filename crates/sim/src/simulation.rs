@@ -5,23 +5,26 @@ use std::{rc::Rc, time::Duration};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tracing_subscriber::{filter::LevelFilter, layer::SubscriberExt};
-use vatwork_types::MonotonicTime;
+use vatwork_types::{MonotonicTime, control::ControlRequest};
 
 use crate::{
+    backup::run_backup,
     cluster::{Cluster, ClusterConfig},
     coverage::{Coverage, EventCounter},
     faults::FaultInjector,
     invariants::{audit_reference_counts, find_replica_difference},
     program::Modules,
+    rollout::run_rollout,
     scenario::Scenario,
-    workload::Workload,
+    workload::{Phase, Workload},
 };
 
 /// How often the clients resend everything that is unanswered, through another node.
 const CLIENT_TIMEOUT: Duration = Duration::from_secs(2);
+const TASK_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// What a run without a violation did.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct RunReport {
     /// A hash of the time and content of every packet.
     pub fingerprint: u64,
@@ -39,8 +42,39 @@ pub fn run_seed(seed: u64, prints_trace: bool) -> RunReport {
         .with(prints_trace.then_some(printer))
         .with(event_counter.clone())
         .with(if prints_trace { LevelFilter::TRACE } else { LevelFilter::INFO });
-    let mut report = tracing::subscriber::with_default(subscriber, || Simulation::new(seed).run());
+    let mut report = tracing::subscriber::with_default(subscriber, || run_clusters(seed));
     report.coverage.add_counts(&event_counter.0.lock());
+    report
+}
+
+/// Runs the first cluster, and one more for each backup.
+fn run_clusters(seed: u64) -> RunReport {
+    let mut random = ChaCha8Rng::seed_from_u64(seed);
+    let scenario = Scenario::generate(&mut random);
+    let modules = Modules::new(random.random(), scenario.program.clone());
+    let mut first =
+        Simulation::new(random.random(), scenario, modules.clone(), MonotonicTime::default());
+    first.workload.upload_modules();
+    let (mut next, mut report) = (Some(first), RunReport::default());
+    while let Some(mut simulation) = next {
+        let is_complete = simulation.run_phases();
+        let mut workload = simulation.workload;
+        next = workload.archive.take().filter(|_| is_complete).map(|archive| {
+            let scenario = workload.scenario.generate_restore_target(&mut random);
+            let mut target =
+                Simulation::new(random.random(), scenario, modules.clone(), workload.cluster.time);
+            target.workload.begin_restore(&mut workload, archive);
+            target
+        });
+        report.fingerprint ^= workload.cluster.get_fingerprint();
+        report.simulated_time = Duration::from_micros(workload.cluster.time.0);
+        report
+            .coverage
+            .add_count("overload refusal", workload.cluster.client.overload_refusal_count);
+        report.coverage.add_counts(&workload.model.finish_checks());
+    }
+    let uncommitted_count = modules.recorder.borrow().count_uncommitted_executions();
+    report.coverage.add_count("delivery: finished but never committed", uncommitted_count as u64);
     report
 }
 
@@ -51,15 +85,13 @@ pub(crate) struct Simulation {
 }
 
 impl Simulation {
-    fn new(seed: u64) -> Self {
-        let mut random = ChaCha8Rng::seed_from_u64(seed);
-        let scenario = Rc::new(Scenario::generate(&mut random));
+    fn new(seed: u64, scenario: Scenario, modules: Rc<Modules>, start_time: MonotonicTime) -> Self {
         tracing::debug!(?scenario);
-        let modules = Modules::new(random.random(), scenario.program.clone());
+        let scenario = Rc::new(scenario);
         let (host_scenario, host_modules) = (scenario.clone(), modules.clone());
         let compile_poll_count = scenario.compile_poll_count;
-        let cluster = Cluster::new(ClusterConfig {
-            seed: random.random(),
+        let config = ClusterConfig {
+            seed,
             node_count: scenario.node_count,
             shard_count: scenario.shard_count,
             replica_count: scenario.replica_count,
@@ -68,42 +100,59 @@ impl Simulation {
             create_engine: Box::new(move || {
                 Rc::new(host_modules.engine.share_registry(compile_poll_count))
             }),
-        });
+        };
         Self {
-            workload: Workload::new(cluster, modules, scenario),
+            workload: Workload::new(
+                Cluster::with_start_time(config, start_time),
+                modules,
+                scenario,
+            ),
             faults: FaultInjector::default(),
-            next_reconnection_time: MonotonicTime::default() + CLIENT_TIMEOUT,
+            next_reconnection_time: start_time + CLIENT_TIMEOUT,
         }
     }
 
-    fn run(mut self) -> RunReport {
+    /// Returns false if only safety could be checked.
+    fn run_phases(&mut self) -> bool {
         let scenario = self.workload.scenario.clone();
         for _ in 0..scenario.step_count {
-            if scenario.has_early_faults || self.workload.count_live_components() >= 2 {
+            let is_populated =
+                self.workload.phase == Phase::Serving && self.workload.count_live_components() >= 2;
+            if scenario.has_early_faults || is_populated {
                 break;
             }
             self.workload.submit_random_operation();
             self.advance_time(Duration::from_millis(30));
         }
-        (0..scenario.step_count).for_each(|_| self.run_step(&scenario));
-        if self.recover_from_faults() {
-            if scenario.has_teardown {
-                self.tear_down();
+        for step in 0..scenario.step_count {
+            if self.workload.phase == Phase::Serving && scenario.backup_step == Some(step) {
+                self.workload.spawn_task("backup", run_backup);
             }
-            self.wait_while(|simulation| {
-                let difference = find_replica_difference(&simulation.workload.cluster)?;
-                // A drain that committed after the repair can leave too few eligible nodes.
-                simulation.add_missing_node();
-                Some(difference)
-            });
+            if self.workload.phase == Phase::Serving && scenario.rollout_step == Some(step) {
+                self.workload.spawn_task("rollout", run_rollout);
+            }
+            self.run_step(&scenario);
         }
-        let Workload { cluster, model, modules, .. } = self.workload;
-        let mut coverage = model.finish_checks();
-        let uncommitted_count = modules.recorder.borrow().count_uncommitted_executions();
-        coverage.add_count("delivery: finished but never committed", uncommitted_count as u64);
-        coverage.add_count("overload refusal", cluster.client.overload_refusal_count);
-        let simulated_time = Duration::from_micros(cluster.time.0);
-        RunReport { fingerprint: cluster.get_fingerprint(), simulated_time, coverage }
+        if !self.recover_from_faults() {
+            return false;
+        }
+        if scenario.has_teardown {
+            self.tear_down();
+        }
+        self.wait_while(|simulation| {
+            let difference = find_replica_difference(&simulation.workload.cluster)?;
+            // A drain that committed after the repair can leave too few eligible nodes.
+            simulation.add_missing_node();
+            Some(difference)
+        });
+        true
+    }
+
+    /// The counts of a partly loaded archive are not yet complete.
+    pub fn audit_state(&self) {
+        if self.workload.phase == Phase::Serving {
+            audit_reference_counts(&self.workload.cluster);
+        }
     }
 
     fn run_step(&mut self, scenario: &Scenario) {
@@ -116,17 +165,31 @@ impl Simulation {
             self.faults.inject_fault(cluster, scenario);
         }
         if cluster.random.random_bool(0.03) {
-            audit_reference_counts(cluster);
+            self.audit_state();
         }
         for request in self.faults.control_requests.drain(..) {
-            self.workload.submit_control_request(request);
+            // A restore needs the next shard IDs for itself.
+            if self.workload.phase == Phase::Serving
+                || !matches!(request, ControlRequest::AddShard { .. })
+            {
+                self.workload.submit_control_request(request);
+            }
         }
     }
 
     pub fn advance_time(&mut self, duration: Duration) {
-        self.workload.cluster.run_for(duration);
-        self.workload.check_progress();
-        self.check_client_timeout();
+        let end_time = self.workload.cluster.time + duration;
+        loop {
+            let remaining = end_time.duration_since(self.workload.cluster.time);
+            let interval =
+                self.workload.find_running_task().map_or(remaining, |_| TASK_POLL_INTERVAL);
+            self.workload.cluster.run_for(remaining.min(interval));
+            self.workload.check_progress();
+            self.check_client_timeout();
+            if remaining <= interval {
+                return;
+            }
+        }
     }
 
     pub fn check_client_timeout(&mut self) {

@@ -5,8 +5,12 @@ use std::ops::Range;
 use vatwork_sim::{Coverage, run_seed};
 
 /// A change that makes the simulation miss one of these has weakened it.
-const REQUIRED_PATHS: [&str; 22] = [
+const REQUIRED_PATHS: &[&str] = &[
     "a lost disk was repaired",
+    "a session expired",
+    "an idempotency key expired",
+    "backup: holds a delivery that is due",
+    "backup: restarted",
     "checker: G5",
     "checker: G7",
     "delayed rejection",
@@ -26,6 +30,11 @@ const REQUIRED_PATHS: [&str; 22] = [
     "outcome: terminated",
     "outcome: upgraded",
     "overload refusal",
+    "restore: added a shard",
+    "restore: completed",
+    "restore: interrupted",
+    "rollout: Completed",
+    "rollout: another attempt had upgraded the target",
     "throttled message",
     "undeliverable one-way message kept",
 ];

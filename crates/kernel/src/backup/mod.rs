@@ -6,14 +6,16 @@ mod loader;
 pub use cut_check::{CutChecker, CutError, check_channel};
 pub use loader::ShardLoader;
 use vatwork_types::{
+    SessionId, ShardId,
     backup::Row,
+    session::CommandId,
     state::{Write, WriteSet},
 };
 
 use crate::storage::{
     Key, decode, encode,
     rows::{Alarm, Session},
-    schema::{AlarmKey, SessionKey},
+    schema::{AlarmKey, ResultKey, SessionKey},
 };
 
 /// Returns `rows` as a chunk in which every session's idle check is due. That check closes a
@@ -35,4 +37,13 @@ pub fn expire_sessions(rows: &[Row<'_>]) -> WriteSet {
         }
     }
     chunk
+}
+
+/// Returns the command whose admission or result `write` stores in `shard`. The simulator thereby
+/// learns which commands precede a cut.
+pub fn parse_command_write(shard: ShardId, write: Write<'_>) -> Option<(SessionId, CommandId)> {
+    let (Write::Put { key, .. } | Write::Insert { key, .. }) = write else { return None };
+    let ResultKey(session, id) =
+        key.starts_with(&[ResultKey::TAG]).then(|| ResultKey::from_bytes(key))?;
+    Some((session.to_session(shard), id))
 }

@@ -10,7 +10,11 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use vatwork_storage::{AppliedState, MemoryState, SnapshotReader, StateStore};
-use vatwork_types::{ShardId, state::StateReader};
+use vatwork_types::{
+    ShardId,
+    backup::{Row, decode_chunk},
+    state::StateReader,
+};
 
 #[derive(Default)]
 struct GroupHistory {
@@ -26,7 +30,7 @@ pub struct CommitLog {
     /// The committed rows of every shard, which always form a consistent cut.
     pub state: MemoryState,
     histories: BTreeMap<ShardId, GroupHistory>,
-    unread_write_sets: Vec<Bytes>,
+    unread_write_sets: Vec<((ShardId, usize), Bytes)>,
 }
 
 impl CommitLog {
@@ -35,9 +39,39 @@ impl CommitLog {
         self.histories.keys().copied()
     }
 
-    /// Returns the write sets of all shards since the previous call, in commit order.
-    pub fn take_write_sets(&mut self) -> Vec<Bytes> {
+    /// Returns the write sets of all shards since the previous call, in commit order, each with its
+    /// shard and its index there.
+    pub fn take_write_sets(&mut self) -> Vec<((ShardId, usize), Bytes)> {
         std::mem::take(&mut self.unread_write_sets)
+    }
+
+    pub fn count_write_sets(&self) -> BTreeMap<ShardId, usize> {
+        self.histories.iter().map(|(shard, history)| (*shard, history.write_sets.len())).collect()
+    }
+
+    /// Opaque values that change whenever a new leader commits.
+    pub fn list_terms_and_memberships(&self) -> Vec<Bytes> {
+        let states = self.iter_shards().filter_map(|shard| self.state.get_applied_state(shard));
+        states.map(|applied| applied.metadata).collect()
+    }
+
+    /// The fewest first write sets of `shard`, but at least `min_count`, that result in `rows`.
+    pub fn find_prefix(
+        &self,
+        shard: ShardId,
+        min_count: usize,
+        rows: &[Row<'_>],
+    ) -> Option<&[Bytes]> {
+        let (write_sets, state) = (&self.histories[&shard].write_sets, MemoryState::default());
+        let mut applied_count = 0;
+        let count = (min_count..=write_sets.len()).find(|&count| {
+            let applied = AppliedState { index: count as u64, metadata: Bytes::new() };
+            state.apply_write_sets(shard, &write_sets[applied_count..count], &applied);
+            applied_count = count;
+            let chunk = state.open_snapshot(shard).read_chunk(usize::MAX).unwrap_or_default();
+            decode_chunk(&chunk).unwrap_or_default() == rows
+        })?;
+        Some(&write_sets[..count])
     }
 
     /// Stops following `shard`, whose commits an operator is about to discard.
@@ -67,8 +101,9 @@ impl CommitLog {
         );
         let new = &write_sets[known.len()..];
         if !new.is_empty() {
+            let positions = (history.write_sets.len()..).map(|index| (shard, index));
+            self.unread_write_sets.extend(positions.zip(new.iter().cloned()));
             history.write_sets.extend_from_slice(new);
-            self.unread_write_sets.extend_from_slice(new);
             self.state.apply_write_sets(shard, new, applied);
         }
     }

@@ -81,8 +81,12 @@ fn create_descriptor(node: NodeId) -> NodeDescriptor {
 impl Cluster {
     /// Starts the founders. No simulated time passes.
     pub fn new(config: ClusterConfig) -> Self {
+        Self::with_start_time(config, MonotonicTime::default())
+    }
+
+    pub fn with_start_time(config: ClusterConfig, time: MonotonicTime) -> Self {
         let mut cluster = Self {
-            time: MonotonicTime::default(),
+            time,
             processes: BTreeMap::new(),
             disks: BTreeMap::new(),
             stalled_disks: BTreeSet::new(),

@@ -14,6 +14,7 @@ impl Model {
     pub fn find_outstanding_delivery(&self) -> Option<String> {
         let message = self.messages.iter().find(|message| {
             message.delivery_incarnation.is_none()
+                && !message.is_unconfirmed
                 && self.list_possible_rejections(message).is_empty()
         });
         let watcher = self.watchers.values().find(|watcher| {
@@ -35,7 +36,7 @@ impl Model {
                 (stored_ids.contains(&step.id), message.delivery_incarnation.is_some());
             if message.is_refused {
                 assert!(!is_stored && !is_delivered, "G1: the refused {message:?} was sent");
-            } else if message.reply.is_none() {
+            } else if message.reply.is_none() && !message.is_unconfirmed {
                 assert!(is_stored || is_delivered, "G1: {message:?} vanished");
                 self.coverage.add_count("undeliverable one-way message kept", is_stored.into());
             }

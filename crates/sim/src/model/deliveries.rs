@@ -12,7 +12,7 @@ use super::{
 use crate::program::{Execution, Step};
 
 impl Model {
-    pub fn replay_execution(&mut self, execution: Execution) {
+    pub(super) fn replay_execution(&mut self, execution: Execution) {
         tracing::trace!(?execution, "committed");
         let Execution { component, version, root, event, syscalls, result, .. } = execution;
         let mut reply = None;

@@ -34,6 +34,8 @@ pub(super) struct Message {
     pub delivery_incarnation: Option<Incarnation>,
     /// Its session was told that the queue of the target promise is full.
     pub is_refused: bool,
+    /// Its session expired before any acknowledgement, so it may never have been saved.
+    pub is_unconfirmed: bool,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -81,12 +83,12 @@ fn parse_message(method: &str, arguments: Value) -> (MessageKind, Value) {
 
 impl Model {
     /// Returns the result promise of a client's call, to be passed to [`Self::send_message`].
-    pub fn create_result(&mut self, session: Actor) -> PromiseId {
+    pub(super) fn create_result(&mut self, session: Actor) -> PromiseId {
         self.create_promise(session, true)
     }
 
     /// `is_ordered` is false for a command with an idempotency key.
-    pub fn send_message(
+    pub(super) fn send_message(
         &mut self,
         sender: Actor,
         (target, method, arguments): (LocalName, &str, Value),
@@ -110,6 +112,7 @@ impl Model {
             max_preceding_sequence: None,
             delivery_incarnation: None,
             is_refused: false,
+            is_unconfirmed: false,
         };
         match target {
             Identity::Root(target) | Identity::Object(target, _)
@@ -129,9 +132,17 @@ impl Model {
         self.messages.push(message);
     }
 
+    pub fn mark_unconfirmed(&mut self, method: &str, arguments: Value) {
+        let (kind, arguments) = parse_message(method, arguments);
+        if kind != MessageKind::OtherAdminRequest {
+            self.messages[self.message_indexes[&Step::from_value(&arguments).id]].is_unconfirmed =
+                true;
+        }
+    }
+
     /// Records the refusal of the message with `arguments`. At least `queue_limit` others must have
     /// been sent to promises that lead to the same destination.
-    pub fn refuse_message(&mut self, arguments: &Value, queue_limit: u64) {
+    pub(super) fn refuse_message(&mut self, arguments: &Value, queue_limit: u64) {
         let index = self.message_indexes[&Step::from_value(arguments).id];
         self.messages[index].is_refused = true;
         let find_final_destination = |target| match self.find_destination(target) {

@@ -7,6 +7,7 @@
 
 mod completion;
 mod deliveries;
+mod history;
 mod messages;
 mod outcomes;
 mod promises;
@@ -19,7 +20,10 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use vatwork_abi::{Incarnation, LocalName, ModuleHash, Value};
 use vatwork_checker::{Actor, Checker};
 
-pub use self::promises::PromiseId;
+pub use self::{
+    history::{Cut, Input},
+    promises::PromiseId,
+};
 use self::{
     messages::{Message, MessageIndex, Stream},
     promises::Promise,
@@ -88,6 +92,10 @@ pub struct Model {
     pub checker: Checker,
     pub coverage: Coverage,
     module_hashes: Vec<ModuleHash>,
+    /// Each input, with the result of [`Self::apply_input`]. Only a run with a backup needs them.
+    history: Option<Vec<(Input, Option<PromiseId>)>>,
+    /// The length of the prefix of `history` that happened on an earlier cluster.
+    restored_input_count: usize,
     /// By holder, epoch and counter. No entry is ever removed.
     identities: FxHashMap<(Actor, u64, u64), Identity>,
     promises: Vec<Promise>,
@@ -103,12 +111,18 @@ pub struct Model {
 }
 
 impl Model {
-    pub fn new(module_hashes: Vec<ModuleHash>) -> Self {
-        Self { module_hashes, ..Self::default() }
+    pub fn new(module_hashes: Vec<ModuleHash>, records_history: bool) -> Self {
+        Self { module_hashes, history: records_history.then(Vec::new), ..Self::default() }
+    }
+
+    /// `None` if `incarnation` has not started.
+    pub fn find_module(&self, component: Actor, incarnation: Incarnation) -> Option<ModuleHash> {
+        let index = self.components[&component].modules.get(incarnation as usize - 1)?;
+        Some(self.module_hashes[*index as usize])
     }
 
     /// Records that `holder`, a component or a session, was given `name` for `identity`.
-    pub fn bind_name(&mut self, holder: Actor, name: LocalName, identity: Identity) {
+    fn bind_name(&mut self, holder: Actor, name: LocalName, identity: Identity) {
         let first = *self.identities.entry((holder, name.epoch, name.counter)).or_insert(identity);
         assert_eq!(first, identity, "G2: name={name} of holder={holder} has two referents");
         if let Identity::Proof(terminated) = identity {

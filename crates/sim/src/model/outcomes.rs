@@ -35,7 +35,7 @@ fn split_outcome<N>(outcome: Outcome<N>) -> (Outcome<()>, Vec<N>) {
 
 impl Model {
     /// Also binds the names in the value, or in the outermost reason.
-    pub fn check_outcome(&mut self, observer: Actor, promise: PromiseId, outcome: &Outcome) {
+    pub(super) fn check_outcome(&mut self, observer: Actor, promise: PromiseId, outcome: &Outcome) {
         let source = self.find_followed_promise(promise).expect("no promise in a cycle settles");
         match (self.promises[source].state.clone(), outcome) {
             (PromiseState::Resolved { outcome: expected, .. }, _) => {

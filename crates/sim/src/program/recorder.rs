@@ -7,7 +7,7 @@ use vatwork_checker::{Actor, Version};
 use super::Marker;
 
 /// One delivery that ran to its end.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Execution {
     pub id: u32,
     pub component: Actor,
@@ -30,6 +30,8 @@ pub struct Recorder {
     pub forgeries: Vec<vatwork_checker::Event>,
     /// In the order in which they ended. `None` once committed.
     executions: Vec<Option<Execution>>,
+    /// The executions before this index ran on an earlier cluster. A restore copies their markers.
+    first_own_index: u32,
     committed_ids: FxHashSet<u32>,
     /// By spawn ID, epoch and counter: the first execution that saw each name.
     first_observers: FxHashMap<(u32, u64, u64), u32>,
@@ -51,12 +53,22 @@ impl Recorder {
     }
 
     pub fn count_uncommitted_executions(&self) -> usize {
-        self.executions.len() - self.committed_ids.len()
+        self.executions.iter().flatten().count()
+    }
+
+    /// Continues on a cluster to which only `restored_ids` are committed. The names of the other
+    /// executions stay used.
+    pub fn begin_restore(&mut self, restored_ids: FxHashSet<u32>) {
+        self.first_own_index = self.executions.len() as u32;
+        (self.committed_ids, self.are_faults_stopped) = (restored_ids, false);
     }
 
     /// Returns the executions that the committed `write_set` holds, in order.
     pub fn take_executions(&mut self, write_set: &[u8]) -> Vec<Execution> {
-        let mut indexes: Vec<_> = Marker::EXECUTION.find_ids(write_set).collect();
+        let mut indexes: Vec<_> = Marker::EXECUTION
+            .find_ids(write_set)
+            .filter(|index| *index >= self.first_own_index)
+            .collect();
         indexes.sort_unstable();
         indexes.into_iter().map(|index| self.take_execution(index as usize)).collect()
     }

@@ -1,37 +1,52 @@
 //! Client sessions that submit random commands without waiting, and check every response.
 
+mod expiry;
 mod operations;
 mod responses;
+mod tasks;
 
 use std::{collections::BTreeMap, rc::Rc};
 
+use futures::channel::oneshot;
 use rand::{Rng, seq::IteratorRandom};
 use rustc_hash::FxHashSet;
 use vatwork_abi::{Incarnation, LocalName, Value};
 use vatwork_checker::Actor;
 use vatwork_types::{
-    ComponentId, NodeId, SessionId, ShardId, TraceId,
+    ComponentId, MonotonicTime, NodeId, SessionId, ShardId, TraceId,
     control::ControlRequest,
     request::{RequestBody, Response, ShardRequest},
     session::{Capability, Command, CommandId, SessionOperation},
 };
 
-pub use self::operations::OPERATION_COUNT;
+use self::tasks::Tasks;
+pub use self::{operations::OPERATION_COUNT, tasks::TaskContext};
 use crate::{
+    backup::{Archive, run_restore},
     cluster::{Cluster, OPERATOR},
-    model::{Identity, Model, PromiseId},
+    model::{Identity, Input, Model, PromiseId},
     program::Modules,
     scenario::Scenario,
 };
 
 /// The IDs of sessions and of their steps are above those that guests allocate.
 const FIRST_CLIENT_ID: u32 = 4_000_000_000;
-const IDLE_TIMEOUT_S: u32 = 3600;
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Phase {
+    /// The shards hold parts of an archive, and no session is open.
+    Restoring,
+    RestoreFailed,
+    Serving,
+}
+
+#[derive(Default)]
 struct Session {
     shard: ShardId,
-    /// `None` until it is open, and again once it is being closed.
+    /// `None` until it is open, and again once it is being closed or has expired.
     id: Option<SessionId>,
+    /// When the latest request that the kernel has served was first sent.
+    last_served_time: MonotonicTime,
     last_sequence: u64,
     spawner: Option<LocalName>,
     names: Vec<LocalName>,
@@ -66,6 +81,17 @@ struct PendingRequest {
     /// Present for the first submission of a command.
     submission: Option<SessionOperation>,
     is_accepted: bool,
+    start_time: MonotonicTime,
+    observer: Option<oneshot::Sender<Response>>,
+}
+
+impl PendingRequest {
+    /// Passes the response to a task, after it has been checked.
+    fn observe_response(&mut self) -> oneshot::Receiver<Response> {
+        let (sender, receiver) = oneshot::channel();
+        self.observer = Some(sender);
+        receiver
+    }
 }
 
 pub struct Workload {
@@ -75,37 +101,73 @@ pub struct Workload {
     pub scenario: Rc<Scenario>,
     /// The components that a session has identified, which any session can then import.
     pub component_ids: BTreeMap<Actor, ComponentId>,
+    pub phase: Phase,
+    /// While set, no component ID passes between sessions. A cut orders only what channels carry.
+    pub is_capturing: bool,
+    /// The completed backup, from which the run continues on another cluster.
+    pub archive: Option<Archive>,
+    tasks: Tasks,
     sessions: BTreeMap<Actor, Session>,
     pending_requests: BTreeMap<u64, PendingRequest>,
     last_id: u32,
 }
 
 impl Workload {
-    /// Starts uploading the modules. The sessions open once that is done.
     pub fn new(cluster: Cluster, modules: Rc<Modules>, scenario: Rc<Scenario>) -> Self {
-        let mut workload = Self {
+        Self {
             cluster,
-            model: Model::new(modules.hashes.clone()),
+            model: Model::new(modules.hashes.clone(), scenario.backup_step.is_some()),
             modules,
             scenario,
             component_ids: BTreeMap::new(),
+            phase: Phase::Serving,
+            is_capturing: false,
+            archive: None,
+            tasks: Tasks::default(),
             sessions: BTreeMap::new(),
             pending_requests: BTreeMap::new(),
             last_id: FIRST_CLIENT_ID,
-        };
-        for wasm in workload.modules.list_module_bytes() {
-            let body = RequestBody::Control(ControlRequest::PutModule { wasm });
-            workload.submit_request(body, None, Expectation::ModuleStored);
         }
-        workload
+    }
+
+    /// The sessions open once the modules are stored.
+    pub fn upload_modules(&mut self) {
+        for wasm in self.modules.list_module_bytes() {
+            let body = RequestBody::Control(ControlRequest::PutModule { wasm });
+            self.submit_request(body, None, Expectation::ModuleStored);
+        }
+    }
+
+    /// Continues `original` from the cut of `archive`. The sessions open once that is restored.
+    pub fn begin_restore(&mut self, original: &mut Self, archive: Archive) {
+        let execution_ids = self.model.replay_history(&mut original.model, &archive.cut);
+        self.model.coverage = Default::default();
+        self.modules.recorder.borrow_mut().begin_restore(execution_ids);
+        let has_pending_work = self.model.find_outstanding_delivery().is_some();
+        self.model
+            .coverage
+            .add_count("backup: holds a delivery that is due", has_pending_work.into());
+        self.component_ids = original.component_ids.clone();
+        self.component_ids.retain(|actor, _| self.model.components.contains_key(actor));
+        (self.last_id, self.phase) = (original.last_id, Phase::Restoring);
+        let old_sessions = original.sessions.values().filter_map(|session| session.id).collect();
+        self.spawn_task("restore", async |context| {
+            run_restore(context, archive, old_sessions).await
+        });
+    }
+
+    pub fn start_sessions(&mut self) {
+        self.phase = Phase::Serving;
+        (0..self.scenario.session_count).for_each(|_| self.open_session());
     }
 
     /// Passes everything that has committed, and then everything that was answered, to the model.
     pub fn check_progress(&mut self) {
         let write_sets = self.cluster.commit_log.lock().take_write_sets();
-        for write_set in write_sets {
-            let executions = self.modules.recorder.borrow_mut().take_executions(&write_set);
-            executions.into_iter().for_each(|execution| self.model.replay_execution(execution));
+        for (position, write_set) in write_sets {
+            for execution in self.modules.recorder.borrow_mut().take_executions(&write_set) {
+                self.model.apply_input(Input::Execution(execution.into(), position));
+            }
         }
         for event in self.modules.recorder.borrow_mut().forgeries.drain(..) {
             self.model.checker.observe(&event);
@@ -113,9 +175,10 @@ impl Workload {
         for (request_id, promise) in self.cluster.client.take_acceptances() {
             self.handle_acceptance(request_id, promise);
         }
-        for (request_id, (response, _)) in self.cluster.client.take_responses() {
-            self.handle_response(request_id, response);
+        for (request_id, (response, latency)) in self.cluster.client.take_responses() {
+            self.handle_response(request_id, response, latency);
         }
+        self.poll_tasks();
     }
 
     /// Describes a request whose response is due.
@@ -126,7 +189,7 @@ impl Workload {
             }
             _ => true,
         });
-        request.map(|request| format!("{request:?}"))
+        request.map(|request| format!("{request:?}")).or(self.find_running_task().map(String::from))
     }
 
     /// A running node, unless none runs.
@@ -135,7 +198,7 @@ impl Workload {
         nodes.choose(&mut self.cluster.random).unwrap_or(NodeId(1))
     }
 
-    fn allocate_id(&mut self) -> u32 {
+    pub fn allocate_id(&mut self) -> u32 {
         self.last_id += 1;
         self.last_id
     }
@@ -167,7 +230,14 @@ impl Workload {
     ) -> &mut PendingRequest {
         tracing::trace!(time_us = self.cluster.time.0, %node, session, ?body, "submitting");
         let request_id = self.cluster.submit_request(node, OPERATOR, body);
-        let request = PendingRequest { expectation, session, submission: None, is_accepted: false };
+        let request = PendingRequest {
+            expectation,
+            session,
+            submission: None,
+            is_accepted: false,
+            start_time: self.cluster.time,
+            observer: None,
+        };
         self.pending_requests.entry(request_id).or_insert(request)
     }
 
@@ -175,9 +245,26 @@ impl Workload {
         self.submit_request(RequestBody::Control(request), None, Expectation::Any);
     }
 
-    /// The requests that open each session that was ever used, or return it if it is open.
-    pub fn list_session_openings(&self) -> Vec<RequestBody> {
-        self.sessions.iter().map(|(actor, session)| create_opening(session.shard, *actor)).collect()
+    /// Cancels every request. Returns the requests that open each session that does not expire soon,
+    /// or return it if it is open. A session that waits for an outcome has a longer timeout.
+    pub fn disconnect_sessions(&mut self) -> Vec<RequestBody> {
+        let is_waiting =
+            |actor| self.pending_requests.values().any(|request| request.session == Some(actor));
+        let sessions = self
+            .sessions
+            .iter()
+            .filter(|(actor, _)| !self.scenario.has_expiry() || is_waiting(**actor));
+        let timeout_s = self.scenario.idle_timeout_s;
+        let openings = sessions
+            .map(|(actor, session)| create_opening(session.shard, *actor, timeout_s))
+            .collect();
+        self.cancel_requests(|_| true);
+        openings
+    }
+
+    fn choose_session(&mut self) -> Option<Actor> {
+        let open_sessions = self.sessions.iter().filter(|(_, session)| session.id.is_some());
+        open_sessions.map(|(actor, _)| *actor).choose(&mut self.cluster.random)
     }
 
     fn open_session(&mut self) {
@@ -187,13 +274,10 @@ impl Workload {
             Some((&shard, _)) => shard,
             None => ShardId(self.cluster.random.random_range(1..=self.scenario.shard_count)),
         };
-        let (id, last_sequence, spawner, names, released_names, results) = Default::default();
         let actor = self.allocate_id();
-        self.sessions.insert(
-            actor,
-            Session { shard, id, last_sequence, spawner, names, released_names, results },
-        );
-        self.submit_request(create_opening(shard, actor), Some(actor), Expectation::SessionOpened);
+        self.sessions.insert(actor, Session { shard, ..Session::default() });
+        let opening = create_opening(shard, actor, self.scenario.idle_timeout_s);
+        self.submit_request(opening, Some(actor), Expectation::SessionOpened);
     }
 
     fn submit_operation(
@@ -203,8 +287,7 @@ impl Workload {
         expectation: Expectation,
     ) -> &mut PendingRequest {
         let session = self.get_session(actor).id.expect("the session is open");
-        let body = RequestBody::Shard(session.shard, ShardRequest::Session { session, operation });
-        self.submit_request(body, Some(actor), expectation)
+        self.submit_request(create_session_request(session, operation), Some(actor), expectation)
     }
 
     fn import_capability(&mut self, session: Actor, capability: Capability, identity: Identity) {
@@ -221,68 +304,63 @@ impl Workload {
         CommandId::Sequence(session.last_sequence)
     }
 
-    fn submit_command(&mut self, session: Actor, id: CommandId, command: Command) {
-        let is_ordered = matches!(id, CommandId::Sequence(_));
-        let model = &mut self.model;
-        let expectation = match &command {
-            Command::Call { target, method, arguments, .. } => {
-                let reply = model.create_result(session);
-                model.send_message(
-                    session,
-                    (*target, method, arguments.clone()),
-                    Some(reply),
-                    is_ordered,
-                );
-                Expectation::Outcome(reply)
-            }
-            Command::Send { target, method, arguments } => {
-                model.send_message(session, (*target, method, arguments.clone()), None, is_ordered);
-                Expectation::Equal(Response::Done)
-            }
-            Command::Watch { promise: name } | Command::Monitor { object: name } => {
-                Expectation::Outcome(model.get_promise(session, *name))
-            }
-            Command::CheckProof { proof, object } => {
-                let is_match = model.is_proof_of(session, *proof, *object);
+    fn submit_command(
+        &mut self,
+        session: Actor,
+        id: CommandId,
+        command: Command,
+    ) -> &mut PendingRequest {
+        let session_id = self.get_session(session).id.expect("the session is open");
+        let input = Input::Command(session, command.clone(), (session_id, id.clone()));
+        let expectation = match (self.model.apply_input(input), &command) {
+            (Some(promise), _) => Expectation::Outcome(promise),
+            (None, Command::CheckProof { proof, object }) => {
+                let is_match = self.model.is_proof_of(session, *proof, *object);
                 Expectation::Equal(Response::Settled(Ok(vatwork_native_engine::to_value(is_match))))
             }
-            Command::Release { .. } => Expectation::Equal(Response::Done),
+            (None, _) => Expectation::Equal(Response::Done),
         };
         let operation = SessionOperation::Submit { id, trace: TraceId(0), command };
         let request = self.submit_operation(session, operation.clone(), expectation);
         request.submission = Some(operation);
+        request
     }
 
-    fn submit_next_command(&mut self, session: Actor, command: Command) {
+    fn submit_next_command(&mut self, session: Actor, command: Command) -> &mut PendingRequest {
         let id = self.allocate_sequence(session);
-        self.submit_command(session, id, command);
+        self.submit_command(session, id, command)
     }
 
-    fn submit_call(&mut self, session: Actor, target: LocalName, method: &str, arguments: Value) {
+    fn submit_call(
+        &mut self,
+        session: Actor,
+        target: LocalName,
+        method: &str,
+        arguments: Value,
+    ) -> &mut PendingRequest {
         let names_promise = self.cluster.random.random_bool(0.2);
         self.submit_next_command(
             session,
             Command::Call { target, method: method.into(), arguments, names_promise },
-        );
+        )
     }
 
     /// Stops resending the commands whose outcomes are pending.
-    pub fn cancel_requests(&mut self, mut predicate: impl FnMut(Option<Actor>) -> bool) {
-        for (request_id, _) in
-            self.pending_requests.extract_if(.., |_, request| predicate(request.session))
+    fn cancel_requests(&mut self, predicate: impl Fn(&PendingRequest) -> bool) {
+        for (request_id, _) in self.pending_requests.extract_if(.., |_, request| predicate(request))
         {
             self.cluster.client.cancel_request(request_id);
         }
     }
 }
 
-pub fn create_opening(shard: ShardId, key: impl ToString) -> RequestBody {
+pub fn create_opening(shard: ShardId, key: impl ToString, idle_timeout_s: u32) -> RequestBody {
     RequestBody::Shard(
         shard,
-        ShardRequest::OpenSession {
-            key: key.to_string(),
-            idle_timeout_s: IDLE_TIMEOUT_S,
-            sheds_load: false,
-        },
+        ShardRequest::OpenSession { key: key.to_string(), idle_timeout_s, sheds_load: false },
     )
+}
+
+pub fn create_session_request(session: SessionId, operation: SessionOperation) -> RequestBody {
+    RequestBody::Shard(session.shard, ShardRequest::Session { session, operation })
 }

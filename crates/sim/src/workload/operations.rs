@@ -16,7 +16,7 @@ use vatwork_types::{
 use super::{Expectation, Workload};
 use crate::{
     model::{Component, Identity},
-    program::{STEP, Step, Task},
+    program::{FailureMode, STEP, Step, Task},
     scenario::choose_weighted,
 };
 
@@ -44,9 +44,8 @@ const OPERATIONS: [Operation; OPERATION_COUNT] = [
 
 impl Workload {
     pub fn submit_random_operation(&mut self) -> Option<()> {
-        let random = &mut self.cluster.random;
-        let open_sessions = self.sessions.iter().filter(|(_, session)| session.id.is_some());
-        let (&session, state) = open_sessions.choose(random)?;
+        let session = self.choose_session()?;
+        let (state, random) = (&self.sessions[&session], &mut self.cluster.random);
         let operation = choose_weighted(&OPERATIONS, &self.scenario.operation_weights, random)?;
         let lacks_names = state.names.len() < 2 * self.component_ids.len();
         if self.count_live_components() < self.scenario.max_component_count
@@ -113,7 +112,7 @@ impl Workload {
         self.create_step(task).to_arguments(slots)
     }
 
-    fn create_start_arguments(&mut self, session: Actor) -> Value {
+    pub(super) fn create_start_arguments(&mut self, session: Actor) -> Value {
         let task = if self.cluster.random.random_bool(0.3) { Task::Slow } else { Task::Random };
         self.create_arguments(session, task)
     }
@@ -146,17 +145,25 @@ impl Workload {
                 session,
                 Command::Send { target, method: STEP.into(), arguments },
             ),
-        }
+        };
         Some(())
     }
 
     /// It is not ordered with any `Release`, so it uses only a root, which is never released.
+    /// A resend after the key's expiry runs again, so a key that expires is for a call that fails.
     fn send_keyed_call(&mut self, session: Actor) -> Option<()> {
-        let (target, step) = (self.choose_root(session)?, self.create_step(Task::Random));
-        let arguments = step.to_arguments(Vec::new());
+        let (target, mut step) = (self.choose_root(session)?, self.create_step(Task::Random));
+        if self.scenario.has_expiry() {
+            step.failure_mode = FailureMode::Always;
+        }
+        let (id, arguments) =
+            (CommandId::Key(step.id.to_string()), step.to_arguments(vec![target]));
         let command =
             Command::Call { target, method: STEP.into(), arguments, names_promise: false };
-        self.submit_command(session, CommandId::Key(step.id.to_string()), command);
+        match self.scenario.has_expiry() {
+            true => self.submit_expiring_command(session, id, command),
+            false => _ = self.submit_command(session, id, command),
+        }
         Some(())
     }
 
@@ -181,6 +188,8 @@ impl Workload {
         Some(())
     }
 
+    /// If sessions expire, components only exit, since the model needs to know whether a
+    /// `terminate` was saved.
     fn terminate_or_redeliver(&mut self, session: Actor) -> Option<()> {
         let (target, method, arguments) = if !self.scenario.has_terminations {
             let sequence = self.cluster.random.random_range(1..6);
@@ -189,7 +198,7 @@ impl Workload {
                 REDELIVER_DEAD_LETTER,
                 to_value(DeadLetterArguments { sequence }),
             )
-        } else if self.cluster.random.random() {
+        } else if self.scenario.has_expiry() || self.cluster.random.random() {
             let task =
                 if self.cluster.random.random_bool(0.2) { Task::Exit } else { Task::AnnounceExit };
             let mut arguments = self.create_arguments(session, task);
@@ -231,6 +240,9 @@ impl Workload {
     }
 
     fn import_component(&mut self, session: Actor) -> Option<()> {
+        if self.is_capturing {
+            return None;
+        }
         let (&component, &id) = self.component_ids.iter().choose(&mut self.cluster.random)?;
         self.import_capability(session, Capability::Root(id), Identity::Root(component));
         self.import_capability(session, Capability::Admin(id), Identity::Admin(component));
@@ -295,7 +307,7 @@ impl Workload {
             return None;
         }
         tracing::info!(session, "closing a session");
-        self.cancel_requests(|owner| owner == Some(session));
+        self.cancel_requests(|request| request.session == Some(session));
         self.submit_operation(session, SessionOperation::Close, Expectation::Any);
         self.get_session(session).id = None;
         self.open_session();

@@ -1,15 +1,29 @@
 //! Compares each response with its expectation, and collects the names in it.
 
-use vatwork_abi::{LocalName, Outcome};
+use std::time::Duration;
+
+use vatwork_abi::{LocalName, Outcome, Value};
 use vatwork_checker::Actor;
 use vatwork_types::{
     inspect::Report,
     request::{RequestError, Response},
-    session::{Capability, Command, SessionOperation},
+    session::{Capability, Command, CommandId, SessionOperation},
 };
 
 use super::{Expectation, PendingRequest, Workload};
-use crate::model::{Identity, PromiseId};
+use crate::model::{Identity, Input, PromiseId};
+
+/// The method and arguments of `submission`, if it is a message.
+fn find_message(submission: Option<&SessionOperation>) -> Option<(&str, &Value)> {
+    match submission? {
+        SessionOperation::Submit {
+            command:
+                Command::Call { method, arguments, .. } | Command::Send { method, arguments, .. },
+            ..
+        } => Some((method, arguments)),
+        _ => None,
+    }
+}
 
 impl Workload {
     pub(super) fn handle_acceptance(&mut self, request_id: u64, name: Option<LocalName>) {
@@ -18,15 +32,44 @@ impl Workload {
         if let (Some(name), Some(session), &Expectation::Outcome(promise)) =
             (name, request.session, &request.expectation)
         {
-            self.model.bind_name(session, name, Identity::Promise(promise));
+            self.model.apply_input(Input::Name(session, name, Identity::Promise(promise)));
             self.hold_name(session, name);
         }
     }
 
-    pub(super) fn handle_response(&mut self, request_id: u64, response: Response) {
-        let request = self.pending_requests.remove(&request_id).expect("the request is pending");
+    pub(super) fn handle_response(
+        &mut self,
+        request_id: u64,
+        response: Response,
+        latency: Duration,
+    ) {
+        let mut request =
+            self.pending_requests.remove(&request_id).expect("the request is pending");
         tracing::trace!(time_us = self.cluster.time.0, ?request, ?response, "answered");
-        let PendingRequest { expectation, session, submission, is_accepted } = request;
+        if let Some(observer) = request.observer.take() {
+            _ = observer.send(response.clone());
+        }
+        if let Some(actor) = request.session {
+            if let Response::Refused(RequestError::UnknownSession { .. }) = response {
+                self.handle_session_expiry(actor, request.start_time + latency);
+                if let Some((method, arguments)) = find_message(request.submission.as_ref())
+                    && !request.is_accepted
+                {
+                    self.model.mark_unconfirmed(method, arguments.clone());
+                }
+                self.model
+                    .coverage
+                    .add_count("a saved command outlived its session", request.is_accepted.into());
+                return;
+            }
+            let session = self.get_session(actor);
+            session.last_served_time = session.last_served_time.max(request.start_time);
+        }
+        self.check_response(request, response);
+    }
+
+    fn check_response(&mut self, request: PendingRequest, response: Response) {
+        let PendingRequest { expectation, session, submission, is_accepted, .. } = request;
         match (expectation, session, &response) {
             (Expectation::Any, ..)
             | (Expectation::Repeated(_), _, Response::Refused(RequestError::NoStoredResult)) => {}
@@ -47,7 +90,7 @@ impl Workload {
                 self.import_capability(actor, Capability::Spawner, Identity::Spawner);
             }
             (Expectation::Imported(identity), Some(session), Response::Imported(name)) => {
-                self.model.bind_name(session, *name, identity);
+                self.model.apply_input(Input::Name(session, *name, identity));
                 self.hold_name(session, *name);
             }
             (Expectation::Identified(component), _, Response::Identified(id)) => {
@@ -68,31 +111,32 @@ impl Workload {
             }
             (expectation, ..) => panic!("expected {expectation:?}, but got response={response:?}"),
         }
-        if let Some((session, operation)) = session.zip(submission) {
+        let is_keyed =
+            matches!(submission, Some(SessionOperation::Submit { id: CommandId::Key(_), .. }));
+        if let Some((session, operation)) = session.zip(submission)
+            && !(is_keyed && self.scenario.has_expiry())
+        {
             self.get_session(session).results.push((operation, response));
         }
     }
 
     fn handle_full_promise_queue(&mut self, submission: Option<&SessionOperation>) {
-        let Some(SessionOperation::Submit {
-            command: Command::Call { arguments, .. } | Command::Send { arguments, .. },
-            ..
-        }) = submission
-        else {
+        let Some((_, arguments)) = find_message(submission) else {
             panic!("submission={submission:?} is not a message, but was refused as one");
         };
-        self.model.refuse_message(arguments, self.scenario.kernel.max_component_queue_length);
+        let queue_limit = self.scenario.kernel.max_component_queue_length;
+        self.model.apply_input(Input::Refusal(arguments.clone(), queue_limit));
     }
 
     fn handle_stored_module(&mut self) {
         let mut requests = self.pending_requests.values();
         if !requests.any(|request| matches!(request.expectation, Expectation::ModuleStored)) {
-            (0..self.scenario.session_count).for_each(|_| self.open_session());
+            self.start_sessions();
         }
     }
 
     fn handle_outcome(&mut self, session: Actor, promise: PromiseId, outcome: &Outcome) {
-        self.model.check_outcome(session, promise, outcome);
+        self.model.apply_input(Input::Outcome(session, promise, outcome.clone()));
         let names = match outcome {
             Ok(value) => &value.slots,
             Err(rejection) => rejection.reason.get_slots(),
@@ -107,7 +151,7 @@ impl Workload {
             session.spawner = Some(name);
         } else if !session.released_names.contains(&name) && !session.names.contains(&name) {
             session.names.push(name);
-            if let Identity::Root(component) = identity {
+            if let (Identity::Root(component), Some(_)) = (identity, session.id) {
                 self.submit_operation(
                     actor,
                     SessionOperation::Identify(name),
