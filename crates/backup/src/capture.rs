@@ -1,34 +1,46 @@
 //! Captures a consistent cut of a running cluster and streams its rows.
 
 use std::{
-    collections::{BTreeSet, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    num::NonZeroU32,
     time::{Duration, UNIX_EPOCH},
 };
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use futures::{
-    StreamExt,
+    Stream, TryStreamExt,
     future::{join_all, try_join_all},
-    stream::FuturesUnordered,
+    stream::{select_all, try_unfold},
+};
+use tokio::{
+    sync::Semaphore,
+    time::{Instant, sleep_until},
 };
 use vatwork_client::{Error, generate_key};
 use vatwork_control::{ClusterOutline, select_late_rows};
 use vatwork_kernel::{CutChecker, CutError};
 use vatwork_types::{
-    ShardId,
+    NodeId, ShardId,
     backup::{BackupRequest, BackupResponse, CutId, CutStep, decode_chunk},
     control::ControlRequest,
     request::RequestError,
 };
 
-use crate::{Cluster, Progress, archive::Header, cluster::TRANSFER_CONCURRENCY};
+use crate::{Cluster, Progress, archive::Header};
 
 const MAX_ATTEMPT_COUNT: u32 = 5;
 /// Multiplied by the number of attempts so far, because changes of leader come in bursts.
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// A cut that is not released by then expires instead.
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(2);
+/// Bounds memory on a large cluster.
+const MAX_CONCURRENT_READ_COUNT: usize = 16;
+/// A chunk that holds a large module must not let its node's other captures expire.
+const MAX_READ_INTERVAL: Duration = Duration::from_millis(250);
+
+/// Groups, each with the index of its next chunk.
+type ReadQueue = VecDeque<(ShardId, u64)>;
 
 /// Receives the chunks of each kernel shard in key order.
 pub trait ChunkSink {
@@ -139,21 +151,13 @@ impl Cut<'_> {
         Ok((outline, chunks))
     }
 
-    /// Reads the groups round-robin, so that no capture is idle for long enough to expire.
     async fn read_groups(&self, sink: &mut impl ChunkSink) -> Result<()> {
         let mut checker = CutChecker::new(self.shards.clone());
-        let mut queue: VecDeque<_> = self.iter_groups().map(|shard| (shard, 0)).collect();
-        let mut reads = FuturesUnordered::new();
-        loop {
-            while reads.len() < TRANSFER_CONCURRENCY
-                && let Some((shard, chunk_index)) = queue.pop_front()
-            {
-                let read = self.run_step(shard, CutStep::Read { chunk_index });
-                reads.push(async move { (shard, chunk_index, read.await) });
-            }
-            let Some((shard, chunk_index, result)) = reads.next().await else { break };
-            let Some(mut chunk) = result? else { continue };
-            queue.push_back((shard, chunk_index + 1));
+        let permits = Semaphore::new(MAX_CONCURRENT_READ_COUNT);
+        let queues = self.group_by_leader().await?.into_values();
+        let mut chunks =
+            select_all(queues.map(|queue| Box::pin(self.stream_chunks(queue, &permits))));
+        while let Some((shard, mut chunk)) = chunks.try_next().await? {
             (self.cluster.report_progress)(Progress::Transferred(chunk.len()));
             let rows = decode_chunk(&chunk)?;
             match shard {
@@ -165,4 +169,42 @@ impl Cut<'_> {
         // A leader that was deposed without knowing it has a successor whose frames name no cut.
         Ok(checker.check_channels()?)
     }
+
+    async fn group_by_leader(&self) -> Result<BTreeMap<Option<NodeId>, ReadQueue>> {
+        let refresh = self.cluster.operator.get_client().refresh_topology();
+        let topology = self.cluster.apply_timeout(ShardId::CONTROL, refresh).await?;
+        let mut queues = BTreeMap::<_, ReadQueue>::new();
+        for shard in self.iter_groups() {
+            let leader = topology.shards.get(&shard).and_then(|route| route.leader);
+            queues.entry(leader).or_default().push_back((shard, 0));
+        }
+        Ok(queues)
+    }
+
+    /// Reads one node's groups at the cluster's read rate, one chunk at a time. It takes them
+    /// round-robin, so that no capture is idle for long enough to expire.
+    fn stream_chunks(
+        &self,
+        queue: ReadQueue,
+        permits: &Semaphore,
+    ) -> impl Stream<Item = Result<(ShardId, Bytes)>> {
+        try_unfold((queue, Instant::now()), move |(mut queue, due_time)| async move {
+            sleep_until(due_time).await;
+            let _permit = permits.acquire().await?;
+            while let Some((shard, chunk_index)) = queue.pop_front() {
+                if let Some(chunk) = self.run_step(shard, CutStep::Read { chunk_index }).await? {
+                    queue.push_back((shard, chunk_index + 1));
+                    let interval = get_read_interval(chunk.len(), self.cluster.read_mib_per_s);
+                    let next_due_time = Instant::now().max(due_time + interval);
+                    return Ok(Some(((shard, chunk), (queue, next_due_time))));
+                }
+            }
+            Ok(None)
+        })
+    }
+}
+
+fn get_read_interval(chunk_bytes: usize, mib_per_s: NonZeroU32) -> Duration {
+    let duration = Duration::from_secs(chunk_bytes as u64) / (1 << 20) / mib_per_s.get();
+    duration.min(MAX_READ_INTERVAL)
 }

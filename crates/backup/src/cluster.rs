@@ -1,6 +1,6 @@
 //! Requests to the cluster that is being backed up or restored.
 
-use std::time::Duration;
+use std::{num::NonZeroU32, time::Duration};
 
 use anyhow::{Result, anyhow};
 use vatwork_api::ClientRequest;
@@ -10,9 +10,6 @@ use vatwork_types::{
     backup::{BackupRequest, BackupResponse},
     request::{RequestBody, Response},
 };
-
-/// Most chunks in transit, each of another shard. It bounds both memory and the cluster's load.
-pub const TRANSFER_CONCURRENCY: usize = 8;
 
 pub enum Progress<'a> {
     /// A chunk of this many bytes was transferred.
@@ -25,6 +22,8 @@ pub enum Progress<'a> {
 pub struct Cluster<'a> {
     pub operator: &'a Operator,
     pub request_timeout: Duration,
+    /// The most that a capture reads from each node.
+    pub read_mib_per_s: NonZeroU32,
     pub report_progress: &'a dyn Fn(Progress<'_>),
 }
 

@@ -21,8 +21,11 @@ use vatwork_types::{
 
 use crate::{
     ArchiveSummary, Cluster, Progress, archive::ArchiveReader, capture::list_shards,
-    cluster::TRANSFER_CONCURRENCY, files::verify_archive,
+    files::verify_archive,
 };
+
+/// Most chunks in transit, each of another shard.
+const TRANSFER_CONCURRENCY: usize = 8;
 
 #[derive(Debug, Serialize)]
 pub struct RestoreSummary {

@@ -1,6 +1,6 @@
 //! `vatwork backup`, `restore` and `recount`
 
-use std::{path::PathBuf, time::Duration};
+use std::{num::NonZeroU32, path::PathBuf, time::Duration};
 
 use anyhow::{Result, ensure};
 use indicatif::{HumanBytes, HumanCount, ProgressBar, ProgressStyle};
@@ -14,6 +14,24 @@ use crate::{
     connection::ConnectionOptions,
     output::{OutputOptions, escape_controls, format_time},
 };
+
+/// See `journal/backup.md`.
+const DEFAULT_READ_MIB_PER_S: NonZeroU32 = NonZeroU32::new(8).unwrap();
+
+#[derive(clap::Args)]
+struct RateOption {
+    /// MiB to read from each node per second. A higher rate finishes sooner and delays calls more
+    #[arg(long = "rate", default_value_t = DEFAULT_READ_MIB_PER_S, value_name = "MIB")]
+    mib_per_s: NonZeroU32,
+}
+
+#[derive(clap::Args)]
+pub struct BackupArguments {
+    #[command(flatten)]
+    rate: RateOption,
+    #[command(flatten)]
+    archive: ArchiveArguments,
+}
 
 #[derive(clap::Args)]
 pub struct ArchiveArguments {
@@ -33,13 +51,16 @@ pub struct RecountArguments {
     #[arg(long, default_value_t = 50, value_name = "COUNT")]
     limit: usize,
     #[command(flatten)]
+    rate: RateOption,
+    #[command(flatten)]
     output: OutputOptions,
     #[command(flatten)]
     connection: ConnectionOptions,
 }
 
-pub fn run_backup(ArchiveArguments { file, output, connection }: ArchiveArguments) -> Result<()> {
-    let summary = run_transfer(&connection, async |cluster| {
+pub fn run_backup(BackupArguments { rate, archive }: BackupArguments) -> Result<()> {
+    let ArchiveArguments { file, output, connection } = archive;
+    let summary = run_transfer(&connection, rate.mib_per_s, async |cluster| {
         // Dropping the unfinished backup deletes its temporary file.
         tokio::select! {
             result = write_backup(cluster, &file) => result,
@@ -51,7 +72,9 @@ pub fn run_backup(ArchiveArguments { file, output, connection }: ArchiveArgument
 }
 
 pub fn run_restore(ArchiveArguments { file, output, connection }: ArchiveArguments) -> Result<()> {
-    let summary = run_transfer(&connection, async |cluster| restore_backup(cluster, &file).await)?;
+    let summary = run_transfer(&connection, DEFAULT_READ_MIB_PER_S, async |cluster| {
+        restore_backup(cluster, &file).await
+    })?;
     let archive = describe_archive(&summary.archive);
     output
         .print_summary(&summary, format!("Restored {archive} in generation {}", summary.generation))
@@ -68,7 +91,7 @@ pub fn run_recount(arguments: RecountArguments) -> Result<()> {
         table_row_counts,
     } = match &arguments.file {
         Some(path) => recount_archive(path, limit)?,
-        None => run_transfer(&arguments.connection, async |cluster| {
+        None => run_transfer(&arguments.connection, arguments.rate.mib_per_s, async |cluster| {
             recount_cluster(cluster, limit).await
         })?,
     };
@@ -108,6 +131,7 @@ fn describe_archive(summary: &ArchiveSummary) -> String {
 /// Runs `transfer`, showing its progress on a terminal. The timeout applies to each request.
 fn run_transfer<T>(
     connection: &ConnectionOptions,
+    read_mib_per_s: NonZeroU32,
     transfer: impl AsyncFnOnce(Cluster<'_>) -> Result<T>,
 ) -> Result<T> {
     let style = ProgressStyle::with_template("{spinner} {bytes} of rows, {bytes_per_sec}")?;
@@ -121,6 +145,6 @@ fn run_transfer<T>(
     };
     let request_timeout = Duration::from_secs(connection.timeout);
     connection.run_without_timeout(async |operator| {
-        transfer(Cluster { operator, request_timeout, report_progress }).await
+        transfer(Cluster { operator, request_timeout, read_mib_per_s, report_progress }).await
     })
 }

@@ -67,7 +67,7 @@ pub enum Command {
     /// Print the log of operators' actions
     Audit(audit::Arguments),
     /// Save a consistent copy of a running cluster to a file
-    Backup(backup::ArchiveArguments),
+    Backup(backup::BackupArguments),
     /// Load a backup into a new cluster of any size
     Restore(backup::ArchiveArguments),
     /// Recompute every reference count of a cluster or a backup, and find leaked cycles

@@ -280,7 +280,8 @@ async fn backup_restarts_and_restore_resumes_after_every_node_crashes() {
         Progress::Restarted(_) => restart_count.update(|count| count + 1),
     };
     let (operator, path) = (&Operator::new(&source.connect().await), source.get_path("retried"));
-    let cluster = Cluster { operator, request_timeout: REQUEST_TIMEOUT, report_progress };
+    let (request_timeout, read_mib_per_s) = (REQUEST_TIMEOUT, std::num::NonZeroU32::MAX);
+    let cluster = Cluster { operator, request_timeout, read_mib_per_s, report_progress };
     write_backup(cluster, Path::new(&path)).await.unwrap();
     assert!(restart_count.get() > 0);
 

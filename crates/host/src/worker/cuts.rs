@@ -16,8 +16,10 @@ use vatwork_types::{
 };
 
 const MAX_CUT_COUNT: usize = 8;
-/// Reading a chunk takes about as long as one slice of a kernel.
+/// Sending a chunk delays the other responses on its connection's thread.
 const CHUNK_BYTES: usize = 64 << 10;
+/// A background thread reads each chunk, which takes long if it follows many deleted rows.
+const CHUNK_NOT_READY: RequestError = RequestError::Overloaded { retry_after_ms: 2 };
 /// Frees the snapshots of a client that has disappeared.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -89,7 +91,11 @@ impl Cut {
     /// `None` if the client has not been reading this snapshot.
     fn read_chunk(&mut self, chunk_index: u64) -> Option<Response> {
         if chunk_index == self.read_count {
-            self.last_chunk = self.snapshot.as_mut()?.read_chunk(CHUNK_BYTES);
+            let snapshot = self.snapshot.as_mut()?;
+            if !snapshot.prefetch_chunk(CHUNK_BYTES) {
+                return Some(Response::Refused(CHUNK_NOT_READY));
+            }
+            self.last_chunk = snapshot.read_chunk(CHUNK_BYTES);
             self.read_count += 1;
         }
         let chunk = self.last_chunk.clone().map(BackupResponse::Chunk);
