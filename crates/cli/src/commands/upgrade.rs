@@ -2,14 +2,14 @@
 
 use std::path::PathBuf;
 
-use anyhow::Result;
+use anyhow::{Context, Result, bail};
 use serde::Serialize;
 use vatwork_abi::{
-    Incarnation,
+    Incarnation, ModuleHash,
     services::{UpgradeOptions, UpgradeReport},
 };
 use vatwork_client::{EncodedArguments, Error};
-use vatwork_types::ComponentId;
+use vatwork_types::{ComponentId, inspect::UpgradeRecord};
 
 use super::upgrade_impact::Impact;
 use crate::{connection::ComponentOptions, input, output::Text};
@@ -28,6 +28,9 @@ pub struct Arguments {
 pub struct RollbackArguments {
     #[command(flatten)]
     component: ComponentOptions,
+    /// Return to the module of this incarnation, which `inspect` lists [default: the previous one]
+    #[arg(long, value_name = "INCARNATION")]
+    to: Option<Incarnation>,
     #[command(flatten)]
     switch: SwitchOptions,
 }
@@ -59,18 +62,24 @@ struct Report {
     impact: Option<Impact>,
 }
 
+enum ModuleSource {
+    Wasm(Vec<u8>),
+    /// `None` stands for the previous incarnation.
+    History(Option<Incarnation>),
+}
+
 pub fn run(arguments: Arguments) -> Result<()> {
     let (wasm, _) = input::read_module(&arguments.module)?;
-    switch_module(&arguments.component, Some(wasm), arguments.switch)
+    switch_module(&arguments.component, ModuleSource::Wasm(wasm), arguments.switch)
 }
 
 pub fn run_rollback(arguments: RollbackArguments) -> Result<()> {
-    switch_module(&arguments.component, None, arguments.switch)
+    switch_module(&arguments.component, ModuleSource::History(arguments.to), arguments.switch)
 }
 
 fn switch_module(
     target: &ComponentOptions,
-    wasm: Option<Vec<u8>>,
+    source: ModuleSource,
     switch: SwitchOptions,
 ) -> Result<()> {
     let SwitchOptions { arguments, dry_run, allow_removed_methods, expected_incarnation } = switch;
@@ -80,12 +89,14 @@ fn switch_module(
         let session = operator.get_pool().get_session(component.shard).await?;
         let arguments =
             EncodedArguments(input::resolve_references(operator, &session, arguments).await?);
-        let module = match wasm {
-            Some(wasm) => Some(operator.upload_module(wasm).await?),
-            None => None,
+        let module = match source {
+            ModuleSource::Wasm(wasm) => Some(operator.upload_module(wasm).await?),
+            ModuleSource::History(incarnation) => {
+                find_earlier_module(operator.get_component(component).await?.history, incarnation)?
+            }
         };
         let upgrade = match operator.upgrade(component, module, &arguments, options).await {
-            Err(Error::Service(error)) => anyhow::bail!("{} is unchanged: {error}", target.name),
+            Err(Error::Service(error)) => bail!("{} is unchanged: {error}", target.name),
             result => result?,
         };
         let impact = match dry_run {
@@ -95,6 +106,27 @@ fn switch_module(
         let report = Report { component, dry_run, upgrade, impact };
         target.output.print_report(&report, |text| describe_report(text, &target.name, &report))
     })
+}
+
+/// `None` lets the kernel choose the previous module.
+fn find_earlier_module(
+    mut history: Vec<UpgradeRecord>,
+    incarnation: Option<Incarnation>,
+) -> Result<Option<ModuleHash>> {
+    history.retain(|record| record.failure.is_none());
+    match (incarnation, &history[..]) {
+        (Some(incarnation), _) => {
+            let record = history.iter().find(|record| record.incarnation == incarnation);
+            let describe_failure =
+                || format!("the component's history has no incarnation={incarnation}");
+            Ok(Some(record.with_context(describe_failure)?.module))
+        }
+        (None, [.., previous, current]) if previous.module == current.module => bail!(
+            "incarnation={} ran the current module too; pass --to with one that `vatwork inspect` lists",
+            previous.incarnation
+        ),
+        (None, _) => Ok(None),
+    }
 }
 
 fn describe_report(text: &mut Text, name: &str, report: &Report) {

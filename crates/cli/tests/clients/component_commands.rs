@@ -183,3 +183,16 @@ fn line_break_in_a_rejection_cannot_forge_a_line_of_output() {
     // The component quotes the unknown action in its rejection.
     cluster.assert_failure(r#"call probe run {"actions":["x\nforged"]}"#, "x\n  | forged");
 }
+
+#[test]
+fn rollback_after_a_repeated_upgrade_needs_the_incarnation() {
+    let cluster = TestCluster::start(1);
+    cluster.run("deploy counter counter_v1.wasm");
+    let first_module =
+        cluster.run_json("upgrade counter counter_v2.wasm")["previous_module"].take();
+    cluster.run("upgrade counter counter_v2.wasm");
+    cluster.assert_failure("rollback counter", "incarnation=2 ran the current module too");
+    cluster.assert_failure("rollback counter --to 9", "no incarnation=9");
+    let report = cluster.run_json("rollback counter --to 1 --allow-removed-methods");
+    assert_eq!(report["module"], first_module);
+}
