@@ -65,6 +65,7 @@ impl Kernel {
             }
             Event::Migration(_) => unreachable!("a failed migration answers its requester"),
         };
+        self.statistics.dead_letter_count += 1;
         let usage = self.store.get_usage_mut(component);
         usage.dead_letter_count += 1;
         usage.last_dead_letter_sequence += 1;

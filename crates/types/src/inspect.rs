@@ -83,6 +83,7 @@ pub struct ShardStatistics {
     pub message_count: u64,
     pub notification_count: u64,
     pub trap_count: u64,
+    pub dead_letter_count: u64,
     /// Upgrade attempts, failed ones included.
     pub upgrade_count: u64,
     pub upgrade_rejection_count: u64,

@@ -21,6 +21,9 @@ pub struct Arguments {
     /// List only components with this label; may be repeated
     #[arg(long = "label", value_name = "KEY=VALUE", value_parser = input::parse_label)]
     labels: Vec<(String, String)>,
+    /// List only components that are suspended, have queued events or dead letters, or have trapped since their last upgrade
+    #[arg(long)]
+    problems: bool,
     /// Include terminated components
     #[arg(long)]
     all: bool,
@@ -53,8 +56,15 @@ pub fn run(arguments: Arguments) -> Result<()> {
 impl Arguments {
     fn is_selected(&self, summary: &ComponentSummary) -> bool {
         (self.all || !matches!(summary.status, ComponentStatus::Terminated { .. }))
+            && (!self.problems || has_problem(summary))
             && self.labels.iter().all(|(key, value)| summary.labels.get(key) == Some(value))
     }
+}
+
+fn has_problem(summary: &ComponentSummary) -> bool {
+    let counts =
+        [summary.queued_event_count, summary.dead_letter_count, summary.incarnation_trap_count];
+    matches!(summary.status, ComponentStatus::Suspended { .. }) || counts != [0; 3]
 }
 
 pub async fn fetch_names_by_component(

@@ -45,11 +45,14 @@ pub struct CreateArguments {
     /// Identifies the token's holder in the audit log
     label: String,
     /// Grant the root object of the component with this name; may be repeated
-    #[arg(long = "root", value_name = "NAME", required_unless_present = "operator")]
+    #[arg(long = "root", value_name = "NAME", required_unless_present_any = ["operator", "monitoring"])]
     roots: Vec<String>,
     /// Grant everything
     #[arg(long, conflicts_with = "roots")]
     operator: bool,
+    /// Grant no component, which suffices for health checks and metrics
+    #[arg(long, conflicts_with_all = ["roots", "operator"])]
+    monitoring: bool,
     /// Also write a new client configuration that uses the token
     #[arg(long, value_name = "FILE")]
     write_config: Option<PathBuf>,
@@ -69,13 +72,19 @@ pub fn run(command: Command) -> Result<()> {
 }
 
 fn create_token(arguments: CreateArguments) -> Result<()> {
-    let CreateArguments { label, roots, operator, write_config, common } = arguments;
+    let CreateArguments { label, roots, operator, monitoring: _, write_config, common } = arguments;
     if let Some(path) = &write_config {
         ensure!(!path.exists(), "--write-config={path:?} already exists");
     }
-    let grant = if operator { Grant::Operator } else { Grant::Roots(roots.into_iter().collect()) };
+    let grant =
+        if operator { Grant::Operator } else { Grant::Roots(roots.iter().cloned().collect()) };
     let config = common.connection.load_config()?;
     common.connection.run_command(async |operator| {
+        for root in &roots {
+            if let Err(Error::Refused(error)) = operator.get_client().resolve_name(root).await {
+                eprintln!("warning: {error}");
+            }
+        }
         let token = operator.create_token(&label, grant).await?;
         let config = ClientConfig { token: token.text.clone(), ..config };
         // A node that is cut off learns the token later.

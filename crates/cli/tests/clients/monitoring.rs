@@ -4,7 +4,10 @@ use serde_json::json;
 use vatwork_client::{NoArguments, Operator};
 use vatwork_types::{NodeId, latency::LatencyHistogram};
 
-use crate::support::{TestCluster, assert_contains, wait_until};
+use crate::{
+    http::HttpClient,
+    support::{TestCluster, assert_contains, wait_until},
+};
 
 #[test]
 fn trace_follows_a_call_across_components_and_shards() {
@@ -60,4 +63,26 @@ async fn latency_histogram_counts_answered_calls_only() {
     }
     let resend_count = operator.get_client().get_statistics().resend_count;
     assert!((count_calls().await - initial_count).abs_diff(20) <= resend_count);
+}
+
+#[test]
+fn dead_letter_appears_in_the_problem_list_and_in_the_metrics_of_the_alerts() {
+    let mut cluster = TestCluster::start(1);
+    cluster.run("deploy healthy test_probe.wasm");
+    cluster.run("deploy failing test_probe.wasm --shard 1");
+    cluster.run(r#"call failing run {"actions":["Panic"]} --one-way"#);
+    wait_until(|| cluster.run_json("list --problems")[0]["dead_letter_count"] == 1);
+    assert!(!cluster.run("list --problems").contains("healthy"));
+
+    let config_path = cluster.get_path("monitoring.toml");
+    cluster.run(&format!("token create prometheus --monitoring --write-config {config_path}"));
+    cluster.config_path = config_path.into();
+    cluster.assert_failure("call healthy run", "permission denied");
+    let fetch_metrics = || HttpClient::new(&cluster, 1).send_request("GET", "../metrics", &[]).1;
+    wait_until(|| fetch_metrics().contains(r#"vatwork_shard_dead_letter_count{shard="1"} 1"#));
+    let metrics = fetch_metrics();
+    let words = include_str!("../../../../packaging/alerts.yml").split([' ', '(', ')', '[']);
+    for name in words.filter(|word| word.starts_with("vatwork_")) {
+        assert_contains(&metrics, &format!("# TYPE {name} "));
+    }
 }

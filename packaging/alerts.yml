@@ -1,0 +1,43 @@
+# Prometheus alerting rules for a scrape job named "vatwork". See docs/monitoring.md.
+groups:
+  - name: vatwork
+    rules:
+      - alert: VatworkShardHasNoLeader
+        expr: max by (job, shard) (vatwork_replica_is_leader) == 0
+        for: 15s
+        labels: { severity: critical }
+        annotations:
+          summary: "Shard {{ $labels.shard }} does not serve. Run `vatwork cluster status`."
+      - alert: VatworkNodeNotReady
+        expr: up{job="vatwork"} == 0 or vatwork_node_is_ready == 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} is down or recovering. Another fault may stop a shard."
+      - alert: VatworkSlowLogSync
+        expr: rate(vatwork_process_log_write_us_total[5m]) / rate(vatwork_process_fsync_count_total[5m]) > 20000
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The mean log sync on {{ $labels.instance }} takes over 20 ms."
+      - alert: VatworkShardOverloaded
+        expr: rate(vatwork_shard_overload_refusal_count[1m]) > 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "Shard {{ $labels.shard }} refuses requests. `vatwork list --problems` shows the queues."
+      - alert: VatworkTraps
+        expr: increase(vatwork_shard_trap_count[10m]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "A component in shard {{ $labels.shard }} trapped. `vatwork list --problems` shows which."
+      - alert: VatworkDeadLetters
+        expr: increase(vatwork_shard_dead_letter_count[10m]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "Shard {{ $labels.shard }} stored a dead letter. `vatwork list --problems` shows whose."
+      - alert: VatworkCertificateExpiring
+        expr: vatwork_node_certificate_expiry_unix_s - time() < 30 * 86400
+        labels: { severity: warning }
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires within 30 days."
