@@ -209,6 +209,7 @@ components:
         message: { type: string }
         value: { $ref: "#/components/schemas/Value", description: The application's error (failed). }
         component: { $ref: "#/components/schemas/Value", description: "The component (upgraded, abandoned)." }
+        retry_after_ms: { type: integer, description: When to repeat the request (overloaded). }
         incarnation: { type: integer, description: "The incarnation that ended (upgraded, abandoned)." }
         proof: { $ref: "#/components/schemas/Value", description: The termination proof (terminated). }
         causes:

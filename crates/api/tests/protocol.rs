@@ -107,7 +107,7 @@ fn every_response_survives_encoding() {
     let errors = [
         RequestError::Overloaded { retry_after_ms: 0 },
         RequestError::OutOfSequence { expected: 2 },
-        RequestError::LoadShed,
+        RequestError::LoadShed { retry_after_ms: 50 },
         RequestError::UnknownSession { session },
         RequestError::NoStoredResult,
         RequestError::Invalid { message: "a".into() },

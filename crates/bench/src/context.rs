@@ -94,8 +94,13 @@ impl Context {
         self.progress.add_marker(label, false)
     }
 
+    /// A closed loop limits its own calls, so they wait instead of being refused.
+    pub fn get_session_options(&self) -> SessionOptions {
+        SessionOptions { sheds_load: self.options.concurrency.is_none(), ..Default::default() }
+    }
+
     pub async fn open_session(&self, shard: ShardId) -> Result<Session> {
-        let options = SessionOptions { shard: Some(shard), ..SessionOptions::default() };
+        let options = SessionOptions { shard: Some(shard), ..self.get_session_options() };
         Ok(self.client.open_session(options).await?)
     }
 

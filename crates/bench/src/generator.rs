@@ -21,6 +21,8 @@ use vatwork_checker::Event;
 
 use crate::{
     Ramp,
+    options::RefusalPolicy,
+    retries::{Operation, RetryQueue},
     timeline::{BUCKET_US, get_or_extend},
     workload::{Clock, Completion, Random, Recorder, Timeline, Worker},
 };
@@ -68,7 +70,9 @@ pub(crate) struct Measurement {
     pub timeline: Timeline,
     /// How late each operation was submitted.
     pub lags_us: Vec<u32>,
-    /// Operations that were due, but that the generator had not reached when the run ended.
+    /// The latency of each operation's last attempt alone.
+    pub accepted_latencies_us: Vec<u32>,
+    /// Operations that were due, but for which the generator lacked the time or a connection.
     pub unsent_count: u64,
     /// Operations without an answer at the drain timeout.
     pub unanswered_count: u64,
@@ -77,7 +81,10 @@ pub(crate) struct Measurement {
     /// Operations started, in the warm-up too.
     pub started_count: u64,
     pub resend_count: u64,
+    /// Attempts that were refused, in the warm-up too.
     pub overload_refusal_count: u64,
+    /// Operations that were refused and not repeated.
+    pub dropped_count: u64,
 }
 
 impl Measurement {
@@ -91,6 +98,8 @@ impl Measurement {
             started_count: 0,
             resend_count: 0,
             overload_refusal_count: 0,
+            dropped_count: 0,
+            accepted_latencies_us: Vec::new(),
         }
     }
 
@@ -103,6 +112,8 @@ impl Measurement {
         self.started_count += other.started_count;
         self.resend_count += other.resend_count;
         self.overload_refusal_count += other.overload_refusal_count;
+        self.dropped_count += other.dropped_count;
+        self.accepted_latencies_us.extend(other.accepted_latencies_us);
     }
 }
 
@@ -114,6 +125,7 @@ pub(crate) struct Generator {
     pub pacing: Pacing,
     /// In this worker's operations per second.
     pub ramp: Ramp,
+    pub on_refusal: RefusalPolicy,
     /// The latency class of failed and unanswered operations.
     pub failure_class: usize,
     /// After the stop time, the longest wait for the next answer.
@@ -139,16 +151,26 @@ impl Generator {
         (&mut timer).await?;
         let mut next_due_us = self.schedule.warmup_start_us as f64;
 
+        let mut start_attempt = |operation: Operation, now_us: u64| {
+            let mut random = operation.random.clone();
+            let reply = worker.start_operation(&mut random);
+            (reply.map(move |result| (operation, now_us, result)), random)
+        };
+
         let stop_us = loop {
             let stop_us = self.state.stop_us.load(Relaxed);
             let mut now_us = self.clock.get_time_us();
-            for _ in 0..MAX_BATCH_SIZE.min(limit - in_flight.len()) {
+            in_flight
+                .extend(tracker.pop_retries(now_us).map(|retry| start_attempt(retry, now_us).0));
+            for _ in 0..MAX_BATCH_SIZE.min(limit - in_flight.len() - tracker.retries.len()) {
                 let due_us = if mean_interval_us.is_some() { next_due_us as u64 } else { now_us };
                 if due_us > now_us || due_us >= stop_us {
                     break;
                 }
-                in_flight
-                    .push(worker.start_operation(&mut random).map(move |result| (due_us, result)));
+                let attempt;
+                (attempt, random) =
+                    start_attempt(Operation { due_us, random, refusal_count: 0 }, now_us);
+                in_flight.push(attempt);
                 now_us = self.clock.get_time_us();
                 tracker.record_start(due_us, now_us);
                 let offset_us = due_us.saturating_sub(self.schedule.measurement_start_us);
@@ -162,11 +184,12 @@ impl Generator {
                 break stop_us;
             }
 
-            let has_capacity = in_flight.len() < limit;
-            if has_capacity && next_due_us as u64 <= now_us {
+            let has_capacity = in_flight.len() + tracker.retries.len() < limit;
+            let start_us = if has_capacity { next_due_us as u64 } else { u64::MAX };
+            let wake_us = start_us.min(tracker.retries.get_next_time_us());
+            if wake_us <= now_us {
                 tokio::task::yield_now().await;
             } else {
-                let wake_us = if has_capacity { next_due_us as u64 } else { u64::MAX };
                 timer.reset(
                     self.clock
                         .get_instant(wake_us.clamp(now_us + MIN_SLEEP_US, now_us + MAX_SLEEP_US)),
@@ -185,14 +208,25 @@ impl Generator {
             tracker.publish_progress();
         };
 
-        while let Ok(Some(completion)) =
-            tokio::time::timeout(self.drain_timeout, in_flight.next()).await
-        {
-            tracker.record_completion(completion);
+        tracker.last_answer_us = self.clock.get_time_us();
+        while in_flight.len() + tracker.retries.len() > 0 {
+            let now_us = self.clock.get_time_us();
+            let deadline_us = tracker.last_answer_us + self.drain_timeout.as_micros() as u64;
+            if now_us >= deadline_us {
+                break;
+            }
+            in_flight
+                .extend(tracker.pop_retries(now_us).map(|retry| start_attempt(retry, now_us).0));
+            let wake_us = deadline_us.min(tracker.retries.get_next_time_us());
+            tokio::select! {
+                biased;
+                Some(completion) = in_flight.next() => tracker.record_completion(completion),
+                () = tokio::time::sleep_until(self.clock.get_instant(wake_us).into()) => {}
+            }
         }
         let mut measurement = tracker.finish(stop_us);
         let unsent_us = (stop_us as f64 - next_due_us).max(0.0);
-        measurement.unsent_count =
+        measurement.unsent_count +=
             mean_interval_us.map_or(0, |mean| (unsent_us / mean).ceil() as u64);
         Ok(measurement)
     }
@@ -204,6 +238,9 @@ struct Tracker<'a> {
     measurement: Measurement,
     /// Operations in flight, by the bucket in which they were due. Index 0 is the whole warm-up.
     pending_counts: Vec<u64>,
+    retries: RetryQueue,
+    /// A refusal is not an answer.
+    last_answer_us: u64,
     unpublished_count: u64,
     unpublished_max_latency_us: u64,
 }
@@ -215,6 +252,8 @@ impl<'a> Tracker<'a> {
             generator,
             measurement,
             pending_counts: Vec::new(),
+            retries: RetryQueue::default(),
+            last_answer_us: 0,
             unpublished_count: 0,
             unpublished_max_latency_us: 0,
         }
@@ -235,14 +274,49 @@ impl<'a> Tracker<'a> {
         }
     }
 
-    fn record_completion(&mut self, (due_us, result): (u64, Result<Completion>)) {
-        let now_us = self.generator.clock.get_time_us();
+    fn pop_retries(&mut self, now_us: u64) -> impl Iterator<Item = Operation> {
+        std::iter::from_fn(move || self.retries.pop_due_operation(now_us)).take(MAX_BATCH_SIZE)
+    }
+
+    /// `retry_hint` is `None` if the operation was not even sent.
+    fn record_refusal(&mut self, now_us: u64, operation: Operation, retry_hint: Option<Duration>) {
+        let count = u64::from(operation.due_us >= self.generator.schedule.measurement_start_us);
+        self.measurement.overload_refusal_count += u64::from(retry_hint.is_some());
+        match (retry_hint, self.generator.on_refusal) {
+            (Some(hint), RefusalPolicy::Retry) => {
+                return self.retries.push_operation(now_us, hint, operation);
+            }
+            (Some(_), RefusalPolicy::Drop) => self.measurement.dropped_count += count,
+            (None, _) => self.measurement.unsent_count += count,
+        }
+        *self.get_pending_count(operation.due_us) -= 1;
+    }
+
+    /// Takes an operation, when its attempt started, and how that ended.
+    fn record_completion(
+        &mut self,
+        (operation, start_us, result): (Operation, u64, Result<Completion>),
+    ) {
+        let (now_us, due_us) = (self.generator.clock.get_time_us(), operation.due_us);
+        let result = match result {
+            Ok(Completion::Answered { class, message_count }) => Ok((class, message_count)),
+            Ok(Completion::Refused { retry_after }) => {
+                return self.record_refusal(now_us, operation, Some(retry_after));
+            }
+            Ok(Completion::Unsent) => return self.record_refusal(now_us, operation, None),
+            Err(error) => Err(error),
+        };
+        if start_us >= self.generator.schedule.measurement_start_us {
+            let latency_us = (now_us - start_us).try_into().unwrap_or(u32::MAX);
+            self.measurement.accepted_latencies_us.push(latency_us);
+        }
+        self.last_answer_us = now_us;
         *self.get_pending_count(due_us) -= 1;
         self.unpublished_count += 1;
         self.unpublished_max_latency_us = self.unpublished_max_latency_us.max(now_us - due_us);
         let timeline = &mut self.measurement.timeline;
         match result {
-            Ok(Completion { class, message_count }) => {
+            Ok((class, message_count)) => {
                 timeline.record_latency(class, due_us, now_us);
                 timeline.count_completion(now_us, message_count);
             }
@@ -289,11 +363,14 @@ mod tests {
     use crate::recorder::History;
 
     const STOP_US: u64 = 500_000;
+    const RETRY_HINT: Duration = Duration::from_millis(600);
 
     /// A worker whose operations complete at once or never.
     struct TestWorker {
         started_count: u64,
         is_answering: bool,
+        /// This many attempts, the first ones, are refused.
+        refusal_count: u64,
     }
 
     impl Worker for TestWorker {
@@ -303,11 +380,15 @@ mod tests {
         ) -> impl Future<Output = Result<Completion>> + use<> {
             self.started_count += 1;
             let is_answering = self.is_answering;
+            let is_refused = self.started_count <= self.refusal_count;
             async move {
+                if is_refused {
+                    return Ok(Completion::Refused { retry_after: RETRY_HINT });
+                }
                 if !is_answering {
                     std::future::pending::<()>().await;
                 }
-                Ok(Completion { class: 0, message_count: 1 })
+                Ok(Completion::Answered { class: 0, message_count: 1 })
             }
         }
 
@@ -317,6 +398,15 @@ mod tests {
     }
 
     async fn run_generator(pacing: Pacing, is_answering: bool) -> (Measurement, u64) {
+        let worker = TestWorker { started_count: 0, is_answering, refusal_count: 0 };
+        run_worker(worker, pacing, RefusalPolicy::Retry).await
+    }
+
+    async fn run_worker(
+        mut worker: TestWorker,
+        pacing: Pacing,
+        on_refusal: RefusalPolicy,
+    ) -> (Measurement, u64) {
         let file = tempfile::NamedTempFile::new().unwrap();
         let generator = Generator {
             recorder: History::create(file.path()).unwrap().create_recorder(),
@@ -325,10 +415,10 @@ mod tests {
             schedule: Schedule { warmup_start_us: 0, measurement_start_us: 0 },
             pacing,
             ramp: Ramp::default(),
+            on_refusal,
             failure_class: 1,
-            drain_timeout: Duration::from_millis(if is_answering { 60_000 } else { 10 }),
+            drain_timeout: Duration::from_millis(if worker.is_answering { 60_000 } else { 10 }),
         };
-        let mut worker = TestWorker { started_count: 0, is_answering };
         let measurement = generator.generate_load(&mut worker, Random::seed_from_u64(1)).await;
         (measurement.unwrap(), worker.started_count)
     }
@@ -347,6 +437,24 @@ mod tests {
             let summary = measurement.timeline.summarize(&[0, 1], 0..STOP_US).unwrap();
             assert_eq!(summary.sample_count, started_count);
             assert!(summary.max_ms >= f64::from(*measurement.lags_us.last().unwrap()) / 1e3);
+        }
+    }
+
+    #[tokio::test]
+    async fn refused_operation_is_either_dropped_or_retried_at_the_cost_of_latency() {
+        let run_policy = async |policy| {
+            let worker = TestWorker { started_count: 0, is_answering: true, refusal_count: 1 };
+            run_worker(worker, Pacing::OpenLoop { operations_per_second: 100.0 }, policy).await.0
+        };
+        for (policy, dropped_count) in [(RefusalPolicy::Retry, 0), (RefusalPolicy::Drop, 1)] {
+            let measurement = run_policy(policy).await;
+            let summary = measurement.timeline.summarize(&[0], 0..STOP_US).unwrap();
+            assert_eq!(
+                (measurement.overload_refusal_count, measurement.dropped_count),
+                (1, dropped_count)
+            );
+            assert_eq!(summary.sample_count + dropped_count, measurement.started_count);
+            assert!(dropped_count == 1 || summary.max_ms >= RETRY_HINT.as_millis() as f64);
         }
     }
 

@@ -15,23 +15,33 @@ use std::{
 
 use anyhow::{Result, bail};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio_rustls::TlsConnector;
 use vatwork_node::raise_file_limit;
 
 use self::connection::{Connection, create_connector};
 use crate::{
-    options::Interface,
+    options::{Interface, RefusalPolicy},
     workload::{Context, map_concurrently},
 };
 
-/// Over all workers, without `--concurrency`. Further calls wait, which counts as latency.
+/// Over all workers, without `--connections` or `--concurrency`.
 const DEFAULT_CONNECTION_COUNT: u32 = 1024;
 const RETRY_DELAY: Duration = Duration::from_millis(20);
 
 #[derive(Deserialize)]
 struct Success<R> {
     result: R,
+}
+
+#[derive(Deserialize)]
+struct Failure {
+    error: Refusal,
+}
+
+#[derive(Deserialize)]
+struct Refusal {
+    retry_after_ms: u64,
 }
 
 pub(crate) struct HttpClient {
@@ -41,6 +51,7 @@ pub(crate) struct HttpClient {
     /// The header lines that every request has.
     common_headers: String,
     has_idempotency_keys: bool,
+    on_refusal: RefusalPolicy,
     /// One for each connection of the pool, open or not.
     permits: Semaphore,
     idle_connections: RefCell<VecDeque<Box<Connection>>>,
@@ -49,7 +60,11 @@ pub(crate) struct HttpClient {
 impl HttpClient {
     pub async fn connect(context: &Context) -> Result<Self> {
         raise_file_limit();
-        let total_count = context.options.concurrency.unwrap_or(DEFAULT_CONNECTION_COUNT);
+        let total_count = context
+            .options
+            .connection_count
+            .or(context.options.concurrency)
+            .unwrap_or(DEFAULT_CONNECTION_COUNT);
         let connection_count = total_count.div_ceil(context.worker_count) as usize;
         let client = Self {
             connector: create_connector(&context.config.ca_certificate)?,
@@ -61,6 +76,7 @@ impl HttpClient {
                 context.config.token
             ),
             has_idempotency_keys: context.options.interface == Interface::HttpKeyed,
+            on_refusal: context.options.on_refusal,
             permits: Semaphore::new(connection_count),
             idle_connections: RefCell::default(),
         };
@@ -75,20 +91,36 @@ impl HttpClient {
         Connection::open(&self.connector, &self.addresses[self.address_index.get()]).await
     }
 
-    /// Repeats a refused call. A call whose outcome is unknown is repeated only if it has a key.
+    /// Waiting for a connection counts as latency.
+    pub async fn reserve_connection(&self) -> Option<SemaphorePermit<'_>> {
+        match self.on_refusal {
+            RefusalPolicy::Retry => self.permits.acquire().await.ok(),
+            RefusalPolicy::Drop => self.permits.try_acquire().ok(),
+        }
+    }
+
+    /// The caller has reserved a connection. A call whose outcome is unknown is repeated only if
+    /// it has a key, and then until it has an outcome. The inner error is a refusal.
     pub async fn call_method<R: DeserializeOwned>(
         &self,
         name: &str,
         method: &str,
         arguments: &impl Serialize,
-    ) -> Result<R> {
-        let _permit = self.permits.acquire().await?;
+    ) -> Result<vatwork_client::Result<R>> {
+        let mut may_be_saved = false;
         let request = self.encode_request(name, method, &serde_json::to_vec(arguments)?)?;
         loop {
             match self.send_request(&request).await {
-                Ok((200, body)) => return Ok(serde_json::from_slice::<Success<R>>(&body)?.result),
-                Ok((429, _)) => {}
-                Ok((503, _)) | Err(_) if self.has_idempotency_keys => {}
+                Ok((200, body)) => {
+                    return Ok(Ok(serde_json::from_slice::<Success<R>>(&body)?.result));
+                }
+                Ok((429, body)) if !may_be_saved => {
+                    let Refusal { retry_after_ms } =
+                        serde_json::from_slice::<Failure>(&body)?.error;
+                    let retry_after = Duration::from_millis(retry_after_ms);
+                    return Ok(Err(vatwork_client::Error::Overloaded { retry_after }));
+                }
+                Ok((429 | 503, _)) | Err(_) if self.has_idempotency_keys => may_be_saved = true,
                 Ok((status, body)) => bail!("got status={status} body={}", body.escape_ascii()),
                 Err(error) => return Err(error),
             }

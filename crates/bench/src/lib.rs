@@ -19,6 +19,7 @@ mod ramp;
 mod recorder;
 mod report;
 mod resources;
+mod retries;
 mod run;
 pub mod settlement;
 mod target;

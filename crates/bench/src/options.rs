@@ -35,6 +35,15 @@ pub enum Interface {
     HttpKeyed,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum RefusalPolicy {
+    /// Repeat the call until it is accepted. The refusals count as its latency
+    Retry,
+    /// Count the call as dropped. It has no latency
+    Drop,
+}
+
 /// The shape of the load. Every generator process uses the coordinator's.
 #[derive(Clone, Debug, Args, Serialize, Deserialize)]
 #[command(next_help_heading = "Load")]
@@ -71,6 +80,13 @@ pub struct LoadOptions {
     /// The API through which the calls are made
     #[arg(long, default_value = "grpc")]
     pub interface: Interface,
+    /// HTTP connections over all generators [default: the concurrency, or 1024]
+    #[arg(long = "connections", value_name = "COUNT")]
+    #[arg(value_parser = value_parser!(u32).range(1..=1_000_000))]
+    pub connection_count: Option<u32>,
+    /// What happens to a call that is refused for overload
+    #[arg(long, default_value = "retry")]
+    pub on_refusal: RefusalPolicy,
     /// Size of the text in each call of `call`, `chain` and `hub`
     #[arg(long, value_name = "BYTES", default_value_t = PAYLOAD_BYTES)]
     #[arg(value_parser = value_parser!(u32).range(0..=1_000_000))]

@@ -95,6 +95,8 @@ pub(crate) struct LoadFigures {
     latency: Option<LatencySummary>,
     worst_p99_ms: Option<f64>,
     classes: BTreeMap<&'static str, LatencySummary>,
+    /// Without the refused attempts and the generator's lag.
+    accepted_attempts: Option<LatencySummary>,
     generator_lag: Option<LatencySummary>,
     generator_cpu_us_per_call: f64,
     is_overloaded: bool,
@@ -102,6 +104,7 @@ pub(crate) struct LoadFigures {
     unanswered_count: u64,
     resend_count: u64,
     overload_refusal_count: u64,
+    dropped_count: u64,
 }
 
 impl LoadFigures {
@@ -110,13 +113,14 @@ impl LoadFigures {
         class_names: &[&'static str],
         is_open_loop: bool,
     ) -> Self {
-        let Measurement { ref timeline, unsent_count, .. } = *measurement;
+        let Measurement { ref timeline, unsent_count, dropped_count, .. } = *measurement;
         let range_us = timeline.get_range_us();
         let duration_s = (range_us.end - range_us.start) as f64 / 1e6;
         let (call_count, message_count) = timeline.count_completions();
         let all_classes: Vec<_> = (0..class_names.len()).collect();
         let latency = timeline.summarize(&all_classes, range_us.clone());
-        let due_count = latency.map_or(0, |latency| latency.sample_count) + unsent_count;
+        let due_count =
+            latency.map_or(0, |latency| latency.sample_count) + unsent_count + dropped_count;
         Self {
             duration_s,
             messages_per_second: round_figure(message_count as f64 / duration_s),
@@ -124,12 +128,14 @@ impl LoadFigures {
             latency,
             worst_p99_ms: timeline.get_worst_p99_ms(&all_classes, range_us.clone()),
             classes: timeline.summarize_classes(class_names),
+            accepted_attempts: LatencySummary::from_samples(&mut measurement.accepted_latencies_us),
             generator_lag: LatencySummary::from_samples(&mut measurement.lags_us),
             generator_cpu_us_per_call: round_figure(
                 measurement.cpu_us as f64 / measurement.started_count as f64,
             ),
-            is_overloaded: is_open_loop
-                && (call_count as f64) < due_count as f64 * MIN_COMPLETED_SHARE,
+            is_overloaded: dropped_count > 0
+                || (is_open_loop && (call_count as f64) < due_count as f64 * MIN_COMPLETED_SHARE),
+            dropped_count,
             unsent_count,
             unanswered_count: measurement.unanswered_count,
             resend_count: measurement.resend_count,
@@ -155,8 +161,9 @@ impl fmt::Display for LoadFigures {
         if self.is_overloaded {
             writeln!(
                 formatter,
-                "OVERLOADED  the offered rate was not sustained: {} calls unsent, {} refusals",
+                "OVERLOADED  the load was not sustained: {} calls unsent, {} dropped, {} refusals",
                 HumanCount(self.unsent_count),
+                HumanCount(self.dropped_count),
                 HumanCount(self.overload_refusal_count)
             )?;
         }
@@ -169,6 +176,10 @@ impl fmt::Display for LoadFigures {
         let rows = [("all calls", self.latency)]
             .into_iter()
             .chain(classes.filter(|_| self.classes.len() > 1))
+            .chain(
+                (self.overload_refusal_count > 0)
+                    .then_some(("accepted attempts", self.accepted_attempts)),
+            )
             .chain([("generator lag", self.generator_lag)]);
         for (name, summary) in rows {
             let Some(LatencySummary { sample_count, p50_ms, p99_ms, p999_ms, max_ms }) = summary

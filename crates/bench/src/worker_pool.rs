@@ -135,6 +135,7 @@ async fn run_worker<W: Workload>(
         schedule: schedule_receiver.await?,
         pacing: get_pacing(workload, context),
         ramp: context.options.ramp.scale_rates(get_rate_factor(workload, context)),
+        on_refusal: context.options.on_refusal,
         failure_class: workload.get_class_names().len(),
         drain_timeout: DRAIN_TIMEOUT,
     };
@@ -144,7 +145,7 @@ async fn run_worker<W: Workload>(
     let after = context.client.get_statistics();
     measurement.cpu_us = get_thread_cpu_us() - start_cpu_us;
     measurement.resend_count = after.resend_count - before.resend_count;
-    measurement.overload_refusal_count = after.overload_count - before.overload_count;
+    measurement.overload_refusal_count += after.overload_count - before.overload_count;
 
     let result = timeout(DRAIN_TIMEOUT, worker.finish()).await;
     // A run with unanswered calls has failed already, and its report is the more useful error.

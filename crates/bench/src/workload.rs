@@ -2,6 +2,8 @@
 //!
 //! No future needs to be `Send`: each worker is one thread with its own runtime and client.
 
+use std::time::Duration;
+
 use anyhow::Result;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Serialize, de::DeserializeOwned};
@@ -20,13 +22,20 @@ const MAX_SETUP_CONCURRENCY: usize = 512;
 pub type Figures = serde_json::Map<String, serde_json::Value>;
 pub type Random = rand::rngs::SmallRng;
 
-/// A finished operation.
+/// How an attempt at an operation ended. A refusal is not an error, whose backtrace would cost
+/// more than a call.
 #[derive(Clone, Copy, Debug)]
-pub struct Completion {
-    /// Index into [`Workload::get_class_names`].
-    pub class: usize,
-    /// The number of method deliveries that the operation took.
-    pub message_count: u32,
+pub enum Completion {
+    Answered {
+        /// Index into [`Workload::get_class_names`].
+        class: usize,
+        /// The number of method deliveries that the operation took.
+        message_count: u32,
+    },
+    /// The cluster or the client was overloaded, and the attempt had no effect.
+    Refused { retry_after: Duration },
+    /// The generator had no idle HTTP connection.
+    Unsent,
 }
 
 #[expect(async_fn_in_trait, reason = "the futures stay on their own thread")]

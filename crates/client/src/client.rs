@@ -2,7 +2,7 @@
 
 use std::{future::poll_fn, sync::Arc, time::Duration};
 
-use tokio::sync::mpsc;
+use tokio::{sync::mpsc, time::Instant};
 use vatwork_abi::limits::MAX_IDENTIFIER_BYTES;
 use vatwork_api::{ClientConfig, ClientRequest, Topology};
 use vatwork_types::{
@@ -19,6 +19,7 @@ use crate::{
     driver::{Driver, SharedState},
     error::check_limit,
     grpc::GrpcTransport,
+    limiter::{Limiter, Permit},
     reply::{Reply, ReplySender},
     transport::Transport,
 };
@@ -42,7 +43,8 @@ impl Client {
 
     pub async fn from_transport(transport: impl Transport, endpoints: Vec<String>) -> Result<Self> {
         let discovery = Discovery::new(Box::new(transport), endpoints).await?;
-        let shared = Arc::new(SharedState { discovery, statistics: Default::default() });
+        let (statistics, limited_bytes) = Default::default();
+        let shared = Arc::new(SharedState { discovery, statistics, limited_bytes });
         let (submissions, receiver) = mpsc::unbounded_channel();
         tokio::spawn(Driver::run(shared.clone(), receiver));
         Ok(Self { submissions, shared })
@@ -83,19 +85,27 @@ impl Client {
         let body = RequestBody::Shard(shard, request);
         let response = self.send_request(ClientRequest::Routed(body)).await?;
         let keep_alive_interval = Duration::from_secs(idle_timeout_s.into()) / 5;
-        Session::from_response(self, response, options.cleanup, keep_alive_interval)
+        let create_limiter = || Limiter::new(Instant::now(), self.shared.limited_bytes.clone());
+        let limiter = options.sheds_load.then(create_limiter);
+        Session::from_response(self, response, options.cleanup, keep_alive_interval, limiter)
     }
 
     /// Continues a session that another process opened, under [`Cleanup::Manual`].
     pub async fn resume_session(&self, id: SessionId) -> Result<Session> {
         let response =
             self.perform_operation(id, SessionOperation::KeepAlive, Timing::Immediate).await?;
-        Session::from_response(self, response, Cleanup::Manual, RESUMED_KEEP_ALIVE_INTERVAL)
+        Session::from_response(self, response, Cleanup::Manual, RESUMED_KEEP_ALIVE_INTERVAL, None)
     }
 
     /// Sends a raw request until it is answered, and returns its last response.
     pub async fn send_request(&self, request: ClientRequest) -> Result<Response> {
         self.perform_request(request, Timing::Immediate).await
+    }
+
+    /// Like [`Self::send_request`], but a message with an idempotency key can fail with
+    /// [`Error::Overloaded`] instead of waiting.
+    pub async fn try_send_request(&self, request: ClientRequest) -> Result<Response> {
+        self.perform_request(request, Timing::UnlessOverloaded).await
     }
 
     pub(crate) async fn send_control(
@@ -128,7 +138,7 @@ impl Client {
         timing: Timing,
     ) -> Result<Response> {
         let reply = Reply::new(None);
-        self.enqueue_request(request, timing, &reply);
+        self.enqueue_request(request, timing, &reply, None);
         poll_fn(|context| reply.poll_result(context)).await
     }
 
@@ -137,10 +147,15 @@ impl Client {
         request: ClientRequest,
         timing: Timing,
         reply: &Arc<Reply>,
+        permit: Option<Permit>,
     ) {
         // If the driver has stopped, dropping the submission fails `reply`.
-        let _ =
-            self.submissions.send(Submission { request, timing, reply: ReplySender::new(reply) });
+        let _ = self.submissions.send(Submission {
+            request,
+            timing,
+            reply: ReplySender::new(reply),
+            permit,
+        });
     }
 }
 

@@ -1,6 +1,11 @@
 //! The task that connects the [`Dispatcher`] to callers, connections and the clock.
 
-use std::{collections::HashMap, pin::pin, sync::Arc, time::Duration};
+use std::{
+    collections::HashMap,
+    pin::pin,
+    sync::{Arc, atomic::AtomicUsize},
+    time::Duration,
+};
 
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
@@ -24,6 +29,8 @@ const MIN_TOPOLOGY_REFRESH_INTERVAL: Duration = Duration::from_secs(1);
 pub(crate) struct SharedState {
     pub discovery: Discovery,
     pub statistics: Mutex<ClientStatistics>,
+    /// The unacknowledged messages of the sessions that shed load.
+    pub limited_bytes: Arc<AtomicUsize>,
 }
 
 /// Distinguishes successive connections to one node.

@@ -1,5 +1,7 @@
 //! Why a request has no result.
 
+use std::time::Duration;
+
 use vatwork_abi::{Reason, Rejection, codec::CodecError, services::ServiceError};
 use vatwork_api::json::JsonRejection;
 use vatwork_types::request::RequestError;
@@ -16,7 +18,10 @@ pub enum Error {
     /// The request was not performed. After `UnknownSession`, the outcome of a command that was in
     /// flight is unknown.
     #[error(transparent)]
-    Refused(#[from] RequestError),
+    Refused(RequestError),
+    /// The message was not saved and will never be delivered. It can be submitted again.
+    #[error("overloaded, so the message was not sent: retry_after={retry_after:?}")]
+    Overloaded { retry_after: Duration },
     /// The kernel refused an [`Operator`](crate::Operator) request. Nothing changed.
     #[error(transparent)]
     Service(#[from] ServiceError),
@@ -35,6 +40,18 @@ pub enum Error {
     /// The runtime that the client was created on has shut down.
     #[error("the client is closed")]
     Closed,
+}
+
+impl From<RequestError> for Error {
+    fn from(error: RequestError) -> Self {
+        match error {
+            RequestError::Overloaded { retry_after_ms }
+            | RequestError::LoadShed { retry_after_ms } => {
+                Self::Overloaded { retry_after: Duration::from_millis(retry_after_ms.into()) }
+            }
+            error => Self::Refused(error),
+        }
+    }
 }
 
 impl Error {

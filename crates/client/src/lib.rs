@@ -13,7 +13,8 @@
 //! ```
 //!
 //! A call is submitted when it is made, not when its result is awaited. It is resent, in order and
-//! through any reachable node, until the cluster answers, and takes effect exactly once.
+//! through any reachable node, until the cluster answers, and takes effect exactly once. Under
+//! overload it can instead fail with [`Error::Overloaded`], and then has no effect.
 
 mod client;
 mod discovery;
@@ -21,6 +22,7 @@ mod dispatch;
 mod driver;
 mod error;
 mod grpc;
+mod limiter;
 mod maintenance;
 mod name_table;
 mod operator;

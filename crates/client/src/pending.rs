@@ -45,7 +45,8 @@ impl<R> Pending<R> {
         Self { sequence, trace, ..self }
     }
 
-    /// Identifies the command for [`Session::fetch_result`]. `None` if it has a key or was invalid.
+    /// Identifies the command for [`Session::fetch_result`]. `None` if it has a key, or if the
+    /// client refused it at once as invalid or as overload.
     pub fn get_sequence(&self) -> Option<u64> {
         self.sequence
     }

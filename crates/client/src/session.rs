@@ -4,7 +4,10 @@ use std::{fmt, ops::Range, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
-use tokio::sync::{RwLock, oneshot};
+use tokio::{
+    sync::{RwLock, oneshot},
+    time::Instant,
+};
 use vatwork_abi::{
     LocalName, Outcome,
     limits::{MAX_BODY_BYTES, MAX_IDENTIFIER_BYTES, MAX_SLOT_COUNT},
@@ -20,6 +23,7 @@ use crate::{
     Client, Error, Pending, Reference, Result,
     dispatch::Timing,
     error::check_limit,
+    limiter::{Limiter, Permit},
     maintenance::Maintenance,
     name_table::NameTable,
     pending::{self, Decoder},
@@ -37,22 +41,16 @@ pub struct SessionOptions {
     /// The session expires this long after the client stops keeping it alive.
     pub idle_timeout: Duration,
     pub cleanup: Cleanup,
-    /// A message to an overloaded component fails with `LoadShed`, and so does not delay the
-    /// session's messages to others. Off by default, because later messages to that component may
-    /// then be delivered without it. Turn it on for independent calls (`journal/http-api.md`).
+    /// Under overload, excess messages fail with [`Error::Overloaded`], which bounds latency and
+    /// memory. Later messages may then be delivered without them. If this is off, every message
+    /// waits for its turn, and the application must limit how many it submits.
     pub sheds_load: bool,
 }
 
 impl Default for SessionOptions {
     fn default() -> Self {
         let idle_timeout = Duration::from_secs(600);
-        Self {
-            shard: None,
-            key: None,
-            idle_timeout,
-            cleanup: Cleanup::Automatic,
-            sheds_load: false,
-        }
+        Self { shard: None, key: None, idle_timeout, cleanup: Cleanup::Automatic, sheds_load: true }
     }
 }
 
@@ -78,6 +76,8 @@ pub(crate) struct SessionState {
     cleanup: Cleanup,
     /// Locked while a command is queued, so that the queue is in sequence order.
     next_sequence: Mutex<u64>,
+    /// Present if the session sheds load.
+    limiter: Option<Arc<Limiter>>,
     pub names: Arc<NameTable>,
     /// Shared by imports and exclusive for an automatic release.
     pub release_lock: RwLock<()>,
@@ -90,6 +90,7 @@ impl Session {
         response: Response,
         cleanup: Cleanup,
         keep_alive_interval: Duration,
+        limiter: Option<Arc<Limiter>>,
     ) -> Result<Self> {
         let Response::SessionOpened { session: id, next_sequence } = response else {
             return Err(Error::from_unexpected_response(response));
@@ -100,6 +101,7 @@ impl Session {
             id,
             cleanup,
             next_sequence: Mutex::new(next_sequence),
+            limiter,
             names: Arc::default(),
             release_lock: RwLock::default(),
             _drop_signal: drop_sender,
@@ -160,7 +162,7 @@ impl Session {
 
     fn submit_fetch<R>(&self, id: CommandId, decoder: Decoder<R>) -> Pending<R> {
         let reply = Reply::new(None);
-        self.enqueue_operation(SessionOperation::Fetch(id), &reply);
+        self.enqueue_operation(SessionOperation::Fetch(id), &reply, None);
         Pending::new(self, reply, decoder)
     }
 
@@ -205,14 +207,18 @@ impl Session {
         command: Result<Command>,
         decoder: Decoder<R>,
     ) -> Pending<R> {
-        let command = match command.and_then(|command| check_command(key.as_deref(), command)) {
-            Ok(command) => command,
+        let admit_command = |command| {
+            let command = check_command(key.as_deref(), command)?;
+            Ok((self.acquire_permit(&command)?, command))
+        };
+        let (permit, command) = match command.and_then(admit_command) {
+            Ok(admission) => admission,
             Err(error) => return Pending::from_error(self, error, decoder),
         };
         let trace = crate::generate_trace();
         if let Some(key) = key {
             let (id, reply) = (CommandId::Key(key), Reply::new(None));
-            self.enqueue_operation(SessionOperation::Submit { id, trace, command }, &reply);
+            self.enqueue_operation(SessionOperation::Submit { id, trace, command }, &reply, permit);
             return Pending::new(self, reply, decoder).with_identity(None, trace);
         }
         let mut next_sequence = self.0.next_sequence.lock();
@@ -221,13 +227,29 @@ impl Session {
         let is_automatic = self.0.cleanup == Cleanup::Automatic;
         let reply = Reply::new(is_automatic.then(|| (self.0.names.clone(), sequence)));
         let id = CommandId::Sequence(sequence);
-        self.enqueue_operation(SessionOperation::Submit { id, trace, command }, &reply);
+        self.enqueue_operation(SessionOperation::Submit { id, trace, command }, &reply, permit);
         Pending::new(self, reply, decoder).with_identity(Some(sequence), trace)
     }
 
-    fn enqueue_operation(&self, operation: SessionOperation, reply: &Arc<Reply>) {
+    /// Only messages are limited: other commands cause no delivery.
+    fn acquire_permit(&self, command: &Command) -> Result<Option<Permit>> {
+        let (Some(limiter), Command::Call { target, .. } | Command::Send { target, .. }) =
+            (&self.0.limiter, command)
+        else {
+            return Ok(None);
+        };
+        limiter.acquire_permit(Instant::now(), *target, command.get_payload_size()).map(Some)
+    }
+
+    fn enqueue_operation(
+        &self,
+        operation: SessionOperation,
+        reply: &Arc<Reply>,
+        permit: Option<Permit>,
+    ) {
         let request = ClientRequest::from_operation(self.0.id, operation);
-        self.0.client.enqueue_request(request, Timing::Immediate, reply);
+        let timing = if permit.is_some() { Timing::UnlessOverloaded } else { Timing::Immediate };
+        self.0.client.enqueue_request(request, timing, reply, permit);
     }
 
     pub(crate) async fn perform_operation(&self, operation: SessionOperation) -> Result<Response> {

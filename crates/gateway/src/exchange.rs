@@ -135,6 +135,7 @@ impl FrameReader {
                 let request = self.build_request(request_id, body);
                 self.forward_requests(vec![request], size_of::<Request>()).await;
             }
+            Err(Error::Overloaded { .. }) => self.refuse_request(request_id, OVERLOADED),
             Err(Error::Refused(error)) => self.refuse_request(request_id, error),
             Err(error) => {
                 self.update_outbox(|outbox| outbox.close(Status::unavailable(error.to_string())))

@@ -39,6 +39,10 @@ pub struct KernelConfig {
     pub max_shard_queue_length: u64,
     /// A message that would wait for more turns than this slows the clients upstream of its sender.
     pub congestion_turn_count: u64,
+    /// The shard is overloaded once messages have waited longer than `max_queue_delay` throughout
+    /// `max_burst_duration`. It then refuses the calls that cause such delays.
+    pub max_queue_delay: Duration,
+    pub max_burst_duration: Duration,
     /// Quota: the messages that one sender can queue at one component before it is throttled.
     pub sender_queue_quota: u64,
     /// How long a sender pauses for each message above its quota. Zero disables throttling.
@@ -78,6 +82,8 @@ impl Default for KernelConfig {
             max_component_queue_length: 16_384,
             max_shard_queue_length: 65_536,
             congestion_turn_count: 4096,
+            max_queue_delay: Duration::from_millis(50),
+            max_burst_duration: Duration::from_secs(1),
             sender_queue_quota: 4096,
             throttle_delay: Duration::from_micros(500),
             deprioritizes_retries: true,

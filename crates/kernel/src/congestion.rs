@@ -13,10 +13,13 @@ use vatwork_types::MonotonicTime;
 use crate::{
     Kernel,
     identity::{HolderId, Message},
+    storage::rows::Lane,
 };
 
 /// Above 1, because a refused call is sent again, and an admitted one can cause a single mark.
 const REFUSALS_PER_MARK: u32 = 4;
+/// A session gets its marks without the lag of further hops, so more refusals cost no throughput.
+const REFUSALS_PER_SESSION_MARK: u32 = 16;
 /// A holder's marks expire together, this long after the latest.
 const MARK_LIFETIME: Duration = Duration::from_millis(100);
 /// A shard with fewer queued events is not congested, however they are distributed.
@@ -50,14 +53,28 @@ impl CongestionMarks {
 }
 
 impl Kernel {
-    /// `message` has joined the inbox of `component`. Retries are exempt, because they are paced.
-    pub(crate) fn signal_congestion(&mut self, component: HolderId, message: &Message) {
+    /// `message` has joined `lane` at `index`. Retries are exempt, because they are paced.
+    pub(crate) fn signal_congestion(
+        &mut self,
+        component: HolderId,
+        lane: Lane,
+        index: u64,
+        message: &Message,
+    ) {
         let (sender, now) = (message.sender, self.now.monotonic);
         let is_local = sender.shard == self.shard;
-        if (is_local && sender.holder.is_session) || message.retry.length > 0 {
+        if message.retry.length > 0 {
+            return;
+        }
+        // An upgrade waits for its module, however idle the shard is.
+        if lane != Lane::Admin {
+            self.start_sample(component, lane, index);
+        }
+        if is_local && sender.holder.is_session {
             return;
         }
         if self.is_congested(component)
+            || self.check_lane_delay(component, lane)
             || self.congestion_marks.take_refusals(component, REFUSALS_PER_MARK, now)
         {
             match is_local {
@@ -78,7 +95,9 @@ impl Kernel {
         if self.store.get_live_incarnation(holder).is_some() {
             let now = self.now.monotonic;
             let (count, expiry) = self.congestion_marks.refusals.entry(holder).or_default();
-            *count = REFUSALS_PER_MARK.saturating_add(if *expiry > now { *count } else { 0 });
+            let added_count =
+                if holder.is_session { REFUSALS_PER_SESSION_MARK } else { REFUSALS_PER_MARK };
+            *count = added_count.saturating_add(if *expiry > now { *count } else { 0 });
             *expiry = now + MARK_LIFETIME;
         }
     }

@@ -74,7 +74,7 @@ impl Kernel {
         let lane_length = index + 1 - bounds.events.start;
         if let Some(message) = message {
             self.enforce_sender_quota(component, message, lane_length);
-            self.signal_congestion(component, message);
+            self.signal_congestion(component, lane, index, message);
             self.add_charge(get_message_charge(message));
         }
         self.store.insert(EventKey(component, lane, index), event);
@@ -89,6 +89,7 @@ impl Kernel {
         let index = bounds.events.next().expect("stored lane is not empty");
         let new_class = classify_lane(lane, bounds);
         self.scheduler.update_lane(component, lane, (old_class, new_class), -1);
+        self.overload.finish_sample(component, lane, index);
         if new_class.is_none() {
             self.store.delete(LaneKey(component, lane));
         }

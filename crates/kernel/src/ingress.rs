@@ -5,7 +5,7 @@
 //! cost. So a busy shard admits requests no faster than it delivers them, and sessions take turns.
 //! A waiting request is unacknowledged, so losing it is safe. See `journal/ingress-queue.md`.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, time::Duration};
 
 use rustc_hash::FxHashMap;
 use vatwork_types::{
@@ -24,6 +24,8 @@ const MAX_RUNNABLE_COMPONENT_COUNT: usize = 8;
 /// Beyond this, only sessions with short queues are accepted, and beyond twice this, none.
 const MAX_WAITING_BYTES: usize = 8 << 20;
 const SHORT_QUEUE_BYTES: usize = 32 << 10;
+/// A session with a shorter queue does not cause an overload, so its calls are not shed.
+const SHORT_QUEUE_LENGTH: usize = 8;
 
 /// The token keeps others from filling a session's queue with requests that it will refuse.
 type QueueKey = (TokenId, Option<SessionId>);
@@ -49,7 +51,8 @@ impl WaitingRequest {
 
 #[derive(Default)]
 struct SessionQueue {
-    requests: VecDeque<WaitingRequest>,
+    /// Each with the busy time of its arrival.
+    requests: VecDeque<(WaitingRequest, Duration)>,
     byte_count: usize,
 }
 
@@ -64,6 +67,8 @@ pub struct Ingress {
     credit: usize,
     /// The last admitted request joined an inbox that already had events.
     is_paused: bool,
+    /// The request that is being admitted has waited too long in an overloaded shard.
+    pub is_request_overdue: bool,
 }
 
 impl Ingress {
@@ -81,37 +86,40 @@ impl Ingress {
                 && self.queues.get(&key).is_none_or(|queue| queue.byte_count < SHORT_QUEUE_BYTES))
     }
 
-    fn push_request(&mut self, request: WaitingRequest) {
+    fn push_request(&mut self, request: WaitingRequest, arrival_time: Duration) {
         let (key, size) = (request.get_queue_key(), request.estimate_size());
         let queue = self.queues.entry(key).or_default();
         if queue.requests.is_empty() {
             self.turns.push_back(key);
         }
-        queue.requests.push_back(request);
+        queue.requests.push_back((request, arrival_time));
         queue.byte_count += size;
         self.byte_count += size;
     }
 
-    fn pop_request(&mut self) -> Option<WaitingRequest> {
+    /// Also returns the arrival time, unless the rest of the session's queue is short.
+    fn pop_request(&mut self) -> Option<(WaitingRequest, Option<Duration>)> {
         let key = self.turns.pop_front()?;
         let queue = self.queues.get_mut(&key).expect("each turn has a queue");
-        let request = queue.requests.pop_front().expect("no queue is empty");
+        let (request, arrival_time) = queue.requests.pop_front().expect("no queue is empty");
         queue.byte_count -= request.estimate_size();
         self.byte_count -= request.estimate_size();
+        let is_long =
+            queue.requests.len() >= SHORT_QUEUE_LENGTH || queue.byte_count >= SHORT_QUEUE_BYTES;
         match queue.requests.is_empty() {
             true => drop(self.queues.remove(&key)),
             false => self.turns.push_back(key),
         }
-        Some(request)
+        Some((request, is_long.then_some(arrival_time)))
     }
 }
 
 impl Kernel {
     pub(crate) fn receive_request(&mut self, request: WaitingRequest) {
         if self.ingress.credit > 0 && self.ingress.is_empty() {
-            self.admit_request(request);
+            self.admit_request(request, false);
         } else if self.ingress.has_room(request.get_queue_key()) {
-            self.ingress.push_request(request);
+            self.ingress.push_request(request, self.overload.get_busy_time());
         } else {
             self.statistics.overload_refusal_count += 1;
             self.send_response(request.reply_to, Response::Refused(OVERLOADED));
@@ -122,9 +130,10 @@ impl Kernel {
     pub(crate) fn admit_requests(&mut self, end_ns: u64) {
         while !self.ingress.is_empty()
             && self.should_admit(end_ns)
-            && let Some(request) = self.ingress.pop_request()
+            && let Some((request, arrival_time)) = self.ingress.pop_request()
         {
-            self.admit_request(request);
+            let is_overdue = arrival_time.is_some_and(|time| self.check_queue_delay(time));
+            self.admit_request(request, is_overdue);
         }
     }
 
@@ -136,7 +145,9 @@ impl Kernel {
         self.ingress.credit > 0 || (has_capacity && self.read_clock_ns() < end_ns)
     }
 
-    fn admit_request(&mut self, WaitingRequest { reply_to, principal, request }: WaitingRequest) {
+    fn admit_request(&mut self, request: WaitingRequest, is_overdue: bool) {
+        let WaitingRequest { reply_to, principal, request } = request;
+        self.ingress.is_request_overdue = is_overdue;
         let backlog_length = self.scheduler.get_backlog_length();
         let cost = 1 + request.get_payload_size() / BYTES_PER_CREDIT;
         self.ingress.credit = self.ingress.credit.saturating_sub(cost);

@@ -27,6 +27,7 @@ use crate::{
     ingress::{Ingress, WaitingRequest},
     lifecycle::{modules::Modules, spawn::ShardDirectory, sweeper::Sweeper},
     names::NameAllocator,
+    overload::OverloadDetector,
     scheduler::Scheduler,
     session::SessionActivity,
     storage::{
@@ -70,6 +71,7 @@ pub struct Kernel {
     pub(crate) forced_recovery: Option<ForcedRecovery>,
     pub(crate) ingress: Ingress,
     pub(crate) modules: Modules,
+    pub(crate) overload: OverloadDetector,
     pub(crate) scheduler: Scheduler,
     pub(crate) sessions: FxHashMap<HolderId, SessionActivity>,
     pub(crate) sweeper: Sweeper,
@@ -151,6 +153,7 @@ impl Kernel {
             executions: Executions::default(),
             ingress: Ingress::default(),
             modules: Modules::default(),
+            overload: OverloadDetector::default(),
             scheduler: Scheduler::default(),
             sessions: FxHashMap::default(),
             sweeper: Sweeper::default(),
@@ -354,6 +357,7 @@ impl LeaderStateMachine for Kernel {
         if self.names.needs_new_epoch() && self.epoch_batch_number.is_none() {
             self.propose_epoch();
         }
+        self.overload.begin_slice(now.monotonic);
         self.serve_early_frames();
         self.run_channel_tick();
         self.poll_modules();

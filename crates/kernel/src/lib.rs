@@ -9,6 +9,7 @@
 //! | `routing`, `channels`, `frame`, `dead_letters` | Moving messages, exactly once. |
 //! | `promises`, `watchers`, `alarms` | Settlement, continuations and timers. |
 //! | `inbox`, `scheduler`, `backpressure`, `congestion` | What runs next. |
+//! | `ingress`, `overload` | When clients' requests are admitted or refused. |
 //! | `quota` | Charging components for what they queue. |
 //! | `delivery`, `executions`, `transaction` | Running guest code atomically. |
 //! | `lifecycle` | Modules, spawn, upgrade, migration, termination and the sweeper. |
@@ -39,6 +40,7 @@ mod inspect;
 mod kernel;
 mod lifecycle;
 mod names;
+mod overload;
 mod promises;
 mod quota;
 mod reference_table;

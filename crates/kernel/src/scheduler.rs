@@ -175,6 +175,10 @@ impl Scheduler {
         self.run_queues.iter().any(|queue| !queue.members.is_empty())
     }
 
+    pub fn is_runnable(&self, component: HolderId) -> bool {
+        self.inboxes.get(&component).is_some_and(|inbox| inbox.priority.is_some())
+    }
+
     pub fn has_foreground_work(&self) -> bool {
         self.count_foreground_components() > 0
     }

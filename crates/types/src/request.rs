@@ -125,6 +125,6 @@ pub enum RequestError {
     #[error("permission denied: {message}")]
     PermissionDenied { message: String },
     /// The sequence number is consumed and a resend gets the same error.
-    #[error("the target is overloaded, so the message was not sent")]
-    LoadShed,
+    #[error("overloaded, so the message was not sent: retry_after_ms={retry_after_ms}")]
+    LoadShed { retry_after_ms: u32 },
 }

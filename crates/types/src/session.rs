@@ -81,7 +81,8 @@ pub enum Command {
 }
 
 impl Command {
-    fn get_payload_size(&self) -> usize {
+    /// The approximate size of the variable-length parts, for bounding queues.
+    pub fn get_payload_size(&self) -> usize {
         match self {
             Self::Call { method, arguments, .. } | Self::Send { method, arguments, .. } => {
                 method.len() + arguments.body.len() + size_of_val(&arguments.slots[..])

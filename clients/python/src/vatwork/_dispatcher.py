@@ -12,6 +12,7 @@ from concurrent.futures import Future
 from dataclasses import dataclass, field
 
 from vatwork import errors
+from vatwork._limiter import Permit
 from vatwork.v1.gateway_pb2 import Refusal, Request, Response, ServerFrame
 from vatwork.v1.session_pb2 import SessionRequest
 
@@ -22,6 +23,7 @@ MAX_ACK_TIMEOUT_S = 32.0
 # Fetching saved commands again detects a silent node, and recovers an outcome that a delayed
 # earlier attempt has redirected.
 FETCH_INTERVAL_S = 5.0
+RESEND_REFUSAL_KINDS = ("overloaded_retry_after_ms", "out_of_sequence_expected")
 
 
 @dataclass(eq=False)
@@ -34,12 +36,19 @@ class Submission:
     """Sent only after every earlier submission of its queue is acknowledged."""
     on_answer: Callable[[], None] = lambda: None
     """Called at the last response, before any waiter can observe it."""
+    permit: Permit | None = None
+    attempt_count: int = 0
     acknowledgement: Future[None] = field(default_factory=Future)
     response: Future[Response] = field(default_factory=Future)
 
     def __post_init__(self) -> None:
         # Cancelling a task that awaits the response must not cancel this future.
         self.response.set_running_or_notify_cancel()
+
+    def can_be_withdrawn(self) -> bool:
+        """An earlier attempt could still arrive, and a numbered command would leave a gap."""
+        is_keyed = self.request.session.submit.id.HasField("key")
+        return is_keyed and self.permit is not None and self.attempt_count == 1
 
     def set_error(self, error: errors.VatworkError) -> None:
         if not self.acknowledgement.done():
@@ -124,6 +133,9 @@ class Dispatcher:
 
     def _start_attempt(self, queue: RequestQueue, now: float) -> Request:
         submission = queue.unsent.popleft()
+        submission.attempt_count += 1
+        if (permit := submission.permit) and submission.attempt_count == 1:
+            permit.limiter.report_first_send(permit, now)
         submission.request.request_id = request_id = next(self._request_ids)
         self._queues_by_request_id[request_id] = queue
         queue.unacknowledged[request_id] = submission
@@ -149,11 +161,18 @@ class Dispatcher:
         if queue is None:
             return
         refusal_kind = response.refused.WhichOneof("kind")
-        if refusal_kind in ("overloaded_retry_after_ms", "out_of_sequence_expected"):
+        attempts = queue.unacknowledged if request_id in queue.unacknowledged else queue.accepted
+        submission = attempts[request_id]
+        permit = submission.permit
+        if permit and refusal_kind in ("overloaded_retry_after_ms", "load_shed_retry_after_ms"):
+            permit.limiter.report_overload(permit, now)
+        if refusal_kind in RESEND_REFUSAL_KINDS and not submission.can_be_withdrawn():
             delay_s = response.refused.overloaded_retry_after_ms / 1000 or RESET_DELAY_S
             self._rewind_queue(queue, now + delay_s)
             return
-        submission = queue.unacknowledged.pop(request_id, None) or queue.accepted.pop(request_id)
+        del attempts[request_id]
+        if permit:
+            permit.limiter.release_permit(permit, is_answered=not response.HasField("accepted"))
         queue.ack_timeout_s = MIN_ACK_TIMEOUT_S
         queue.restart_ack_timeout(now)
         if response.HasField("accepted"):
@@ -185,6 +204,10 @@ def publish_response(submission: Submission, response: Response) -> None:
 
 def convert_refusal(refusal: Refusal) -> errors.VatworkError:
     match refusal.WhichOneof("kind"):
+        case "overloaded_retry_after_ms":
+            return errors.OverloadedError(refusal.overloaded_retry_after_ms / 1000)
+        case "load_shed_retry_after_ms":
+            return errors.OverloadedError(refusal.load_shed_retry_after_ms / 1000)
         case "unknown_session":
             return errors.UnknownSessionError("the session has expired or is closed")
         case "no_stored_result":

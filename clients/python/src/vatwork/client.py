@@ -9,6 +9,7 @@ from typing import Self
 from vatwork._codec import check_identifier
 from vatwork._dispatcher import Submission
 from vatwork._driver import Driver
+from vatwork._limiter import ClientBudget, Limiter
 from vatwork.config import ClientConfig
 from vatwork.session import Session
 from vatwork.v1.gateway_pb2 import Request
@@ -31,6 +32,7 @@ class Client:
         if not isinstance(config, ClientConfig):
             config = ClientConfig.from_file(config)
         self._driver = Driver(config, timeout_s)
+        self._budget = ClientBudget()
 
     def __enter__(self) -> Self:
         return self
@@ -39,20 +41,29 @@ class Client:
         self.close()
 
     def open_session(
-        self, *, shard: int | None = None, key: str | None = None, idle_timeout_s: int = 600
+        self,
+        *,
+        shard: int | None = None,
+        key: str | None = None,
+        idle_timeout_s: int = 600,
+        sheds_load: bool = True,
     ) -> Session:
         """Opens a session, or returns to the live one that this token opened with `key` in `shard`.
 
         The default `shard` is a random one, or with a `key` the first. The session expires
-        `idle_timeout_s` after the client stops keeping it alive.
+        `idle_timeout_s` after the client stops keeping it alive. Without `sheds_load`, excess
+        messages wait in memory instead of raising `OverloadedError`.
         """
         if shard is None:
             shard = self._choose_shard() if key is None else FIRST_KERNEL_SHARD
         key = uuid.uuid4().hex if key is None else key
         check_identifier("key", key)
-        operation = OpenSession(shard=shard, key=key, idle_timeout_s=idle_timeout_s)
+        operation = OpenSession(
+            shard=shard, key=key, idle_timeout_s=idle_timeout_s, sheds_load=sheds_load
+        )
         response = self._driver.perform_request(Submission(Request(open_session=operation), shard))
-        return Session(self._driver, response.session_opened, idle_timeout_s)
+        limiter = Limiter(self._budget) if sheds_load else None
+        return Session(self._driver, response.session_opened, idle_timeout_s, limiter)
 
     def find_shard(self, name: str) -> int:
         """Returns the shard of a named component. A call from a session there takes one commit."""

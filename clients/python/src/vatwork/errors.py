@@ -49,6 +49,14 @@ class RefusedError(VatworkError):
     """The cluster did not perform the request."""
 
 
+class OverloadedError(RefusedError):
+    """The message was not saved and will never be delivered. It can be submitted again."""
+
+    def __init__(self, retry_after_s: float) -> None:
+        super().__init__(f"overloaded, so the message was not sent: retry_after_s={retry_after_s}")
+        self.retry_after_s = retry_after_s
+
+
 class InvalidRequestError(RefusedError):
     """The request is invalid, for example because it uses a released reference."""
 

@@ -33,19 +33,17 @@ class Reference:
 
     def start_call(self, method: str, /, **arguments: object) -> Pending:
         """Submits a call without waiting. Calls to one component are delivered in this order."""
-        return self.session._submit_command(
-            Submit(call=self.session._encode_invocation(self, method, arguments))
-        )
+        return self.session._submit_message(self, method, arguments)
 
     def call_with_key(self, idempotency_key: str, method: str, /, **arguments: object) -> Any:
         """Like `call`, but returns the stored outcome if the session has used the key before."""
-        command = Submit(call=self.session._encode_invocation(self, method, arguments))
-        return self.session._submit_command(command, idempotency_key).wait_for_result()
+        return self.session._submit_message(
+            self, method, arguments, idempotency_key=idempotency_key
+        ).wait_for_result()
 
     def send(self, method: str, /, **arguments: object) -> None:
         """Sends a one-way message, and returns once it is saved."""
-        command = Submit(send=self.session._encode_invocation(self, method, arguments))
-        self.session._submit_command(command).wait_for_result()
+        self.session._submit_message(self, method, arguments, is_one_way=True).wait_for_result()
 
     def watch(self) -> Pending:
         """The result is the outcome of this promise."""

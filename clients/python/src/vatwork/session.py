@@ -11,6 +11,7 @@ from typing import Self
 from vatwork import _codec
 from vatwork._dispatcher import Submission
 from vatwork._driver import Driver
+from vatwork._limiter import Limiter, Permit
 from vatwork.errors import ClientClosedError, UnauthenticatedError, UnknownSessionError
 from vatwork.pending import Pending
 from vatwork.reference import Reference
@@ -25,8 +26,11 @@ MAX_DISCARD_COUNT = 1 << 14
 class Session:
     """Created by `Client.open_session`. It stays alive until it or its client is closed."""
 
-    def __init__(self, driver: Driver, opened: SessionOpened, idle_timeout_s: int) -> None:
+    def __init__(
+        self, driver: Driver, opened: SessionOpened, idle_timeout_s: int, limiter: Limiter | None
+    ) -> None:
         self._driver = driver
+        self._limiter = limiter
         self._id = opened.session
         # Held while a command is queued, so that the queue is in sequence order.
         self._lock = threading.Lock()
@@ -68,19 +72,37 @@ class Session:
         with contextlib.suppress(UnknownSessionError, ClientClosedError, UnauthenticatedError):
             self._driver.perform_request(submission)
 
-    def _encode_invocation(
-        self, target: Reference, method: str, arguments: Mapping[str, object]
-    ) -> Invocation:
+    def _submit_message(
+        self,
+        target: Reference,
+        method: str,
+        arguments: Mapping[str, object],
+        *,
+        is_one_way: bool = False,
+        idempotency_key: str | None = None,
+    ) -> Pending:
+        now, limiter = time.monotonic(), self._limiter
+        target_key = (target._epoch, target._counter)
+        if limiter:
+            limiter.check_capacity(now, target_key)
         _codec.check_identifier("method", method)
+        if idempotency_key is not None:
+            _codec.check_identifier("idempotency_key", idempotency_key)
         value = _codec.encode_value(self, arguments)
-        return Invocation(target=target._to_name(self), method=method, arguments=value)
+        invocation = Invocation(target=target._to_name(self), method=method, arguments=value)
+        command = Submit(send=invocation) if is_one_way else Submit(call=invocation)
+        permit = limiter.issue_permit(now, target_key, len(value.body)) if limiter else None
+        return self._submit_command(command, idempotency_key, permit)
 
     def _create_submission(self, operation: SessionRequest) -> Submission:
         operation.session.CopyFrom(self._id)
         return Submission(Request(session=operation), self._id.shard, queue_key=self)
 
-    def _submit_command(self, command: Submit, idempotency_key: str | None = None) -> Pending:
+    def _submit_command(
+        self, command: Submit, idempotency_key: str | None = None, permit: Permit | None = None
+    ) -> Pending:
         submission = self._create_submission(SessionRequest(submit=command))
+        submission.permit = permit
         command_id = submission.request.session.submit.id
         if idempotency_key is None:
             with self._lock:
@@ -89,7 +111,6 @@ class Session:
                 submission.on_answer = lambda: self._answered_sequences.add(sequence)
                 self._driver.submit_request(submission)
         else:
-            _codec.check_identifier("idempotency_key", idempotency_key)
             command_id.key = idempotency_key
             self._driver.submit_request(submission)
         decode_response = functools.partial(_codec.decode_outcome, self)

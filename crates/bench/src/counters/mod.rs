@@ -98,7 +98,8 @@ impl Workload for Counters {
         context.report_progress("Spawning the counters");
         let module = context.upload_module("bench_counter").await?;
         let operator = Operator::new(&context.client);
-        let session = context.client.open_session(SessionOptions::default()).await?;
+        let session_options = SessionOptions { sheds_load: false, ..SessionOptions::default() };
+        let session = context.client.open_session(session_options).await?;
         let labels = BTreeMap::from([("workload".to_owned(), self.get_name().to_owned())]);
         let options =
             SpawnOptions { labels, session: Some(session.clone()), ..SpawnOptions::default() };

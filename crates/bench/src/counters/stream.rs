@@ -4,6 +4,7 @@ use std::{cell::Cell, ops::Range, rc::Rc};
 
 use anyhow::{Context as _, Result, ensure};
 use vatwork_checker::{Actor, Event, MessageId, Version};
+use vatwork_client::Error;
 
 use super::{MODULE, Receipt};
 use crate::workload::{Completion, Recorder};
@@ -55,8 +56,18 @@ impl Call {
         MessageId { sender: *sender, target: counters.start, sequence: self.sequence }
     }
 
-    pub fn record_reply(mut self, reply: Result<Vec<Receipt>>) -> Result<Completion> {
-        let receipts = reply.with_context(|| format!("{:?}", self.get_message_id()))?;
+    pub fn record_reply(mut self, reply: Result<Vec<Receipt>, Error>) -> Result<Completion> {
+        let receipts = match reply {
+            Err(Error::Overloaded { retry_after }) => {
+                let message = self.get_message_id();
+                self.stream
+                    .recorder
+                    .record(Event::Unconfirmed { message, may_be_delivered: false });
+                self.is_answered = true;
+                return Ok(Completion::Refused { retry_after });
+            }
+            reply => reply.with_context(|| format!("{:?}", self.get_message_id()))?,
+        };
         let Stream { counters, recorder, acknowledged_count, .. } = &*self.stream;
         ensure!(
             receipts.len() == counters.len(),
@@ -72,7 +83,7 @@ impl Call {
         }
         acknowledged_count.set(acknowledged_count.get().max(self.sequence));
         self.is_answered = true;
-        Ok(Completion { class: 0, message_count: receipts.len() as u32 })
+        Ok(Completion::Answered { class: 0, message_count: receipts.len() as u32 })
     }
 }
 

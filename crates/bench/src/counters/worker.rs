@@ -6,12 +6,12 @@ use std::{
     rc::Rc,
 };
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use futures::FutureExt;
 use rand::seq::IndexedRandom;
 use serde::Serialize;
 use vatwork_checker::{Actor, Event, Name};
-use vatwork_client::{Reference, Session};
+use vatwork_client::{Error, Reference, Session};
 use vatwork_types::{ComponentId, ShardId, session::Capability};
 
 use super::{Counters, get_component_name, stream::Stream};
@@ -44,7 +44,7 @@ struct HttpRoute {
 
 pub struct CounterWorker {
     workload: Counters,
-    context: Context,
+    context: Rc<Context>,
     sampler: KeySampler,
     sessions: Vec<Session>,
     /// One for each chain.
@@ -64,7 +64,7 @@ impl CounterWorker {
             }
         };
         let sampler = context.create_key_sampler(heads.len());
-        Ok(Self { workload, context: context.clone(), sampler, sessions, routes })
+        Ok(Self { workload, context: Rc::new(context.clone()), sampler, sessions, routes })
     }
 
     fn start_http_call(
@@ -73,13 +73,16 @@ impl CounterWorker {
         route: Rc<HttpRoute>,
         arguments: AddArguments,
     ) -> impl Future<Output = Result<Completion>> + use<> {
-        let stream = route.idle_streams.borrow_mut().pop().unwrap_or_else(|| {
-            let sender = self.context.allocate_session_actor();
-            Stream::new(sender, self.workload.get_actors(index), self.context.recorder.clone())
-        });
-        let call = stream.start_call(&arguments.payload);
+        let (context, actors) = (self.context.clone(), self.workload.get_actors(index));
         async move {
-            let reply = route.client.call_method(&route.name, "add", &arguments).await;
+            let Some(_permit) = route.client.reserve_connection().await else {
+                return Ok(Completion::Unsent);
+            };
+            let stream = route.idle_streams.borrow_mut().pop().unwrap_or_else(|| {
+                Stream::new(context.allocate_session_actor(), actors, context.recorder.clone())
+            });
+            let call = stream.start_call(&arguments.payload);
+            let reply = route.client.call_method(&route.name, "add", &arguments).await?;
             let completion = call.record_reply(reply)?;
             route.idle_streams.borrow_mut().push(stream);
             Ok(completion)
@@ -97,9 +100,17 @@ impl Worker for CounterWorker {
         let arguments = AddArguments { payload };
         match &self.routes[index] {
             Route::Session { root, stream } => {
-                let call = stream.start_call(&arguments.payload);
                 let reply = root.call("add", &arguments);
-                reply.map(|reply| call.record_reply(reply.map_err(Into::into))).left_future()
+                // A call that the client refuses at once is no part of the stream.
+                let call = reply.get_sequence().map(|_| stream.start_call(&arguments.payload));
+                let record_reply = |reply| match (call, reply) {
+                    (Some(call), reply) => call.record_reply(reply),
+                    (None, Err(Error::Overloaded { retry_after })) => {
+                        Ok(Completion::Refused { retry_after })
+                    }
+                    (None, reply) => bail!("the call was not submitted: reply={reply:?}"),
+                };
+                reply.map(record_reply).left_future()
             }
             // Boxing keeps the future of the other arm small.
             Route::Http(route) => {

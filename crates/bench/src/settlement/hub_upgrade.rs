@@ -106,7 +106,7 @@ async fn request_upgrade(controller: &Controller) -> Result<(UpgradeReport, u64)
     };
     let committed_us = context.add_marker("hub upgraded");
     probes.push(stream.start_call(layout.accounts.start, ""));
-    probes.try_collect::<()>().await?;
+    probes.try_collect::<Vec<_>>().await?;
     stream.record_sent_count();
     Ok((report, committed_us))
 }

@@ -1,6 +1,6 @@
 //! Single calls to an escrow or the hub. Each reply has a receipt, which becomes a history event.
 
-use std::{cell::Cell, rc::Rc};
+use std::{cell::Cell, rc::Rc, time::Duration};
 
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
@@ -55,17 +55,20 @@ impl CallStream {
         })
     }
 
-    /// Asks the target, which is the hub or the escrow of `account`, about `account`.
+    /// Asks the target, which is the hub or the escrow of `account`, about `account`. Yields the
+    /// retry hint if the call is refused, which needs a session that sheds load.
     pub fn start_call(
         self: &Rc<Self>,
         account: MemberId,
         memo: &str,
-    ) -> impl Future<Output = Result<()>> + use<> {
+    ) -> impl Future<Output = Result<Option<Duration>>> + use<> {
         let is_hub = self.target == HUB;
         let method = if is_hub { "get_member_status" } else { "get_statement" };
         let reply =
             self.root.call(method, &CallArguments { member: is_hub.then_some(account), memo });
-        self.submitted_count.update(|count| count + 1);
+        // A call that the client refuses at once is no part of the stream.
+        let is_submitted = reply.get_sequence().is_some();
+        self.submitted_count.update(|count| count + u32::from(is_submitted));
         let sequence = self.submitted_count.get();
         let (stream, sent_length) = (self.clone(), memo.len() as u64);
         async move {
@@ -77,12 +80,20 @@ impl CallStream {
                 {
                     None
                 }
+                Err(Error::Overloaded { retry_after }) => {
+                    if is_submitted {
+                        stream
+                            .recorder
+                            .record(Event::Unconfirmed { message, may_be_delivered: false });
+                    }
+                    return Ok(Some(retry_after));
+                }
                 Err(error) => return Err(error.into()),
             };
             stream.acknowledged_count.update(|count| count.max(sequence));
             let Some(Receipt { position, version, memo_length }) = receipt else {
                 stream.record_terminated_target(message);
-                return Ok(());
+                return Ok(None);
             };
             stream.recorder.record(Event::Delivered {
                 message,
@@ -93,7 +104,7 @@ impl CallStream {
                 memo_length == sent_length,
                 "memo_length={memo_length}: expected {sent_length}"
             );
-            Ok(())
+            Ok(None)
         }
     }
 

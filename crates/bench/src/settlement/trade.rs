@@ -1,5 +1,7 @@
 //! One trade: choosing its terms, and turning its outcome into history events.
 
+use std::time::Duration;
+
 use anyhow::{Result, bail};
 use rand::Rng;
 use serde::Serialize;
@@ -28,6 +30,7 @@ pub enum TradeOutcome {
     Settled,
     Refunded,
     ContractTerminated,
+    Refused { retry_after: Duration },
 }
 
 #[derive(Clone, Copy)]
@@ -104,6 +107,9 @@ impl PendingTrade {
                     bail!("contract={contract} rejected trade={id}: {}", Error::Rejected(rejection))
                 }
             },
+            Err(Error::Overloaded { retry_after }) => {
+                return Ok(TradeOutcome::Refused { retry_after });
+            }
             result => bail!("trade={id} with is_affordable={is_affordable} has result={result:?}"),
         };
         if let (None, Some((payment, delivery))) = (trade.audit_id, trade.to_legs()) {

@@ -57,7 +57,7 @@ pub struct TrafficWorker {
 impl TrafficWorker {
     pub async fn connect(context: &Context, deployment: &Deployment) -> Result<Self> {
         let layout = Layout::from_scale(context.options.scale)?;
-        let pool = SessionPool::new(&context.client);
+        let pool = SessionPool::with_options(&context.client, context.get_session_options());
         let sender = context.allocate_session_actor();
         let streams = map_concurrently(layout.list_components(), async |member| {
             let root = pool.get_root(deployment.components[member as usize]).await?;
@@ -86,7 +86,12 @@ impl TrafficWorker {
     ) -> impl Future<Output = Result<Completion>> + use<> {
         let class = self.classify_target(target);
         let reply = self.streams[target as usize].start_call(account, &create_payload(random));
-        async move { reply.await.map(|()| Completion { class, message_count: 1 }) }
+        async move {
+            Ok(match reply.await? {
+                Some(retry_after) => Completion::Refused { retry_after },
+                None => Completion::Answered { class, message_count: 1 },
+            })
+        }
     }
 
     /// A bystander shares the hub's node if the same node leads both of their shards.
@@ -117,12 +122,15 @@ impl TrafficWorker {
             let message_count = match trade.record_outcome(&context).await? {
                 TradeOutcome::Settled => SETTLED_MESSAGE_COUNT,
                 TradeOutcome::Refunded => REFUNDED_MESSAGE_COUNT,
+                TradeOutcome::Refused { retry_after } => {
+                    return Ok(Completion::Refused { retry_after });
+                }
                 TradeOutcome::ContractTerminated => {
                     terminated_contracts.borrow_mut().insert(parties.contract);
                     0
                 }
             };
-            Ok(Completion { class: TRADE_CLASS, message_count })
+            Ok(Completion::Answered { class: TRADE_CLASS, message_count })
         }
     }
 

@@ -81,7 +81,10 @@ async fn calls_run_once_in_order_while_each_node_is_killed_and_paused() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn overload_delays_calls_without_losing_or_reordering_them() {
     let cluster = TestCluster::start(1);
-    let (client, counter) = deploy_component(&cluster, "counter_v1").await;
+    let (client, _) = deploy_component(&cluster, "counter_v1").await;
+    let options = SessionOptions { sheds_load: false, ..Default::default() };
+    let counter =
+        SessionPool::with_options(&client, options).get_named_root("target").await.unwrap();
     cluster.run("suspend target");
     let mut calls = Vec::new();
     while client.get_statistics().overload_count == 0 {
@@ -93,6 +96,38 @@ async fn overload_delays_calls_without_losing_or_reordering_them() {
     for (call, expected_total) in calls.into_iter().zip(1..) {
         assert_eq!(call.await.unwrap(), expected_total);
     }
+}
+
+#[tokio::test]
+async fn excess_calls_are_refused_by_default_and_only_the_others_run_in_order() {
+    let cluster = TestCluster::start(1);
+    let (client, counter) = deploy_component(&cluster, "counter_v1").await;
+    cluster.run("suspend target");
+    let submit_call = |_| counter.call::<u64>("increment", &json!({"amount": 1}));
+    let mut saved_calls = Vec::new();
+    for mut call in (0..20_000).map(submit_call).collect::<Vec<_>>() {
+        match call.wait_for_ack().await {
+            Ok(()) => saved_calls.push(call),
+            Err(Error::Overloaded { retry_after }) if !retry_after.is_zero() => {}
+            Err(error) => panic!("expected a refusal with a retry hint, not error={error}"),
+        }
+    }
+
+    // The client holds at most 64 MiB of a session's calls, and refuses the others itself.
+    let arguments = Echo { value: "x".repeat(1_000_000) };
+    let root = SessionPool::new(&client).get_named_root("target").await.unwrap();
+    let large_calls = Vec::from_iter((0..100).map(|_| root.call::<u64>("get", &arguments)));
+    assert_eq!(large_calls.iter().filter(|call| call.get_sequence().is_some()).count(), 68);
+    for call in large_calls {
+        assert!(matches!(call.await, Err(Error::Overloaded { .. })));
+    }
+
+    cluster.run("resume target");
+    assert_eq!(saved_calls.len(), 16_384);
+    for (call, expected_total) in saved_calls.into_iter().zip(1..) {
+        assert_eq!(call.await.unwrap(), expected_total);
+    }
+    assert_eq!(submit_call(0).await.unwrap(), 16_385);
 }
 
 #[tokio::test]

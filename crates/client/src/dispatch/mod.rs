@@ -26,7 +26,7 @@ use self::{
     queue::{AttemptId, RequestQueue},
     routes::Routes,
 };
-use crate::{Error, reply::ReplySender};
+use crate::{Error, limiter::Permit, reply::ReplySender};
 
 /// The granularity of timeouts. There are no ticks while no request is unanswered.
 const TICK_INTERVAL: Duration = Duration::from_millis(50);
@@ -40,12 +40,15 @@ pub(crate) struct Submission {
     pub request: ClientRequest,
     pub timing: Timing,
     pub reply: ReplySender,
+    pub permit: Option<Permit>,
 }
 
 /// When a request leaves its session's queue.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Timing {
     Immediate,
+    /// Like `Immediate`, but a keyed message whose only attempt is refused is not sent again.
+    UnlessOverloaded,
     WithNextRequest {
         max_delay: Duration,
     },
@@ -69,8 +72,8 @@ pub struct ClientStatistics {
     pub overload_count: u64,
     /// Established connections that were lost.
     pub reconnect_count: u64,
-    /// The current size of the requests not yet saved. The client queues whatever the application
-    /// submits, so an application that does not await its calls should limit this.
+    /// The current size of the requests not yet saved. Only the application limits those of
+    /// a session that does not shed load.
     pub unacknowledged_bytes: usize,
 }
 

@@ -15,14 +15,14 @@ use vatwork_api::ClientRequest;
 use vatwork_types::{
     NodeId,
     request::{RequestBody, RequestError, Response, ShardRequest},
-    session::SessionOperation,
+    session::{Command, CommandId, SessionOperation},
 };
 
 use super::{
     ClientStatistics, Submission, Timing, compute_backoff, compute_transfer_allowance,
     window::Window,
 };
-use crate::{Error, reply::ReplySender};
+use crate::{Error, limiter::Permit, reply::ReplySender};
 
 const MIN_ACK_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_ACK_TIMEOUT: Duration = Duration::from_secs(4);
@@ -61,12 +61,31 @@ enum Phase {
 struct Entry {
     request: ClientRequest,
     reply: ReplySender,
+    permit: Option<Permit>,
     timing: Timing,
     submitted_at: Instant,
     /// The estimated size while the request is unacknowledged, and 0 afterwards.
     size: usize,
     phase: Phase,
     send_count: u32,
+}
+
+impl Entry {
+    /// Whether `Overloaded` is the final answer. After a second attempt, the first could still
+    /// arrive, and a numbered command would leave a gap.
+    fn can_be_withdrawn(&self) -> bool {
+        let ClientRequest::Routed(RequestBody::Shard(_, ShardRequest::Session { operation, .. })) =
+            &self.request
+        else {
+            return false;
+        };
+        let SessionOperation::Submit { id: CommandId::Key(_), command, .. } = operation else {
+            return false;
+        };
+        matches!(command, Command::Call { .. } | Command::Send { .. })
+            && self.timing == Timing::UnlessOverloaded
+            && self.send_count == 1
+    }
 }
 
 /// Entries are identified by serial number. The lists may name entries that have been answered.
@@ -121,9 +140,10 @@ impl RequestQueue {
     }
 
     pub fn push_request(&mut self, now: Instant, serial_number: u64, submission: Submission) {
-        let Submission { request, timing, reply } = submission;
+        let Submission { request, timing, reply, permit } = submission;
         let (size, phase) = (request.estimate_size(), Phase::Queued);
-        let entry = Entry { request, reply, timing, submitted_at: now, size, phase, send_count: 0 };
+        let entry =
+            Entry { request, reply, permit, timing, submitted_at: now, size, phase, send_count: 0 };
         self.entries.insert(serial_number, Box::new(entry));
         self.unsent.push_back(serial_number);
     }
@@ -144,6 +164,9 @@ impl RequestQueue {
             if self.in_flight.is_empty() {
                 self.progress_at = now;
             }
+            if let (0, Some(permit)) = (entry.send_count, &entry.permit) {
+                permit.report_first_send(now);
+            }
             statistics.resend_count += u64::from(entry.send_count > 0);
             (entry.phase, entry.send_count) = (Phase::InFlight, entry.send_count.wrapping_add(1));
             self.in_flight.insert(serial_number);
@@ -156,7 +179,7 @@ impl RequestQueue {
     fn pop_unsent(&mut self, now: Instant) -> Option<u64> {
         let is_ready =
             self.entries.get(self.unsent.front()?).is_none_or(|entry| match entry.timing {
-                Timing::Immediate => true,
+                Timing::Immediate | Timing::UnlessOverloaded => true,
                 Timing::AfterAcks => self.in_flight.is_empty(),
                 Timing::WithNextRequest { max_delay } => {
                     self.unsent.len() > 1 || now >= entry.submitted_at + max_delay
@@ -178,7 +201,17 @@ impl RequestQueue {
         // An earlier attempt's answer is valid, but says nothing about the current route.
         let is_current = entry.phase == Phase::InFlight
             && AttemptId::new(serial_number, entry.send_count).0 == attempt.0;
+        if let Response::Refused(RequestError::Overloaded { .. } | RequestError::LoadShed { .. }) =
+            response
+            && let Some(permit) = &entry.permit
+        {
+            permit.report_overload(now);
+        }
         match response {
+            Response::Refused(RequestError::Overloaded { .. }) if entry.can_be_withdrawn() => {
+                self.finish_entry(now, serial_number, response, statistics);
+                return true;
+            }
             Response::Refused(RequestError::Overloaded { retry_after_ms }) if is_current => {
                 statistics.overload_count += 1;
                 self.window.handle_overload(self.in_flight.len());
@@ -200,8 +233,7 @@ impl RequestQueue {
                 }
             }
             response => {
-                let entry = self.remove_entry(now, serial_number, statistics);
-                self.finish_entry(*entry, response);
+                self.finish_entry(now, serial_number, response, statistics);
                 return true;
             }
         }
@@ -239,6 +271,9 @@ impl RequestQueue {
         {
             *operation = SessionOperation::Fetch(id.clone());
         }
+        if let Some(permit) = &mut entry.permit {
+            permit.release_bytes();
+        }
         let refetch_delay = match entry.send_count {
             1 => MAX_REFETCH_DELAY,
             send_count => compute_backoff(MIN_REFETCH_DELAY, send_count, MAX_REFETCH_DELAY),
@@ -249,7 +284,16 @@ impl RequestQueue {
         self.entries.insert(serial_number, entry);
     }
 
-    fn finish_entry(&mut self, entry: Entry, response: Response) {
+    fn finish_entry(
+        &mut self,
+        now: Instant,
+        serial_number: u64,
+        response: Response,
+        statistics: &mut ClientStatistics,
+    ) {
+        let entry = *self.remove_entry(now, serial_number, statistics);
+        // The caller may submit its next message as soon as it has this result.
+        drop(entry.permit);
         let is_close = matches!(
             entry.request,
             ClientRequest::Routed(RequestBody::Shard(
@@ -358,7 +402,12 @@ mod tests {
             queue.push_request(
                 now,
                 1,
-                Submission { request, timing: Timing::Immediate, reply: ReplySender::new(&reply) },
+                Submission {
+                    request,
+                    timing: Timing::Immediate,
+                    reply: ReplySender::new(&reply),
+                    permit: None,
+                },
             );
             for _ in 0..send_count {
                 queue.reset_route();

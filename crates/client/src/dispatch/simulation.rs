@@ -24,6 +24,7 @@ use crate::{
 };
 
 pub const NODES: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
+const OVERLOADED: Response = Response::Refused(RequestError::Overloaded { retry_after_ms: 20 });
 const SESSION: SessionId = SessionId { shard: ShardId(1), epoch: Epoch(1), counter: 1 };
 
 /// A connection's node and serial number, and a request ID.
@@ -54,6 +55,12 @@ pub struct Simulation {
 
 pub fn create_value(sequence: u64) -> Value {
     Value { body: sequence.to_be_bytes().into(), slots: Vec::new() }
+}
+
+pub fn create_call(id: CommandId, arguments: Value) -> SessionOperation {
+    let (target, method) = ("object:1.1".parse().unwrap(), String::new());
+    let command = Command::Call { target, method, arguments, names_promise: false };
+    SessionOperation::Submit { id, trace: TraceId(0), command }
 }
 
 pub fn poll_reply(reply: &Reply) -> Poll<Result<Response>> {
@@ -93,7 +100,8 @@ impl Simulation {
     pub fn submit_operation(&mut self, operation: SessionOperation, timing: Timing) -> Arc<Reply> {
         let (request, reply) =
             (ClientRequest::from_operation(SESSION, operation), Reply::new(None));
-        let submission = Submission { request, timing, reply: ReplySender::new(&reply) };
+        let submission =
+            Submission { request, timing, reply: ReplySender::new(&reply), permit: None };
         self.dispatcher.submit_requests(self.now, [submission].into_iter());
         reply
     }
@@ -101,17 +109,7 @@ impl Simulation {
     pub fn submit_calls(&mut self, count: usize) {
         for _ in 0..count {
             let sequence = self.replies.len() as u64 + 1;
-            let command = Command::Call {
-                target: "object:1.1".parse().unwrap(),
-                method: String::new(),
-                arguments: create_value(sequence),
-                names_promise: false,
-            };
-            let operation = SessionOperation::Submit {
-                id: CommandId::Sequence(sequence),
-                trace: TraceId(0),
-                command,
-            };
+            let operation = create_call(CommandId::Sequence(sequence), create_value(sequence));
             let reply = self.submit_operation(operation, Timing::Immediate);
             self.replies.push(reply);
         }
@@ -237,12 +235,12 @@ impl Simulation {
                 self.pending_outcomes.entry(sequence).and_modify(|address| *address = reply_to);
                 self.get_stored_response(sequence)
             }
+            // The model has no capacity for keyed commands.
+            SessionOperation::Submit { id: CommandId::Key(_), .. } => OVERLOADED,
             SessionOperation::Submit { id, .. } if id != CommandId::Sequence(expected) => {
                 Response::Refused(RequestError::OutOfSequence { expected })
             }
-            SessionOperation::Submit { .. } if self.draw_fault() => {
-                Response::Refused(RequestError::Overloaded { retry_after_ms: 20 })
-            }
+            SessionOperation::Submit { .. } if self.draw_fault() => OVERLOADED,
             SessionOperation::Submit { command: Command::Call { arguments, .. }, .. } => {
                 self.admitted_values.push(arguments);
                 self.pending_outcomes.insert(expected, reply_to);

@@ -3,11 +3,15 @@
 use std::{collections::BTreeSet, task::Poll, time::Duration};
 
 use rand::{Rng, seq::IndexedRandom};
-use vatwork_types::{NodeId, request::Response, session::SessionOperation};
+use vatwork_types::{
+    NodeId,
+    request::Response,
+    session::{CommandId, SessionOperation},
+};
 
 use super::{
     Timing,
-    simulation::{NODES, Simulation, create_value, poll_reply},
+    simulation::{NODES, Simulation, create_call, create_value, poll_reply},
 };
 use crate::Error;
 
@@ -192,4 +196,20 @@ fn brief_authentication_failure_is_retried_and_a_lasting_one_is_reported() {
     simulation.run_for_milliseconds(5000);
     let result = poll_reply(&simulation.replies[1]);
     assert!(matches!(result, Poll::Ready(Err(Error::Unauthenticated(_)))));
+}
+
+#[test]
+fn keyed_message_is_withdrawn_only_if_no_other_attempt_can_arrive() {
+    for is_resent in [false, true] {
+        let mut simulation = start_simulation();
+        simulation.isolated_nodes.extend(is_resent.then_some(NODES[0]));
+        let operation = create_call(CommandId::Key("key".into()), create_value(0));
+        let reply = simulation.submit_operation(operation, Timing::UnlessOverloaded);
+        simulation.run_for_milliseconds(3000);
+        match poll_reply(&reply) {
+            Poll::Ready(Err(Error::Overloaded { .. })) if !is_resent => {}
+            Poll::Pending if is_resent => assert!(simulation.sent_frames.len() > 2),
+            result => panic!("is_resent={is_resent} has result={result:?}"),
+        }
+    }
 }

@@ -12,7 +12,7 @@ pub use lifecycle::{Deployment, EncodedArguments, SpawnOptions, StartArguments};
 pub use shards::SHARD_PROPAGATION_TIMEOUT;
 use vatwork_types::SessionId;
 
-use crate::{Client, Reference, SessionPool, pool::Cache};
+use crate::{Client, Reference, SessionOptions, SessionPool, pool::Cache};
 
 /// Elements requested per page of a list.
 const PAGE_LIMIT: u32 = 256;
@@ -29,7 +29,8 @@ pub struct Operator {
 
 impl Operator {
     pub fn new(client: &Client) -> Self {
-        let pool = SessionPool::new(client);
+        let options = SessionOptions { sheds_load: false, ..SessionOptions::default() };
+        let pool = SessionPool::with_options(client, options);
         Self { client: client.clone(), pool, spawners: Arc::new(Cache::new()) }
     }
 

@@ -19,11 +19,13 @@ pub struct ApiError {
     status: StatusCode,
     kind: &'static str,
     message: String,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    retry_after_ms: Option<u128>,
 }
 
 impl ApiError {
     pub fn new(status: StatusCode, kind: &'static str, message: impl ToString) -> Self {
-        Self { status, kind, message: message.to_string() }
+        Self { status, kind, message: message.to_string(), retry_after_ms: None }
     }
 
     pub fn from_invalid_input(message: impl ToString) -> Self {
@@ -34,8 +36,8 @@ impl ApiError {
 impl From<RequestError> for ApiError {
     fn from(error: RequestError) -> Self {
         let (status, kind) = match error {
-            RequestError::Overloaded { .. } | RequestError::LoadShed => {
-                (StatusCode::TOO_MANY_REQUESTS, "overloaded")
+            RequestError::Overloaded { .. } | RequestError::LoadShed { .. } => {
+                return Error::from(error).into();
             }
             RequestError::UnknownSession { .. } => (StatusCode::NOT_FOUND, "unknown_session"),
             RequestError::NoStoredResult => (StatusCode::NOT_FOUND, "no_stored_result"),
@@ -54,6 +56,10 @@ impl From<Error> for ApiError {
     fn from(error: Error) -> Self {
         match error {
             Error::Refused(error) => error.into(),
+            Error::Overloaded { retry_after } => Self {
+                retry_after_ms: Some(retry_after.as_millis()),
+                ..Self::new(StatusCode::TOO_MANY_REQUESTS, "overloaded", error)
+            },
             Error::Unauthenticated(message) => {
                 Self::new(StatusCode::UNAUTHORIZED, "unauthenticated", message)
             }

@@ -39,7 +39,7 @@ pub(super) async fn open_session(
     };
     let idle_timeout_s = idle_timeout_s.unwrap_or(DEFAULT_IDLE_TIMEOUT_S);
     let request =
-        ShardRequest::OpenSession { key: generate_key(), idle_timeout_s, sheds_load: false };
+        ShardRequest::OpenSession { key: generate_key(), idle_timeout_s, sheds_load: true };
     perform_request(&context, ClientRequest::Routed(RequestBody::Shard(shard, request)), None).await
 }
 
@@ -107,7 +107,7 @@ async fn perform_request(
     request: ClientRequest,
     trace: Option<TraceId>,
 ) -> ApiResult {
-    let outcome = match context.get_local_client().await?.client.send_request(request).await? {
+    let outcome = match context.get_local_client().await?.client.try_send_request(request).await? {
         Response::SessionOpened { session, .. } => {
             return Ok(Json(json!({"session": session})).into_response());
         }

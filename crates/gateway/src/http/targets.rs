@@ -112,8 +112,7 @@ async fn import_root(
     session: &SessionCell,
     component: ComponentId,
 ) -> Result<Reference> {
-    let options =
-        SessionOptions { shard: Some(component.shard), sheds_load: true, ..Default::default() };
+    let options = SessionOptions { shard: Some(component.shard), ..Default::default() };
     let session = session.get_or_try_init(|| client.open_session(options)).await?;
     session.import(Capability::Root(component)).await
 }

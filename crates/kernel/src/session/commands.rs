@@ -19,7 +19,7 @@ use crate::{
     routing::create_plain_value,
     storage::{
         encode,
-        rows::{CommandResult, CommandState, Subscriber},
+        rows::{CommandResult, CommandState, Lane, Subscriber},
         schema::ResultKey,
     },
     transaction::{check_limit, check_method_name, check_name_kind, check_value_size},
@@ -135,8 +135,17 @@ impl Kernel {
         let is_remote =
             matches!(message.target, Identity::Object(object) if object.owner.shard != self.shard);
         self.is_target_overloaded(message.target)
+            || (self.is_message_overdue(message) && self.get_session(session).sheds_load)
             || (is_remote && self.backpressure.check_pause(session, self.now.monotonic).is_some())
             || (is_remote && self.congestion_marks.take_refusal(session, self.now.monotonic))
+    }
+
+    /// Whether the session's messages wait too long, at the ingress or in the target's inbox.
+    fn is_message_overdue(&mut self, message: &Message) -> bool {
+        let Identity::Object(object) = message.target else { return false };
+        self.ingress.is_request_overdue
+            || (object.owner.shard == self.shard
+                && self.check_lane_delay(object.owner.into(), Lane::Messages(message.sender)))
     }
 
     fn get_identity_of_kind(

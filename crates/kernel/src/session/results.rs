@@ -20,6 +20,7 @@ use crate::{
     transaction::check_limit,
 };
 
+const LOAD_SHED: RequestError = RequestError::LoadShed { retry_after_ms: 50 };
 const MAX_DISCARD_RANGE_COUNT: usize = 1 << 16;
 /// Sequence numbers beyond this many in one request are discarded in the background.
 const MAX_IMMEDIATE_DISCARD_COUNT: u64 = 1 << 14;
@@ -109,7 +110,7 @@ impl Kernel {
         let final_response = match &result.state {
             CommandState::Pending(_) => None,
             CommandState::Done => Some(Response::Done),
-            CommandState::Shed => Some(Response::Refused(RequestError::LoadShed)),
+            CommandState::Shed => Some(Response::Refused(LOAD_SHED)),
             CommandState::Settled(outcome) => {
                 let (batch_number, byte_count) = &mut self.copied_results;
                 *batch_number = self.batch_number;

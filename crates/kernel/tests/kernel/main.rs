@@ -3,6 +3,7 @@
 mod channels;
 mod garbage_collection;
 mod ingress;
+mod load_shedding;
 mod overload;
 mod random_faults;
 mod random_guest;

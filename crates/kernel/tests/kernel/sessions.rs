@@ -231,13 +231,14 @@ fn shed_call_delays_no_later_command_and_is_never_delivered() {
 
     let (id, call) =
         (CommandId::Sequence(client.next_sequence), create_call(service.root, "add", 2));
-    assert_eq!(client.run_command(call.clone()), Response::Refused(RequestError::LoadShed));
+    let refusal = Response::Refused(RequestError::LoadShed { retry_after_ms: 50 });
+    assert_eq!(client.run_command(call.clone()), refusal);
     let response = submit_with_id(&mut client, CommandId::Key("key".into()), call.clone());
     assert!(matches!(response, Response::Refused(RequestError::Overloaded { .. })), "{response:?}");
 
     client.call_method::<()>(service.admin, RESUME, ());
     client.restart_leader(1);
-    assert_eq!(submit_with_id(&mut client, id, call), Response::Refused(RequestError::LoadShed));
+    assert_eq!(submit_with_id(&mut client, id, call), refusal);
     assert_eq!(client.call_method::<u64>(service.root, "add", 0), 1);
 }
 

@@ -1,0 +1,200 @@
+//! Refuses a session's excess messages before they are numbered or sent, which costs no node
+//! anything.
+//!
+//! There is no limit on unanswered messages until a sign of overload. Each sign cuts the limit, and
+//! it grows back with time. Both limits leave room for others: one user of a limit can take only
+//! as much as remains free. See `journal/load-shedding.md`.
+
+use std::{
+    ops::Range,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use tokio::time::Instant;
+use vatwork_abi::LocalName;
+
+use crate::{Error, Result};
+
+/// For the unacknowledged messages of all of a client's sessions.
+const MAX_UNACKNOWLEDGED_BYTES: usize = 128 << 20;
+/// The memory of a queued message apart from its arguments.
+const MESSAGE_OVERHEAD_BYTES: usize = 512;
+const MIN_LIMIT: f64 = 8.0;
+const REDUCTION_FACTOR: f64 = 0.75;
+/// Signs of overload lag, so those within this time count as one.
+const MIN_REDUCTION_INTERVAL: Duration = Duration::from_millis(100);
+const LIMIT_DOUBLING_TIME: Duration = Duration::from_secs(1);
+/// A message counts for one to two generations. Subscriptions stay unanswered far longer.
+const GENERATION_DURATION: Duration = Duration::from_secs(2);
+/// A longer wait for room in the session's window is excessive.
+const MAX_SEND_DELAY: Duration = Duration::from_millis(50);
+/// Excessive delays are a sign of overload once they have lasted this long.
+const MAX_BURST_DURATION: Duration = Duration::from_secs(1);
+/// They have ended after this long without one, during a burst and during an overload.
+const BURST_EXPIRY: Duration = Duration::from_millis(200);
+const OVERLOAD_EXPIRY: Duration = Duration::from_secs(3);
+const RETRY_DELAY: Duration = Duration::from_millis(50);
+
+/// The unanswered messages that were submitted in one period.
+#[derive(Default)]
+struct Generation {
+    total_count: usize,
+    target_counts: FxHashMap<LocalName, usize>,
+}
+
+struct LimiterState {
+    /// The current one, then the previous one.
+    generations: [Generation; 2],
+    generation_number: usize,
+    generation_start: Instant,
+    unacknowledged_bytes: usize,
+    /// When the limit was last cut, and to what.
+    reduction: Option<(Instant, f64)>,
+    /// The first and the latest excessive delay of the latest series.
+    delay_period: Option<Range<Instant>>,
+}
+
+impl LimiterState {
+    fn get_limit(&self, now: Instant) -> f64 {
+        self.reduction.map_or(f64::INFINITY, |(reduced_at, limit)| {
+            limit * (now - reduced_at).div_duration_f64(LIMIT_DOUBLING_TIME).exp2()
+        })
+    }
+
+    fn count_messages(&self) -> usize {
+        self.generations.iter().map(|generation| generation.total_count).sum()
+    }
+
+    fn count_messages_to(&self, target: LocalName) -> usize {
+        self.generations.iter().filter_map(|generation| generation.target_counts.get(&target)).sum()
+    }
+
+    fn advance_generations(&mut self, now: Instant) {
+        let elapsed_count = (now - self.generation_start).as_secs() / GENERATION_DURATION.as_secs();
+        for _ in 0..elapsed_count.min(2) {
+            self.generations[1] = std::mem::take(&mut self.generations[0]);
+            self.generation_number += 1;
+            self.generation_start = now;
+        }
+    }
+}
+
+pub(crate) struct Limiter {
+    state: Mutex<LimiterState>,
+    /// The sum of `unacknowledged_bytes` over the client's sessions.
+    client_bytes: Arc<AtomicUsize>,
+}
+
+impl Limiter {
+    pub fn new(now: Instant, client_bytes: Arc<AtomicUsize>) -> Arc<Self> {
+        let state = LimiterState {
+            generations: Default::default(),
+            generation_number: 0,
+            generation_start: now,
+            unacknowledged_bytes: 0,
+            reduction: None,
+            delay_period: None,
+        };
+        Arc::new(Self { state: Mutex::new(state), client_bytes })
+    }
+
+    /// Fails with [`Error::Overloaded`] if a message to `target` would exceed a limit.
+    pub fn acquire_permit(
+        self: &Arc<Self>,
+        now: Instant,
+        target: LocalName,
+        argument_bytes: usize,
+    ) -> Result<Permit> {
+        let mut state = self.state.lock();
+        state.advance_generations(now);
+        let weighted_count = state.count_messages() + state.count_messages_to(target);
+        let weighted_bytes = self.client_bytes.load(Relaxed) + state.unacknowledged_bytes;
+        if weighted_count as f64 >= state.get_limit(now)
+            || weighted_bytes >= MAX_UNACKNOWLEDGED_BYTES
+        {
+            return Err(Error::Overloaded { retry_after: RETRY_DELAY });
+        }
+        let byte_count = MESSAGE_OVERHEAD_BYTES + argument_bytes;
+        state.unacknowledged_bytes += byte_count;
+        self.client_bytes.fetch_add(byte_count, Relaxed);
+        state.generations[0].total_count += 1;
+        *state.generations[0].target_counts.entry(target).or_default() += 1;
+        let (limiter, generation_number) = (self.clone(), state.generation_number);
+        Ok(Permit { limiter, target, generation_number, issued_at: now, byte_count })
+    }
+}
+
+/// Counts one message until it is dropped.
+pub(crate) struct Permit {
+    limiter: Arc<Limiter>,
+    target: LocalName,
+    generation_number: usize,
+    issued_at: Instant,
+    /// 0 once the message is acknowledged.
+    byte_count: usize,
+}
+
+impl Permit {
+    pub fn release_bytes(&mut self) {
+        let byte_count = std::mem::take(&mut self.byte_count);
+        self.limiter.state.lock().unacknowledged_bytes -= byte_count;
+        self.limiter.client_bytes.fetch_sub(byte_count, Relaxed);
+    }
+
+    /// The shard has refused the message.
+    pub fn report_overload(&self, now: Instant) {
+        self.reduce_limit(now, REDUCTION_FACTOR);
+    }
+
+    /// A message that predates the last reduction says nothing new.
+    fn reduce_limit(&self, now: Instant, factor: f64) {
+        let mut state = self.limiter.state.lock();
+        if state.reduction.is_none_or(|(reduced_at, _)| {
+            self.issued_at > reduced_at && now >= reduced_at + MIN_REDUCTION_INTERVAL
+        }) {
+            let weighted_count = state.count_messages() + state.count_messages_to(self.target);
+            let limit = state.get_limit(now).min(weighted_count as f64) * factor;
+            state.reduction = Some((now, limit.max(MIN_LIMIT)));
+        }
+    }
+
+    /// The message is sent for the first time. If the window or the connection is the bottleneck,
+    /// the shard sees no queue, and this delay is the only sign of overload.
+    pub fn report_first_send(&self, now: Instant) {
+        if now <= self.issued_at + MAX_SEND_DELAY {
+            return;
+        }
+        let is_overload = |period: &Range<Instant>| period.end - period.start >= MAX_BURST_DURATION;
+        let mut state = self.limiter.state.lock();
+        let current_period = state.delay_period.take().filter(|period| {
+            now < period.end + if is_overload(period) { OVERLOAD_EXPIRY } else { BURST_EXPIRY }
+        });
+        let period = current_period.map_or(now, |period| period.start)..now;
+        if is_overload(state.delay_period.insert(period)) {
+            drop(state);
+            let factor = (2 * MAX_SEND_DELAY).div_duration_f64(now - self.issued_at);
+            self.reduce_limit(now, factor.min(REDUCTION_FACTOR));
+        }
+    }
+}
+
+impl Drop for Permit {
+    fn drop(&mut self) {
+        self.release_bytes();
+        let mut state = self.limiter.state.lock();
+        let age = state.generation_number - self.generation_number;
+        if let Some(generation) = state.generations.get_mut(age) {
+            generation.total_count -= 1;
+            *generation.target_counts.get_mut(&self.target).expect("the permit was counted") -= 1;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,95 @@
+//! Distinguishes overload from a burst, by how long work has waited in the shard's queues.
+//!
+//! Delays are measured in busy time, which a pause of the process or a slow commit barely advances.
+//! So a fault alone refuses no call. All of this state is volatile. See `journal/load-shedding.md`.
+
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use vatwork_types::MonotonicTime;
+
+use crate::{Kernel, identity::HolderId, storage::rows::Lane};
+
+/// The most busy time between two slices.
+const MAX_SLICE_INTERVAL: Duration = Duration::from_millis(20);
+/// A burst has ended after this long without an excessive delay.
+const BURST_EXPIRY: Duration = Duration::from_millis(500);
+/// The same for an overload. It is longer, because clients that have backed off return gradually.
+const OVERLOAD_EXPIRY: Duration = Duration::from_secs(3);
+/// A shard with fewer queued events samples none of them.
+const MIN_SAMPLED_QUEUE_LENGTH: u64 = 16;
+
+/// One queued message whose delay stands for that of its lane.
+#[derive(Clone, Copy)]
+struct Sample {
+    index: u64,
+    arrival_time: Duration,
+}
+
+#[derive(Default)]
+pub struct OverloadDetector {
+    busy_time: Duration,
+    last_slice_time: MonotonicTime,
+    /// The busy time of the first excessive delay of the current burst or overload.
+    episode_start: Duration,
+    episode_expiry: MonotonicTime,
+    /// A non-empty lane's current sample, and its newest message, which succeeds that.
+    samples: FxHashMap<(HolderId, Lane), (Sample, Sample)>,
+}
+
+impl OverloadDetector {
+    pub fn get_busy_time(&self) -> Duration {
+        self.busy_time
+    }
+
+    pub fn begin_slice(&mut self, now: MonotonicTime) {
+        self.busy_time += now.duration_since(self.last_slice_time).min(MAX_SLICE_INTERVAL);
+        self.last_slice_time = now;
+    }
+
+    /// The event at `index` has left its lane.
+    pub fn finish_sample(&mut self, component: HolderId, lane: Lane, index: u64) {
+        match self.samples.get_mut(&(component, lane)) {
+            Some((_, newest)) if newest.index == index => {
+                _ = self.samples.remove(&(component, lane))
+            }
+            Some((current, newest)) if current.index == index => *current = *newest,
+            _ => {}
+        }
+    }
+}
+
+impl Kernel {
+    /// Records that work has waited since the busy time `arrival_time`. Returns whether that delay
+    /// is excessive and the shard is overloaded.
+    pub(crate) fn check_queue_delay(&mut self, arrival_time: Duration) -> bool {
+        let (detector, now) = (&mut self.overload, self.now.monotonic);
+        if detector.busy_time - arrival_time <= self.config.max_queue_delay {
+            return false;
+        }
+        if detector.episode_expiry <= now {
+            detector.episode_start = detector.busy_time;
+        }
+        let is_overloaded =
+            detector.busy_time - detector.episode_start >= self.config.max_burst_duration;
+        detector.episode_expiry = now + if is_overloaded { OVERLOAD_EXPIRY } else { BURST_EXPIRY };
+        is_overloaded
+    }
+
+    /// Like [`Self::check_queue_delay`], for a lane. A blocked component is not overloaded: its
+    /// messages are saved up to the limit on their number.
+    pub(crate) fn check_lane_delay(&mut self, component: HolderId, lane: Lane) -> bool {
+        let Some(&(sample, _)) = self.overload.samples.get(&(component, lane)) else {
+            return false;
+        };
+        self.scheduler.is_runnable(component) && self.check_queue_delay(sample.arrival_time)
+    }
+
+    /// A message has joined `lane` at `index`.
+    pub(crate) fn start_sample(&mut self, component: HolderId, lane: Lane, index: u64) {
+        if self.scheduler.get_total_queue_length() >= MIN_SAMPLED_QUEUE_LENGTH {
+            let sample = Sample { index, arrival_time: self.overload.busy_time };
+            self.overload.samples.entry((component, lane)).or_insert((sample, sample)).1 = sample;
+        }
+    }
+}
