@@ -10,6 +10,7 @@ use settlement::{
     audit::{AuditSummary, OBSERVATION_PAGE_SIZE, Observation},
     escrow::{Leg, Statement},
     funds::{Asset, Funds},
+    hub::Role,
 };
 use vatwork_checker::Event;
 use vatwork_client::NoArguments;
@@ -28,7 +29,7 @@ use super::{
 };
 use crate::workload::{Figures, Timeline};
 
-const CLOSE_CONCURRENCY: usize = 32;
+const CLOSE_CONCURRENCY: usize = 80;
 
 /// What has been read from the audit logs so far.
 #[derive(Default)]
@@ -196,7 +197,10 @@ pub async fn record_balances(controller: &Controller) -> Result<()> {
 }
 
 async fn close_contracts(controller: &Controller) -> Result<()> {
-    let contracts = controller.layout.list_surviving_contracts();
+    let layout = &controller.layout;
+    // One market's contracts share their subscribers, whose rows are then read from disk once.
+    let mut contracts = Vec::from_iter(layout.list_surviving_contracts());
+    contracts.sort_by_key(|&contract| layout.get_market_member(contract, Role::Registry, 0));
     run_concurrently(contracts, CLOSE_CONCURRENCY, async |contract| {
         record_termination_request(controller, contract);
         controller.call_member::<()>(contract, "close_contract", NoArguments {}).await
