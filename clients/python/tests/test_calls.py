@@ -22,6 +22,14 @@ def test_examples_of_the_manual_run(cluster, monkeypatch):
     assert cluster.run_command("call", "counter", "get") == 107
 
 
+def test_trace_of_a_call_finds_its_log_record(cluster, session):
+    probe = session.import_name(cluster.deploy_component("test_probe"))
+    calls = [probe.start_call("run", actions=[{"Log": text}]) for text in ("first", "second")]
+    calls[1].wait_for_result()
+    events = cluster.run_command("trace", str(calls[0].trace))
+    assert [event["log"]["message"] for event in events] == ["first"]
+
+
 def test_values_survive_a_round_trip(cluster, session):
     catalog = session.import_name(cluster.deploy_component("test_catalog"))
     value = {

@@ -26,6 +26,11 @@ class Pending:
         self._decode_response = decode_response
         self._timeout_s = timeout_s
 
+    @property
+    def trace(self) -> int:
+        """The ID under which `vatwork trace` finds what this call causes."""
+        return self._submission.request.session.submit.trace
+
     def wait_for_ack(self, timeout_s: float | None = None) -> None:
         """Returns once the call is saved. It is then delivered even if this process exits."""
         self._wait_for_future(self._submission.acknowledgement, timeout_s)

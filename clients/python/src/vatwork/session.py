@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+import secrets
 import threading
 import time
 from collections.abc import Mapping
@@ -96,6 +97,9 @@ class Session:
 
     def _create_submission(self, operation: SessionRequest) -> Submission:
         operation.session.CopyFrom(self._id)
+        if operation.HasField("submit"):
+            # Below 2^53, so that every JSON parser reads it exactly. 0 means untraced.
+            operation.submit.trace = secrets.randbits(53) or 1
         return Submission(Request(session=operation), self._id.shard, queue_key=self)
 
     def _submit_command(
