@@ -5,6 +5,7 @@ use std::{
     fs, io,
     num::{NonZeroU8, NonZeroU16, NonZeroU32},
     path::{Path, PathBuf},
+    time::Duration,
 };
 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -111,6 +112,8 @@ define_settings! {
     spare_append_delay_ms: u8 = 0,
     /// Seconds that a node is down before its replicas move to other nodes [default: 20]
     replacement_timeout_s: NonZeroU32 = const { NonZeroU32::new(20).unwrap() },
+    /// A step of a thread, or a log sync, that takes this long is logged [default: 50]
+    slow_step_ms: NonZeroU16 = const { NonZeroU16::new(50).unwrap() },
     /// Least severe level that is logged [default: info]
     log_level: LogLevel = LogLevel::Info,
     /// Format of the records on standard error [default: text]
@@ -177,6 +180,10 @@ impl NodeConfig {
 
     pub fn get_node(&self) -> NodeId {
         NodeId(self.node_id.get())
+    }
+
+    pub fn get_slow_step_threshold(&self) -> Duration {
+        Duration::from_millis(self.slow_step_ms.get().into())
     }
 
     pub fn to_member(&self) -> Member {

@@ -3,6 +3,8 @@
 //! The channel is unbounded, and each source bounds its own share: packets and requests hold
 //! permits, and the host limits the work that it gives to the log and the workers.
 
+use std::time::Instant;
+
 use tokio::sync::{mpsc, oneshot};
 use vatwork_gateway::RequestBatch;
 use vatwork_host::WorkerOutput;
@@ -23,10 +25,13 @@ pub(crate) enum Event {
     ShutdownRequested,
 }
 
-#[derive(Clone)]
-pub(crate) struct EventSender(mpsc::UnboundedSender<Event>);
+/// An event and when it was queued.
+pub(crate) type QueuedEvent = (Instant, Event);
 
-pub(crate) fn create_event_queue() -> (EventSender, mpsc::UnboundedReceiver<Event>) {
+#[derive(Clone)]
+pub(crate) struct EventSender(mpsc::UnboundedSender<QueuedEvent>);
+
+pub(crate) fn create_event_queue() -> (EventSender, mpsc::UnboundedReceiver<QueuedEvent>) {
     let (sender, receiver) = mpsc::unbounded_channel();
     (EventSender(sender), receiver)
 }
@@ -34,7 +39,7 @@ pub(crate) fn create_event_queue() -> (EventSender, mpsc::UnboundedReceiver<Even
 impl EventSender {
     /// Drops `event` if the event loop has ended.
     pub(crate) fn send(&self, event: Event) {
-        let _ = self.0.send(event);
+        let _ = self.0.send((Instant::now(), event));
     }
 
     /// Never completes once the event loop has ended; the connection that asked closes with it.

@@ -3,7 +3,10 @@
 //! Each iteration gives the host all inputs that are ready, runs one turn, and queues the outputs.
 //! Batches therefore grow with load, and nothing waits for a batching timer.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use tokio::{sync::mpsc::UnboundedReceiver, task::yield_now, time};
 use vatwork_gateway::Gateway;
@@ -13,8 +16,9 @@ use vatwork_types::{NodeId, Now, status::Installation};
 use crate::{
     clock::Clock,
     code_exchange::CodeClient,
-    event::Event,
+    event::{Event, QueuedEvent},
     peer::PeerLinks,
+    slow_steps::{SlowStepLog, StepTimes},
     status::{ProcessStatus, StatusReport},
     store::Store,
     worker_thread::WorkerThread,
@@ -32,7 +36,8 @@ pub(crate) struct EventLoop {
     pub links: PeerLinks,
     pub code_client: Arc<CodeClient>,
     pub gateway: Gateway,
-    pub events: UnboundedReceiver<Event>,
+    pub events: UnboundedReceiver<QueuedEvent>,
+    pub slow_steps: SlowStepLog,
     pub clock: Clock,
     pub installation: Installation,
 }
@@ -42,11 +47,14 @@ impl EventLoop {
     pub(crate) async fn run_until_shutdown(&mut self) {
         let mut ready_events = Vec::new();
         while !self.host.is_handed_over() {
-            self.receive_events(&mut ready_events).await;
-            let now = self.clock.read_time();
-            ready_events.drain(..).for_each(|event| self.handle_event(now, event));
+            let due = self.receive_events(&mut ready_events).await;
+            let (start, now) = (Instant::now(), self.clock.read_time());
+            ready_events.drain(..).for_each(|(_, event)| self.handle_event(now, event));
+            let inputs_end = Instant::now();
             let outputs = self.host.run_turn(|| self.clock.read_time());
             self.dispatch_outputs(outputs);
+            self.slow_steps.finish_step(StepTimes { due, start, inputs_end });
+            self.slow_steps.check_log_syncs(self.store.log.get_statistics());
         }
         if time::timeout(FLUSH_TIMEOUT, self.links.close_all_links()).await.is_err() {
             tracing::debug!(timeout = ?FLUSH_TIMEOUT, "some packets were not sent before the exit");
@@ -55,9 +63,10 @@ impl EventLoop {
     }
 
     /// Lets the socket tasks run, and returns with every ready event, at the host's deadline at
-    /// the latest.
-    async fn receive_events(&mut self, ready_events: &mut Vec<Event>) {
+    /// the latest. Returns the time since which a turn has been due.
+    async fn receive_events(&mut self, ready_events: &mut Vec<QueuedEvent>) -> Instant {
         let timeout = self.clock.get_remaining_time(self.host.get_next_deadline());
+        let deadline = Instant::now() + timeout;
         if timeout.is_zero() || !self.events.is_empty() {
             // The first yield writes the last turn's outputs and polls the sockets. The second
             // runs the readers that this poll woke.
@@ -67,6 +76,9 @@ impl EventLoop {
             ready_events.extend(time::timeout(timeout, self.events.recv()).await.ok().flatten());
         }
         ready_events.extend(std::iter::from_fn(|| self.events.try_recv().ok()));
+        ready_events
+            .first()
+            .map_or(deadline, |(time, _)| deadline.min(*time).max(deadline - timeout))
     }
 
     fn handle_event(&mut self, now: Now, event: Event) {

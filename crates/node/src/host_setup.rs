@@ -48,6 +48,7 @@ pub(crate) fn start_host(
             &store,
             modules.clone(),
             clock,
+            config.get_slow_step_threshold(),
             events.clone(),
         )
     };

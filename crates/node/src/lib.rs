@@ -14,6 +14,7 @@ mod logging;
 mod metrics;
 mod peer;
 mod process;
+mod slow_steps;
 mod startup;
 mod status;
 mod store;

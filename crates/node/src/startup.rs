@@ -24,6 +24,7 @@ use crate::{
     logging::install_logger,
     peer::{Authenticator, PeerLinks},
     process::{DirectoryLock, raise_file_limit},
+    slow_steps::SlowStepLog,
     tls::TlsConfigs,
 };
 
@@ -97,6 +98,7 @@ async fn serve_node(
         code_client,
         gateway: gateway.clone(),
         events,
+        slow_steps: SlowStepLog::new(config.get_slow_step_threshold()),
         clock,
         installation,
     };

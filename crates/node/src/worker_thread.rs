@@ -5,7 +5,7 @@ use std::{
     rc::Rc,
     sync::mpsc::{self, Receiver, Sender},
     thread::{self, JoinHandle},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use vatwork_engine::{ModuleCache, WasmtimeEngine};
@@ -14,6 +14,7 @@ use vatwork_host::{HostConfig, Worker, WorkerInput};
 use crate::{
     clock::Clock,
     event::{Event, EventSender},
+    slow_steps::{SlowStepLog, StepTimes},
     store::Store,
 };
 
@@ -39,6 +40,7 @@ impl WorkerThread {
         store: &Store,
         modules: ModuleCache,
         clock: Clock,
+        slow_step_threshold: Duration,
         outputs: EventSender,
     ) -> io::Result<Self> {
         let (sender, receiver) = mpsc::channel();
@@ -48,7 +50,7 @@ impl WorkerThread {
             thread::Builder::new().name(format!("worker-{index}")).stack_size(STACK_BYTES);
         let thread = builder.spawn(move || {
             let worker = Worker::new(&config, stores, Rc::new(WasmtimeEngine::new(modules)));
-            run_worker(worker, clock, &receiver, &outputs);
+            run_worker(worker, clock, SlowStepLog::new(slow_step_threshold), &receiver, &outputs);
         })?;
         Ok(Self { sender, thread: Some(thread) })
     }
@@ -74,18 +76,23 @@ impl Drop for WorkerThread {
 fn run_worker(
     mut worker: Worker,
     clock: Clock,
+    mut slow_steps: SlowStepLog,
     events: &Receiver<WorkerEvent>,
     outputs: &EventSender,
 ) {
+    let mut start = Instant::now();
     loop {
+        let inputs_end = Instant::now();
         let turn_outputs = worker.run_turn(|| clock.read_time());
         if !turn_outputs.is_empty() {
             outputs.send(Event::WorkerOutputs(turn_outputs));
         }
+        slow_steps.finish_step(StepTimes { due: start, start, inputs_end });
         let timeout = worker
             .get_next_deadline()
             .map_or(Duration::MAX, |deadline| clock.get_remaining_time(deadline));
         let first_event = events.recv_timeout(timeout).ok();
+        start = Instant::now();
         // Collected first, so that a continuous stream of inputs cannot postpone the next turn.
         for event in Vec::from_iter(first_event.into_iter().chain(events.try_iter())) {
             match event {

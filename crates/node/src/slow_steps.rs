@@ -1,0 +1,58 @@
+//! Logs the iterations of the event loop and the log syncs that delay calls noticeably.
+
+use std::time::{Duration, Instant};
+
+use rustix::time::{ClockId, clock_gettime};
+use vatwork_storage::segmented_log::LogStatistics;
+
+/// Each record takes at least the threshold to cause, which bounds their rate.
+pub(crate) struct SlowStepLog {
+    threshold: Duration,
+    cpu_time: Duration,
+    log_statistics: LogStatistics,
+}
+
+/// The instants of one iteration of a loop that runs shards.
+pub(crate) struct StepTimes {
+    /// When the oldest input was queued or the deadline passed, but not before the previous end.
+    pub due: Instant,
+    pub start: Instant,
+    pub inputs_end: Instant,
+}
+
+impl SlowStepLog {
+    /// Only the calling thread may use the result.
+    pub(crate) fn new(threshold: Duration) -> Self {
+        Self { threshold, cpu_time: read_cpu_time(), log_statistics: LogStatistics::default() }
+    }
+
+    pub(crate) fn finish_step(&mut self, times: StepTimes) {
+        let previous_cpu_time = std::mem::replace(&mut self.cpu_time, read_cpu_time());
+        if times.due.elapsed() >= self.threshold {
+            tracing::warn!(
+                start_delay_us = times.start.duration_since(times.due).as_micros() as u64,
+                inputs_us = times.inputs_end.duration_since(times.start).as_micros() as u64,
+                turn_us = times.inputs_end.elapsed().as_micros() as u64,
+                cpu_us = (self.cpu_time - previous_cpu_time).as_micros() as u64,
+                thread = std::thread::current().name(),
+                "slow step"
+            );
+        }
+    }
+
+    /// Checks the mean duration of the syncs since the previous call, which is normally one.
+    pub(crate) fn check_log_syncs(&mut self, statistics: LogStatistics) {
+        let previous = std::mem::replace(&mut self.log_statistics, statistics);
+        let sync_count = statistics.sync_count - previous.sync_count;
+        let duration = statistics.write_duration - previous.write_duration;
+        if duration > self.threshold * sync_count as u32 {
+            let bytes = statistics.written_bytes - previous.written_bytes;
+            let duration_us = duration.as_micros() as u64;
+            tracing::warn!(duration_us, sync_count, bytes, "slow log sync");
+        }
+    }
+}
+
+fn read_cpu_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("CPU time is not negative")
+}
