@@ -249,6 +249,10 @@ impl Kernel {
         self.is_thread_backlogged = is_backlogged;
     }
 
+    pub fn release_caches(&mut self) {
+        self.store.release_caches();
+    }
+
     pub fn get_statistics(&self) -> ShardStatistics {
         ShardStatistics {
             epoch: self.names.get_epoch(),

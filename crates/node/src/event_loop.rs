@@ -17,6 +17,8 @@ use crate::{
     clock::Clock,
     code_exchange::CodeClient,
     event::{Event, QueuedEvent},
+    gateway_thread::GatewayThread,
+    idle_memory::{IdleDetector, trim_thread_heap},
     peer::PeerLinks,
     slow_steps::{SlowStepLog, StepTimes},
     status::{ProcessStatus, StatusReport},
@@ -38,13 +40,14 @@ pub(crate) struct EventLoop {
     pub gateway: Gateway,
     pub events: UnboundedReceiver<QueuedEvent>,
     pub slow_steps: SlowStepLog,
+    pub idle_detector: IdleDetector,
     pub clock: Clock,
     pub installation: Installation,
 }
 
 impl EventLoop {
     /// Returns after a shutdown request or this node's removal, once leadership has been handed over.
-    pub(crate) async fn run_until_shutdown(&mut self) {
+    pub(crate) async fn run_until_shutdown(&mut self, gateway_threads: &[GatewayThread]) {
         let mut ready_events = Vec::new();
         while !self.host.is_handed_over() {
             let due = self.receive_events(&mut ready_events).await;
@@ -54,12 +57,26 @@ impl EventLoop {
             let outputs = self.host.run_turn(|| self.clock.read_time());
             self.dispatch_outputs(outputs);
             self.slow_steps.finish_step(StepTimes { due, start, inputs_end });
-            self.slow_steps.check_log_syncs(self.store.log.get_statistics());
+            let log_statistics = self.store.log.get_statistics();
+            self.slow_steps.check_log_syncs(log_statistics);
+            if self.idle_detector.should_release_memory(now.monotonic, log_statistics.sync_count) {
+                self.release_memory(now, gateway_threads);
+            }
         }
         if time::timeout(FLUSH_TIMEOUT, self.links.close_all_links()).await.is_err() {
             tracing::debug!(timeout = ?FLUSH_TIMEOUT, "some packets were not sent before the exit");
         }
         yield_now().await;
+    }
+
+    fn release_memory(&mut self, now: Now, gateway_threads: &[GatewayThread]) {
+        self.host.release_caches(now);
+        self.store.release_caches();
+        self.workers.iter().for_each(WorkerThread::trim_heap);
+        for thread in gateway_threads {
+            thread.runtime.spawn(async { trim_thread_heap() });
+        }
+        trim_thread_heap();
     }
 
     /// Lets the socket tasks run, and returns with every ready event, at the host's deadline at

@@ -10,6 +10,7 @@ mod event;
 mod event_loop;
 mod gateway_thread;
 mod host_setup;
+mod idle_memory;
 mod logging;
 mod metrics;
 mod peer;

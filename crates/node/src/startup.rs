@@ -21,6 +21,7 @@ use crate::{
     event_loop::EventLoop,
     gateway_thread::GatewayThread,
     host_setup::start_host,
+    idle_memory::IdleDetector,
     logging::install_logger,
     peer::{Authenticator, PeerLinks},
     process::{DirectoryLock, raise_file_limit},
@@ -99,6 +100,7 @@ async fn serve_node(
         gateway: gateway.clone(),
         events,
         slow_steps: SlowStepLog::new(config.get_slow_step_threshold()),
+        idle_detector: IdleDetector::default(),
         clock,
         installation,
     };
@@ -117,7 +119,7 @@ async fn serve_node(
     let NodeConfig { peer_address, client_address, worker_count, .. } = config;
     tracing::info!(%node, cluster_id = %cluster.cluster_id, %peer_address, %client_address, worker_count, "node started");
     tokio::select! {
-        () = event_loop.run_until_shutdown() => {}
+        () = event_loop.run_until_shutdown(&gateway_threads) => {}
         result = gateway_task => result?.context("the client listener failed")?,
     }
     Ok(event_loop)

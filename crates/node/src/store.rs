@@ -20,7 +20,7 @@ use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use vatwork_host::Stores;
 use vatwork_storage::{
-    BufferedState, LogStore,
+    BufferedState, LogStore, StateStore,
     rocks::{OpenError, OpenMode, RocksState, StateOptions},
     segmented_log::{DEFAULT_SEGMENT_BYTES, SegmentedLog},
 };
@@ -52,6 +52,7 @@ struct StoreHeader {
 
 pub(crate) struct Store {
     state: Arc<BufferedState>,
+    database: Arc<RocksState>,
     pub log: SegmentedLog,
     /// The node once had data, so this store's emptiness does not show that the cluster is new.
     pub replaces_lost_store: bool,
@@ -115,9 +116,16 @@ impl Store {
         let (log, state) = open_databases(directory, OpenMode::Existing, options)?;
         // A crash can preserve snapshot rows whose replica record was not synced yet.
         state.retain_shards(&log.create_handle(|| ()).list_shards());
-        let state = BufferedState::new(Arc::new(state), WRITE_BUFFER_BYTES)
+        let database = Arc::new(state);
+        let state = BufferedState::new(database.clone(), WRITE_BUFFER_BYTES)
             .expect("the writer thread must start");
-        Ok(Self { log, state: Arc::new(state), replaces_lost_store })
+        Ok(Self { log, state: Arc::new(state), database, replaces_lost_store })
+    }
+
+    /// Empties the block cache, and starts to flush the write buffers and memtables.
+    pub(crate) fn release_caches(&self) {
+        self.state.request_flush();
+        self.database.release_cache();
     }
 
     /// The stores for one thread, which `on_sync` wakes when one of its log batches is durable.

@@ -14,6 +14,7 @@ use vatwork_host::{HostConfig, Worker, WorkerInput};
 use crate::{
     clock::Clock,
     event::{Event, EventSender},
+    idle_memory::trim_thread_heap,
     slow_steps::{SlowStepLog, StepTimes},
     store::Store,
 };
@@ -24,6 +25,7 @@ const STACK_BYTES: usize = 8 << 20;
 enum WorkerEvent {
     Inputs(Vec<WorkerInput>),
     LogSynced,
+    TrimHeap,
     Stop,
 }
 
@@ -57,6 +59,10 @@ impl WorkerThread {
 
     pub(crate) fn send_inputs(&self, inputs: Vec<WorkerInput>) {
         self.send_event(WorkerEvent::Inputs(inputs));
+    }
+
+    pub(crate) fn trim_heap(&self) {
+        self.send_event(WorkerEvent::TrimHeap);
     }
 
     fn send_event(&self, event: WorkerEvent) {
@@ -98,6 +104,7 @@ fn run_worker(
             match event {
                 WorkerEvent::Inputs(inputs) => worker.handle_inputs(clock.read_time(), inputs),
                 WorkerEvent::LogSynced => {}
+                WorkerEvent::TrimHeap => trim_thread_heap(),
                 WorkerEvent::Stop => return,
             }
         }

@@ -31,6 +31,11 @@ pub struct Shutdown {
 }
 
 impl Host {
+    /// Empties the kernels' row caches, for a node that has become idle.
+    pub fn release_caches(&mut self, now: Now) {
+        self.workers.broadcast_command(now, || Command::ReleaseCaches);
+    }
+
     pub fn get_status(&self, now: Now) -> NodeStatus {
         let summary = self.workers.get_summary();
         NodeStatus {

@@ -216,6 +216,9 @@ impl Worker {
                     tracing::warn!(%shard, "replica knows a leader or has no state; not forced");
                 }
             }
+            Command::ReleaseCaches => {
+                iter_kernels(&mut self.leaders).for_each(Kernel::release_caches)
+            }
             Command::BeginShutdown => {
                 self.is_shutting_down = true;
                 self.transfer_leaderships(now);

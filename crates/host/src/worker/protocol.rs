@@ -53,6 +53,7 @@ pub enum Command {
         deadline: MonotonicTime,
     },
     BeginShutdown,
+    ReleaseCaches,
     Tick,
 }
 

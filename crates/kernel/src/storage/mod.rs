@@ -119,6 +119,11 @@ impl Store {
         K::select_cache(&mut self.caches).remove_row(&mut self.backend, &key)
     }
 
+    /// Frees the cache of every table that is not resident.
+    pub fn release_caches(&mut self) {
+        self.caches.release_all(&mut self.backend);
+    }
+
     /// Reads a row of a table that is never cached, because its rows are large.
     pub fn read_uncached<K: Key>(&self, key: K) -> Option<K::Row> {
         self.backend.overlay.get(&key.to_bytes()).map(|value| decode(&value))

@@ -87,6 +87,13 @@ macro_rules! define_tables {
                 $(self.$field.flush(backend);)+
             }
 
+            pub(super) fn release_all(&mut self, backend: &mut Backend) {
+                self.flush_all(backend);
+                $(if !$key::IS_RESIDENT {
+                    self.$field = TableCache::default();
+                })+
+            }
+
             pub(super) fn evict_all(&mut self, backend: &mut Backend, limit_bytes: usize) {
                 $(self.$field.evict(backend, limit_bytes);)+
             }

@@ -49,6 +49,8 @@ pub struct StateOptions {
 /// Dropping the store and all of its readers flushes it.
 pub struct RocksState {
     database: Arc<DB>,
+    cache: Cache,
+    cache_bytes: usize,
     write_options: WriteOptions,
     /// Even starting a flush can wait for earlier ones, so a separate thread does it.
     flusher: Option<(SyncSender<()>, JoinHandle<()>)>,
@@ -60,10 +62,30 @@ impl RocksState {
         mode: OpenMode,
         options: StateOptions,
     ) -> Result<Self, OpenError> {
-        let database = Arc::new(open_database(directory, build_options(options), mode)?);
+        let (cache, cache_bytes) = (Cache::new_lru_cache(options.cache_bytes), options.cache_bytes);
+        let database = Arc::new(open_database(directory, build_options(options, &cache), mode)?);
         let mut write_options = WriteOptions::default();
         write_options.disable_wal(true);
-        Ok(Self { flusher: Some(start_flusher(database.clone())), database, write_options })
+        Ok(Self {
+            flusher: Some(start_flusher(database.clone())),
+            database,
+            cache,
+            cache_bytes,
+            write_options,
+        })
+    }
+
+    /// Evicts every block that is not pinned, and returns RocksDB's free memory to the system.
+    pub fn release_cache(&self) {
+        let mut cache = self.cache.clone();
+        cache.set_capacity(0);
+        cache.set_capacity(self.cache_bytes);
+        #[cfg(target_env = "gnu")]
+        #[expect(unsafe_code, reason = "no safe wrapper of this glibc function exists")]
+        // SAFETY: `malloc_trim` has no preconditions.
+        unsafe {
+            libc::malloc_trim(0);
+        }
     }
 
     /// Clears every shard that is not in `retained_shards`.
@@ -139,7 +161,7 @@ impl Drop for RocksState {
     }
 }
 
-fn build_options(sizes: StateOptions) -> Options {
+fn build_options(sizes: StateOptions, cache: &Cache) -> Options {
     let mut options = build_common_options();
     options.set_write_buffer_size(sizes.memtable_bytes);
     // Each flush spans all tables, so each compaction of level 0 rewrites the whole base level.
@@ -152,9 +174,7 @@ fn build_options(sizes: StateOptions) -> Options {
     options.set_memtable_whole_key_filtering(true);
     // Level 0 is short-lived; the last element applies to every deeper level.
     options.set_compression_per_level(&[DBCompressionType::None, DBCompressionType::Lz4]);
-    options.set_block_based_table_factory(&build_table_options(&Cache::new_lru_cache(
-        sizes.cache_bytes,
-    )));
+    options.set_block_based_table_factory(&build_table_options(cache));
     options
 }
 
