@@ -1,4 +1,4 @@
-//! Durable wall-clock deadlines. Only the earliest ones are kept in memory.
+//! Durable deadlines, in [service time](crate::service_clock). Only the earliest ones are in memory.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -10,7 +10,7 @@ use crate::{
     identity::HolderId,
     names::DURABLE,
     storage::{
-        Key, KeyRange,
+        Key, KeyRange, Store,
         rows::{Alarm, AlarmHandle},
         schema::AlarmKey,
     },
@@ -18,39 +18,88 @@ use crate::{
 
 const PAGE_ROW_COUNT: usize = 256;
 const MAX_LOADED_COUNT: usize = 4096;
-/// The wall clock can jump, so it is read again after this long at most.
-const MAX_SLEEP: Duration = Duration::from_secs(60);
+/// Keeps the deadline of a very long timer within the range of the host's clock.
+const MAX_SLEEP: Duration = Duration::from_secs(3600);
+
+/// An alarm's time, holder and name.
+type AlarmId = (u64, HolderId, LocalName);
+
+fn create_key((time_us, holder, name): AlarmId) -> AlarmKey {
+    AlarmKey(holder.is_session, time_us, holder, name)
+}
 
 /// Invariant: `loaded` holds exactly the alarms whose keys precede `unloaded`.
-pub struct AlarmIndex {
-    loaded: BTreeSet<(u64, HolderId, LocalName)>,
+struct AlarmIndex {
+    loaded: BTreeSet<AlarmId>,
     unloaded: KeyRange,
 }
 
-impl Default for AlarmIndex {
+impl AlarmIndex {
+    fn new(is_session: bool) -> Self {
+        Self { loaded: BTreeSet::new(), unloaded: KeyRange::from_prefix::<AlarmKey>(is_session) }
+    }
+
+    fn insert_alarm(&mut self, alarm: AlarmId) {
+        if !self.unloaded.contains(&create_key(alarm).to_bytes()) {
+            self.loaded.insert(alarm);
+        }
+        if self.loaded.len() > MAX_LOADED_COUNT
+            && let Some(last) = self.loaded.pop_last()
+        {
+            self.unloaded.start = create_key(last).to_bytes();
+        }
+    }
+
+    /// Returns 0 if the first alarm has yet to be loaded.
+    fn get_first_time_us(&self) -> Option<u64> {
+        let time_us = self.loaded.first().map(|(time_us, ..)| *time_us);
+        time_us.or_else(|| (!self.unloaded.is_empty()).then_some(0))
+    }
+
+    fn load_first_alarms(&mut self, store: &mut Store) {
+        if self.loaded.is_empty() && !self.unloaded.is_empty() {
+            let page = store.scan_bounded_page::<AlarmKey>(&mut self.unloaded, PAGE_ROW_COUNT);
+            self.loaded.extend(page.into_iter().map(|(key, _)| (key.1, key.2, key.3)));
+        }
+    }
+}
+
+/// Sessions have their own index, because their alarms cause no checkpoints of the service time.
+pub struct Alarms {
+    components: AlarmIndex,
+    sessions: AlarmIndex,
+}
+
+impl Default for Alarms {
     fn default() -> Self {
-        Self { loaded: BTreeSet::new(), unloaded: KeyRange::from_prefix::<AlarmKey>(()) }
+        Self { components: AlarmIndex::new(false), sessions: AlarmIndex::new(true) }
+    }
+}
+
+impl Alarms {
+    /// The service time of the first alarm of any component.
+    pub fn get_first_timer_us(&self) -> Option<u64> {
+        self.components.get_first_time_us()
+    }
+
+    fn get_index_mut(&mut self, holder: HolderId) -> &mut AlarmIndex {
+        if holder.is_session { &mut self.sessions } else { &mut self.components }
     }
 }
 
 impl Kernel {
+    /// Returns the alarm's service time.
     pub(crate) fn set_alarm(
         &mut self,
         holder: HolderId,
-        (unix_us, name): AlarmHandle,
+        name: LocalName,
+        delay: Duration,
         alarm: Alarm,
-    ) {
-        let key = AlarmKey(unix_us, holder, name);
-        let index = &mut self.alarms;
-        if !index.unloaded.contains(&key.to_bytes()) {
-            index.loaded.insert((unix_us, holder, name));
-        }
-        if index.loaded.len() > MAX_LOADED_COUNT
-            && let Some((unix_us, holder, name)) = index.loaded.pop_last()
-        {
-            index.unloaded.start = AlarmKey(unix_us, holder, name).to_bytes();
-        }
-        self.store.insert(key, alarm);
+    ) -> u64 {
+        let time_us = self.get_service_time_us().saturating_add(delay.as_micros() as u64);
+        self.alarms.get_index_mut(holder).insert_alarm((time_us, holder, name));
+        self.store.insert(create_key((time_us, holder, name)), alarm);
+        time_us
     }
 
     /// Sets an alarm under a fresh name.
@@ -61,45 +110,44 @@ impl Kernel {
         alarm: Alarm,
     ) -> AlarmHandle {
         let name = self.names.allocate_name(holder, NameKind::Timer, DURABLE);
-        let handle = (self.now.unix_us.saturating_add(delay.as_micros() as u64), name);
-        self.set_alarm(holder, handle, alarm);
-        handle
+        (self.set_alarm(holder, name, delay, alarm), name)
     }
 
-    pub(crate) fn cancel_alarm(&mut self, holder: HolderId, (unix_us, name): AlarmHandle) {
-        self.alarms.loaded.remove(&(unix_us, holder, name));
-        self.store.delete(AlarmKey(unix_us, holder, name));
+    pub(crate) fn cancel_alarm(&mut self, holder: HolderId, (time_us, name): AlarmHandle) {
+        self.alarms.get_index_mut(holder).loaded.remove(&(time_us, holder, name));
+        self.store.delete(create_key((time_us, holder, name)));
     }
 
     pub(crate) fn get_alarm_deadline(&self) -> Option<MonotonicTime> {
-        let Some((unix_us, ..)) = self.alarms.loaded.first() else {
-            return (!self.alarms.unloaded.is_empty()).then_some(self.now.monotonic);
-        };
-        let delay = Duration::from_micros(unix_us.saturating_sub(self.now.unix_us));
-        Some(self.now.monotonic + delay.min(MAX_SLEEP))
+        let indexes = [&self.alarms.components, &self.alarms.sessions];
+        let time_us = indexes.into_iter().filter_map(AlarmIndex::get_first_time_us).min()?;
+        let now = self.now.monotonic;
+        Some(self.clock.to_monotonic(time_us).clamp(now, now + MAX_SLEEP))
     }
 
     pub(crate) fn fire_alarms(&mut self, budget_ns: u64) {
         let end_ns = self.read_clock_ns() + budget_ns;
         while self.read_clock_ns() < end_ns
-            && let Some((unix_us, holder, name)) = self.pop_due_alarm()
+            && let Some(id @ (_, holder, name)) = self.pop_due_alarm()
         {
-            let alarm = self.store.remove(AlarmKey(unix_us, holder, name));
-            match alarm.expect("loaded alarm has a row") {
+            match self.store.remove(create_key(id)).expect("loaded alarm has a row") {
                 Alarm::NotifyWatcher => self.handle_watcher_alarm(holder, name),
                 Alarm::CheckIdleSession => self.check_idle_session(holder),
-                Alarm::ExpireResult(command, expiry) => self.expire_result(holder, command, expiry),
+                Alarm::ExpireResult(command) => self.discard_result(holder, command),
             }
         }
     }
 
-    fn pop_due_alarm(&mut self) -> Option<(u64, HolderId, LocalName)> {
-        let AlarmIndex { loaded, unloaded } = &mut self.alarms;
-        if loaded.is_empty() && !unloaded.is_empty() {
-            let page = self.store.scan_page::<AlarmKey>(unloaded, PAGE_ROW_COUNT);
-            loaded.extend(page.into_iter().map(|(key, _)| (key.0, key.1, key.2)));
+    fn pop_due_alarm(&mut self) -> Option<AlarmId> {
+        let indexes = [&mut self.alarms.components, &mut self.alarms.sessions];
+        let first_alarms = indexes.into_iter().filter_map(|index| {
+            index.load_first_alarms(&mut self.store);
+            index.loaded.first().copied()
+        });
+        let id @ (time_us, holder, _) = first_alarms.min()?;
+        if time_us > self.get_service_time_us() {
+            return None;
         }
-        loaded.first().filter(|(unix_us, ..)| *unix_us <= self.now.unix_us)?;
-        loaded.pop_first()
+        self.alarms.get_index_mut(holder).loaded.take(&id)
     }
 }

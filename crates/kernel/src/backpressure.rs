@@ -155,7 +155,7 @@ impl Kernel {
         }
     }
 
-    /// Returns the wall-clock time until which the rejection that ends `retry` is withheld.
+    /// Returns how long the rejection that ends `retry` is withheld.
     ///
     /// Delays of one caller and callee add up. Otherwise a caller that answers each rejection with
     /// two calls would double its traffic after every delay.
@@ -164,7 +164,7 @@ impl Kernel {
         caller: HolderId,
         callee: Option<ComponentId>,
         retry: RetryChain,
-    ) -> Option<u64> {
+    ) -> Option<Duration> {
         let exponent = retry.length.checked_sub(UNDELAYED_RETRY_COUNT + 2)?;
         let delay =
             (INITIAL_BACKOFF * (1 << exponent.min(30))).min(self.config.max_rejection_backoff);
@@ -180,6 +180,6 @@ impl Kernel {
         }
         let end = state.backoff_ends.entry((caller, callee)).or_default();
         *end = now.max(*end) + delay;
-        Some(self.now.unix_us.saturating_add(end.0 - now.0))
+        Some(end.duration_since(now))
     }
 }

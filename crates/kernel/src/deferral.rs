@@ -65,7 +65,7 @@ pub fn is_deferrable(item: &Item) -> bool {
 impl Kernel {
     /// `items` are those of the segment that follows every applied and deferred one of `peer`.
     pub(crate) fn defer_or_apply_segment(&mut self, peer: ShardId, items: Vec<Item>) {
-        let can_wait = |item| is_deferrable(item) || matches!(item, Item::Decrement(_));
+        let can_wait = |item: &Item| is_deferrable(item) || item.is_lazy();
         if self.config.deprioritizes_retries
             && self.deferred.item_count < MAX_DEFERRED_ITEM_COUNT
             && items.iter().all(can_wait)

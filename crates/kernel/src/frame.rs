@@ -6,6 +6,7 @@ use vatwork_abi::Outcome;
 
 use crate::{
     identity::{HolderId, Identity, Message, PromiseId, iter_outcome_slots},
+    promise_cycles::{Probe, WaitEdge},
     storage::encode,
 };
 
@@ -22,15 +23,24 @@ pub enum Item {
     Decrement(Identity),
     /// A change of the bytes that the sender stores for a component of the receiver.
     Charge(HolderId, i64),
+    /// The sender stores the resolver of a promise of the receiver until another promise settles.
+    Wait(PromiseId, WaitEdge),
+    /// Continues the search for a cycle at a promise of the receiver.
+    Probe(PromiseId, Probe),
 }
 
 impl Item {
+    /// Whether the item waits for a frame to share.
+    pub fn is_lazy(&self) -> bool {
+        matches!(self, Self::Decrement(_) | Self::Wait(..) | Self::Probe(..))
+    }
+
     /// What a message or a subscription is addressed to, in the receiving shard.
     pub fn get_target(&self) -> Option<Identity> {
         match self {
             Self::Message(message) => Some(message.target),
             Self::Subscribe(promise) => Some(Identity::Promise(*promise)),
-            Self::Settle(..) | Self::Decrement(_) | Self::Charge(..) => None,
+            _ => None,
         }
     }
 
@@ -39,7 +49,7 @@ impl Item {
         let (arguments, outcome) = match self {
             Self::Message(message) => (&message.arguments.slots[..], None),
             Self::Settle(_, outcome) => (&[][..], Some(outcome)),
-            Self::Subscribe(_) | Self::Decrement(_) | Self::Charge(..) => (&[][..], None),
+            _ => (&[][..], None),
         };
         arguments.iter().chain(outcome.into_iter().flat_map(iter_outcome_slots))
     }

@@ -54,6 +54,7 @@ impl Kernel {
     /// Rows of an ended holder or incarnation are left to the sweeper.
     fn free_garbage(&mut self, garbage: Garbage) {
         match garbage {
+            Garbage::Probe(promise, probe) => self.deliver_probe(promise, probe),
             Garbage::Identities(identities) => self.release_identities(&identities),
             Garbage::Entry(holder, name) => {
                 if let Some(incarnation) = self.store.get_live_incarnation(holder) {

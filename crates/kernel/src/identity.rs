@@ -110,6 +110,8 @@ pub struct Resolver {
     /// The promise's creator, in `promise.shard`.
     pub creator: HolderId,
     pub role: ResolverRole,
+    /// How many promises it has waited for; see [`crate::promise_cycles`].
+    pub wait_count: u32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -123,6 +125,10 @@ pub enum ResolverRole {
 }
 
 impl Resolver {
+    pub fn new(promise: PromiseId, creator: HolderId, role: ResolverRole) -> Self {
+        Self { promise, creator, role, wait_count: 0 }
+    }
+
     pub fn get_creator(self) -> Sender {
         Sender { shard: self.promise.shard, holder: self.creator }
     }

@@ -204,6 +204,7 @@ impl Kernel {
         for (key, watcher) in
             self.read_page(holder, after.map(|name| WatcherKey(holder, name)), limit)
         {
+            let due_unix_us = watcher.alarm_time_us.map(|time_us| self.estimate_unix_us(time_us));
             let promises = watcher.subscriptions.iter().map(|subscription| {
                 let row = self.store.get_promise(subscription.promise);
                 let promise = subscription.promise.to_string();
@@ -213,7 +214,7 @@ impl Kernel {
                 watcher: key.1,
                 handler: get_schema_name(&schemas, watcher.handler).to_owned(),
                 trace: watcher.trace,
-                due_unix_us: watcher.alarm_unix_us,
+                due_unix_us,
                 promises: promises.collect(),
             });
             promise_count += watcher.subscriptions.len();

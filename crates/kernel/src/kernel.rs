@@ -1,6 +1,6 @@
 //! The kernel's state and entry points.
 
-use std::{collections::VecDeque, rc::Rc, time::Duration};
+use std::{collections::VecDeque, rc::Rc};
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
@@ -16,7 +16,7 @@ use vatwork_types::{
 
 use crate::{
     KernelConfig,
-    alarms::AlarmIndex,
+    alarms::Alarms,
     backpressure::Backpressure,
     channels::Channels,
     congestion::CongestionMarks,
@@ -29,6 +29,7 @@ use crate::{
     names::NameAllocator,
     overload::OverloadDetector,
     scheduler::Scheduler,
+    service_clock::ServiceClock,
     session::SessionActivity,
     storage::{
         Store,
@@ -46,7 +47,6 @@ const SWEEP_BUDGET_NS: u64 = 800_000;
 /// Writes that no output depends on are committed at once above this size.
 const MAX_LAZY_BYTES: usize = 64 << 10;
 const MAX_EARLY_FRAME_COUNT: usize = 16_384;
-const SERVICE_TIME_RESOLUTION: Duration = Duration::from_secs(10);
 
 /// The leader logic of one shard. See [`LeaderStateMachine`] for how to drive it.
 pub struct Kernel {
@@ -54,14 +54,11 @@ pub struct Kernel {
     pub(crate) config: KernelConfig,
     pub(crate) engine: Rc<dyn Engine>,
     pub(crate) now: Now,
-    /// When this leader took over.
-    pub(crate) start_time: MonotonicTime,
-    initial_service_time: Duration,
-    stored_service_time: Duration,
+    pub(crate) clock: ServiceClock,
     pub(crate) store: Store,
     pub(crate) names: NameAllocator,
 
-    pub(crate) alarms: AlarmIndex,
+    pub(crate) alarms: Alarms,
     pub(crate) backpressure: Backpressure,
     pub(crate) channels: Channels,
     pub(crate) congestion_marks: CongestionMarks,
@@ -131,20 +128,18 @@ impl Kernel {
         let is_forced = header.forced_recovery_count != config.forced_recovery_count;
         let mut kernel = Self {
             forced_recovery: is_forced.then(|| ForcedRecovery::new(seed)),
-            initial_service_time: header.service_time,
-            stored_service_time: header.service_time,
+            clock: ServiceClock::new(header.service_time_us, now.monotonic),
             garbage_count: header.garbage.end - header.garbage.start,
             settlement_count: header.settlements.end - header.settlements.start,
             shard,
             config,
             engine,
             now,
-            start_time: now.monotonic,
             is_foreground_backlogged: false,
             is_thread_backlogged: false,
             store,
             names: NameAllocator::default(),
-            alarms: AlarmIndex::default(),
+            alarms: Alarms::default(),
             backpressure: Backpressure::default(),
             channels: Channels::default(),
             congestion_marks: CongestionMarks::default(),
@@ -263,6 +258,30 @@ impl Kernel {
         }
     }
 
+    /// Like `get_next_deadline`, without the commits that only record elapsed time.
+    pub fn get_work_deadline(&self) -> Option<MonotonicTime> {
+        if !self.has_epoch() || self.is_replication_congested() {
+            let query_time = self.forced_recovery.as_ref().and_then(ForcedRecovery::get_deadline);
+            return self.commit_deadline.or(query_time);
+        }
+        if self.scheduler.has_runnable_components()
+            || self.garbage_count + self.settlement_count + self.deferred.get_item_count() > 0
+            || !self.early_frames.is_empty()
+            || !self.ingress.is_empty()
+        {
+            return Some(self.now.monotonic);
+        }
+        let deadlines = [
+            self.commit_deadline,
+            self.channels.get_deadline(),
+            self.modules.get_deadline(),
+            self.scheduler.get_wake_deadline(),
+            self.sweeper.get_deadline(),
+            self.get_alarm_deadline(),
+        ];
+        deadlines.into_iter().flatten().min()
+    }
+
     /// Releases `response` with the next batch.
     pub fn send_response(&mut self, reply_to: ReplyAddress, response: Response) {
         self.outputs.push(Some(Output::Response { reply_to, response }));
@@ -278,11 +297,6 @@ impl Kernel {
         if let Some((component, start_time)) = self.unmeasured_pause.take() {
             self.record_pause(component, now.monotonic.duration_since(start_time));
         }
-    }
-
-    /// How long the shard has had leaders. It can lag, but it never jumps ahead.
-    pub(crate) fn get_service_time(&self) -> Duration {
-        self.initial_service_time + self.now.monotonic.duration_since(self.start_time)
     }
 
     fn propose_epoch(&mut self) {
@@ -366,6 +380,7 @@ impl LeaderStateMachine for Kernel {
         self.run_channel_tick();
         self.poll_modules();
         self.scheduler.wake_due_components(now.monotonic);
+        self.run_clock_checkpoint();
         self.fire_alarms(TASK_BUDGET_NS);
         let is_backlogged = self.is_foreground_backlogged || self.is_thread_backlogged;
         self.run_sweeper(if is_backlogged { TASK_BUDGET_NS } else { SWEEP_BUDGET_NS });
@@ -381,26 +396,9 @@ impl LeaderStateMachine for Kernel {
     }
 
     fn get_next_deadline(&self) -> Option<MonotonicTime> {
-        if !self.has_epoch() || self.is_replication_congested() {
-            let query_time = self.forced_recovery.as_ref().and_then(ForcedRecovery::get_deadline);
-            return self.commit_deadline.or(query_time);
-        }
-        if self.scheduler.has_runnable_components()
-            || self.garbage_count + self.settlement_count + self.deferred.get_item_count() > 0
-            || !self.early_frames.is_empty()
-            || !self.ingress.is_empty()
-        {
-            return Some(self.now.monotonic);
-        }
-        let deadlines = [
-            self.commit_deadline,
-            self.channels.get_deadline(),
-            self.modules.get_deadline(),
-            self.scheduler.get_wake_deadline(),
-            self.sweeper.get_deadline(),
-            self.get_alarm_deadline(),
-        ];
-        deadlines.into_iter().flatten().min()
+        let can_run = self.has_epoch() && !self.is_replication_congested();
+        let checkpoint_time = self.get_checkpoint_deadline().filter(|_| can_run);
+        self.get_work_deadline().into_iter().chain(checkpoint_time).min()
     }
 
     fn take_batch(&mut self, now: Now) -> Option<Batch> {
@@ -409,10 +407,7 @@ impl LeaderStateMachine for Kernel {
             return None;
         }
         self.emit_frames();
-        if self.get_service_time() >= self.stored_service_time + SERVICE_TIME_RESOLUTION {
-            self.stored_service_time = self.get_service_time();
-            self.store.get_header_mut().service_time = self.stored_service_time;
-        }
+        self.add_service_time_to_batch();
         let number = self.batch_number;
         self.batch_number += 1;
         (self.is_commit_due, self.commit_deadline) = (false, None);

@@ -7,7 +7,8 @@
 //! | `identity`, `names` | System-wide identities and local names. |
 //! | `references`, `reference_table`, `garbage` | Reference counting and freeing. |
 //! | `routing`, `channels`, `frame`, `dead_letters` | Moving messages, exactly once. |
-//! | `promises`, `watchers`, `alarms` | Settlement, continuations and timers. |
+//! | `promises`, `promise_cycles`, `watchers` | Settlement and continuations. |
+//! | `alarms`, `service_clock` | Timers, and the elapsed time that they are measured in. |
 //! | `inbox`, `scheduler`, `backpressure`, `congestion` | What runs next. |
 //! | `ingress`, `overload` | When clients' requests are admitted or refused. |
 //! | `quota` | Charging components for what they queue. |
@@ -41,12 +42,14 @@ mod kernel;
 mod lifecycle;
 mod names;
 mod overload;
+mod promise_cycles;
 mod promises;
 mod quota;
 mod reference_table;
 mod references;
 mod routing;
 mod scheduler;
+mod service_clock;
 mod session;
 mod storage;
 mod trace;

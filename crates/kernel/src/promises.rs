@@ -112,7 +112,7 @@ impl Kernel {
     pub(crate) fn settle_promise(&mut self, promise: PromiseId, outcome: Outcome<Identity>) {
         let row = self.store.get_mut(PromiseKey(promise)).filter(|row| row.outcome.is_none());
         let Some(row) = row else { return self.release_outcome(&outcome) };
-        row.outcome = Some(outcome);
+        (row.outcome, row.wait_state) = (Some(outcome), None);
         let charge = row.get_charge(self.shard);
         let was_subscribed = std::mem::take(&mut row.is_subscribed);
         // Notifying a follower settles another promise, so it goes through the queue, not the stack.
@@ -137,12 +137,13 @@ impl Kernel {
     pub(crate) fn add_subscriber(
         &mut self,
         promise: PromiseId,
-        subscriber: Subscriber,
+        mut subscriber: Subscriber,
     ) -> Subscription {
-        if let Subscriber::Follower(resolver) = subscriber {
-            self.add_charge(get_follower_charge(resolver));
-        }
         self.adjust_promise(promise, 1);
+        if let Subscriber::Follower(resolver) = &mut subscriber {
+            self.add_charge(get_follower_charge(*resolver));
+            self.report_wait(resolver, promise);
+        }
         let row = self.get_promise_mut(promise);
         let index = push_index(&mut row.subscribers);
         match index {
@@ -165,7 +166,8 @@ impl Kernel {
     }
 
     /// Holds `message` until its target, `promise`, is settled.
-    pub(crate) fn pipeline_message(&mut self, promise: PromiseId, message: Box<Message>) {
+    pub(crate) fn pipeline_message(&mut self, promise: PromiseId, mut message: Box<Message>) {
+        self.report_message_waits(&mut message, promise);
         let Promise { outcome, messages, .. } = self.get_promise_mut(promise);
         if outcome.is_some() && messages.is_empty() {
             return self.forward_message(promise, message);

@@ -10,7 +10,7 @@ use vatwork_abi::{Outcome, Value};
 use crate::{
     Kernel,
     frame::Item,
-    identity::{HolderId, Identity, Message, Resolver, Sender},
+    identity::{HolderId, Identity, Message, Resolver, Sender, iter_outcome_slots},
     promises::get_outcome_bytes,
     storage::{
         rows::{Event, StoredDeadLetter, adjust_count},
@@ -47,8 +47,13 @@ pub fn get_dead_letter_charge(owner: Sender, letter: &StoredDeadLetter) -> Charg
     (sender, bytes + letter.summary.cause.len() as u64)
 }
 
+/// An outcome that holds a promise is charged in full, because it can be its own only holder.
 pub fn get_outcome_charge(creator: Sender, outcome: &Outcome<Identity>) -> Charge {
-    (creator, (get_outcome_bytes(outcome) as u64).saturating_sub(MAX_UNCHARGED_OUTCOME_BYTES))
+    let bytes = get_outcome_bytes(outcome) as u64;
+    match iter_outcome_slots(outcome).any(|slot| slot.as_promise().is_some()) {
+        true => (creator, ROW_BYTES + bytes),
+        false => (creator, bytes.saturating_sub(MAX_UNCHARGED_OUTCOME_BYTES)),
+    }
 }
 
 /// A follower has a subscriber row, and keeps the followed promise's row.

@@ -1,5 +1,7 @@
 //! Durable continuations: watches, joins and timers.
 
+use std::time::Duration;
+
 use vatwork_abi::{LocalName, Reason, Record, Rejection};
 use vatwork_types::{ComponentId, TraceId};
 
@@ -16,9 +18,8 @@ use crate::{
 pub enum Trigger {
     /// Not empty.
     Promises(Vec<PromiseId>),
-    Deadline {
-        unix_us: u64,
-    },
+    /// Counted from the commit of the transaction.
+    Delay(Duration),
 }
 
 impl Trigger {
@@ -63,11 +64,10 @@ impl Kernel {
         trigger: Trigger,
         trace: TraceId,
     ) {
-        let (promises, alarm_unix_us) = match trigger {
+        let (promises, alarm_time_us) = match trigger {
             Trigger::Promises(promises) => (promises, None),
-            Trigger::Deadline { unix_us } => {
-                self.set_alarm(component, (unix_us, name), Alarm::NotifyWatcher);
-                (Vec::new(), Some(unix_us))
+            Trigger::Delay(delay) => {
+                (Vec::new(), Some(self.set_alarm(component, name, delay, Alarm::NotifyWatcher)))
             }
         };
         let subscribe =
@@ -75,7 +75,7 @@ impl Kernel {
         let subscriptions: Vec<_> = promises.into_iter().map(subscribe).collect();
         let unsettled_count = subscriptions.len();
         let watcher =
-            Watcher { handler, context, subscriptions, unsettled_count, alarm_unix_us, trace };
+            Watcher { handler, context, subscriptions, unsettled_count, alarm_time_us, trace };
         self.recount_record(component, watcher.get_context_role(), None, Some(&watcher.context));
         self.store.insert(WatcherKey(component, name), watcher);
     }
@@ -91,7 +91,7 @@ impl Kernel {
                 None,
             );
         }
-        if let Some(unix_us) = watcher.alarm_unix_us {
+        if let Some(unix_us) = watcher.alarm_time_us {
             self.cancel_alarm(component, (unix_us, name));
         }
         for subscription in watcher.subscriptions {
@@ -109,9 +109,9 @@ impl Kernel {
         let subscriptions = watcher.subscriptions.clone();
         let summary = self.summarize_outcomes(&subscriptions);
         match self.reserve_backoff(component, summary.callee, summary.retry) {
-            Some(unix_us) => {
-                self.get_watcher_mut(component, name).alarm_unix_us = Some(unix_us);
-                self.set_alarm(component, (unix_us, name), Alarm::NotifyWatcher);
+            Some(delay) => {
+                let time_us = self.set_alarm(component, name, delay, Alarm::NotifyWatcher);
+                self.get_watcher_mut(component, name).alarm_time_us = Some(time_us);
             }
             None => {
                 let is_background = summary.has_upgrade_rejection;
@@ -123,7 +123,7 @@ impl Kernel {
     /// A timer is due, or a rejection's back-off has ended.
     pub(crate) fn handle_watcher_alarm(&mut self, component: HolderId, name: LocalName) {
         let watcher = self.get_watcher_mut(component, name);
-        watcher.alarm_unix_us = None;
+        watcher.alarm_time_us = None;
         let subscriptions = watcher.subscriptions.clone();
         let proofs = self.summarize_outcomes(&subscriptions).proofs;
         self.queue_notification(component, name, proofs, !subscriptions.is_empty());

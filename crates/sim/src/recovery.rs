@@ -68,12 +68,12 @@ impl Simulation {
         (0..MAX_DEAD_LETTER_PAGE_COUNT).find(|_| self.discard_dead_letters() == 0);
         self.close_sessions();
 
-        let has_promise_cycle = self.workload.model.has_promise_cycle();
+        let has_outcome_cycle = self.workload.model.has_outcome_cycle();
         self.workload
             .model
             .coverage
-            .add_count("leak check includes promises", (!has_promise_cycle).into());
-        self.wait_while(|simulation| find_leak(&simulation.workload.cluster, has_promise_cycle));
+            .add_count("leak check includes promises", (!has_outcome_cycle).into());
+        self.wait_while(|simulation| find_leak(&simulation.workload.cluster, has_outcome_cycle));
     }
 
     /// Waits while `find_wait_reason` describes something that has yet to happen.

@@ -25,6 +25,7 @@ const REQUIRED_PATHS: &[&str] = &[
     "fault: RolledBackDisk",
     "installed a snapshot",
     "leak check includes promises",
+    "outcome: cycle of promises",
     "outcome: abandoned",
     "outcome: revoked",
     "outcome: terminated",

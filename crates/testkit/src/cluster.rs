@@ -10,7 +10,7 @@ use std::{
 use bytes::Bytes;
 use vatwork_abi::ModuleHash;
 use vatwork_engine::{CompileMode, ModuleCache, WasmtimeEngine};
-use vatwork_kernel::KernelConfig;
+use vatwork_kernel::{Kernel, KernelConfig};
 use vatwork_storage::MemoryState;
 use vatwork_types::{
     MonotonicTime, Now, ShardId,
@@ -111,7 +111,7 @@ impl TestCluster {
     /// Commits one batch or runs one slice, which holds one delivery at most, skipping up to 2 s of
     /// virtual time to reach it. Returns `false` if the cluster is idle.
     pub fn run_step(&mut self) -> bool {
-        self.run_step_before(self.time + IDLE_TIMEOUT)
+        self.run_step_before(self.time + IDLE_TIMEOUT, Kernel::get_work_deadline)
     }
 
     /// Runs until nothing happens for 2 s. With a periodic timer shorter than that, use
@@ -141,11 +141,15 @@ impl TestCluster {
     /// Runs everything that is due within `duration`, timers included.
     pub fn advance_time(&mut self, duration: Duration) {
         let end_time = self.time + duration;
-        while self.time <= end_time && self.run_step_before(end_time) {}
+        while self.time <= end_time && self.run_step_before(end_time, Kernel::get_next_deadline) {}
         self.time = self.time.max(end_time);
     }
 
-    fn run_step_before(&mut self, end_time: MonotonicTime) -> bool {
+    fn run_step_before(
+        &mut self,
+        end_time: MonotonicTime,
+        get_deadline: fn(&Kernel) -> Option<MonotonicTime>,
+    ) -> bool {
         if self.run_due_injection() {
             return true;
         }
@@ -153,7 +157,7 @@ impl TestCluster {
             if self.shards.iter().any(|shard| shard.get_committable_batch().is_some()) {
                 continue;
             }
-            let deadlines = self.shards.iter().filter_map(|shard| shard.kernel.get_next_deadline());
+            let deadlines = self.shards.iter().filter_map(|shard| get_deadline(&shard.kernel));
             match deadlines.min() {
                 Some(deadline) if deadline <= end_time => self.time = self.time.max(deadline),
                 _ => return false,

@@ -152,7 +152,7 @@ impl<'a> ShardAuditor<'a> {
             Garbage::Identities(identities) => {
                 identities.into_iter().for_each(|identity| self.add_root(identity))
             }
-            Garbage::Results(..) => {}
+            Garbage::Results(..) | Garbage::Probe(..) => {}
         }
     }
 
@@ -373,7 +373,7 @@ impl<'a> ShardAuditor<'a> {
                     self.graph.add_resolver(promise)
                 }
                 Item::Decrement(identity) => self.graph.add_identity_edge(None, peer, identity),
-                Item::Settle(..) | Item::Subscribe(_) | Item::Charge(..) => {}
+                _ => {}
             }
         }
     }

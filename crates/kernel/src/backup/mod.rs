@@ -30,8 +30,8 @@ pub fn expire_sessions(rows: &[Row<'_>]) -> WriteSet {
                 chunk.push(Write::Put { key, value: &encode(&session) });
             }
             [AlarmKey::TAG, ..] if matches!(decode(value), Alarm::CheckIdleSession) => {
-                let AlarmKey(_, session, name) = AlarmKey::from_bytes(key);
-                chunk.push(Write::Put { key: &AlarmKey(0, session, name).to_bytes(), value });
+                let AlarmKey(_, _, session, name) = AlarmKey::from_bytes(key);
+                chunk.push(Write::Put { key: &AlarmKey(true, 0, session, name).to_bytes(), value });
             }
             _ => chunk.push(Write::Put { key, value }),
         }

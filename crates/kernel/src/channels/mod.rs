@@ -153,7 +153,7 @@ impl Kernel {
         if is_full && let Some(segment) = self.channels.open_segments.remove(&peer) {
             self.store_segment(peer, segment);
         }
-        if is_full || !matches!(item, Item::Decrement(_)) {
+        if is_full || !item.is_lazy() {
             self.channels.urgent_peers.insert(peer);
         } else {
             self.schedule_lazy_frame(peer);

@@ -82,6 +82,8 @@ impl Kernel {
             Item::Settle(promise, outcome) => self.settle_promise(promise, outcome),
             Item::Subscribe(promise) => self.handle_subscribe(peer, promise),
             Item::Decrement(identity) => self.release_identity(&identity),
+            Item::Wait(promise, edge) => self.add_wait_edge(promise, edge),
+            Item::Probe(promise, probe) => self.deliver_probe(promise, probe),
             Item::Charge(component, delta_bytes) => {
                 self.adjust_queued_bytes(component, delta_bytes)
             }

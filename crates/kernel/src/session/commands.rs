@@ -249,8 +249,7 @@ impl Kernel {
                         Some(self.hold_result_slot(session, Identity::Promise(promise)));
                 }
                 self.adjust_promise(promise, -1);
-                message.reply =
-                    Some(Resolver { promise, creator: session, role: ResolverRole::Call });
+                message.reply = Some(Resolver::new(promise, session, ResolverRole::Call));
                 return Some(message);
             }
             Action::Send(message) => return Some(message),

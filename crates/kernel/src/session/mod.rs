@@ -238,7 +238,7 @@ impl Kernel {
         let is_waiting = activity.is_some_and(|activity| !activity.pending_replies.is_empty());
         let timeout = if is_waiting { idle_timeout.max(WAITING_TIMEOUT) } else { idle_timeout };
         let last_request_time =
-            activity.map_or(self.start_time, |activity| activity.last_request_time);
+            activity.map_or(self.clock.get_takeover_time(), |activity| activity.last_request_time);
         let remaining = (last_request_time + timeout).duration_since(self.now.monotonic);
         if remaining.is_zero() || self.is_restored_holder(session) {
             return self.close_session(session);

@@ -69,7 +69,7 @@ impl Kernel {
     ) {
         if matches!(id, CommandId::Key(_)) && !matches!(result.state, CommandState::Pending(_)) {
             let retention = Duration::from_secs(self.get_session(session).idle_timeout_s.into());
-            let alarm = Alarm::ExpireResult(id.clone(), self.get_service_time() + retention);
+            let alarm = Alarm::ExpireResult(id.clone());
             result.alarm = Some(self.schedule_alarm(session, retention, alarm));
             self.adjust_keyed_uses(session, &result, 1);
         }
@@ -201,17 +201,6 @@ impl Kernel {
             }
         }
         Ok(())
-    }
-
-    /// The wall clock can jump, so `expiry` is a service time.
-    pub(crate) fn expire_result(&mut self, session: HolderId, id: CommandId, expiry: Duration) {
-        let remaining = expiry.saturating_sub(self.get_service_time());
-        if remaining.is_zero() || self.store.get(SessionKey(session)).is_none() {
-            return self.discard_result(session, id);
-        }
-        let alarm =
-            self.schedule_alarm(session, remaining, Alarm::ExpireResult(id.clone(), expiry));
-        self.store.get_mut(ResultKey(session, id)).expect("alarm has a result").alarm = Some(alarm);
     }
 
     /// Frees a result, pending or not, of an open or closed session.

@@ -1,7 +1,6 @@
 //! The values of the tables in [`super::schema`]. The order of fields and variants is part of the
 //! disk format.
 
-use std::time::Duration;
 use std::{collections::BTreeMap, ops::Range, rc::Rc};
 
 use bytes::Bytes;
@@ -15,6 +14,7 @@ use super::KeyRange;
 pub use super::counts::{LiveCounts, RecordRole, Usage, adjust_count};
 use crate::{
     identity::{HolderId, Identity, Message, PromiseId, Resolver, RetryChain, Sender},
+    promise_cycles::{Probe, WaitState},
     quota::{Charge, get_outcome_charge},
 };
 
@@ -41,8 +41,8 @@ pub struct ShardHeader {
     pub epoch: u64,
     /// The forced recoveries that have been verified.
     pub forced_recovery_count: u64,
-    /// A lower bound of how long the shard has had leaders.
-    pub service_time: Duration,
+    /// A lower bound of how long the shard has had leaders; see [`crate::service_clock`].
+    pub service_time_us: u64,
     pub settlements: QueueBounds,
     pub garbage: QueueBounds,
     pub admin_records: QueueBounds,
@@ -183,6 +183,8 @@ pub struct Promise {
     pub retry: RetryChain,
     /// The component that created the promise. `None` in a proxy.
     pub creator: Option<HolderId>,
+    /// Present while it is unsettled and waits for a promise, or another promise waits for it.
+    pub wait_state: Option<Box<WaitState>>,
 }
 
 impl Promise {
@@ -217,8 +219,8 @@ pub struct Watcher {
     /// Empty for a timer.
     pub subscriptions: Vec<Subscription>,
     pub unsettled_count: usize,
-    /// The time of its [`Alarm`]: a timer's deadline, or the end of a rejection's back-off.
-    pub alarm_unix_us: Option<u64>,
+    /// The service time of its [`Alarm`]: a timer's deadline, or the end of a rejection's back-off.
+    pub alarm_time_us: Option<u64>,
     pub trace: TraceId,
 }
 
@@ -228,15 +230,14 @@ impl Watcher {
     }
 }
 
-/// An alarm's time and a name that makes its key unique.
+/// An alarm's service time and a name that makes its key unique.
 pub type AlarmHandle = (u64, LocalName);
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Alarm {
     NotifyWatcher,
     CheckIdleSession,
-    /// The result is kept until the shard's service time has reached this too.
-    ExpireResult(CommandId, Duration),
+    ExpireResult(CommandId),
 }
 
 /// A FIFO queue within a component's inbox.
@@ -394,4 +395,6 @@ pub enum Garbage {
     Identities(Vec<Identity>),
     /// Stored results that a session discarded.
     Results(HolderId, KeyRange),
+    /// The search for a cycle of promises continues at this one.
+    Probe(PromiseId, Probe),
 }

@@ -142,8 +142,10 @@ define_tables! {
     15 Lazy pipelined_messages: PipelinedKey(promise: PromiseId, index: u64) => Box<Message>;
     /// Continuations: watches, joins and timers.
     16 Lazy watchers: WatcherKey(component: HolderId, name: LocalName) => Watcher;
-    /// Everything that is due at a wall-clock time.
-    17 Lazy alarms: AlarmKey(unix_us: u64, holder: HolderId, name: LocalName) => Alarm;
+    /// Everything that is due at a service time. `is_session` repeats that field of `holder`.
+    17 Lazy alarms: AlarmKey(
+        is_session: bool, time_us: u64, holder: HolderId, name: LocalName
+    ) => Alarm;
 
     /// The non-empty lanes of every inbox.
     18 Resident lanes: LaneKey(component: HolderId, lane: Lane) => LaneBounds;

@@ -1,5 +1,7 @@
 //! Syscalls on messages, promises, timers and proofs.
 
+use std::time::Duration;
+
 use vatwork_abi::{
     Failure, LocalName, NameKind, Reason, Record, Rejection, ReplyMode, Resolution, SchemaOwner,
     SyscallResult, Value, limits::MAX_SLOT_COUNT,
@@ -13,7 +15,6 @@ use crate::{
     dead_letters::truncate_text,
     identity::{Identity, Message, Resolver, ResolverRole},
     names::DURABLE,
-    routing::create_failure,
     storage::{
         rows::HeldResolver,
         schema::{PromiseKey, WatcherKey},
@@ -80,7 +81,7 @@ impl Scope<'_> {
     /// The promise gets no record, so nobody can watch it.
     fn allocate_resolver(&mut self, role: ResolverRole) -> Resolver {
         let promise = self.names.allocate_promise(self.transaction.component.shard);
-        Resolver { promise, creator: self.holder, role }
+        Resolver::new(promise, self.holder, role)
     }
 
     fn create_promise(
@@ -120,12 +121,9 @@ impl Scope<'_> {
             Resolution::Reject(failure) => {
                 Effect::Resolve(resolver, Err(self.export_failure(failure)?))
             }
-            Resolution::Follow { promise } => match self.export_promise(promise)? {
-                promise if promise == resolver.promise => {
-                    Effect::Resolve(resolver, Err(create_failure("a promise cannot follow itself")))
-                }
-                promise => Effect::Follow(resolver, promise),
-            },
+            Resolution::Follow { promise } => {
+                Effect::Follow(resolver, self.export_promise(promise)?)
+            }
         };
         self.stage_effect(effect);
         Ok(SyscallResult::Done)
@@ -180,7 +178,7 @@ impl Scope<'_> {
     ) -> Result<SyscallResult, Trap> {
         check_limit("watched_promise_count", promises.len(), MAX_SLOT_COUNT)?;
         let trigger = match promises {
-            [] => Trigger::Deadline { unix_us: self.transaction.unix_us },
+            [] => Trigger::Delay(Duration::ZERO),
             _ => Trigger::Promises(
                 promises.iter().map(|name| self.export_promise(*name)).collect::<Result<_, _>>()?,
             ),
@@ -194,8 +192,8 @@ impl Scope<'_> {
         handler: String,
         context: Record,
     ) -> Result<SyscallResult, Trap> {
-        let unix_us = self.transaction.unix_us.saturating_add(delay_us);
-        let name = self.stage_watcher(Trigger::Deadline { unix_us }, handler, context)?;
+        let trigger = Trigger::Delay(Duration::from_micros(delay_us));
+        let name = self.stage_watcher(trigger, handler, context)?;
         self.transaction.changes.new_timers.insert(name);
         Ok(SyscallResult::Name(name))
     }

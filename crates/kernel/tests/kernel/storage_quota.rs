@@ -108,14 +108,20 @@ fn endless_chain_of_followers_stops_at_the_quota() {
 #[test]
 fn large_outcomes_of_held_promises_stop_at_the_quota() {
     assert_runaway_stops(|guest| {
-        let SyscallResult::Promise { promise, resolver } =
-            guest.run_syscall(Syscall::CreatePromise)?
-        else {
-            panic!("expected a promise");
-        };
+        let (promise, resolver) = create_promise(guest)?;
         let resolution = Resolution::Fulfill(to_value("x".repeat(20_000)));
         guest.run_syscall(Syscall::Resolve { resolver, resolution })?;
         set_timer(guest, 3_600_000_000, to_record(Slot(promise)))?;
+        set_timer(guest, 0, to_record(()))
+    });
+}
+
+#[test]
+fn promises_that_hold_themselves_stop_at_the_quota() {
+    assert_runaway_stops(|guest| {
+        let (promise, resolver) = create_promise(guest)?;
+        let resolution = Resolution::Fulfill(to_value([Slot(promise)]));
+        guest.run_syscall(Syscall::Resolve { resolver, resolution })?;
         set_timer(guest, 0, to_record(()))
     });
 }

@@ -47,13 +47,11 @@ impl Model {
         }
     }
 
-    /// Whether promises wait for or contain each other. Neither termination nor reference counting
-    /// frees them. Every component must have been terminated.
-    pub fn has_promise_cycle(&self) -> bool {
-        if !(0..self.promises.len()).all(|promise| self.must_settle(promise)) {
-            return true;
-        }
+    /// Whether the outcomes of promises contain each other, which is a reference cycle that no
+    /// termination breaks.
+    pub fn has_outcome_cycle(&self) -> bool {
         let mut edges: Vec<_> = (0..self.promises.len())
+            .filter(|holder| self.find_wait_end(*holder).is_ok())
             .flat_map(|holder| {
                 self.list_held_promises(holder).into_iter().map(move |held| (holder, held))
             })

@@ -33,10 +33,21 @@ fn split_outcome<N>(outcome: Outcome<N>) -> (Outcome<()>, Vec<N>) {
     (structure, slots)
 }
 
+fn is_cycle_rejection(outcome: &Outcome) -> bool {
+    let Err(Rejection { reason: Reason::Failed { error }, .. }) = outcome else { return false };
+    decode_value::<String>(error).is_ok_and(|text| text.ends_with("in a cycle"))
+}
+
 impl Model {
     /// Also binds the names in the value, or in the outermost reason.
     pub(super) fn check_outcome(&mut self, observer: Actor, promise: PromiseId, outcome: &Outcome) {
-        let source = self.find_followed_promise(promise).expect("no promise in a cycle settles");
+        let source = self.find_followed_promise(promise);
+        if is_cycle_rejection(outcome) {
+            let is_in_cycle = source.is_none_or(|source| self.find_wait_end(source) == Err(source));
+            assert!(is_in_cycle, "G3: {:?} is in no cycle", self.promises[promise]);
+            return self.coverage.add_count("outcome: cycle of promises", 1);
+        }
+        let source = source.expect("a cycle of followers has no other outcome");
         match (self.promises[source].state.clone(), outcome) {
             (PromiseState::Resolved { outcome: expected, .. }, _) => {
                 if let Some(object) = expected.as_ref().ok().and_then(Value::as_slot) {

@@ -34,8 +34,6 @@ pub(super) enum PromiseState {
         decider: Actor,
         outcome: Outcome<Identity>,
     },
-    /// Rejected, because it was resolved to itself.
-    SelfReferential,
     Monitor(Actor),
 }
 
@@ -127,28 +125,46 @@ impl Model {
         Destination::Invalid
     }
 
+    /// The promise that the resolver of `promise` follows, or that its message was sent to.
+    fn find_awaited_promise(&self, promise: PromiseId) -> Option<PromiseId> {
+        match self.promises[promise].state {
+            PromiseState::Following(next) => Some(next),
+            PromiseState::AwaitingDelivery(index) | PromiseState::InArguments(index) => {
+                match self.find_destination(self.messages[index].target) {
+                    Destination::Promise(next) => Some(next),
+                    Destination::Object(_) | Destination::Invalid => None,
+                }
+            }
+            _ => None,
+        }
+    }
+
+    /// The last of the promises that `promise` waits for in turn. If they lead to a cycle, the error
+    /// is the first promise on it.
+    pub(super) fn find_wait_end(&self, mut promise: PromiseId) -> Result<PromiseId, PromiseId> {
+        let mut visited = Vec::new();
+        while let Some(next) = self.find_awaited_promise(promise) {
+            if visited.contains(&promise) {
+                return Err(promise);
+            }
+            visited.push(std::mem::replace(&mut promise, next));
+        }
+        Ok(promise)
+    }
+
     /// Whether `promise` is bound to settle, or its resolver to be delivered, without any further
     /// action of a guest.
-    pub fn must_settle(&self, mut promise: PromiseId) -> bool {
+    pub fn must_settle(&self, promise: PromiseId) -> bool {
         let is_terminating = |component| self.components[&component].is_termination_requested;
-        for _ in 0..MAX_CHAIN_LENGTH {
-            promise = match self.promises[promise].state {
-                PromiseState::Following(next) => next,
-                PromiseState::AwaitingDelivery(index) | PromiseState::InArguments(index) => {
-                    match self.find_destination(self.messages[index].target) {
-                        Destination::Promise(next) => next,
-                        Destination::Object(_) | Destination::Invalid => return true,
-                    }
-                }
-                PromiseState::Held(held) => {
-                    return self.promises[promise].kernel_rejection.is_some()
-                        || self.get_ended_incarnation(held).is_some()
-                        || is_terminating(held.decider);
-                }
-                PromiseState::Monitor(component) => return is_terminating(component),
-                PromiseState::Resolved { .. } | PromiseState::SelfReferential => return true,
-            };
+        let Ok(promise) = self.find_wait_end(promise) else { return true };
+        match self.promises[promise].state {
+            PromiseState::Held(held) => {
+                self.promises[promise].kernel_rejection.is_some()
+                    || self.get_ended_incarnation(held).is_some()
+                    || is_terminating(held.decider)
+            }
+            PromiseState::Monitor(component) => is_terminating(component),
+            _ => true,
         }
-        false
     }
 }

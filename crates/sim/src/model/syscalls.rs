@@ -151,10 +151,9 @@ impl Model {
         let state = match resolution {
             Resolution::Fulfill(value) => self.create_resolution(decider, Ok(value)),
             Resolution::Reject(failure) => self.create_resolution(decider, Err(failure.into())),
-            Resolution::Follow { promise: name } => match self.get_promise(decider, name) {
-                followed if followed == promise => PromiseState::SelfReferential,
-                followed => PromiseState::Following(followed),
-            },
+            Resolution::Follow { promise: name } => {
+                PromiseState::Following(self.get_promise(decider, name))
+            }
         };
         self.set_promise_state(promise, state);
     }

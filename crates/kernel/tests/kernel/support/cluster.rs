@@ -203,7 +203,7 @@ impl Cluster {
         self.run_until(|cluster| {
             let horizon = cluster.now.monotonic + Duration::from_secs(5);
             let mut deadlines =
-                cluster.shards.values().filter_map(|shard| shard.kernel.get_next_deadline());
+                cluster.shards.values().filter_map(|shard| shard.kernel.get_work_deadline());
             cluster.frames.is_empty() && deadlines.all(|deadline| deadline > horizon)
         });
     }

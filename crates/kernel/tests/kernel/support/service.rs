@@ -67,6 +67,14 @@ pub fn run_service(guest: &mut Guest, event: Event) -> GuestResult {
     Ok(Completion::Return(Value::null()))
 }
 
+/// Returns the promise and its resolver.
+pub fn create_promise(guest: &mut Guest) -> GuestResult<(LocalName, LocalName)> {
+    match guest.run_syscall(Syscall::CreatePromise)? {
+        SyscallResult::Promise { promise, resolver } => Ok((promise, resolver)),
+        result => panic!("expected a promise, not {result:?}"),
+    }
+}
+
 fn reset_root(guest: &mut Guest) -> GuestResult<()> {
     let mut create_collection = |durability| {
         guest

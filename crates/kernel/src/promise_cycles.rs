@@ -1,0 +1,135 @@
+//! Finds promises that wait for each other in a cycle, and rejects one, which settles the others.
+//!
+//! A promise *waits for* another while its resolver follows that one, or is in a message sent to it.
+//! It has one resolver, so it waits for at most one promise, and only until that one settles.
+//!
+//! Probes travel along these edges, between the promises' records. A probe that reaches an unsettled
+//! promise twice has found a cycle. Where two probes meet only one continues, by the rule of Higham
+//! and Przytycka's ring election, which keeps a chain from being traversed once for each of its
+//! links. See `journal/promise-cycles.md`.
+
+use std::cmp::Ordering;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Kernel,
+    frame::Item,
+    identity::{Identity, Message, PromiseId, Resolver},
+    routing::create_failure,
+    storage::{rows::Garbage, schema::PromiseKey},
+};
+
+/// After this many edges within one shard, a probe continues through the garbage queue.
+const MAX_STEP_EDGE_COUNT: usize = 32;
+const EDGE_COST_NS: u64 = 300;
+
+/// That a promise waits for `awaited`. It holds no count: a promise without a row is in no cycle.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct WaitEdge {
+    awaited: PromiseId,
+    /// [`Resolver::wait_count`], which orders the edges that different shards report.
+    sequence: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Probe {
+    origin: PromiseId,
+    round: u8,
+}
+
+/// The part of an unsettled promise's record that cycle detection uses.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct WaitState {
+    /// The last probe that continued from this promise, or that will once it has an edge.
+    probe: Probe,
+    edge: Option<WaitEdge>,
+}
+
+/// The probe that continues when `arriving` reaches a promise that stores a probe of another origin.
+///
+/// Within a round, only a probe with a preferred origin stops another, so one always survives on a
+/// cycle. The preference alternates, so that a chain with ordered IDs needs only two rounds.
+fn select_probe(stored: Probe, arriving: Probe) -> Option<Probe> {
+    let is_preferred = (arriving.origin > stored.origin) == arriving.round.is_multiple_of(2);
+    match arriving.round.cmp(&stored.round) {
+        Ordering::Greater => Some(arriving),
+        Ordering::Equal if is_preferred => {
+            Some(Probe { round: arriving.round.checked_add(1)?, ..arriving })
+        }
+        _ => None,
+    }
+}
+
+impl Kernel {
+    /// Reports that `resolver` is about to be stored until `awaited` settles.
+    pub(crate) fn report_wait(&mut self, resolver: &mut Resolver, awaited: PromiseId) {
+        if awaited.is_monitor || self.store.get_promise(awaited).outcome.is_some() {
+            return;
+        }
+        resolver.wait_count = resolver.wait_count.saturating_add(1);
+        let (promise, edge) =
+            (resolver.promise, WaitEdge { awaited, sequence: resolver.wait_count });
+        match promise.shard == self.shard {
+            true => self.add_wait_edge(promise, edge),
+            false => self.send_item(promise.shard, Item::Wait(promise, edge)),
+        }
+    }
+
+    /// Calls [`Self::report_wait`] for each resolver in `message`.
+    pub(crate) fn report_message_waits(&mut self, message: &mut Message, awaited: PromiseId) {
+        let arguments = message.arguments.slots.iter_mut().filter_map(|slot| match slot {
+            Identity::Resolver(resolver) => Some(resolver),
+            _ => None,
+        });
+        arguments
+            .chain(&mut message.reply)
+            .for_each(|resolver| self.report_wait(resolver, awaited));
+    }
+
+    pub(crate) fn add_wait_edge(&mut self, promise: PromiseId, edge: WaitEdge) {
+        let Some(state) = self.find_wait_state(promise) else { return };
+        let probe = Probe { origin: promise, round: 0 };
+        let state = state.get_or_insert_with(|| Box::new(WaitState { probe, edge: None }));
+        if state.edge.is_none_or(|known| known.sequence <= edge.sequence) {
+            state.edge = Some(edge);
+            let probe = state.probe;
+            self.deliver_probe(edge.awaited, probe);
+        }
+    }
+
+    /// Takes `probe` to the record of `promise`, and from there as far as it continues.
+    pub(crate) fn deliver_probe(&mut self, mut promise: PromiseId, mut probe: Probe) {
+        for _ in 0..MAX_STEP_EDGE_COUNT {
+            if promise.shard != self.shard {
+                return self.send_item(promise.shard, Item::Probe(promise, probe));
+            }
+            let Some(next) = self.apply_probe(promise, probe) else { return };
+            (promise, probe) = next;
+        }
+        self.queue_garbage(Garbage::Probe(promise, probe));
+    }
+
+    /// Returns the next promise to probe.
+    fn apply_probe(&mut self, promise: PromiseId, probe: Probe) -> Option<(PromiseId, Probe)> {
+        self.store.add_cost(EDGE_COST_NS);
+        match self.find_wait_state(promise)? {
+            Some(state) if state.probe.origin == probe.origin => {
+                let text = "promises wait for each other in a cycle";
+                self.settle_promise(promise, Err(create_failure(text)));
+            }
+            Some(state) => {
+                state.probe = select_probe(state.probe, probe)?;
+                return Some((state.edge?.awaited, state.probe));
+            }
+            state => *state = Some(Box::new(WaitState { probe, edge: None })),
+        }
+        None
+    }
+
+    /// Returns `None` if `promise` is settled or freed.
+    fn find_wait_state(&mut self, promise: PromiseId) -> Option<&mut Option<Box<WaitState>>> {
+        let row = self.store.get_mut(PromiseKey(promise))?;
+        row.outcome.is_none().then_some(&mut row.wait_state)
+    }
+}

@@ -1,0 +1,82 @@
+//! The shard's *service time*: the sum of the monotonic time for which it has had a leader.
+//!
+//! Every delay is measured in it, so no wall clock affects one. A new leader continues from the
+//! stored value. The service time can therefore fall behind at a failover, but it never jumps ahead.
+//! See `journal/timers.md`.
+
+use vatwork_types::MonotonicTime;
+
+use crate::Kernel;
+
+/// A batch stores the service time if the stored value is this old.
+const RESOLUTION_US: u64 = 100_000;
+/// While a timer is pending, an idle shard commits the service time after this fraction of the
+/// remaining delay, within these bounds.
+const CHECKPOINT_DIVISOR: u64 = 16;
+const MIN_CHECKPOINT_INTERVAL_US: u64 = 1_000_000;
+const MAX_CHECKPOINT_INTERVAL_US: u64 = 60_000_000;
+
+pub struct ServiceClock {
+    takeover_time: MonotonicTime,
+    /// The service time at `takeover_time`.
+    initial_us: u64,
+    stored_us: u64,
+}
+
+impl ServiceClock {
+    pub fn new(stored_us: u64, takeover_time: MonotonicTime) -> Self {
+        Self { takeover_time, initial_us: stored_us, stored_us }
+    }
+
+    pub fn get_takeover_time(&self) -> MonotonicTime {
+        self.takeover_time
+    }
+
+    /// When the service time reaches `time_us` under this leader.
+    pub fn to_monotonic(&self, time_us: u64) -> MonotonicTime {
+        MonotonicTime(self.takeover_time.0.saturating_add(time_us.saturating_sub(self.initial_us)))
+    }
+}
+
+impl Kernel {
+    pub(crate) fn get_service_time_us(&self) -> u64 {
+        self.clock.initial_us + self.now.monotonic.0.saturating_sub(self.clock.takeover_time.0)
+    }
+
+    /// The wall-clock time at which the service time is expected to reach `time_us`.
+    pub(crate) fn estimate_unix_us(&self, time_us: u64) -> u64 {
+        self.now.unix_us.saturating_add(time_us.saturating_sub(self.get_service_time_us()))
+    }
+
+    fn store_service_time(&mut self) {
+        self.clock.stored_us = self.get_service_time_us();
+        self.store.get_header_mut().service_time_us = self.clock.stored_us;
+    }
+
+    /// A batch without writes is left as it is, because it needs no log entry.
+    pub(crate) fn add_service_time_to_batch(&mut self) {
+        if self.get_service_time_us() >= self.clock.stored_us + RESOLUTION_US
+            && self.store.flush_changes() > 0
+        {
+            self.store_service_time();
+        }
+    }
+
+    /// The interval also starts short under each leader, so that timers advance even if no leader
+    /// lasts long.
+    pub(crate) fn get_checkpoint_deadline(&self) -> Option<MonotonicTime> {
+        let ServiceClock { initial_us, stored_us, .. } = self.clock;
+        let remaining_us = self.alarms.get_first_timer_us()?.saturating_sub(stored_us);
+        let interval_us = (remaining_us / CHECKPOINT_DIVISOR)
+            .min(stored_us - initial_us)
+            .clamp(MIN_CHECKPOINT_INTERVAL_US, MAX_CHECKPOINT_INTERVAL_US);
+        Some(self.clock.to_monotonic(stored_us + interval_us))
+    }
+
+    pub(crate) fn run_clock_checkpoint(&mut self) {
+        if self.get_checkpoint_deadline().is_some_and(|time| time <= self.now.monotonic) {
+            self.store_service_time();
+            self.is_commit_due = true;
+        }
+    }
+}

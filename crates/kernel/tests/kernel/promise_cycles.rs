@@ -1,0 +1,187 @@
+//! Promises that wait for each other are rejected and freed, and acyclic chains are left alone.
+
+use rand::{SeedableRng, seq::SliceRandom};
+use rand_chacha::ChaCha8Rng;
+use serde::{Deserialize, Serialize};
+use vatwork_abi::{codec::Slot, services::*, *};
+use vatwork_types::{request::Response, session::*};
+
+use crate::support::*;
+
+/// How a resolver comes to wait for a promise.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+enum Link {
+    Follow,
+    TailCall,
+    Argument,
+}
+
+/// A promise, and the object that holds its resolver.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Node {
+    promise: Slot,
+    decider: Slot,
+}
+
+fn create_link(link: Link, resolver: LocalName, promise: LocalName) -> Syscall {
+    let (arguments, reply) = match link {
+        Link::Follow => {
+            return Syscall::Resolve { resolver, resolution: Resolution::Follow { promise } };
+        }
+        Link::TailCall => (Value::null(), ReplyMode::Forward { resolver }),
+        Link::Argument => (Value::from_slot(resolver), ReplyMode::Promise),
+    };
+    Syscall::Send { target: promise, method: "create".into(), arguments, reply }
+}
+
+fn run_linker(guest: &mut Guest, event: Event) -> GuestResult {
+    let Event::Message { record, method, arguments, .. } = event else {
+        guest.run_syscall(Syscall::WriteObject { object: guest.root, record: to_record(()) })?;
+        return Ok(Completion::Return(Value::null()));
+    };
+    let result = match method.as_str() {
+        "create" => {
+            let (promise, resolver) = create_promise(guest)?;
+            let (kind, record) = ("durable".into(), to_record(Slot(resolver)));
+            let decider = Slot(guest.obtain_name(Syscall::CreateObject { kind, record })?);
+            to_value(Node { promise: Slot(promise), decider })
+        }
+        "link" => {
+            let (link, Slot(promise)) = from_value(&arguments);
+            guest.run_syscall(create_link(link, record.value.slots[0], promise))?;
+            Value::null()
+        }
+        "fulfill" => {
+            let (resolver, resolution) = (record.value.slots[0], Resolution::Fulfill(arguments));
+            guest.run_syscall(Syscall::Resolve { resolver, resolution })?;
+            Value::null()
+        }
+        _ => {
+            let pairs = (0..from_value(&arguments)).map(|_: u32| create_promise(guest));
+            let pairs = pairs.collect::<GuestResult<Vec<_>>>()?;
+            for (index, (_, resolver)) in pairs.iter().enumerate() {
+                let (next, _) = pairs[(index + 1) % pairs.len()];
+                guest.run_syscall(create_link(Link::Follow, *resolver, next))?;
+            }
+            Value::from_slot(pairs[0].0)
+        }
+    };
+    Ok(Completion::Return(result))
+}
+
+/// Returns the root of one component in each of `shards`.
+fn start_linkers(shards: &[u32]) -> (Client, Vec<Slot>) {
+    let mut client = Client::new(3);
+    let manifest = create_manifest(&["create", "link", "fulfill", "create_ring"], &[], 1);
+    let module = client.engine.register_module(manifest, run_linker);
+    let mut spawn_linker =
+        |shard: &u32| from_value::<Spawned>(&client.try_spawn(*shard, module, ()).unwrap()).root;
+    let roots = shards.iter().map(&mut spawn_linker).collect();
+    (client, roots)
+}
+
+fn create_nodes(client: &mut Client, roots: &[Slot], count: usize) -> Vec<Node> {
+    roots.iter().cycle().take(count).map(|root| client.call_method(*root, "create", ())).collect()
+}
+
+fn link_nodes(client: &mut Client, link: Link, waiter: Node, awaited: Node) {
+    client.call_method::<()>(waiter.decider, "link", (link, awaited.promise));
+}
+
+fn wait_for_outcome(client: &mut Client, Slot(promise): Slot) -> Outcome {
+    match client.run_command(Command::Watch { promise }) {
+        Response::Settled(outcome) => outcome,
+        response => panic!("expected an outcome, not {response:?}"),
+    }
+}
+
+fn is_cycle_rejection(outcome: Outcome) -> bool {
+    matches!(outcome.unwrap_err().reason,
+        Reason::Failed { error } if from_value::<String>(&error).contains("in a cycle"))
+}
+
+fn assert_no_promise_remains(mut client: Client) {
+    client.run_operation(SessionOperation::Close);
+    client.run_until_idle();
+    let row_counts = client.audit_state().table_row_counts;
+    for table in ["promises", "subscribers", "pipelined_messages", "charges"] {
+        assert_eq!(row_counts.get(table), None, "table={table}");
+    }
+}
+
+#[test]
+fn cycle_created_by_one_delivery_is_rejected_and_freed() {
+    for length in [1, 2, 4, 20_000] {
+        let (mut client, roots) = start_linkers(&[2]);
+        let promise = client.call_method(roots[0], "create_ring", length);
+        assert!(is_cycle_rejection(wait_for_outcome(&mut client, promise)));
+        assert_no_promise_remains(client);
+    }
+}
+
+/// The first 7 nodes form a cycle, and each of the others waits for an earlier one.
+#[test]
+fn cycle_and_its_waiters_are_rejected_in_any_order_of_links_despite_failovers() {
+    for seed in 0..60 {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let (mut client, roots) = start_linkers(if seed < 20 { &[2, 2] } else { &[1, 2, 3] });
+        let mut nodes = create_nodes(&mut client, &roots, 20);
+        nodes.shuffle(&mut random);
+        let mut indexes: Vec<_> = (0..nodes.len()).collect();
+        indexes.shuffle(&mut random);
+        for index in indexes {
+            let link = [Link::Follow, Link::TailCall, Link::Argument][index * seed as usize % 3];
+            let awaited = if index < 7 { (index + 1) % 7 } else { index / 2 };
+            link_nodes(&mut client, link, nodes[index], nodes[awaited]);
+            client.restart_leader(2 + index as u32 % 2);
+        }
+        let outcomes = nodes.iter().map(|node| wait_for_outcome(&mut client, node.promise));
+        assert!(outcomes.map(is_cycle_rejection).filter(|flag| *flag).count() > 0, "seed={seed}");
+        assert_no_promise_remains(client);
+    }
+}
+
+#[test]
+fn call_whose_target_resolves_to_its_own_result_is_rejected() {
+    let (mut client, roots) = start_linkers(&[2, 3]);
+    let nodes = create_nodes(&mut client, &roots, 2);
+    link_nodes(&mut client, Link::TailCall, nodes[0], nodes[1]);
+    client.run_until_idle();
+    client.call_method::<()>(nodes[1].decider, "fulfill", nodes[0].promise);
+    assert!(is_cycle_rejection(wait_for_outcome(&mut client, nodes[0].promise)));
+    assert_no_promise_remains(client);
+}
+
+/// Links each node to the next in the order that `reorder` gives, checks that the chain is
+/// fulfilled, and returns the bytes written for each link. Every link crosses shards.
+fn measure_chain(length: usize, reorder: fn(&mut [usize])) -> f64 {
+    let (mut client, roots) = start_linkers(&[1, 2, 3]);
+    let nodes = create_nodes(&mut client, &roots, length + 1);
+    let mut indexes: Vec<_> = (0..length).collect();
+    reorder(&mut indexes);
+    client.run_until_idle();
+    let initial_bytes = client.traffic.write_bytes;
+    for index in indexes {
+        link_nodes(&mut client, Link::Follow, nodes[index], nodes[index + 1]);
+    }
+    client.run_until_idle();
+    let link_bytes = (client.traffic.write_bytes - initial_bytes) as f64 / length as f64;
+    client.call_method::<()>(nodes[length].decider, "fulfill", 7);
+    assert_eq!(wait_for_outcome(&mut client, nodes[0].promise), Ok(to_value(7)));
+    assert_no_promise_remains(client);
+    link_bytes
+}
+
+#[test]
+fn cost_of_a_link_does_not_grow_with_an_acyclic_chain() {
+    let orders: [fn(&mut [usize]); 3] = [
+        |_| {},
+        |indexes| indexes.reverse(),
+        |indexes| indexes.shuffle(&mut ChaCha8Rng::seed_from_u64(1)),
+    ];
+    for reorder in orders {
+        let [short_bytes, long_bytes] = [400, 6400].map(|length| measure_chain(length, reorder));
+        println!("short_bytes={short_bytes} long_bytes={long_bytes}");
+        assert!(long_bytes < 1.25 * short_bytes);
+    }
+}
