@@ -1,6 +1,6 @@
 # Fuzzing
 
-`crates/fuzz` has twelve targets. `scripts/fuzz TARGET` runs one under libFuzzer, and the ordinary tests run all of them
+`crates/fuzz` has thirteen targets. `scripts/fuzz TARGET` runs one under libFuzzer, and the ordinary tests run all of them
 on seeded mutations. They share one binary, and need neither Wasmtime nor RocksDB, nor a nightly toolchain.
 
 Random bytes rarely get past a decoder, so each target starts from samples that the production code generates. The
@@ -26,9 +26,8 @@ All three came from the seeded tests, before any coverage guidance.
 - A stored entry with a malformed write set stopped the node when it was applied, at every start. It is now a damaged
   store, which the node replaces.
 - A malformed channel row in a backup stopped the command. It is now an error.
-- A well-formed channel item that names a promise which the receiver does not have stops the kernel. **This remains.** An
-  item that is merely plausible, such as a repeated decrement, would pass any check and corrupt a count, and nodes are
-  trusted not to lie. The target decodes items, but delivers only frames without a valid one.
+- A well-formed channel item that names a promise which the receiver does not have stops the kernel. It is now refused; see
+  [false channel items](false-channel-items.md).
 
 libFuzzer added one wrong oracle: a body nested 65 deep is rendered as JSON, although parsing refuses it.
 

@@ -26,6 +26,11 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "Shard {{ $labels.shard }} refuses requests. `vatwork list --problems` shows the queues."
+      - alert: VatworkFalseChannelItems
+        expr: increase(vatwork_shard_refused_item_count[10m]) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "Shard {{ $labels.shard }} refused data from a defective shard, which its log names. Run `vatwork recount`."
       - alert: VatworkTraps
         expr: increase(vatwork_shard_trap_count[10m]) > 0
         labels: { severity: warning }

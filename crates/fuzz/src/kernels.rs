@@ -6,11 +6,11 @@ use bytes::Bytes;
 use vatwork_abi::{
     Completion, Event, LocalName, Manifest, ModuleHash, Syscall, Value,
     services::{
-        MIGRATE, Placement, SPAWN, SpawnArguments, Spawned, UPGRADE, UpgradeArguments,
-        UpgradeOptions,
+        MIGRATE, Placement, SPAWN, SpawnArguments, Spawned, TERMINATE, TerminateArguments, UPGRADE,
+        UpgradeArguments, UpgradeOptions,
     },
 };
-use vatwork_kernel::{Kernel, KernelConfig, audit_shards, has_frame_items};
+use vatwork_kernel::{Kernel, KernelConfig, audit_shards};
 use vatwork_native_engine::{
     Guest, GuestResult, NativeEngine, create_manifest, from_value, to_record, to_value,
 };
@@ -25,6 +25,8 @@ use vatwork_types::{
     state_machine::{LeaderStateMachine, Output},
 };
 
+use crate::forgery::ItemForger;
+
 pub const SHARDS: [ShardId; 2] = [ShardId(1), ShardId(2)];
 /// The only method and the only handler.
 pub const ENTRY_POINT: &str = "run";
@@ -37,6 +39,7 @@ pub struct Kernels {
     pub names: Vec<LocalName>,
     /// Every frame that the first shard has received.
     pub frames: Vec<Vec<u8>>,
+    pub forger: ItemForger,
     kernels: BTreeMap<ShardId, Kernel>,
     state: MemoryState,
     applied_count: u64,
@@ -73,6 +76,7 @@ impl Kernels {
             components: Vec::new(),
             names: Vec::new(),
             frames: Vec::new(),
+            forger: ItemForger::default(),
             kernels: BTreeMap::new(),
             state: MemoryState::default(),
             applied_count: 0,
@@ -138,6 +142,17 @@ impl Kernels {
         });
     }
 
+    /// Uses idempotency keys, because a failover may have left a gap in the sequence numbers.
+    pub fn terminate_components(&mut self) {
+        for (index, Spawned { admin, .. }) in self.components.clone().into_iter().enumerate() {
+            let arguments = to_value(TerminateArguments { reason: String::new() });
+            let command = Command::Send { target: admin.0, method: TERMINATE.into(), arguments };
+            let id = CommandId::Key(format!("terminate-{index}"));
+            self.send_operation(SessionOperation::Submit { id, trace: TraceId(1), command });
+        }
+        self.run_rounds(5);
+    }
+
     pub fn run_rounds(&mut self, round_count: usize) {
         for _ in 0..round_count {
             self.now.monotonic = self.now.monotonic + ROUND_TIME;
@@ -165,6 +180,7 @@ impl Kernels {
             }
             Output::RecordAction(record) => kernel.handle_recorded_action(&record.key),
             Output::Frame { destination, payload, .. } => {
+                let payload = self.forger.edit_frame(payload);
                 self.deliver_frame(source, destination, payload)
             }
             Output::Response { response, .. } => match response {
@@ -197,9 +213,6 @@ impl Kernels {
 }
 
 pub fn receive_frame(input: &[u8]) {
-    if has_frame_items(input) {
-        return;
-    }
     let mut kernels = Kernels::start_idle();
     kernels.deliver_frame(SHARDS[1], SHARDS[0], Bytes::copy_from_slice(input));
     kernels.run_rounds(10);

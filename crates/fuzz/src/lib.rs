@@ -3,6 +3,7 @@
 
 mod choices;
 mod files;
+mod forgery;
 mod formats;
 mod kernels;
 mod packets;
@@ -27,6 +28,7 @@ const fn define_target(
 const TARGETS: &[Target] = &[
     define_target("backup", files::read_backup, files::create_backups),
     define_target("cbor", formats::transcode_cbor, formats::create_cbor_bodies),
+    define_target("channel_items", syscalls::run_with_false_items, choices::create_scripts),
     define_target("client_frame", formats::decode_client_frame, formats::create_client_frames),
     define_target("history", files::check_history_file, files::create_histories),
     define_target("json", formats::transcode_json, formats::create_json_documents),

@@ -12,6 +12,7 @@ use vatwork_types::{
 
 use crate::{
     choices::{Choices, create_scripts},
+    forgery::ItemForger,
     kernels::{ENTRY_POINT, Kernels, SHARDS, create_test_manifest, run_idle_guest},
 };
 
@@ -329,7 +330,7 @@ impl Guests {
     }
 }
 
-fn execute_script(input: &[u8]) -> Kernels {
+fn execute_script(input: &[u8], forger: ItemForger) -> Kernels {
     let mut choices = Choices(input);
     let programs =
         (0..PROGRAM_COUNT).map(|_| choices.take_bytes(MAX_PROGRAM_BYTES).to_vec()).collect();
@@ -346,6 +347,7 @@ fn execute_script(input: &[u8]) -> Kernels {
     );
     guests.borrow_mut().modules = modules.into();
     let mut kernels = Kernels::start(engine, modules[0]);
+    kernels.forger = forger;
     let (names, other_names) = Default::default();
     let mut client =
         Generator { choices, modules: modules.into(), schema_version: 1, names, other_names };
@@ -371,16 +373,28 @@ fn execute_script(input: &[u8]) -> Kernels {
 }
 
 pub fn run_script(input: &[u8]) {
-    let mut kernels = execute_script(input);
+    let mut kernels = execute_script(input, ItemForger::default());
     kernels.audit_state();
     kernels.send_operation(SessionOperation::Close);
     kernels.run_rounds(50);
     kernels.audit_state();
 }
 
+/// The input also drives a faulty peer. The shards' counts may then disagree, but the rows of each
+/// must stay consistent: its assertions hold while new leaders free everything.
+pub fn run_with_false_items(input: &[u8]) {
+    let reversed: Vec<_> = input.iter().rev().copied().collect();
+    let mut kernels = execute_script(input, ItemForger::new(&reversed));
+    SHARDS.into_iter().for_each(|shard| kernels.restart_leader(shard));
+    kernels.run_rounds(5);
+    kernels.terminate_components();
+    kernels.send_operation(SessionOperation::Close);
+    kernels.run_rounds(50);
+}
+
 pub fn capture_frames() -> Vec<Vec<u8>> {
     create_scripts()
         .iter()
-        .flat_map(|script| execute_script(script).frames.into_iter().take(4))
+        .flat_map(|script| execute_script(script, ItemForger::default()).frames.into_iter().take(4))
         .collect()
 }

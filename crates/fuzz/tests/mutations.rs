@@ -43,6 +43,7 @@ macro_rules! define_tests {
 define_tests! {
     backup: 10_000,
     cbor: 50_000,
+    channel_items: 500,
     client_frame: 50_000,
     history: 5_000,
     json: 50_000,

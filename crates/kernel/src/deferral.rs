@@ -40,12 +40,6 @@ impl DeferredSegments {
         self.item_count
     }
 
-    pub fn drop_segments(&mut self, peer: ShardId) {
-        self.segment_counts.remove(&peer);
-        self.queue.retain(|segment| segment.peer != peer);
-        self.item_count = self.queue.iter().map(|segment| segment.items.len() as u64).sum();
-    }
-
     pub fn get_segment_count(&self, peer: ShardId) -> u64 {
         self.segment_counts.get(&peer).copied().unwrap_or(0)
     }
@@ -78,15 +72,11 @@ impl Kernel {
             }
             return self.deferred.queue.push_back(DeferredSegment { peer, items });
         }
-        let sequence = self.get_expected_sequence(peer);
         while self.deferred.get_segment_count(peer) > 0 {
             let index = self.deferred.queue.iter().position(|segment| segment.peer == peer);
             self.apply_deferred_segment(index.expect("counted segment is queued"));
         }
-        // A deposed leader may have dropped one of them.
-        if sequence == self.get_expected_sequence(peer) {
-            self.apply_segment(peer, items);
-        }
+        self.apply_segment(peer, items);
     }
 
     /// A sender at its minimum rate puts one item in each segment, so this counts items.

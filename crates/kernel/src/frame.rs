@@ -35,15 +35,6 @@ impl Item {
         matches!(self, Self::Decrement(_) | Self::Wait(..) | Self::Probe(..))
     }
 
-    /// What a message or a subscription is addressed to, in the receiving shard.
-    pub fn get_target(&self) -> Option<Identity> {
-        match self {
-            Self::Message(message) => Some(message.target),
-            Self::Subscribe(promise) => Some(Identity::Promise(*promise)),
-            _ => None,
-        }
-    }
-
     /// The identities that the sending shard keeps counting on the receiver's behalf.
     pub fn iter_slots(&self) -> impl Iterator<Item = &Identity> {
         let (arguments, outcome) = match self {
@@ -66,11 +57,20 @@ pub fn decode_items(mut payload: &[u8]) -> postcard::Result<Vec<Item>> {
     Ok(items)
 }
 
-/// Whether `bytes` is a frame with a well-formed item. A kernel trusts what such an item says about
-/// its rows, and stops if that is false, so a fuzzer must not deliver one.
-pub fn has_frame_items(bytes: &[u8]) -> bool {
-    let mut segments = Frame::from_bytes(bytes).into_iter().flat_map(|frame| frame.segments);
-    segments.any(|payload| decode_items(payload).is_ok_and(|items| !items.is_empty()))
+/// Returns the frame `bytes` with the items of each segment replaced, for tests of a faulty peer.
+/// `edit_items` gets the encoding of each item.
+pub fn edit_frame_items(
+    bytes: &[u8],
+    mut edit_items: impl FnMut(&mut Vec<Vec<u8>>),
+) -> Option<Bytes> {
+    let mut frame: Frame<Bytes> =
+        postcard::from_bytes(bytes.strip_prefix(&[FRAME_VERSION])?).ok()?;
+    for payload in &mut frame.segments {
+        let mut items = decode_items(payload).ok()?.iter().map(encode).collect();
+        edit_items(&mut items);
+        *payload = items.concat().into();
+    }
+    Some(frame.to_bytes())
 }
 
 /// `P` is a segment's payload: owned when sending, borrowed when receiving.

@@ -427,6 +427,7 @@ impl LeaderStateMachine for Kernel {
             self.names = NameAllocator::new(self.store.get_header_mut().epoch);
             self.statistics = ShardStatistics::default();
         }
+        self.report_refusals(batch_number);
         self.release_stored_modules(batch_number);
     }
 }

@@ -59,7 +59,7 @@ mod watchers;
 pub use audit::{AuditReport, AuditScratch, SortedTable, Sorter, audit_shards, audit_with_scratch};
 pub use backup::{CutChecker, CutError, ShardLoader, expire_sessions, parse_command_write};
 pub use config::KernelConfig;
-pub use frame::has_frame_items;
+pub use frame::edit_frame_items;
 pub use kernel::Kernel;
 pub use lifecycle::module_rows::{
     ModuleWrite, parse_module_write, read_stored_module, visit_stored_modules,

@@ -127,9 +127,9 @@ impl Kernel {
         None
     }
 
-    /// Returns `None` if `promise` is settled or freed.
+    /// Returns `None` if `promise` is settled, freed or a monitor.
     fn find_wait_state(&mut self, promise: PromiseId) -> Option<&mut Option<Box<WaitState>>> {
         let row = self.store.get_mut(PromiseKey(promise))?;
-        row.outcome.is_none().then_some(&mut row.wait_state)
+        (row.outcome.is_none() && !promise.is_monitor).then_some(&mut row.wait_state)
     }
 }

@@ -85,7 +85,7 @@ impl Kernel {
         reference_count: u64,
     ) {
         self.retain_identity(&identity);
-        let entry = Entry { reference_count, referent: Referent::Import(identity) };
+        let entry = Entry::new(reference_count, Referent::Import(identity));
         self.store.insert(EntryKey(holder, name), entry);
         self.store.insert(ImportNameKey(identity, holder), name);
         self.store.get_usage_mut(holder).live.imports += 1;

@@ -12,7 +12,8 @@ use crate::{
     Kernel,
     frame::Item,
     identity::{Identity, ObjectId, iter_outcome_slots},
-    names::{has_ended, is_root},
+    names::is_root,
+    reference_table::is_name_counted,
     storage::{
         rows::{Promise, RemoteObject, adjust_count},
         schema::{EntryKey, PromiseKey, RemoteObjectKey},
@@ -65,50 +66,51 @@ impl Kernel {
     fn adjust_remote_object(&mut self, object: ObjectId, delta: i64) {
         let row = self.store.get_mut(RemoteObjectKey(object)).expect("held object has a row");
         adjust_count(&mut row.reference_count, delta);
-        if let RemoteObject { reference_count: 0, parent } = *row {
+        if let RemoteObject { reference_count: 0, parent, .. } = *row {
             self.store.delete(RemoteObjectKey(object));
             self.send_item(parent, Item::Decrement(Identity::Object(object)));
         }
     }
 
-    /// Returns `None` if `items` mention an object or a promise of this shard that has no row: a
-    /// later leader has given it to a third shard. Otherwise the promises get a count, so that no
-    /// item frees one that a following item mentions.
-    pub(crate) fn retain_mentioned_promises(&mut self, items: &[Item]) -> Option<Vec<Identity>> {
-        let mut promises = Vec::new();
-        for identity in
-            items.iter().flat_map(|item| item.iter_slots().copied().chain(item.get_target()))
-        {
-            match identity {
-                Identity::Object(object)
-                    if object.owner.shard == self.shard && !self.is_known_object(object) =>
-                {
-                    return None;
-                }
-                Identity::Promise(promise)
-                    if promise.shard == self.shard && !promise.is_monitor =>
-                {
-                    self.store.get(PromiseKey(promise))?;
-                    promises.push(identity);
-                }
-                _ => {}
+    /// Whether `identity` has a row with counts while this shard holds it. The objects of an ended
+    /// incarnation do not.
+    fn has_counted_row(&mut self, identity: &Identity) -> bool {
+        match *identity {
+            Identity::Object(ObjectId { owner, name }) if owner.shard == self.shard => {
+                let incarnation = self.store.get_live_incarnation(owner.into());
+                incarnation.is_some_and(|incarnation| is_name_counted(name, incarnation))
             }
+            _ => is_counted(identity),
         }
-        self.retain_identities(&promises);
-        Some(promises)
     }
 
-    fn is_known_object(&mut self, ObjectId { owner, name }: ObjectId) -> bool {
-        if is_root(name) {
-            return true;
-        }
-        match self.store.get_live_incarnation(owner.into()) {
-            Some(incarnation) => {
-                has_ended(name, incarnation)
-                    || self.store.get(EntryKey(owner.into(), name)).is_some()
+    fn find_exported_count(&mut self, identity: &Identity) -> Option<&mut u64> {
+        Some(match *identity {
+            Identity::Object(ObjectId { owner, name }) if owner.shard == self.shard => {
+                &mut self.store.get_mut(EntryKey(owner.into(), name))?.exported_count
             }
-            None => self.store.find_component(owner.into()).is_some(),
+            Identity::Object(object) => {
+                &mut self.store.get_mut(RemoteObjectKey(object))?.exported_count
+            }
+            _ => &mut self.store.get_mut(PromiseKey(identity.as_promise()?))?.exported_count,
+        })
+    }
+
+    /// Changes how many of the counts of `identity` are kept on behalf of other shards. Only those
+    /// can be ended by a decrement, so a false one frees nothing that this shard still uses.
+    pub(crate) fn adjust_exported_count(&mut self, identity: &Identity, delta: i64) {
+        if self.has_counted_row(identity) {
+            adjust_count(
+                self.find_exported_count(identity).expect("held identity has a row"),
+                delta,
+            );
         }
+    }
+
+    /// Whether another shard can return a decrement of `identity`.
+    pub(crate) fn has_exported_count(&mut self, identity: &Identity) -> bool {
+        !self.has_counted_row(identity)
+            || self.find_exported_count(identity).is_some_and(|count| *count > 0)
     }
 
     /// Gives a local count to an identity that arrived from `source`.
@@ -121,7 +123,7 @@ impl Kernel {
                 if object.owner.shard != self.shard
                     && self.store.get(RemoteObjectKey(object)).is_none() =>
             {
-                let row = RemoteObject { reference_count: 1, parent: source };
+                let row = RemoteObject { reference_count: 1, exported_count: 0, parent: source };
                 self.store.insert(RemoteObjectKey(object), row);
             }
             Identity::Promise(promise)

@@ -196,6 +196,7 @@ impl Simulation {
 
     fn record_statistics(&mut self) {
         for statistics in self.list_statistics() {
+            assert_eq!(statistics.refused_item_count, 0, "a true channel item was refused");
             let coverage = &mut self.workload.model.coverage;
             coverage.add_count("throttled message", statistics.throttled_message_count);
             coverage.add_count("delayed rejection", statistics.delayed_rejection_count);

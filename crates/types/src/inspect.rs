@@ -94,6 +94,8 @@ pub struct ShardStatistics {
     pub delayed_rejection_count: u64,
     /// Messages above their sender's quota.
     pub throttled_message_count: u64,
+    /// Channel items that contradicted the shard's state. Each reveals a defect in another node.
+    pub refused_item_count: u64,
 
     pub queued_event_count: u64,
     pub outbox_row_count: u64,

@@ -51,7 +51,7 @@ impl Rows {
             Value { body: Vec::new(), slots: targets.iter().copied().map(get_name).collect() };
         let record = Some(Record { schema_version: 1, value });
         let referent = Referent::Object(Object { kind: SchemaIndex(0), record });
-        self.put_row(EntryKey(HOLDER, get_name(serial)), Entry { reference_count, referent });
+        self.put_row(EntryKey(HOLDER, get_name(serial)), Entry::new(reference_count, referent));
     }
 
     fn run_audit(&self, max_listed_count: usize) -> AuditReport {
@@ -97,7 +97,7 @@ fn each_kind_of_wrong_row_is_named() {
     rows.put_object(1, 3, &[]);
     rows.put_object(3, 0, &[]);
     let referent = Referent::Import(Identity::Spawner);
-    rows.put_row(EntryKey(HOLDER, get_name(4)), Entry { reference_count: 1, referent });
+    rows.put_row(EntryKey(HOLDER, get_name(4)), Entry::new(1, referent));
     rows.put_row(ImportNameKey(Identity::Spawner, HOLDER), get_name(5));
     let promise = PromiseId { shard: SHARD, is_monitor: false, epoch: 1, counter: 1 };
     let row = Promise { reference_count: 1, is_queued: true, ..Promise::default() };

@@ -5,6 +5,7 @@
 //! cumulative, and lost frames are repaired by go-back-N retransmission.
 
 mod receiver;
+mod validation;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -70,6 +71,7 @@ pub struct Channels {
     /// Peers that get a frame at the next tick, unless they get one sooner.
     lazy_peers: BTreeSet<ShardId>,
     next_tick: Option<MonotonicTime>,
+    refusals: validation::PendingRefusals,
     pub outbox_item_count: u64,
 }
 
@@ -137,6 +139,7 @@ impl Kernel {
         if let Item::Message(message) = &item {
             self.record_item_sender(peer, message.sender.holder);
         }
+        item.iter_slots().for_each(|slot| self.adjust_exported_count(slot, 1));
         let segment = self.channels.open_segments.entry(peer).or_default();
         let previous_length = segment.payload.len();
         encode_into(&item, &mut segment.payload);

@@ -1,7 +1,7 @@
 //! The receiving end of a channel.
 //!
 //! A deposed leader can receive frames that follow from its successor's work. It can commit nothing,
-//! but their items would contradict its reference counts, so it recognises and drops them.
+//! but their items would contradict its reference counts, so it drops those that name a later epoch.
 
 use vatwork_types::ShardId;
 
@@ -36,7 +36,7 @@ impl Kernel {
         }
     }
 
-    pub(crate) fn get_expected_sequence(&mut self, peer: ShardId) -> u64 {
+    fn get_expected_sequence(&mut self, peer: ShardId) -> u64 {
         self.get_channel_mut(peer).next_inbound_sequence + self.deferred.get_segment_count(peer)
     }
 
@@ -63,16 +63,15 @@ impl Kernel {
     }
 
     pub(crate) fn apply_segment(&mut self, peer: ShardId, items: Vec<Item>) {
-        let Some(promises) = self.retain_mentioned_promises(&items) else {
-            return self.deferred.drop_segments(peer);
-        };
         self.get_channel_mut(peer).next_inbound_sequence += 1;
         self.schedule_lazy_frame(peer);
         items.into_iter().for_each(|item| self.receive_item(peer, item));
-        self.release_identities(&promises);
     }
 
     fn receive_item(&mut self, peer: ShardId, item: Item) {
+        if let Err(cause) = self.validate_item(peer, &item) {
+            return self.refuse_item(peer, item, cause);
+        }
         item.iter_slots().for_each(|identity| self.adopt_identity(peer, identity));
         match item {
             Item::Message(message) => {
@@ -81,7 +80,10 @@ impl Kernel {
             }
             Item::Settle(promise, outcome) => self.settle_promise(promise, outcome),
             Item::Subscribe(promise) => self.handle_subscribe(peer, promise),
-            Item::Decrement(identity) => self.release_identity(&identity),
+            Item::Decrement(identity) => {
+                self.adjust_exported_count(&identity, -1);
+                self.release_identity(&identity);
+            }
             Item::Wait(promise, edge) => self.add_wait_edge(promise, edge),
             Item::Probe(promise, probe) => self.deliver_probe(promise, probe),
             Item::Charge(component, delta_bytes) => {

@@ -225,7 +225,7 @@ impl Kernel {
         name: LocalName,
     ) -> Result<Identity, String> {
         match self.store.get(EntryKey(session, name)) {
-            Some(Entry { reference_count: 1.., referent: Referent::Import(identity) }) => {
+            Some(Entry { reference_count: 1.., referent: Referent::Import(identity), .. }) => {
                 Ok(*identity)
             }
             _ => Err(describe_unknown_name(name)),

@@ -103,7 +103,15 @@ pub struct Entry {
     /// Occurrences of the name in the holder's records or stored results, plus 1 while a session
     /// holds it. For an own object, also every count of its [`Identity`].
     pub reference_count: u64,
+    /// The part of `reference_count` that is kept on behalf of other shards.
+    pub exported_count: u64,
     pub referent: Referent,
+}
+
+impl Entry {
+    pub fn new(reference_count: u64, referent: Referent) -> Self {
+        Self { reference_count, exported_count: 0, referent }
+    }
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -158,6 +166,8 @@ impl Collection {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct RemoteObject {
     pub reference_count: u64,
+    /// The part of `reference_count` that is kept on behalf of other shards.
+    pub exported_count: u64,
     /// The shard that keeps a count on this shard's behalf.
     pub parent: ShardId,
 }
@@ -167,6 +177,8 @@ pub struct Promise {
     /// Counts of its [`Identity`], plus one for each subscriber, for `is_subscribed` and for
     /// `is_queued`.
     pub reference_count: u64,
+    /// The part of `reference_count` that is kept on behalf of other shards.
+    pub exported_count: u64,
     /// The shard that keeps a count on this proxy's behalf.
     pub parent: Option<ShardId>,
     pub outcome: Option<Outcome<Identity>>,

@@ -85,7 +85,7 @@ impl Kernel {
             if let Referent::Resolver(held) = referent {
                 self.store.get_usage_mut(component).live.adjust_resolver_count(held.is_durable, 1);
             }
-            self.store.insert(EntryKey(component, name), Entry { reference_count: 0, referent });
+            self.store.insert(EntryKey(component, name), Entry::new(0, referent));
             names.push(name);
         }
         names

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use vatwork_abi::{codec::Slot, services::*, *};
 use vatwork_kernel::Kernel;
-use vatwork_types::{ShardId, inspect::*, state_machine::LeaderStateMachine};
+use vatwork_types::{ShardId, inspect::*, session::Command, state_machine::LeaderStateMachine};
 
 use crate::support::*;
 
@@ -147,4 +147,32 @@ fn deposed_leader_ignores_frames_about_objects_of_its_successor() {
     run_with_deposed_leader(&mut client, &mut deposed);
     assert_eq!(client.get_statistics(1).message_count, 2);
     assert_eq!(deposed.get_statistics().message_count, 0);
+}
+
+/// Runs for a second, while each segment from shard 1 is extended by a copy of its items.
+fn run_with_repeated_items(client: &mut Client) {
+    for _ in 0..1000 {
+        for (_, _, frame) in client.frames.iter_mut().filter(|(source, ..)| *source == 1) {
+            *frame = vatwork_kernel::edit_frame_items(frame, |items| items.extend_from_within(..))
+                .unwrap();
+        }
+        client.run_round();
+    }
+}
+
+#[test]
+fn false_decrement_is_counted_and_frees_nothing_that_the_shard_holds() {
+    let mut client = Client::new(2);
+    let root = client.spawn_service(2).root;
+    let objects: Vec<Slot> = client.call_method(root, "create", ("durable", 1, None::<Slot>));
+    client.call_method::<()>(root, "keep", &objects);
+    client.discard_all_results();
+    client.run_until_idle();
+
+    client.submit_command(Command::Release { names: vec![objects[0].0] });
+    run_with_repeated_items(&mut client);
+    assert_eq!(client.inspect_owner(root).tables.durable_object_count, 2);
+    assert_eq!(client.get_statistics(2).refused_item_count, 1);
+    client.audit_state();
+    assert_eq!(client.call_method::<u64>(root, "add", 1), 1);
 }

@@ -1,0 +1,198 @@
+//! Refuses channel items that contradict this shard's rows.
+//!
+//! No correct peer sends one. The checks keep the shard's own tables consistent whatever a peer
+//! sends. They cannot tell whether a plausible item is true.
+//!
+//! A deposed leader also refuses items that follow from its successor's work. It commits nothing, so
+//! a refusal is counted and logged only once it has committed.
+
+use std::collections::VecDeque;
+
+use vatwork_abi::{NameKind, Outcome, Reason, limits::MAX_CAUSE_COUNT};
+use vatwork_types::{ComponentId, ShardId};
+
+use crate::{
+    Kernel,
+    frame::Item,
+    identity::{HolderId, Identity, Message, ObjectId, PromiseId, Sender, iter_outcome_slots},
+    names::{get_root_name, has_ended, is_root},
+    quota::get_reported_bytes,
+    references::is_counted,
+    routing::create_failure,
+    storage::{
+        rows::{Referent, Status},
+        schema::{ChargeKey, EntryKey, PromiseKey},
+    },
+    transaction::{check_limit, check_method_name, check_name_kind, check_value_size},
+};
+
+/// Far above any real total, and low enough that no sum with it overflows.
+const MAX_QUEUED_BYTES: i64 = 1 << 56;
+
+/// The refusals of one batch. Only the first is described, which bounds the log.
+struct BatchRefusals {
+    batch_number: u64,
+    count: u64,
+    peer: ShardId,
+    cause: String,
+}
+
+/// The refusals that have yet to commit, in the order of their batches.
+#[derive(Default)]
+pub struct PendingRefusals(VecDeque<BatchRefusals>);
+
+fn require_condition(holds: bool, describe_error: impl FnOnce() -> String) -> Result<(), String> {
+    holds.then_some(()).ok_or_else(describe_error)
+}
+
+impl Kernel {
+    pub(super) fn validate_item(&mut self, peer: ShardId, item: &Item) -> Result<(), String> {
+        item.iter_slots().try_for_each(|slot| self.validate_identity(*slot))?;
+        match item {
+            Item::Message(message) => self.validate_received_message(message),
+            Item::Settle(promise, outcome) if promise.shard == peer => validate_outcome(outcome),
+            Item::Settle(promise, outcome) => {
+                self.validate_resolvable(*promise).and(validate_outcome(outcome))
+            }
+            Item::Subscribe(promise) => {
+                self.validate_shard(promise.shard)?;
+                self.validate_identity(Identity::Promise(*promise))
+            }
+            Item::Decrement(identity) => {
+                self.validate_identity(*identity)?;
+                require_condition(self.has_exported_count(identity), || {
+                    format!("no count of {identity:?} is kept for another shard")
+                })
+            }
+            Item::Charge(component, delta_bytes) => self.validate_charge(*component, *delta_bytes),
+            Item::Wait(promise, _) | Item::Probe(promise, _) => self.validate_resolvable(*promise),
+        }
+    }
+
+    fn validate_shard(&self, shard: ShardId) -> Result<(), String> {
+        require_condition(shard == self.shard, || format!("the item belongs to shard={shard}"))
+    }
+
+    /// Only its own shard decides a monitor.
+    fn validate_resolvable(&self, promise: PromiseId) -> Result<(), String> {
+        self.validate_shard(promise.shard)?;
+        require_condition(!promise.is_monitor, || format!("promise={promise} has no resolver"))
+    }
+
+    fn validate_component(&mut self, component: ComponentId) -> Result<(), String> {
+        require_condition(self.store.find_component(component.into()).is_some(), || {
+            format!("component={component} does not exist")
+        })
+    }
+
+    fn validate_identity(&mut self, identity: Identity) -> Result<(), String> {
+        let is_valid = match identity {
+            Identity::Object(object) => return self.validate_object(object),
+            Identity::Promise(promise) if promise.shard == self.shard => {
+                promise.is_monitor || self.store.get(PromiseKey(promise)).is_some()
+            }
+            Identity::Resolver(resolver) => !resolver.promise.is_monitor,
+            Identity::Proof(component) if component.shard == self.shard => {
+                let status = self.store.find_component(component.into()).map(|row| &row.status);
+                matches!(status, Some(Status::Terminated { has_proof: true, .. }))
+            }
+            _ => true,
+        };
+        require_condition(is_valid, || format!("{identity:?} does not exist"))
+    }
+
+    fn validate_object(&mut self, ObjectId { owner, name }: ObjectId) -> Result<(), String> {
+        check_name_kind(name, &[NameKind::Object])?;
+        let exists = if is_root(name) {
+            name == get_root_name(owner.into())
+        } else if owner.shard != self.shard {
+            true
+        } else if let Some(incarnation) = self.store.get_live_incarnation(owner.into()) {
+            has_ended(name, incarnation)
+                || self
+                    .store
+                    .get(EntryKey(owner.into(), name))
+                    .is_some_and(|entry| matches!(entry.referent, Referent::Object(_)))
+        } else {
+            return self.validate_component(owner);
+        };
+        require_condition(exists, || format!("component={owner} has no object with name={name}"))
+    }
+
+    fn validate_received_message(&mut self, message: &Message) -> Result<(), String> {
+        check_method_name(&message.method)?;
+        check_value_size(&message.arguments)?;
+        match message.target {
+            Identity::Object(ObjectId { owner, .. }) | Identity::Admin(owner) => {
+                self.validate_shard(owner.shard)?;
+            }
+            Identity::Spawner => {}
+            target => return Err(format!("{target:?} cannot receive a message")),
+        }
+        let Sender { shard, holder } = message.sender;
+        if shard == self.shard && !holder.is_session {
+            self.validate_component(holder.to_component(shard))?;
+        }
+        let reply = message.reply.map(Identity::Resolver);
+        reply.into_iter().chain([message.target]).try_for_each(|slot| self.validate_identity(slot))
+    }
+
+    /// Other shards cannot withdraw what this shard has charged.
+    fn validate_charge(&mut self, holder: HolderId, delta_bytes: i64) -> Result<(), String> {
+        let component = holder.to_component(self.shard);
+        self.validate_component(component)?;
+        let own_bytes = self.store.get(ChargeKey(component.into())).copied().unwrap_or(0);
+        let bytes = (self.store.get_usage(holder).queued_bytes as i64).saturating_add(delta_bytes);
+        require_condition(
+            (get_reported_bytes(own_bytes)..MAX_QUEUED_BYTES).contains(&bytes),
+            || format!("delta_bytes={delta_bytes} is out of range for component={component}"),
+        )
+    }
+
+    /// Skips `item`. Its sender gets back the counts of its slots, and a rejection of a call.
+    pub(super) fn refuse_item(&mut self, peer: ShardId, item: Item, cause: String) {
+        for slot in item.iter_slots().filter(|slot| is_counted(slot)) {
+            self.send_item(peer, Item::Decrement(*slot));
+        }
+        if let Item::Message(message) = item {
+            let slots = message.arguments.slots.into_iter();
+            for slot in slots.chain(message.reply.map(Identity::Resolver)) {
+                if let Identity::Resolver(resolver) = slot
+                    && self.validate_identity(slot).is_ok()
+                {
+                    let text = format!("shard={} refused an invalid message", self.shard);
+                    self.resolve_promise(resolver, Err(create_failure(&text)));
+                }
+            }
+        }
+        let (refusals, batch_number) = (&mut self.channels.refusals.0, self.batch_number);
+        match refusals.back_mut().filter(|last| last.batch_number == batch_number) {
+            Some(last) => last.count += 1,
+            None => refusals.push_back(BatchRefusals { batch_number, count: 1, peer, cause }),
+        }
+    }
+
+    pub(crate) fn report_refusals(&mut self, applied_number: u64) {
+        while let Some(BatchRefusals { count, peer, cause, .. }) =
+            self.channels.refusals.0.pop_front_if(|first| first.batch_number <= applied_number)
+        {
+            self.statistics.refused_item_count += count;
+            tracing::error!(shard = %self.shard, %peer, count, cause, "refused false channel items");
+        }
+    }
+}
+
+fn validate_outcome(outcome: &Outcome<Identity>) -> Result<(), String> {
+    if iter_outcome_slots(outcome).any(|slot| slot.get_name_kind() == NameKind::Resolver) {
+        return Err("an outcome holds a resolver".to_owned());
+    }
+    let rejection = match outcome {
+        Ok(value) => return check_value_size(value),
+        Err(rejection) => rejection,
+    };
+    check_limit("cause_count", rejection.causes.len(), MAX_CAUSE_COUNT)?;
+    rejection.causes.iter().chain([&rejection.reason]).try_for_each(|reason| match reason {
+        Reason::Failed { error } => check_value_size(error),
+        _ => Ok(()),
+    })
+}
