@@ -54,7 +54,7 @@ pub enum Syscall {
         key: ByteBuf,
     },
     /// Returns `Entries` with `start <= key < end`. The kernel may return fewer than `limit`; only
-    /// an empty page means that the range is empty.
+    /// an empty page means that the range is empty. It may also return `ScanInterrupted`.
     ScanEntries {
         collection: LocalName,
         start: ByteBuf,
@@ -177,4 +177,8 @@ pub enum SyscallResult {
     },
     Record(Record),
     Entries(Vec<(ByteBuf, Record)>),
+    /// The scan met many deleted entries and no live one. The guest repeats it from `start`.
+    ScanInterrupted {
+        start: ByteBuf,
+    },
 }

@@ -5,6 +5,7 @@
 
 mod cache;
 mod counts;
+mod empty_ranges;
 mod key;
 mod overlay;
 pub mod rows;
@@ -68,11 +69,16 @@ pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> T {
 pub struct Store {
     caches: Caches,
     backend: Backend,
+    pub empty_ranges: empty_ranges::EmptyRanges,
 }
 
 impl Store {
     pub fn new(reader: Box<dyn StateReader>) -> Self {
-        Self { caches: Caches::default(), backend: Backend::new(Overlay::new(reader)) }
+        Self {
+            empty_ranges: Default::default(),
+            caches: Caches::default(),
+            backend: Backend::new(Overlay::new(reader)),
+        }
     }
 
     /// Loads a resident table and returns its keys. Call it once, before any access to the table.

@@ -137,7 +137,10 @@ impl Kernel {
                 new.as_ref(),
             );
             match new {
-                Some(record) => self.store.insert(key, record),
+                Some(record) => {
+                    self.store.empty_ranges.remove_key(&key);
+                    self.store.insert(key, record);
+                }
                 None if !was_empty => self.store.delete(key),
                 None => {}
             }

@@ -203,7 +203,8 @@ impl Scope<'_> {
         // A stored page can consist of elements that this transaction has removed.
         while page.is_empty() && !range.is_empty() && collection.length > 0 {
             let page_start = range.start[whole_range.start.len()..].to_vec();
-            let rows = self.store.scan_page::<ElementKey>(&mut range, stored_limit);
+            let rows = self.scan_stored_elements(&mut range, stored_limit);
+            let is_interrupted = rows.is_empty() && !range.is_empty();
             page.extend(rows.into_iter().map(|(key, record)| (key.3, record)));
             let page_end = match range.is_empty() {
                 true => end.as_deref().map_or(Bound::Unbounded, Bound::Excluded),
@@ -215,11 +216,35 @@ impl Scope<'_> {
                 limit,
                 &mut page,
             );
+            if is_interrupted && page.is_empty() {
+                self.yield_cost_ns = 0;
+                let start = ByteBuf::from(&range.start[whole_range.start.len()..]);
+                return Ok(SyscallResult::ScanInterrupted { start });
+            }
             stored_limit = (2 * stored_limit).min(MAX_PAGE_LENGTH);
         }
         let entries =
             page.into_iter().take(limit).map(|(key, record)| (ByteBuf::from(key), record));
         Ok(SyscallResult::Entries(entries.collect()))
+    }
+
+    /// Returns the next page of `range`, which is empty at a long run of deleted rows.
+    fn scan_stored_elements(
+        &mut self,
+        range: &mut KeyRange,
+        limit: usize,
+    ) -> Vec<(ElementKey, Record)> {
+        let start = range.start.clone();
+        if let Some(empty_end) = self.store.empty_ranges.find_end(&start) {
+            range.start = empty_end.min(&range.end).clone();
+        }
+        let has_skipped = range.start != start;
+        let rows = self.store.scan_bounded_page::<ElementKey>(range, limit);
+        if has_skipped || (rows.is_empty() && !range.is_empty()) {
+            let first_key = rows.first().map(|(key, _)| key.to_bytes());
+            self.store.empty_ranges.add_range(&start, first_key.as_ref().unwrap_or(&range.start));
+        }
+        rows
     }
 
     /// Applies the staged writes within `bounds` to `page`, and shortens it if they are too many.

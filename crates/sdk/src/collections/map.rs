@@ -7,7 +7,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
-use vatwork_abi::{Durability, NameKind, Record, Syscall, SyscallResult};
+use vatwork_abi::{Durability, LocalName, NameKind, Record, Syscall, SyscallResult};
 
 use super::key::{Key, encode_key, find_successor};
 use crate::{
@@ -77,7 +77,7 @@ impl<K: Key, V: Data, const IS_TRANSIENT: bool> Map<K, V, IS_TRANSIENT> {
 
     /// Removes and returns the entry with the least key.
     pub fn pop_first(&mut self) -> Option<(K, V)> {
-        let (key, _) = self.scan_records(Vec::new(), None, 1).pop()?;
+        let (key, _) = scan_records(self.name.0, ByteBuf::new(), None, 1).pop()?;
         Some((K::read_key(&mut &key[..]), self.remove_value(key)?))
     }
 
@@ -114,7 +114,7 @@ impl<K: Key, V: Data, const IS_TRANSIENT: bool> Map<K, V, IS_TRANSIENT> {
             let start =
                 next_start.take().filter(|start| end.as_ref().is_none_or(|end| start < end))?;
             page_size = MAX_PAGE_SIZE.min(page_size * 4);
-            let page = self.scan_records(start, end.clone(), page_size);
+            let page = scan_records(self.name.0, start.into(), end.as_deref(), page_size);
             next_start = find_successor(page.last()?.0.to_vec());
             let entries = page
                 .into_iter()
@@ -145,16 +145,20 @@ impl<K: Key, V: Data, const IS_TRANSIENT: bool> Map<K, V, IS_TRANSIENT> {
     fn put_record(&self, key: Vec<u8>, record: Record) -> bool {
         request_flag(Syscall::PutEntry { collection: self.name.0, key: key.into(), record })
     }
+}
 
-    fn scan_records(
-        &self,
-        start: Vec<u8>,
-        end: Option<Vec<u8>>,
-        limit: u32,
-    ) -> Vec<(ByteBuf, Record)> {
-        let (start, end) = (start.into(), end.map(ByteBuf::from));
-        match invoke_syscall(Syscall::ScanEntries { collection: self.name.0, start, end, limit }) {
-            SyscallResult::Entries(entries) => entries,
+/// Returns an empty page only if the range is empty.
+fn scan_records(
+    collection: LocalName,
+    mut start: ByteBuf,
+    end: Option<&[u8]>,
+    limit: u32,
+) -> Vec<(ByteBuf, Record)> {
+    loop {
+        let end = end.map(ByteBuf::from);
+        start = match invoke_syscall(Syscall::ScanEntries { collection, start, end, limit }) {
+            SyscallResult::Entries(entries) => return entries,
+            SyscallResult::ScanInterrupted { start } => start,
             _ => report_abi_mismatch(),
         }
     }

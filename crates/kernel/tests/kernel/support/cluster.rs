@@ -18,11 +18,32 @@ pub const OPERATOR: Principal = Principal { token: TokenId(1), is_operator: true
 /// The simulated time of one round of slices, commits and frames.
 pub const ROUND_TIME: Duration = Duration::from_millis(1);
 
+pub const MAX_SKIPPED_COUNT: usize = 100;
+
 #[derive(Default)]
 pub struct ShardState {
     pub rows: RefCell<BTreeMap<Vec<u8>, Vec<u8>>>,
     /// Point reads, seeks and scanned rows.
     pub read_count: Cell<u64>,
+    /// Deleted keys, which scans must skip as they do in a log-structured store.
+    tombstones: RefCell<BTreeSet<Vec<u8>>>,
+    /// The tombstones that each scan has skipped before its first row, if there were any.
+    pub skipped_counts: RefCell<Vec<usize>>,
+}
+
+impl ShardState {
+    /// The first `limit` tombstones that precede the first row from `start`.
+    fn list_leading_tombstones(&self, start: &[u8], end: &[u8], limit: usize) -> Vec<Vec<u8>> {
+        let get_bounds = |end| (Bound::Included(start), Bound::Excluded(start.max(end)));
+        let rows = self.rows.borrow();
+        let first_key = rows.range::<[u8], _>(get_bounds(end)).next().map_or(end, |(key, _)| key);
+        self.tombstones
+            .borrow()
+            .range::<[u8], _>(get_bounds(first_key))
+            .take(limit)
+            .cloned()
+            .collect()
+    }
 }
 
 struct StateHandle(Rc<ShardState>);
@@ -33,7 +54,14 @@ impl StateReader for StateHandle {
         self.0.rows.borrow().get(key).cloned()
     }
 
+    fn find_scan_end(&self, start: &[u8], end: &[u8], _: usize) -> Option<Vec<u8>> {
+        let tombstones = self.0.list_leading_tombstones(start, end, MAX_SKIPPED_COUNT + 1);
+        tombstones.into_iter().nth(MAX_SKIPPED_COUNT)
+    }
+
     fn scan(&self, start: &[u8], end: &[u8], visit: &mut RowVisitor<'_>) {
+        let skipped_count = self.0.list_leading_tombstones(start, end, usize::MAX).len();
+        self.0.skipped_counts.borrow_mut().extend((skipped_count > 0).then_some(skipped_count));
         self.0.read_count.update(|count| count + 1);
         let bounds = (Bound::Included(start), Bound::Excluded(end));
         let _ = self.0.rows.borrow().range::<[u8], _>(bounds).try_for_each(|(key, value)| {
@@ -237,7 +265,9 @@ fn apply_writes(state: &ShardState, write_set: &WriteSet, traffic: &mut Traffic)
             Write::Put { key, value } | Write::Insert { key, value } => {
                 drop(rows.insert(key.to_vec(), value.to_vec()))
             }
-            Write::Delete { key } => drop(rows.remove(key)),
+            Write::Delete { key } => {
+                state.tombstones.borrow_mut().extend(rows.remove_entry(key).map(|(key, _)| key))
+            }
             Write::DeleteRange { start, end } => {
                 rows.extract_if(start.to_vec()..end.to_vec(), |_, _| true).for_each(drop)
             }
