@@ -1,0 +1,49 @@
+# Cycles of promises
+
+## Problem
+
+The audit resolved four promises to each other in one delivery. They never settled, and no termination freed them. Only
+a promise that followed itself was rejected. The simulator had an exemption for this.
+
+Following is not the only way to wait. A resolver inside a message to a promise waits for that promise too, as the reply
+of a tail call or as an argument. The edge is stored wherever the resolver happens to be, which is often a third shard.
+
+## Options
+
+Each promise waits for at most one other, so a cycle is found by walking forward. The question is who walks how far.
+Only the last option was built.
+
+| Option | Verdict |
+|---|---|
+| Walk to the end of the chain at each new link | Quadratic when a chain grows at its head. |
+| Limit the length of a chain | Rejects a correct loop of asynchronous calls. |
+| Pass labels backward along the subscribers (Mitchell and Merritt) | Needs no new edge, but is quadratic when a chain grows at its tail, and scans every watcher of a promise. |
+| Only the oldest probe continues | Quadratic when links are created faster than probes cross shards: each runs ahead of the older ones. |
+| Only the probe with the highest hash continues | ln *n* steps for each link when a chain grows at its head. |
+| Probes have rounds, and the preferred ID alternates between rounds (Higham and Przytycka) | Two rounds for a chain with ordered IDs. A promise passes on at most one probe of each round. |
+
+The last rule is known from ring elections, where its worst case is *n* log *n*. We did not prove a bound for trees.
+
+## Results
+
+Log bytes for each link of an acyclic chain, including the call that makes the link. Consecutive promises are in
+different shards, of three. One run each; the kernel is deterministic.
+
+| Order of the links | 400 promises | 6,400 promises |
+|---|---|---|
+| From the head, as a loop creates them | 421 | 441 |
+| From the tail | 537 | 569 |
+| Random | 641 | 656 |
+
+A call that neither follows nor pipelines pays one byte in its resolver and one in its promise. The items that report an
+edge and carry a probe wait for a frame to share, like decrements. So they cause no packet under load, but on idle shards a
+cycle takes up to 0.1 s for each edge that crosses shards.
+
+A message can wait for one promise, be forwarded, and wait for another in a different shard. The two reports can then
+arrive in the wrong order, and the stale edge would hide a cycle. That is why a resolver counts its waits.
+
+## What remains
+
+Settled promises whose *values* contain each other are an ordinary reference cycle, which counting cannot free, and they
+have no `revoke`. Small outcomes were exempt from the storage quota, so a component could leak them without limit.
+They are now charged, and `vatwork recount` lists them.
