@@ -11,11 +11,8 @@ use axum::{
 };
 use tokio::{runtime::Handle, sync::Mutex};
 use vatwork_client::{ClientConfig, Error};
-use vatwork_gateway::ApiError;
-use vatwork_types::{
-    TokenId,
-    request::{Principal, RequestError},
-};
+use vatwork_gateway::{ApiError, Inspector};
+use vatwork_types::{TokenId, request::RequestError};
 
 use crate::{
     assets::build_asset_routes,
@@ -40,7 +37,7 @@ pub fn build_routes(client_address: String, ca_certificate: String) -> Router {
         .merge(build_asset_routes())
 }
 
-/// An operator, and the observer of that operator's token.
+/// The observer of a token that may inspect the cluster.
 struct Viewer(Arc<Observer>);
 
 impl FromRequestParts<Arc<Dashboard>> for Viewer {
@@ -50,8 +47,8 @@ impl FromRequestParts<Arc<Dashboard>> for Viewer {
         request: &mut Parts,
         dashboard: &Arc<Dashboard>,
     ) -> Result<Self, ApiError> {
-        let (token_id, token) = find_operator_token(request).ok_or_else(|| {
-            let message = "the dashboard requires an operator token".to_owned();
+        let (token_id, token) = find_inspector_token(request).ok_or_else(|| {
+            let message = "the dashboard requires an operator token or a viewer token".to_owned();
             RequestError::PermissionDenied { message }
         })?;
         let mut observers = dashboard.observers.lock().await;
@@ -71,10 +68,10 @@ impl FromRequestParts<Arc<Dashboard>> for Viewer {
 }
 
 /// The gateway has authenticated the token.
-fn find_operator_token(request: &Parts) -> Option<(TokenId, String)> {
-    let principal = request.extensions.get::<Principal>().filter(|caller| caller.is_operator)?;
+fn find_inspector_token(request: &Parts) -> Option<(TokenId, String)> {
+    let &Inspector(token_id) = request.extensions.get()?;
     let (_, token) = request.headers.get(header::AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
-    Some((principal.token, token.to_owned()))
+    Some((token_id, token.to_owned()))
 }
 
 /// Keeps `task` and the encoding of its result off the node's event loop.

@@ -3,7 +3,7 @@
 const TOKEN_KEY = "vatwork-token";
 const TIMEOUT_MS = 30_000;
 
-/** The token is unknown, revoked or not an operator's. */
+/** The token is unknown, revoked or not allowed to inspect the cluster. */
 export class AccessError extends Error {}
 
 export function hasToken() {

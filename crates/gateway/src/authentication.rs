@@ -7,16 +7,23 @@ use tonic::Status;
 use vatwork_api::token::hash_token;
 use vatwork_types::{
     TokenId,
+    backup::BackupRequest,
     cluster_map::{ClusterMap, Grant},
-    request::{Principal, RequestError},
+    control::ControlRequest,
+    request::{Principal, RequestBody, RequestError, ShardRequest},
+    rollout::RolloutRequest,
 };
 
 use crate::{http::MAX_BUFFERED_BODY_BYTES, local_client::LocalClient};
 
+/// An extension of each HTTP request whose token may inspect the cluster.
+#[derive(Clone, Copy)]
+pub struct Inspector(pub TokenId);
+
 /// The holder of one valid token.
 pub(crate) struct Caller {
     pub principal: Principal,
-    grant: Grant,
+    pub grant: Grant,
     /// In bytes.
     pub body_budget: tokio::sync::Semaphore,
     /// Makes requests on the token's behalf. Created on first use.
@@ -30,6 +37,26 @@ impl Caller {
         Self { principal, grant, body_budget, local_client: Default::default() }
     }
 
+    pub fn find_inspector(&self) -> Option<Inspector> {
+        matches!(self.grant, Grant::Operator | Grant::Viewer)
+            .then_some(Inspector(self.principal.token))
+    }
+
+    /// A viewer or backup token acts as an operator in exactly the requests that its grant covers.
+    pub fn get_principal_for(&self, body: &RequestBody) -> Principal {
+        let is_operator = match self.grant {
+            Grant::Operator => true,
+            Grant::Roots(_) => false,
+            Grant::Viewer => is_inspection(body),
+            Grant::Backup => matches!(
+                body,
+                RequestBody::Backup(_, BackupRequest::Cut(..))
+                    | RequestBody::Control(ControlRequest::RecordAction { .. })
+            ),
+        };
+        Principal { is_operator, ..self.principal }
+    }
+
     pub fn check_operator(&self) -> Result<(), RequestError> {
         if self.principal.is_operator {
             return Ok(());
@@ -40,11 +67,31 @@ impl Caller {
 
     pub fn check_name(&self, name: &str) -> Result<(), RequestError> {
         match &self.grant {
-            Grant::Roots(names) if !names.contains(name) => Err(RequestError::PermissionDenied {
+            Grant::Operator => Ok(()),
+            Grant::Roots(names) if names.contains(name) => Ok(()),
+            _ => Err(RequestError::PermissionDenied {
                 message: format!("the token does not grant name={:?}", format!("{name:.128}")),
             }),
-            _ => Ok(()),
         }
+    }
+}
+
+fn is_inspection(body: &RequestBody) -> bool {
+    match body {
+        RequestBody::Shard(_, ShardRequest::Inspect(_))
+        | RequestBody::Control(
+            ControlRequest::GetClusterMap
+            | ControlRequest::ListAuditRecords { .. }
+            | ControlRequest::ListNames { .. }
+            | ControlRequest::ResolveName { .. },
+        ) => true,
+        RequestBody::Control(ControlRequest::Rollout(request)) => matches!(
+            **request,
+            RolloutRequest::Get { .. }
+                | RolloutRequest::List { .. }
+                | RolloutRequest::ListTargets { .. }
+        ),
+        _ => false,
     }
 }
 

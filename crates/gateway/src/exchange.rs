@@ -192,7 +192,7 @@ impl FrameReader {
     fn build_request(&self, request_id: u64, body: RequestBody) -> Request {
         Request {
             reply_to: self.get_reply_address(request_id),
-            principal: self.caller.principal,
+            principal: self.caller.get_principal_for(&body),
             body,
         }
     }

@@ -50,8 +50,10 @@ impl gateway_server::Gateway for GrpcService {
         &self,
         request: Request<proto::Empty>,
     ) -> Result<Response<proto::NodeStatus>, Status> {
-        if !get_caller(&request).principal.is_operator {
-            return Err(Status::permission_denied("node status requires an operator token"));
+        if get_caller(&request).find_inspector().is_none() {
+            return Err(Status::permission_denied(
+                "node status requires an operator token or a viewer token",
+            ));
         }
         let status = self.0.0.backend.get_node_status().await;
         Ok(Response::new(proto::NodeStatus { json: status.to_string() }))

@@ -16,6 +16,7 @@ mod local_client;
 mod outbox;
 mod server;
 
+pub use authentication::Inspector;
 pub use backend::{Backend, IngressPermit, RequestBatch};
 pub use gateway::Gateway;
 pub use http::ApiError;

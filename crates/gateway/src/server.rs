@@ -40,7 +40,7 @@ impl Gateway {
     /// Serves gRPC, the HTTP API and `extra_routes`, each to holders of a valid token only,
     /// except under [`PUBLIC_PATH_PREFIX`].
     ///
-    /// A handler finds its caller in the request extension `Principal`. Dropping the future closes
+    /// A handler can require the request extension `Inspector`. Dropping the future closes
     /// every connection. Connections are spread over `runtimes`, or stay on the current runtime if
     /// that is empty.
     pub async fn serve(
@@ -127,7 +127,9 @@ impl Server {
         let mut router = self.router.clone();
         async move {
             if let Ok(caller) = &caller {
-                request.extensions_mut().insert(caller.principal);
+                if let Some(inspector) = caller.find_inspector() {
+                    request.extensions_mut().insert(inspector);
+                }
                 request.extensions_mut().insert(caller.clone());
             }
             let is_grpc = request.uri().path().starts_with(grpc::PATH_PREFIX);

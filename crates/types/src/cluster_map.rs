@@ -111,4 +111,8 @@ pub enum Grant {
     Operator,
     /// The root objects of the components with these names.
     Roots(BTreeSet<String>),
+    /// An operator's queries, which change nothing and return no component's state.
+    Viewer,
+    /// Taking backups.
+    Backup,
 }

@@ -5,6 +5,7 @@ use std::{num::NonZeroU32, path::PathBuf, time::Duration};
 use anyhow::{Result, ensure};
 use indicatif::{HumanBytes, HumanCount, ProgressBar, ProgressStyle};
 use serde_json::json;
+use tokio::signal::unix::{SignalKind, signal};
 use vatwork_backup::{
     ArchiveSummary, AuditReport, Cluster, Progress, recount_archive, recount_cluster,
     restore_backup, write_backup,
@@ -61,10 +62,12 @@ pub struct RecountArguments {
 pub fn run_backup(BackupArguments { rate, archive }: BackupArguments) -> Result<()> {
     let ArchiveArguments { file, output, connection } = archive;
     let summary = run_transfer(&connection, rate.mib_per_s, async |cluster| {
+        let mut termination = signal(SignalKind::terminate())?;
         // Dropping the unfinished backup deletes its temporary file.
         tokio::select! {
             result = write_backup(cluster, &file) => result,
             Ok(()) = tokio::signal::ctrl_c() => anyhow::bail!("interrupted; no file was written"),
+            _ = termination.recv() => anyhow::bail!("terminated; no file was written"),
         }
     })?;
     let text = format!("Saved {} to {}", describe_archive(&summary), file.display());

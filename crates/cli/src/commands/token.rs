@@ -44,20 +44,44 @@ pub struct CommonArguments {
 pub struct CreateArguments {
     /// Identifies the token's holder in the audit log
     label: String,
-    /// Grant the root object of the component with this name; may be repeated
-    #[arg(long = "root", value_name = "NAME", required_unless_present_any = ["operator", "monitoring"])]
-    roots: Vec<String>,
-    /// Grant everything
-    #[arg(long, conflicts_with = "roots")]
-    operator: bool,
-    /// Grant no component, which suffices for health checks and metrics
-    #[arg(long, conflicts_with_all = ["roots", "operator"])]
-    monitoring: bool,
+    #[command(flatten)]
+    grant: GrantArguments,
     /// Also write a new client configuration that uses the token
     #[arg(long, value_name = "FILE")]
     write_config: Option<PathBuf>,
     #[command(flatten)]
     common: CommonArguments,
+}
+
+#[derive(clap::Args)]
+#[group(required = true, multiple = false)]
+struct GrantArguments {
+    /// Grant the root object of the component with this name; may be repeated
+    #[arg(long = "root", value_name = "NAME")]
+    roots: Vec<String>,
+    /// Grant everything
+    #[arg(long)]
+    operator: bool,
+    /// Grant the dashboard and the commands that only inspect
+    #[arg(long)]
+    viewer: bool,
+    /// Grant `backup` and `recount`, which read all data
+    #[arg(long)]
+    backup: bool,
+    /// Grant only health checks and metrics
+    #[arg(long)]
+    monitoring: bool,
+}
+
+impl GrantArguments {
+    fn to_grant(&self) -> Grant {
+        match self {
+            Self { operator: true, .. } => Grant::Operator,
+            Self { viewer: true, .. } => Grant::Viewer,
+            Self { backup: true, .. } => Grant::Backup,
+            Self { roots, .. } => Grant::Roots(roots.iter().cloned().collect()),
+        }
+    }
 }
 
 pub fn run(command: Command) -> Result<()> {
@@ -72,20 +96,18 @@ pub fn run(command: Command) -> Result<()> {
 }
 
 fn create_token(arguments: CreateArguments) -> Result<()> {
-    let CreateArguments { label, roots, operator, monitoring: _, write_config, common } = arguments;
+    let CreateArguments { label, grant, write_config, common } = arguments;
     if let Some(path) = &write_config {
         ensure!(!path.exists(), "--write-config={path:?} already exists");
     }
-    let grant =
-        if operator { Grant::Operator } else { Grant::Roots(roots.iter().cloned().collect()) };
     let config = common.connection.load_config()?;
     common.connection.run_command(async |operator| {
-        for root in &roots {
+        for root in &grant.roots {
             if let Err(Error::Refused(error)) = operator.get_client().resolve_name(root).await {
                 eprintln!("warning: {error}");
             }
         }
-        let token = operator.create_token(&label, grant).await?;
+        let token = operator.create_token(&label, grant.to_grant()).await?;
         let config = ClientConfig { token: token.text.clone(), ..config };
         // A node that is cut off learns the token later.
         let _ = tokio::time::timeout(PROPAGATION_TIMEOUT, wait_for_propagation(&config)).await;
@@ -119,6 +141,9 @@ fn list_tokens(CommonArguments { output, connection }: CommonArguments) -> Resul
             for (id, record) in &tokens {
                 let grant = match &record.grant {
                     Grant::Operator => "operator".to_owned(),
+                    Grant::Viewer => "viewer".to_owned(),
+                    Grant::Backup => "backup".to_owned(),
+                    Grant::Roots(names) if names.is_empty() => "monitoring".to_owned(),
                     Grant::Roots(names) => format!("roots: {}", format_list(names)),
                 };
                 text.add_row(&[id, &record.label, &grant]);

@@ -3,7 +3,10 @@
 use vatwork_client::{Error, NoArguments, SessionOptions};
 use vatwork_types::{request::RequestError, session::Capability};
 
-use crate::support::{TestCluster, assert_contains, wait_until};
+use crate::{
+    http::HttpClient,
+    support::{TestCluster, assert_contains, wait_until},
+};
 
 #[test]
 fn client_token_reaches_only_its_named_roots() {
@@ -29,6 +32,57 @@ fn client_token_reaches_only_its_named_roots() {
         "audit",
     ] {
         cluster.assert_failure(arguments, "permission denied");
+    }
+}
+
+#[test]
+fn viewer_and_backup_tokens_run_only_their_own_commands() {
+    let mut cluster = TestCluster::start(1);
+    cluster.run("deploy counter counter_v1.wasm");
+    let [viewer_config, backup_config] = ["viewer", "backup"].map(|grant| {
+        let path = cluster.get_path(&format!("{grant}.toml"));
+        cluster.run(&format!("token create {grant} --{grant} --write-config {path}"));
+        path
+    });
+    let [backup, restore] =
+        ["backup", "restore"].map(|command| format!("{command} {}", cluster.get_path("archive")));
+    let backup_commands = [&backup, "recount"];
+    let viewer_commands = [
+        "list",
+        "inspect counter",
+        "logs counter",
+        "dead-letters counter",
+        "trace 1",
+        "audit",
+        "rollout list",
+        "token list",
+        "cluster status",
+    ];
+    let other_commands = [
+        "call counter get",
+        "upload counter_v2.wasm",
+        "suspend counter",
+        "terminate counter",
+        "dead-letters counter --discard 1",
+        "token create escalation --operator",
+        "cluster add-shard",
+        "cluster vouch 1",
+        &restore,
+    ];
+    for (config_path, allowed, refused, dashboard_status) in [
+        (backup_config, &backup_commands[..], &viewer_commands[..], 403),
+        (viewer_config, &viewer_commands[..], &backup_commands[1..], 200),
+    ] {
+        cluster.config_path = config_path.into();
+        allowed.iter().for_each(|arguments| drop(cluster.run(arguments)));
+        for arguments in refused.iter().chain(&other_commands) {
+            cluster.assert_failure(arguments, "permission denied");
+        }
+        let client = HttpClient::new(&cluster, 1);
+        assert_eq!(client.send_request("GET", "dashboard/overview", &[]).0, dashboard_status);
+        for path in ["components/counter/call/get", "sessions"] {
+            assert_eq!(client.send_request("POST", path, &[]).0, 403, "{path}");
+        }
     }
 }
 
