@@ -1,0 +1,72 @@
+//! Measures the CPU time of a leader's thread with the production kernel, engine and state store,
+//! but without replication and sockets. Run `scripts/build-components` first, and pin the process to
+//! one core, so that the other threads evict the measured thread's CPU caches as a node's do.
+
+mod cluster;
+mod node;
+mod workloads;
+
+use std::time::Duration;
+
+use clap::{Parser, ValueEnum};
+use rustix::time::ClockId;
+
+use crate::{cluster::Cluster, node::read_cpu_time};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+#[derive(Clone, Copy, ValueEnum)]
+enum Workload {
+    Storm,
+    Hub,
+    Call,
+    Chain,
+}
+
+#[derive(Parser)]
+#[command(about)]
+struct Options {
+    workload: Workload,
+    #[arg(long, default_value_t = 3)]
+    run_count: u64,
+}
+
+fn main() {
+    let Options { workload, run_count } = Options::parse();
+    match workload {
+        Workload::Storm => workloads::measure_storms(run_count),
+        Workload::Hub => workloads::measure_calls(run_count, 1, 1),
+        Workload::Call => workloads::measure_calls(run_count, 2000, 1),
+        Workload::Chain => workloads::measure_calls(run_count, 2000, 3),
+    }
+}
+
+/// The CPU time of the measured thread and of both nodes' storage threads, and the log's length.
+fn read_totals(cluster: &Cluster) -> [f64; 3] {
+    let read_thread_time = || read_cpu_time(ClockId::ThreadCPUTime);
+    let (leader_time, log_bytes) =
+        cluster.measured_node.run_job(move |node| (read_thread_time(), node.log_bytes));
+    let other_time = cluster.other_node.run_job(move |_| read_thread_time()) + read_thread_time();
+    let storage_time =
+        read_cpu_time(ClockId::ProcessCPUTime).saturating_sub(leader_time + other_time);
+    let to_microseconds = |time: Duration| time.as_secs_f64() * 1e6;
+    [to_microseconds(leader_time), to_microseconds(storage_time), log_bytes as f64]
+}
+
+/// Prints what `run` costs for each of `unit_count` units.
+fn measure_cpu_time(
+    cluster: &mut Cluster,
+    unit: &str,
+    unit_count: u64,
+    run: impl FnOnce(&mut Cluster),
+) {
+    let start = read_totals(cluster);
+    run(cluster);
+    let end = read_totals(cluster);
+    let [leader_us, storage_us, log_bytes] =
+        std::array::from_fn(|index| (end[index] - start[index]) / unit_count as f64);
+    println!(
+        "per {unit}: leader_us={leader_us:.2} storage_us={storage_us:.2} log_bytes={log_bytes:.0}"
+    );
+}
