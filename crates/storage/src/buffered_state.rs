@@ -4,7 +4,6 @@
 //! milliseconds, and so never leave the buffer. A full buffer is sealed, and a background thread
 //! applies it to the store as one atomic write. See `journal/state-write-buffer.md`.
 
-mod buffer;
 mod snapshot;
 
 use std::{
@@ -18,10 +17,10 @@ use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use vatwork_types::{
     ShardId,
-    state::{Layer, RowVisitor, StateReader, WriteSet},
+    state::{RowVisitor, StateReader, WriteBuffer, WriteSet},
 };
 
-use self::{buffer::WriteBuffer, snapshot::DeferredSnapshot};
+use self::snapshot::DeferredSnapshot;
 use crate::{AppliedState, SnapshotReader, StateStore};
 
 /// A shard with more sealed buffers than this waits for the writer thread.
@@ -106,7 +105,7 @@ impl BufferedState {
         let (buffer, shared) = (Arc::new(mem::take(&mut buffers.open)), shared.clone());
         buffers.sealed.push_front(buffer.clone());
         self.submit_job(move |store| {
-            store.apply_write_sets(shard, &[buffer.to_write_set().into_bytes()], &applied);
+            store.apply_write_sets(shard, &[buffer.to_sorted_write_set().into_bytes()], &applied);
             shared.write().sealed.pop_back();
         });
     }
@@ -149,7 +148,7 @@ impl StateStore for BufferedState {
             }
         }
         buffers.applied = Some(applied.clone());
-        if buffers.open.get_byte_count() >= self.buffer_bytes {
+        if buffers.open.estimate_memory_bytes() >= self.buffer_bytes {
             drop(buffers);
             self.drain_buffers(shard, MAX_SEALED_BUFFER_COUNT);
         }
@@ -200,25 +199,9 @@ struct BufferedReader {
     store: Box<dyn StateReader + Send>,
 }
 
-impl BufferedReader {
-    fn scan_buffers<'a>(
-        &self,
-        mut buffers: impl Iterator<Item = &'a WriteBuffer> + Clone,
-        (start, end): (&[u8], &[u8]),
-        visit: &mut RowVisitor<'_>,
-    ) {
-        let Some(buffer) = buffers.next() else { return self.store.scan(start, end, visit) };
-        let scan_below = |start: &[u8], visit: &mut RowVisitor<'_>| {
-            self.scan_buffers(buffers.clone(), (start, end), visit)
-        };
-        buffer.scan_merged((start, end), scan_below, visit);
-    }
-}
-
 impl StateReader for BufferedReader {
     fn get(&self, key: &[u8]) -> Option<Vec<u8>> {
-        match self.buffers.read_recursive().iter_buffers().find_map(|buffer| buffer.find_write(key))
-        {
+        match WriteBuffer::find_value(self.buffers.read_recursive().iter_buffers(), key) {
             Some(value) => value.map(Vec::from),
             None => self.store.get(key),
         }
@@ -229,6 +212,9 @@ impl StateReader for BufferedReader {
     }
 
     fn scan(&self, start: &[u8], end: &[u8], visit: &mut RowVisitor<'_>) {
-        self.scan_buffers(self.buffers.read_recursive().iter_buffers(), (start, end), visit);
+        let scan_store =
+            |start: &[u8], visit: &mut RowVisitor<'_>| self.store.scan(start, end, visit);
+        let buffers = self.buffers.read_recursive();
+        WriteBuffer::scan_layers(buffers.iter_buffers(), (start, end), &scan_store, visit);
     }
 }

@@ -1,14 +1,14 @@
 //! A shard's replicated key-value state. Keys are relative to the shard.
 
-mod layer;
+mod range_index;
 mod row_map;
+mod write_buffer;
 
 use std::ops::ControlFlow;
 
 use bytes::Bytes;
-pub use layer::Layer;
-pub use row_map::{RowKey, RowMap, RowValue};
 use serde::{Deserialize, Serialize};
+pub use write_buffer::WriteBuffer;
 
 /// Reads the writes that have been applied to one shard.
 ///
@@ -59,6 +59,16 @@ pub enum Write<'a> {
     },
 }
 
+impl<'a> Write<'a> {
+    pub fn get_first_key(self) -> &'a [u8] {
+        let (Self::Put { key, .. }
+        | Self::Insert { key, .. }
+        | Self::Delete { key }
+        | Self::DeleteRange { start: key, .. }) = self;
+        key
+    }
+}
+
 const WRITE_SET_VERSION: u8 = 1;
 
 /// Writes that apply atomically and in order: the payload of one log entry.
@@ -77,6 +87,10 @@ pub enum WriteSetError {
 }
 
 impl WriteSet {
+    pub fn with_capacity(byte_count: usize) -> Self {
+        Self(Vec::with_capacity(byte_count))
+    }
+
     pub fn push(&mut self, write: Write<'_>) {
         if self.0.is_empty() {
             self.0.push(WRITE_SET_VERSION);

@@ -3,9 +3,12 @@
 //! A row that is inserted and removed between two flushes is never encoded, and a row whose
 //! encoding did not change is not written.
 
-use std::collections::{VecDeque, hash_map};
+use std::{collections::VecDeque, hash::BuildHasher};
 
-use vatwork_types::{hashing::SeededHashMap, state::RowValue};
+use hashbrown::HashTable;
+use slab::Slab;
+use smallvec::SmallVec;
+use vatwork_types::hashing::ProcessSeed;
 
 use super::{Key, decode, encode_into, overlay::Overlay};
 
@@ -14,10 +17,13 @@ const READ_COST_NS: u64 = 4000;
 /// Estimated cost of encoding, replicating and applying a row.
 const WRITE_COST_NS: u64 = 300;
 
-/// A created row of a bulk table leaves the cache after this many later ones.
+/// A created row of a bulk table that is not used again leaves after this many later ones.
 const MAX_CREATED_ROW_COUNT: usize = 1024;
-/// Evicted rows are freed in steps of at least this many, because each costs CPU cache misses.
-const FREED_ROWS_PER_STEP: usize = 128;
+/// A slab of more slots than this is compacted once it is mostly vacant.
+const MAX_SPARSE_SLOT_COUNT: usize = 4096;
+
+/// The encodings of table entries, promises and small elements need no allocation.
+type StoredValue = SmallVec<[u8; 48]>;
 
 /// What all caches share.
 pub struct Backend {
@@ -39,10 +45,10 @@ impl Backend {
         key.write_to(&mut self.key_buffer);
     }
 
-    fn read_value<K: Key>(&mut self, key: &K) -> Option<RowValue> {
+    fn read_value<K: Key>(&mut self, key: &K) -> Option<StoredValue> {
         self.buffer_key(key);
         let value = self.overlay.get(&self.key_buffer).map(|value| value.into_owned().into());
-        self.cost_ns += READ_COST_NS + value.as_ref().map_or(0, RowValue::len) as u64;
+        self.cost_ns += READ_COST_NS + value.as_ref().map_or(0, StoredValue::len) as u64;
         value
     }
 
@@ -53,43 +59,82 @@ impl Backend {
     }
 }
 
-struct CachedRow<R> {
+struct CachedRow<K: Key> {
+    key: K,
+    hash: u64,
     /// `None` if the row is known to be absent.
-    row: Option<R>,
+    row: Option<K::Row>,
     /// What the overlay shows for this key.
-    stored: Option<RowValue>,
+    stored: Option<StoredValue>,
     is_dirty: bool,
+    /// Used since eviction last examined it.
+    is_referenced: bool,
 }
 
-impl<R: serde::de::DeserializeOwned> CachedRow<R> {
-    fn from_stored(stored: Option<RowValue>) -> Self {
-        Self { row: stored.as_deref().map(decode), stored, is_dirty: false }
-    }
-
+impl<K: Key> CachedRow<K> {
     /// The decoded row is assumed to be as large as its encoding.
-    fn get_heap_bytes(&self) -> usize {
-        self.stored.as_ref().map_or(0, |stored| 2 * stored.len())
+    fn estimate_bytes(&self) -> usize {
+        size_of::<Self>() + self.stored.as_ref().map_or(0, |stored| 2 * stored.len())
+    }
+
+    fn write_back(&mut self, backend: &mut Backend) {
+        self.is_dirty = false;
+        let Some(row) = &self.row else {
+            if self.stored.take().is_some() {
+                backend.delete_value(&self.key);
+            }
+            return;
+        };
+        backend.value_buffer.clear();
+        encode_into(row, &mut backend.value_buffer);
+        if self.stored.as_deref() == Some(&backend.value_buffer[..]) {
+            return;
+        }
+        backend.buffer_key(&self.key);
+        let Backend { overlay, key_buffer, value_buffer, .. } = backend;
+        match self.stored {
+            Some(_) => overlay.put(key_buffer, &value_buffer),
+            None => overlay.insert_new(key_buffer, &value_buffer),
+        }
+        match &mut self.stored {
+            Some(stored) if stored.len() == value_buffer.len() => {
+                stored.copy_from_slice(value_buffer)
+            }
+            stored => *stored = Some(StoredValue::from_slice(value_buffer)),
+        }
     }
 }
 
-/// Rows live in two generations. Eviction drops the older one, and a use moves a row to the newer.
-/// Dirty rows are always in the newer. Most created rows of a bulk table are not read for a long
-/// time, so they leave early and displace nothing.
+/// Rows lie in a slab, which reuses the latest vacant slot, so short-lived rows stay in the CPU's
+/// cache. Eviction is by the clock algorithm. Most created rows of a bulk table are not read for a
+/// long time, so they leave early and displace nothing.
 pub struct TableCache<K: Key> {
-    newer: SeededHashMap<K, CachedRow<K::Row>>,
-    older: SeededHashMap<K, CachedRow<K::Row>>,
-    newer_heap_bytes: usize,
-    /// May hold keys that are no longer dirty.
-    dirty_keys: Vec<K>,
-    /// Oldest first. May hold keys that are no longer cached.
-    created_keys: VecDeque<K>,
-    evicted_rows: hash_map::IntoIter<K, CachedRow<K::Row>>,
+    rows: Slab<CachedRow<K>>,
+    /// The indexes of `rows`.
+    table: HashTable<u32>,
+    /// The latest row accessed. Most accesses repeat it, and so need no hash.
+    latest_index: usize,
+    estimated_bytes: usize,
+    /// May hold indexes of rows that are no longer dirty.
+    dirty_indexes: Vec<usize>,
+    /// Indexes and hashes, oldest first. May hold rows that are no longer cached.
+    created_rows: VecDeque<(usize, u64)>,
+    eviction_index: usize,
 }
 
 impl<K: Key> Default for TableCache<K> {
     fn default() -> Self {
-        let (newer, older, dirty_keys, created_keys, evicted_rows) = Default::default();
-        Self { newer, older, newer_heap_bytes: 0, dirty_keys, created_keys, evicted_rows }
+        let (rows, table, dirty_indexes, created_rows) = Default::default();
+        let (latest_index, estimated_bytes, eviction_index) = (0, 0, 0);
+        Self {
+            rows,
+            table,
+            latest_index,
+            estimated_bytes,
+            dirty_indexes,
+            created_rows,
+            eviction_index,
+        }
     }
 }
 
@@ -103,127 +148,165 @@ pub enum Access {
 }
 
 impl<K: Key> TableCache<K> {
+    /// Returns the index of the row of `key`, or else the key's hash.
+    fn find_index(&mut self, key: &K) -> Result<usize, u64> {
+        if self.rows.get(self.latest_index).is_none_or(|cached| cached.key != *key) {
+            let hash = ProcessSeed.hash_one(key);
+            let index = self.table.find(hash, |index| self.rows[*index as usize].key == *key);
+            self.latest_index = *index.ok_or(hash)? as usize;
+        }
+        Ok(self.latest_index)
+    }
+
+    fn insert_row(&mut self, key: K, hash: u64, stored: Option<StoredValue>) -> usize {
+        let row = stored.as_deref().map(decode);
+        let cached = CachedRow { key, hash, row, stored, is_dirty: false, is_referenced: false };
+        self.estimated_bytes += cached.estimate_bytes();
+        self.latest_index = self.rows.insert(cached);
+        let index = self.latest_index.try_into().expect("a cache has fewer than 2^32 rows");
+        self.table.insert_unique(hash, index, |index| self.rows[*index as usize].hash);
+        self.latest_index
+    }
+
+    fn take_row(&mut self, index: usize) -> CachedRow<K> {
+        let cached = &self.rows[index];
+        self.estimated_bytes -= cached.estimate_bytes();
+        let entry = self.table.find_entry(cached.hash, |other| *other as usize == index);
+        entry.expect("cached row is in the table").remove();
+        self.rows.remove(index)
+    }
+
+    #[inline]
+    fn use_row(
+        &mut self,
+        backend: &mut Backend,
+        index: usize,
+        access: Access,
+    ) -> &mut Option<K::Row> {
+        let cached = &mut self.rows[index];
+        cached.is_referenced = true;
+        if access != Access::Read && !std::mem::replace(&mut cached.is_dirty, true) {
+            backend.cost_ns += WRITE_COST_NS;
+            self.dirty_indexes.push(index);
+        }
+        &mut cached.row
+    }
+
+    #[inline(never)]
+    fn load_row(&mut self, backend: &mut Backend, key: K, hash: u64, access: Access) -> usize {
+        let may_exist = !K::IS_RESIDENT && access != Access::Create;
+        let stored = may_exist.then(|| backend.read_value(&key)).flatten();
+        self.insert_row(key, hash, stored)
+    }
+
+    #[inline]
     pub fn access_row(
         &mut self,
         backend: &mut Backend,
         key: K,
         access: Access,
     ) -> &mut Option<K::Row> {
-        let entry = match self.newer.entry(key) {
-            hash_map::Entry::Occupied(entry) => entry,
-            hash_map::Entry::Vacant(entry) => {
-                let cached = self.older.remove(entry.key()).unwrap_or_else(|| {
-                    let may_exist = !K::IS_RESIDENT && access != Access::Create;
-                    CachedRow::from_stored(
-                        may_exist.then(|| backend.read_value(entry.key())).flatten(),
-                    )
-                });
-                self.newer_heap_bytes += cached.get_heap_bytes();
-                entry.insert_entry(cached)
-            }
-        };
-        let becomes_dirty = access != Access::Read && !entry.get().is_dirty;
-        if becomes_dirty {
-            backend.cost_ns += WRITE_COST_NS;
-            self.dirty_keys.push(entry.key().clone());
+        let index =
+            self.find_index(&key).unwrap_or_else(|hash| self.load_row(backend, key, hash, access));
+        self.use_row(backend, index, access)
+    }
+
+    /// Like `access_row`, but keeps misses out of a resident table's cache.
+    #[inline]
+    pub fn access_existing(
+        &mut self,
+        backend: &mut Backend,
+        key: K,
+        access: Access,
+    ) -> Option<&mut K::Row> {
+        if !K::IS_RESIDENT {
+            return self.access_row(backend, key, access).as_mut();
         }
-        let cached = entry.into_mut();
-        cached.is_dirty |= becomes_dirty;
-        &mut cached.row
+        let index = self.find_index(&key).ok()?;
+        self.use_row(backend, index, access).as_mut()
     }
 
-    /// Whether `key` is certainly absent. This keeps misses out of a resident table's cache.
-    pub fn is_known_absent(&self, key: &K) -> bool {
-        K::IS_RESIDENT && !self.newer.contains_key(key)
-    }
-
-    pub fn preload_row(&mut self, key: K, stored: Vec<u8>) {
-        let cached = CachedRow::from_stored(Some(stored.into()));
-        self.newer_heap_bytes += cached.get_heap_bytes();
-        self.newer.insert(key, cached);
-    }
-
-    fn take_cached(&mut self, key: &K) -> Option<CachedRow<K::Row>> {
-        let Some(cached) = self.newer.remove(key) else { return self.older.remove(key) };
-        self.newer_heap_bytes -= cached.get_heap_bytes();
-        Some(cached)
+    /// `key` must not be cached.
+    pub fn preload_row(&mut self, key: K, stored: &[u8]) {
+        let hash = self.find_index(&key).expect_err("a table is loaded before any access");
+        self.insert_row(key, hash, Some(StoredValue::from_slice(stored)));
     }
 
     pub fn remove_row(&mut self, backend: &mut Backend, key: &K) -> Option<K::Row> {
-        let cached = match self.take_cached(key) {
-            Some(cached) => cached,
-            None if K::IS_RESIDENT => return None,
-            None => CachedRow::from_stored(backend.read_value(key)),
+        let (is_stored, row) = match self.find_index(key) {
+            Ok(index) => {
+                let cached = self.take_row(index);
+                (cached.stored.is_some(), cached.row)
+            }
+            Err(_) if K::IS_RESIDENT => return None,
+            Err(_) => (true, Some(decode(&backend.read_value(key)?))),
         };
-        if cached.stored.is_some() {
+        if is_stored {
             backend.delete_value(key);
         }
-        cached.row
+        row
     }
 
     /// Like `remove_row`, but never reads the row.
     pub fn delete_row(&mut self, backend: &mut Backend, key: &K) {
-        if self.take_cached(key).is_none_or(|cached| cached.stored.is_some()) {
+        if self.find_index(key).ok().is_none_or(|index| self.take_row(index).stored.is_some()) {
             backend.delete_value(key);
         }
     }
 
     /// Writes the changed rows to the overlay.
     pub fn flush(&mut self, backend: &mut Backend) {
-        for key in self.dirty_keys.drain(..) {
-            if let Some(cached) = self.newer.get_mut(&key).filter(|cached| cached.is_dirty) {
-                self.newer_heap_bytes -= cached.get_heap_bytes();
-                let is_created = cached.stored.is_none();
-                write_back(backend, &key, cached);
-                self.newer_heap_bytes += cached.get_heap_bytes();
-                if K::IS_BULK && is_created {
-                    self.created_keys.push_back(key);
+        for index in self.dirty_indexes.drain(..) {
+            if let Some(cached) = self.rows.get_mut(index).filter(|cached| cached.is_dirty) {
+                self.estimated_bytes -= cached.estimate_bytes();
+                if K::IS_BULK && cached.stored.is_none() {
+                    cached.is_referenced = false;
+                    self.created_rows.push_back((index, cached.hash));
+                }
+                cached.write_back(backend);
+                self.estimated_bytes += cached.estimate_bytes();
+            }
+        }
+        while self.created_rows.len() > MAX_CREATED_ROW_COUNT
+            && let Some((index, hash)) = self.created_rows.pop_front()
+        {
+            if self
+                .rows
+                .get(index)
+                .is_some_and(|cached| cached.hash == hash && !cached.is_referenced)
+            {
+                self.take_row(index);
+            }
+        }
+    }
+
+    /// Frees as much as was added since the previous call, so the caller's slices bound its work.
+    pub fn evict(&mut self, backend: &mut Backend, limit_bytes: usize) {
+        while !K::IS_RESIDENT && self.estimated_bytes > limit_bytes {
+            let index = self.eviction_index;
+            self.eviction_index = if index + 1 < self.rows.capacity() { index + 1 } else { 0 };
+            let Some(cached) = self.rows.get_mut(index) else { continue };
+            if !std::mem::take(&mut cached.is_referenced) {
+                let mut cached = self.take_row(index);
+                if cached.is_dirty {
+                    cached.write_back(backend);
                 }
             }
         }
-        while self.created_keys.len() > MAX_CREATED_ROW_COUNT
-            && let Some(key) = self.created_keys.pop_front()
-        {
-            self.take_cached(&key);
+        if self.rows.capacity() > MAX_SPARSE_SLOT_COUNT.max(8 * self.rows.len()) {
+            self.compact_rows(backend);
         }
     }
 
-    pub fn evict(&mut self, backend: &mut Backend, limit_bytes: usize) {
-        self.evicted_rows.by_ref().take(FREED_ROWS_PER_STEP).for_each(drop);
-        if self.evicted_rows.len() == 0 {
-            self.evicted_rows = Default::default();
-        }
-        let slot_bytes = size_of::<(K, CachedRow<K::Row>)>();
-        let newer_bytes = self.newer_heap_bytes + self.newer.len() * slot_bytes;
-        if K::IS_RESIDENT || newer_bytes <= limit_bytes / 2 {
-            return;
-        }
+    fn compact_rows(&mut self, backend: &mut Backend) {
         self.flush(backend);
-        self.evicted_rows = std::mem::take(&mut self.older).into_iter();
-        self.older = std::mem::take(&mut self.newer);
-        self.newer.reserve(self.older.len().min(limit_bytes / 2 / slot_bytes));
-        self.newer_heap_bytes = 0;
-    }
-}
-
-fn write_back<K: Key>(backend: &mut Backend, key: &K, cached: &mut CachedRow<K::Row>) {
-    cached.is_dirty = false;
-    let Some(row) = &cached.row else {
-        if cached.stored.take().is_some() {
-            backend.delete_value(key);
+        self.created_rows.clear();
+        self.rows.compact(|_, _, _| true);
+        self.table = HashTable::with_capacity(self.rows.len());
+        for (index, cached) in &self.rows {
+            self.table
+                .insert_unique(cached.hash, index as u32, |index| self.rows[*index as usize].hash);
         }
-        return;
-    };
-    backend.value_buffer.clear();
-    encode_into(row, &mut backend.value_buffer);
-    if cached.stored.as_deref() == Some(&backend.value_buffer[..]) {
-        return;
-    }
-    backend.buffer_key(key);
-    // `RowValue::clone` would copy one byte at a time.
-    let value = RowValue::from_slice(&backend.value_buffer);
-    match cached.stored.replace(RowValue::from_slice(&value)) {
-        Some(_) => backend.overlay.put(&backend.key_buffer, value),
-        None => backend.overlay.insert_new(&backend.key_buffer, value),
+        self.dirty_indexes.shrink_to_fit();
     }
 }

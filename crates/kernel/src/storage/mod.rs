@@ -87,18 +87,14 @@ impl Store {
         let mut keys = Vec::new();
         self.backend.overlay.scan(&range.start, &range.end, &mut |key, value| {
             keys.push(K::from_bytes(key));
-            cache.preload_row(K::from_bytes(key), value.to_vec());
+            cache.preload_row(K::from_bytes(key), value);
             ControlFlow::Continue(())
         });
         keys
     }
 
     fn access_existing<K: Key>(&mut self, key: K, access: Access) -> Option<&mut K::Row> {
-        let cache = K::select_cache(&mut self.caches);
-        if cache.is_known_absent(&key) {
-            return None;
-        }
-        cache.access_row(&mut self.backend, key, access).as_mut()
+K::select_cache(&mut self.caches).access_existing(&mut self.backend, key, access)
     }
 
     pub fn get<K: Key>(&mut self, key: K) -> Option<&K::Row> {

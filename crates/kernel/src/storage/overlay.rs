@@ -2,92 +2,66 @@
 
 use std::{borrow::Cow, collections::VecDeque};
 
-use vatwork_types::state::{
-    Layer, RowKey, RowMap, RowValue, RowVisitor, StateReader, Write, WriteSet,
-};
+use vatwork_types::state::{RowVisitor, StateReader, Write, WriteBuffer, WriteSet};
 
-/// The newest unapplied write to one key.
-pub struct Row {
-    /// `None` is a deletion.
-    value: Option<RowValue>,
-    status: RowStatus,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum RowStatus {
-    Sealed {
-        batch_number: u64,
-    },
-    Unsealed,
-    /// Unsealed, and absent from the store and from every sealed batch, so deleting it needs no write.
-    Inserted,
-}
-
-#[derive(Default)]
-struct BatchContents {
-    keys: Vec<RowKey>,
-    deleted_ranges: Vec<(Vec<u8>, Vec<u8>)>,
-    byte_count: usize,
-}
+/// Further batches join the newest layer, which bounds the cost of a read.
+const MAX_SEALED_LAYER_COUNT: usize = 6;
 
 /// Buffers writes, coalesces them into one write set per batch, and serves reads that see them.
+/// Each batch is a layer of its own, so forgetting an applied batch visits no row.
 pub struct Overlay {
     store: Box<dyn StateReader>,
-    /// A row here is newer than every deleted range that contains its key.
-    rows: RowMap<Row>,
-    unsealed: BatchContents,
-    sealed: VecDeque<(u64, BatchContents)>,
+    unsealed: WriteBuffer,
+    /// Newest first, each with the number of its last batch.
+    sealed: VecDeque<(u64, WriteBuffer)>,
     sealed_bytes: usize,
+    /// An empty buffer whose memory the next batch reuses.
+    spare: WriteBuffer,
 }
 
 impl Overlay {
     pub fn new(store: Box<dyn StateReader>) -> Self {
-        Self {
-            store,
-            rows: RowMap::default(),
-            unsealed: BatchContents::default(),
-            sealed: VecDeque::new(),
-            sealed_bytes: 0,
-        }
+        let (unsealed, sealed, spare) = Default::default();
+        Self { store, unsealed, sealed, sealed_bytes: 0, spare }
+    }
+
+    /// Newest first.
+    fn iter_layers(&self) -> impl Iterator<Item = &WriteBuffer> + Clone {
+        [&self.unsealed].into_iter().chain(self.sealed.iter().map(|(_, layer)| layer))
     }
 
     pub fn get(&self, key: &[u8]) -> Option<Cow<'_, [u8]>> {
-        match self.find_write(key) {
+        match WriteBuffer::find_value(self.iter_layers(), key) {
             Some(value) => value.map(Cow::Borrowed),
             None => self.store.get(key).map(Cow::Owned),
         }
     }
 
-    pub fn put(&mut self, key: &[u8], value: impl Into<RowValue>) {
-        self.write_row(key, Some(value.into()), RowStatus::Unsealed);
+    pub fn put(&mut self, key: &[u8], value: impl AsRef<[u8]>) {
+        self.unsealed.add_write(Write::Put { key, value: value.as_ref() });
     }
 
     /// Like `put`, for a `key` that the caller knows to be absent. If the same batch deletes it,
     /// neither write reaches the log.
-    pub fn insert_new(&mut self, key: &[u8], value: impl Into<RowValue>) {
+    pub fn insert_new(&mut self, key: &[u8], value: impl AsRef<[u8]>) {
         debug_assert!(self.get(key).is_none(), "insert_new: key={key:?} is present");
-        self.write_row(key, Some(value.into()), RowStatus::Inserted);
+        self.unsealed.add_write(Write::Insert { key, value: value.as_ref() });
     }
 
     pub fn delete(&mut self, key: &[u8]) {
-        self.write_row(key, None, RowStatus::Unsealed);
+        self.unsealed.add_write(Write::Delete { key });
     }
 
     /// Deletes the rows with `start <= key < end`, at a cost independent of the stored row count.
     pub fn delete_range(&mut self, start: &[u8], end: &[u8]) {
-        if start >= end {
-            return;
-        }
-        for (key, row) in self.rows.remove_range(start, end) {
-            self.unsealed.byte_count -= row.get_unsealed_bytes(&key);
-        }
-        self.unsealed.byte_count += start.len() + end.len();
-        self.unsealed.deleted_ranges.push((start.to_vec(), end.to_vec()));
+        self.unsealed.add_write(Write::DeleteRange { start, end });
     }
 
     /// Visits the rows with `start <= key < end` in key order, until `visit` breaks.
     pub fn scan(&self, start: &[u8], end: &[u8], visit: &mut RowVisitor<'_>) {
-        self.scan_merged((start, end), |start, visit| self.store.scan(start, end, visit), visit);
+        let scan_store =
+            |start: &[u8], visit: &mut RowVisitor<'_>| self.store.scan(start, end, visit);
+        WriteBuffer::scan_layers(self.iter_layers(), (start, end), &scan_store, visit);
     }
 
     /// See [`StateReader::find_scan_end`].
@@ -97,100 +71,45 @@ impl Overlay {
 
     /// Approximate size of the next write set. It is 0 exactly when that write set is empty.
     pub fn get_unsealed_bytes(&self) -> usize {
-        self.unsealed.byte_count
+        self.unsealed.get_payload_bytes()
     }
 
     /// Approximate size of all writes that the store has yet to apply, sealed or not.
     pub fn get_unapplied_bytes(&self) -> usize {
-        self.unsealed.byte_count + self.sealed_bytes
+        self.get_unsealed_bytes() + self.sealed_bytes
     }
 
     /// Returns the writes since the previous batch: range deletions, then rows.
     pub fn seal_batch(&mut self, batch_number: u64) -> WriteSet {
-        let batch = std::mem::take(&mut self.unsealed);
-        let mut write_set = WriteSet::default();
-        for (start, end) in &batch.deleted_ranges {
-            write_set.push(Write::DeleteRange { start, end });
+        let write_set = self.unsealed.to_write_set();
+        if write_set.is_empty() {
+            return write_set;
         }
-        let status = RowStatus::Sealed { batch_number };
-        for key in &batch.keys {
-            if let Some(row) = self.rows.get_mut(key).filter(|row| row.status != status) {
-                let is_inserted = std::mem::replace(&mut row.status, status) == RowStatus::Inserted;
-                write_set.push(match &row.value {
-                    Some(value) if is_inserted => Write::Insert { key, value },
-                    Some(value) => Write::Put { key, value },
-                    None => Write::Delete { key },
-                });
-            }
+        if self.sealed.len() < MAX_SEALED_LAYER_COUNT {
+            let layer = std::mem::replace(&mut self.unsealed, std::mem::take(&mut self.spare));
+            self.sealed.push_front((batch_number, layer));
+        } else {
+            self.sealed[0].0 = batch_number;
+            self.sealed[0].1.append_buffer(&self.unsealed);
+            self.unsealed.clear();
         }
-        if !write_set.is_empty() {
-            self.sealed_bytes += batch.byte_count;
-            self.sealed.push_back((batch_number, batch));
-        }
+        self.recount_sealed_bytes();
         write_set
     }
 
     /// Forgets the batches up to `applied_number`, which the store now shows.
     pub fn handle_applied(&mut self, applied_number: u64) {
-        while let Some((batch_number, batch)) =
-            self.sealed.pop_front_if(|(batch_number, _)| *batch_number <= applied_number)
+        while let Some((_, layer)) =
+            self.sealed.pop_back_if(|(number, _)| *number <= applied_number)
         {
-            self.sealed_bytes -= batch.byte_count;
-            for key in batch.keys {
-                let status = RowStatus::Sealed { batch_number };
-                if self.rows.get(&key).is_some_and(|row| row.status == status) {
-                    self.rows.remove(&key);
-                }
-            }
+            self.spare = layer;
+            self.spare.clear();
         }
+        self.recount_sealed_bytes();
     }
 
-    /// `initial_status` applies if `key` has no unapplied write.
-    fn write_row(&mut self, key: &[u8], value: Option<RowValue>, initial_status: RowStatus) {
-        let Some(row) = self.rows.get_mut(key) else {
-            let row = Row { value, status: initial_status };
-            self.unsealed.byte_count += row.get_unsealed_bytes(key);
-            self.unsealed.keys.push(RowKey::from_slice(key));
-            return self.rows.insert(key, row);
-        };
-        self.unsealed.byte_count -= row.get_unsealed_bytes(key);
-        match row.status {
-            RowStatus::Inserted if value.is_none() => return drop(self.rows.remove(key)),
-            RowStatus::Sealed { .. } => {
-                row.status = RowStatus::Unsealed;
-                self.unsealed.keys.push(RowKey::from_slice(key));
-            }
-            RowStatus::Inserted | RowStatus::Unsealed => {}
-        }
-        row.value = value;
-        self.unsealed.byte_count += row.get_unsealed_bytes(key);
-    }
-}
-
-impl Layer for Overlay {
-    type Row = Row;
-
-    fn get_rows(&self) -> &RowMap<Row> {
-        &self.rows
-    }
-
-    fn get_value(row: &Row) -> Option<&[u8]> {
-        row.value.as_deref()
-    }
-
-    fn find_deleted_range_end(&self, key: &[u8]) -> Option<&[u8]> {
-        let batches = self.sealed.iter().map(|(_, batch)| batch).chain([&self.unsealed]);
-        let mut ranges = batches.flat_map(|batch| &batch.deleted_ranges);
-        ranges.find(|(start, end)| &start[..] <= key && key < &end[..]).map(|(_, end)| &end[..])
-    }
-}
-
-impl Row {
-    fn get_unsealed_bytes(&self, key: &[u8]) -> usize {
-        match self.status {
-            RowStatus::Sealed { .. } => 0,
-            _ => 1 + key.len() + self.value.as_ref().map_or(0, RowValue::len),
-        }
+    fn recount_sealed_bytes(&mut self) {
+        self.sealed_bytes = self.sealed.iter().map(|(_, layer)| layer.get_payload_bytes()).sum();
     }
 }
 
@@ -262,9 +181,9 @@ mod tests {
                 match operation {
                     0..=2 => {
                         if operation == 0 || expected.contains_key(&key[..]) {
-                            overlay.put(key, value.to_vec());
+                            overlay.put(key, value);
                         } else {
-                            overlay.insert_new(key, value.to_vec());
+                            overlay.insert_new(key, value);
                         }
                         apply_write(&mut expected, Write::Put { key, value });
                     }
@@ -293,15 +212,15 @@ mod tests {
             }
             overlay.seal_batch(u64::MAX);
             overlay.handle_applied(u64::MAX);
-            assert_eq!((overlay.rows.is_empty(), overlay.get_unapplied_bytes()), (true, 0));
+            assert_eq!((overlay.sealed.is_empty(), overlay.get_unapplied_bytes()), (true, 0));
         }
     }
 
     #[test]
     fn row_inserted_and_deleted_in_one_batch_is_not_written() {
         let mut overlay = Overlay::new(Box::new(SharedRows::default()));
-        overlay.insert_new(b"key", b"value".to_vec());
-        overlay.put(b"key", b"other".to_vec());
+        overlay.insert_new(b"key", b"value");
+        overlay.put(b"key", b"other");
         overlay.delete(b"key");
         assert!(overlay.seal_batch(1).is_empty());
     }

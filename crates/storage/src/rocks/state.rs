@@ -114,12 +114,8 @@ impl RocksState {
         let mut batch = WriteBatch::with_capacity_bytes(byte_count + byte_count / 4 + 128);
         let mut key_buffer = encode_key(shard, ROW_TAG, &[]);
         let mut add_write = |write: Write<'_>| {
-            let (Write::Put { key, .. }
-            | Write::Insert { key, .. }
-            | Write::Delete { key }
-            | Write::DeleteRange { start: key, .. }) = write;
             key_buffer.truncate(PREFIX_BYTES);
-            key_buffer.extend_from_slice(key);
+            key_buffer.extend_from_slice(write.get_first_key());
             match write {
                 Write::Put { value, .. } | Write::Insert { value, .. } => {
                     batch.put(&key_buffer, value)
