@@ -3,18 +3,16 @@
 use std::{
     pin::Pin,
     rc::Rc,
-    sync::Arc,
     task::{Context, Poll, Waker},
 };
 
-use parking_lot::Mutex;
 use vatwork_types::engine::{
     Execution, ExecutionLimits, ExecutionStatus, SyscallFlow, SyscallHandler,
 };
 use wasmtime::Trap;
 
 use crate::{
-    imports::SharedBuffers,
+    imports::SYSCALL_HANDLER,
     instance::{EntryPoint, GuestInstance, InstancePool},
 };
 
@@ -25,7 +23,6 @@ type CallFuture = Pin<Box<dyn Future<Output = (Box<GuestInstance>, wasmtime::Res
 
 pub(crate) struct FiberExecution {
     call: CallFuture,
-    buffers: Arc<Mutex<SharedBuffers>>,
     pool: Rc<InstancePool>,
     limits: ExecutionLimits,
     /// Counted apart from instruction fuel, against the same limits: changing the store's fuel
@@ -41,16 +38,19 @@ impl FiberExecution {
         input: Vec<u8>,
         limits: ExecutionLimits,
     ) -> Self {
-        let buffers = instance.get_buffers();
         let call = Box::pin(async move {
             let result = instance.call_export(entry_point, input, limits).await;
             (instance, result)
         });
-        Self { call, buffers, pool, limits, syscall_fuel: 0 }
+        Self { call, pool, limits, syscall_fuel: 0 }
     }
 
-    fn finish_call(&self, result: wasmtime::Result<u64>) -> ExecutionStatus {
-        match (result, self.buffers.lock().output.take()) {
+    fn finish_call(
+        &self,
+        result: wasmtime::Result<u64>,
+        output: Option<Vec<u8>>,
+    ) -> ExecutionStatus {
+        match (result, output) {
             (Ok(instruction_fuel), Some(output)) => ExecutionStatus::Finished {
                 output,
                 fuel_used: instruction_fuel + self.syscall_fuel,
@@ -59,42 +59,53 @@ impl FiberExecution {
                 message: "the guest returned without calling write_output".to_owned(),
             },
             (Err(error), _) if error.downcast_ref() == Some(&Trap::OutOfFuel) => {
-                self.create_fuel_trap()
+                ExecutionStatus::Trapped { message: describe_fuel_limit(self.limits.total_fuel) }
             }
             (Err(error), _) => ExecutionStatus::Trapped { message: format!("{error:#}") },
         }
     }
+}
 
-    fn create_fuel_trap(&self) -> ExecutionStatus {
-        let message = format!("out of fuel: the limit is total_fuel={}", self.limits.total_fuel);
-        ExecutionStatus::Trapped { message }
+fn describe_fuel_limit(total_fuel: u64) -> String {
+    format!("out of fuel: the limit is total_fuel={total_fuel}")
+}
+
+/// Charges fuel for the syscalls of one slice.
+struct MeteredHandler<'a> {
+    handler: &'a mut dyn SyscallHandler,
+    used_fuel: &'a mut u64,
+    slice_end_fuel: u64,
+    total_fuel: u64,
+}
+
+impl SyscallHandler for MeteredHandler<'_> {
+    fn handle_syscall(&mut self, request: &[u8], response: &mut Vec<u8>) -> SyscallFlow {
+        let flow = self.handler.handle_syscall(request, response);
+        *self.used_fuel += SYSCALL_FUEL + (request.len() + response.len()) as u64;
+        match flow {
+            SyscallFlow::Trap { .. } => flow,
+            _ if *self.used_fuel > self.total_fuel => {
+                SyscallFlow::Trap { message: describe_fuel_limit(self.total_fuel) }
+            }
+            _ if *self.used_fuel >= self.slice_end_fuel => SyscallFlow::Yield,
+            _ => flow,
+        }
     }
 }
 
 impl Execution for FiberExecution {
     fn resume(&mut self, syscalls: &mut dyn SyscallHandler) -> ExecutionStatus {
-        let slice_end_fuel = self.syscall_fuel.saturating_add(self.limits.slice_fuel);
-        loop {
-            if let Poll::Ready((instance, result)) = poll_once(self.call.as_mut()) {
-                let status = self.finish_call(result);
-                self.pool.release_instance(instance);
-                return status;
-            }
-            let buffers = &mut *self.buffers.lock();
-            if !std::mem::take(&mut buffers.has_request) {
-                return ExecutionStatus::Yielded;
-            }
-            buffers.input.clear();
-            let flow = syscalls.handle_syscall(&buffers.request, &mut buffers.input);
-            self.syscall_fuel +=
-                SYSCALL_FUEL + (buffers.request.len() + buffers.input.len()) as u64;
-            match flow {
-                SyscallFlow::Trap { message } => return ExecutionStatus::Trapped { message },
-                _ if self.syscall_fuel > self.limits.total_fuel => return self.create_fuel_trap(),
-                SyscallFlow::Continue if self.syscall_fuel < slice_end_fuel => {}
-                SyscallFlow::Continue | SyscallFlow::Yield => return ExecutionStatus::Yielded,
-            }
-        }
+        let mut handler = MeteredHandler {
+            handler: syscalls,
+            slice_end_fuel: self.syscall_fuel.saturating_add(self.limits.slice_fuel),
+            used_fuel: &mut self.syscall_fuel,
+            total_fuel: self.limits.total_fuel,
+        };
+        let poll = SYSCALL_HANDLER.set(&mut handler, || poll_once(self.call.as_mut()));
+        let Poll::Ready((mut instance, result)) = poll else { return ExecutionStatus::Yielded };
+        let status = self.finish_call(result, instance.take_output());
+        self.pool.release_instance(instance);
+        status
     }
 }
 

@@ -1,12 +1,13 @@
 //! The four functions that a guest can import.
 
-use std::{future::poll_fn, sync::Arc, task::Poll};
+use std::{future::poll_fn, task::Poll};
 
-use parking_lot::Mutex;
+use scoped_tls_hkt::scoped_thread_local;
 use vatwork_abi::{
     IMPORT_MODULE,
     limits::{MAX_BODY_BYTES, MAX_TEXT_BYTES},
 };
+use vatwork_types::engine::{SyscallFlow, SyscallHandler};
 use wasmtime::{Caller, Linker, Memory, ResourceLimiter, Result, bail, format_err};
 
 use crate::write_barrier::mark_cards;
@@ -15,22 +16,17 @@ use crate::write_barrier::mark_cards;
 const MAX_ENVELOPE_BYTES: usize = 2 * MAX_BODY_BYTES;
 const MAX_TABLE_ELEMENTS: usize = 100_000;
 
-/// Buffers shared by a guest's fiber and the code that polls it. Both run on one thread; the lock
-/// exists because Wasmtime requires `Send` store data.
-#[derive(Default)]
-pub(crate) struct SharedBuffers {
-    /// The delivery, or the last syscall's result.
-    pub input: Vec<u8>,
-    pub request: Vec<u8>,
-    /// The fiber is suspended until `request` is answered.
-    pub has_request: bool,
-    pub output: Option<Vec<u8>>,
+scoped_thread_local! {
+    /// Set while a fiber is polled. No fiber is suspended while it borrows the handler.
+    pub(crate) static mut SYSCALL_HANDLER: for<'a> &'a mut (dyn SyscallHandler + 'a)
 }
 
 /// The data of a guest's store.
 #[derive(Default)]
 pub(crate) struct GuestContext {
-    pub buffers: Arc<Mutex<SharedBuffers>>,
+    /// The delivery, or the last syscall's result.
+    pub input: Vec<u8>,
+    pub output: Option<Vec<u8>>,
     pub memory: Option<Memory>,
     pub card_table: Option<Memory>,
     pub memory_limit_bytes: usize,
@@ -70,12 +66,10 @@ pub(crate) fn create_linker(engine: &wasmtime::Engine) -> Result<Linker<GuestCon
 
 /// Consumes the input, so that a guest cannot make the host copy it again for no fuel.
 fn read_input(mut caller: Caller<'_, GuestContext>, pointer: u32) -> Result<()> {
-    let length = caller.data().buffers.lock().input.len();
+    let length = caller.data().input.len();
     let (destination, context) = get_guest_bytes(&mut caller, pointer, length)?;
-    let mut buffers = context.buffers.lock();
-    destination.copy_from_slice(&buffers.input);
-    buffers.input.clear();
-    drop(buffers);
+    destination.copy_from_slice(&context.input);
+    context.input.clear();
     let card_table = context.card_table.expect("no guest code runs during instantiation");
     mark_cards(card_table.data_mut(&mut caller), pointer as usize..pointer as usize + length);
     Ok(())
@@ -83,7 +77,7 @@ fn read_input(mut caller: Caller<'_, GuestContext>, pointer: u32) -> Result<()> 
 
 fn write_output(mut caller: Caller<'_, GuestContext>, pointer: u32, length: u32) -> Result<()> {
     let (output, context) = get_guest_bytes(&mut caller, pointer, check_envelope_length(length)?)?;
-    if context.buffers.lock().output.replace(output.to_vec()).is_some() {
+    if context.output.replace(output.to_vec()).is_some() {
         bail!("write_output was called twice");
     }
     Ok(())
@@ -94,28 +88,22 @@ fn raise_panic(mut caller: Caller<'_, GuestContext>, pointer: u32, length: u32) 
     bail!("{}", String::from_utf8_lossy(message))
 }
 
-/// Suspends the fiber, so that the kernel handles the request on its own stack and needs no
-/// pointer in the store.
+/// The handler runs on the fiber's stack, which is suspended only to yield.
 async fn perform_syscall(
     mut caller: Caller<'_, GuestContext>,
     pointer: u32,
     length: u32,
 ) -> Result<u32> {
     let (request, context) = get_guest_bytes(&mut caller, pointer, check_envelope_length(length)?)?;
-    {
-        let mut buffers = context.buffers.lock();
-        buffers.request.clear();
-        buffers.request.extend_from_slice(request);
-        buffers.has_request = true;
-    }
-    poll_fn(|_| {
-        let buffers = context.buffers.lock();
-        if buffers.has_request {
-            return Poll::Pending;
-        }
-        Poll::Ready(Ok(u32::try_from(buffers.input.len())?))
-    })
-    .await
+    context.input.clear();
+    let flow = SYSCALL_HANDLER.with(|handler| handler.handle_syscall(request, &mut context.input));
+    let mut must_yield = match flow {
+        SyscallFlow::Trap { message } => bail!("{message}"),
+        flow => flow == SyscallFlow::Yield,
+    };
+    poll_fn(|_| if std::mem::take(&mut must_yield) { Poll::Pending } else { Poll::Ready(()) })
+        .await;
+    Ok(u32::try_from(context.input.len())?)
 }
 
 fn check_envelope_length(length: u32) -> Result<usize> {

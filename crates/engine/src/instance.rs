@@ -2,21 +2,18 @@
 
 use std::{cell::RefCell, collections::VecDeque, ops::Range, sync::Arc};
 
-use parking_lot::Mutex;
 use vatwork_abi::ModuleHash;
 use vatwork_types::engine::ExecutionLimits;
 use wasmtime::{Global, Memory, Result, Store, TypedFunc, Val, error::Context, format_err};
 
 use crate::{
     compile::LinkedModule,
-    imports::{GuestContext, SharedBuffers},
+    imports::GuestContext,
     memory_image::MemoryImage,
     write_barrier::{CARD_TABLE_NAME, drain_dirty_ranges},
 };
 
 const MAX_IDLE_INSTANCE_COUNT: usize = 32;
-/// Capacity that an idle instance keeps in each of its buffers.
-const IDLE_BUFFER_BYTES: usize = 16 << 10;
 
 /// An export that the engine calls.
 #[derive(Clone, Copy)]
@@ -76,8 +73,8 @@ impl GuestInstance {
         }))
     }
 
-    pub fn get_buffers(&self) -> Arc<Mutex<SharedBuffers>> {
-        self.store.data().buffers.clone()
+    pub fn take_output(&mut self) -> Option<Vec<u8>> {
+        self.store.data_mut().output.take()
     }
 
     /// Runs `entry_point` to completion and returns the fuel that its instructions used.
@@ -89,7 +86,7 @@ impl GuestInstance {
     ) -> Result<u64> {
         let input_length = u32::try_from(input.len())?;
         let context = self.store.data_mut();
-        context.buffers.lock().input = input;
+        context.input = input;
         context.memory_limit_bytes = limits.memory_bytes;
         self.store.fuel_async_yield_interval(Some(limits.slice_fuel))?;
         self.store.set_fuel(limits.total_fuel)?;
@@ -115,12 +112,7 @@ impl GuestInstance {
         for (global, value) in &self.initial_globals {
             global.set(&mut self.store, *value).expect("the value came from this mutable global");
         }
-        let buffers = &mut *self.store.data().buffers.lock();
-        buffers.output = None;
-        for buffer in [&mut buffers.input, &mut buffers.request] {
-            buffer.clear();
-            buffer.shrink_to(IDLE_BUFFER_BYTES);
-        }
+        self.store.data_mut().input = Vec::new();
         true
     }
 }
