@@ -7,6 +7,7 @@ mod cache;
 mod counts;
 mod empty_ranges;
 mod key;
+mod key_filter;
 mod overlay;
 pub mod rows;
 pub mod schema;
@@ -15,6 +16,7 @@ use std::{fmt::Debug, hash::Hash, ops::ControlFlow};
 
 use cache::{Access, Backend, TableCache};
 pub use key::{KeyPart, KeyRange};
+use key_filter::KeyFilters;
 pub use overlay::Overlay;
 use rows::{Component, Promise, ShardHeader, Status, Usage};
 use schema::{Caches, ComponentKey, HeaderKey, PromiseKey, SessionKey, UsageKey};
@@ -70,6 +72,7 @@ pub struct Store {
     caches: Caches,
     backend: Backend,
     pub empty_ranges: empty_ranges::EmptyRanges,
+    pub key_filters: KeyFilters,
 }
 
 impl Store {
@@ -78,6 +81,7 @@ impl Store {
             empty_ranges: Default::default(),
             caches: Caches::default(),
             backend: Backend::new(Overlay::new(reader)),
+            key_filters: KeyFilters::default(),
         }
     }
 
@@ -94,7 +98,7 @@ impl Store {
     }
 
     fn access_existing<K: Key>(&mut self, key: K, access: Access) -> Option<&mut K::Row> {
-K::select_cache(&mut self.caches).access_existing(&mut self.backend, key, access)
+        K::select_cache(&mut self.caches).access_existing(&mut self.backend, key, access)
     }
 
     pub fn get<K: Key>(&mut self, key: K) -> Option<&K::Row> {

@@ -125,25 +125,33 @@ impl Kernel {
         let Referent::Collection(stored) = &mut self.get_entry_mut(component, name).referent else {
             unreachable!("name={name}");
         };
-        let was_empty = stored.length == 0 || stored.lifetime != collection.lifetime;
+        let mut length = if stored.lifetime == collection.lifetime { stored.length } else { 0 };
         *stored = collection;
         for (key, new) in elements {
+            let may_exist =
+                length > 0 && self.store.key_filters.may_contain((component, name), &key);
             let key = ElementKey(component, collection.lifetime, name, key);
-            let old = if was_empty { None } else { self.store.get_slot(key.clone()).take() };
-            self.recount_record(
-                component,
-                collection.get_element_role(&key.3),
-                old.as_ref(),
-                new.as_ref(),
-            );
-            match new {
-                Some(record) => {
+            let old = if may_exist { self.store.get_slot(key.clone()).take() } else { None };
+            let role = collection.get_element_role(&key.3);
+            self.recount_record(component, role, old.as_ref(), new.as_ref());
+            match (old, new) {
+                (None, Some(record)) => {
+                    self.store.key_filters.add_key((component, name), &key.3, length);
                     self.store.empty_ranges.remove_key(&key);
+                    length += 1;
                     self.store.insert(key, record);
                 }
-                None if !was_empty => self.store.delete(key),
-                None => {}
+                (Some(_), Some(record)) => self.store.insert(key, record),
+                (Some(_), None) => {
+                    length -= 1;
+                    self.store.delete(key);
+                }
+                (None, None) => {}
             }
+        }
+        debug_assert_eq!(length, collection.length, "name={name}");
+        if length == 0 {
+            self.store.key_filters.remove_filter((component, name));
         }
     }
 

@@ -124,6 +124,7 @@ impl Scope<'_> {
         Ok(match staged.and_then(|elements| elements.get(key)) {
             Some(record) => record.as_ref(),
             None if collection.length == 0 => None,
+            None if !self.store.key_filters.may_contain((self.holder, name), key) => None,
             None => {
                 self.store.get(ElementKey(self.holder, collection.lifetime, name, key.to_vec()))
             }
