@@ -70,7 +70,7 @@ impl ShardLoader {
             }
             RestoreStep::Load { chunk_index, chunk } if progress.is_next_chunk(chunk_index)? => {
                 for (key, value) in decode_chunk(&chunk)? {
-                    self.state.put(key, value.to_vec());
+                    self.state.put(key, value);
                 }
                 progress.loaded_chunk_count += 1;
             }
