@@ -11,7 +11,7 @@ use std::{io, process::ExitCode};
 use clap::Parser;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: vatwork_allocator::CachingAllocator = vatwork_allocator::CachingAllocator;
 
 /// Runs WebAssembly components on a replicated cluster and upgrades them in place.
 #[derive(Parser)]

@@ -14,7 +14,7 @@ use rustix::time::ClockId;
 use crate::{cluster::Cluster, node::read_cpu_time};
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: vatwork_allocator::CachingAllocator = vatwork_allocator::CachingAllocator;
 
 #[derive(Clone, Copy, ValueEnum)]
 enum Workload {
