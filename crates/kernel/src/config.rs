@@ -59,6 +59,9 @@ pub struct KernelConfig {
     pub max_retry_queue_delay: Duration,
     /// The unacknowledged items to one shard at which rejections to it slow to the floor.
     pub max_unacknowledged_rejection_count: u64,
+    /// An ended incarnation with this many resolvers has them removed by one range deletion. Many
+    /// range tombstones would slow the state store's reads.
+    pub min_range_deletion_resolver_count: u64,
     /// Floor and ceiling of the rows that the sweeper frees per second.
     pub min_cleanup_rate: u64,
     pub max_cleanup_rate: u64,
@@ -92,6 +95,7 @@ impl Default for KernelConfig {
             max_rejection_rate: 100_000,
             max_retry_queue_delay: Duration::from_millis(20),
             max_unacknowledged_rejection_count: 384,
+            min_range_deletion_resolver_count: 4096,
             min_cleanup_rate: 50_000,
             max_cleanup_rate: 200_000,
         }

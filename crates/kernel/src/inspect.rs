@@ -21,7 +21,7 @@ use crate::{
         rows::{Component, Referent, Status, Usage},
         schema::{
             ComponentKey, DeadLetterKey, EntryKey, HistoryKey, ImportNameKey, LogKey, ManifestKey,
-            WatcherKey,
+            SweepKey, WatcherKey,
         },
     },
     transaction::get_schema_name,
@@ -177,20 +177,30 @@ impl Kernel {
         after: Option<LocalName>,
         limit: u32,
     ) -> Vec<DecidedPromise> {
-        let after = after.map(|name| EntryKey(holder, name));
-        let page = self.read_page((holder, NameKind::Resolver), after, limit).into_iter();
-        page.filter_map(|(EntryKey(_, name), entry)| {
-            let Referent::Resolver(held) = entry.referent else { return None };
-            let promise = held.resolver.promise;
-            Some(DecidedPromise {
-                resolver: name,
-                promise: promise.to_string(),
-                creator: held.resolver.get_creator().to_string(),
-                incarnation: get_lifetime(name),
-                is_durable: held.is_durable,
-            })
-        })
-        .collect()
+        let mut range = KeyRange::from_prefix::<EntryKey>((holder, NameKind::Resolver));
+        if let Some(name) = after {
+            range.skip_through(&EntryKey(holder, name).to_bytes());
+        }
+        let (mut promises, limit) = (Vec::new(), (limit as usize).clamp(1, MAX_PAGE_LENGTH));
+        while promises.len() < limit && !range.is_empty() {
+            for (key, entry) in self.store.scan_page::<EntryKey>(&mut range, MAX_PAGE_LENGTH) {
+                let Referent::Resolver(held) = entry.referent else { continue };
+                match self.store.get(SweepKey::from_resolver(&key)) {
+                    Some(job) if job.has_rejected(&key, held) => {
+                        range.start = range.start.max(job.remaining.start.clone());
+                    }
+                    _ => promises.push(DecidedPromise {
+                        resolver: key.1,
+                        promise: held.resolver.promise.to_string(),
+                        creator: held.resolver.get_creator().to_string(),
+                        incarnation: get_lifetime(key.1),
+                        is_durable: held.is_durable,
+                    }),
+                }
+            }
+        }
+        promises.truncate(limit);
+        promises
     }
 
     fn list_watchers(

@@ -8,7 +8,7 @@ use crate::{
     names::{has_ended, is_root},
     storage::{
         rows::{Entry, Garbage, RecordRole, Referent, adjust_count},
-        schema::{EntryKey, ImportNameKey},
+        schema::{EntryKey, ImportNameKey, UsageKey},
     },
 };
 
@@ -26,12 +26,29 @@ impl Kernel {
     /// decrements within one step does not matter.
     pub(crate) fn adjust_name(&mut self, holder: HolderId, name: LocalName, delta: i64) {
         let incarnation = self.store.get_live_incarnation(holder);
-        if !incarnation.is_some_and(|incarnation| is_name_counted(name, incarnation)) {
+        let Some(incarnation) = incarnation.filter(|current| is_name_counted(name, *current))
+        else {
+            return;
+        };
+        // Of an ended incarnation's resolvers, only the durable ones are counted. The sweeper may have
+        // deleted the others without evicting them, so writing one could bring it back.
+        let is_ended_resolver = has_ended(name, incarnation);
+        if is_ended_resolver
+            && self
+                .store
+                .get(UsageKey(holder))
+                .is_none_or(|usage| usage.live.durable_resolvers == 0)
+        {
             return;
         }
         let Some(entry) = self.store.get_mut(EntryKey(holder, name)) else {
             return debug_assert_eq!(name.kind, NameKind::Resolver, "name={name} has no entry");
         };
+        if is_ended_resolver
+            && matches!(entry.referent, Referent::Resolver(held) if !held.is_durable)
+        {
+            return;
+        }
         adjust_count(&mut entry.reference_count, delta);
         if entry.reference_count == 0 {
             self.queue_garbage(Garbage::Entry(holder, name));

@@ -183,6 +183,7 @@ fn generate_kernel_config(random: &mut impl Rng) -> KernelConfig {
         throttle_delay: choose_duration(random, [1, 20]),
         min_rejection_rate: 500,
         max_rejection_rate: sweep_rate,
+        min_range_deletion_resolver_count: 2,
         min_cleanup_rate: 500,
         max_cleanup_rate: sweep_rate,
         ..defaults

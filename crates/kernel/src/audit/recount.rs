@@ -160,6 +160,12 @@ impl<'a> ShardAuditor<'a> {
         if let Referent::Import(identity) = entry.referent {
             self.toggle_import(holder, name, identity);
         }
+        if let Referent::Resolver(held) = entry.referent
+            && let Some(job) = self.read_row(self.shard, SweepKey::from_resolver(&key))
+            && job.has_rejected(&key, held)
+        {
+            return;
+        }
         let Some(incarnation) = self.get_live_incarnation(holder) else {
             return match entry.referent {
                 Referent::Import(identity) => self.add_root(identity),
@@ -193,13 +199,12 @@ impl<'a> ShardAuditor<'a> {
             Referent::Resolver(held) => {
                 self.graph.add_resolver(held.resolver.promise);
                 if has_ended(name, incarnation) && !held.is_durable {
-                    self.graph.add_fact(node, Fact::QueuedForFreeing);
-                } else {
-                    self.live_counts
-                        .entry(holder)
-                        .or_default()
-                        .adjust_resolver_count(held.is_durable, 1);
+                    return;
                 }
+                self.live_counts
+                    .entry(holder)
+                    .or_default()
+                    .adjust_resolver_count(held.is_durable, 1);
             }
             Referent::Collection(_) => self.graph.add_fact(node, Fact::Original),
         }

@@ -6,7 +6,7 @@ mod migration;
 pub mod module_rows;
 pub mod modules;
 mod progress;
-mod rejections;
+pub mod rejections;
 pub mod spawn;
 pub mod sweeper;
 mod termination;

@@ -4,9 +4,13 @@
 //! waiters are told as fast as the component can serve their retries. It also falls while the
 //! waiters' shard defers earlier rejections. Resolvers are read ahead and released one destination
 //! shard at a time, so each frame and each commit there carries many.
+//!
+//! A large job writes nothing for each resolver. Its cursor commits with the rejections, and one range
+//! deletion ends it.
 
 use std::collections::{BTreeMap, VecDeque};
 
+use serde::{Deserialize, Serialize};
 use vatwork_abi::{Incarnation, LocalName, Reason};
 use vatwork_types::ShardId;
 
@@ -16,9 +20,9 @@ use crate::{
     identity::{HolderId, Identity},
     names::{get_lifetime, has_ended},
     storage::{
-        KeyRange, Store,
-        rows::{HeldResolver, Referent, Sweep},
-        schema::{ChannelKey, EntryKey},
+        Key, KeyRange, Store,
+        rows::{HeldResolver, Referent, Sweep, SweepPhase},
+        schema::{ChannelKey, EntryKey, SweepKey},
     },
 };
 
@@ -27,35 +31,70 @@ const PAGE_ROW_COUNT: usize = 256;
 const ROWS_PER_DESTINATION: usize = 64;
 const MAX_WINDOW_ROW_COUNT: usize = 16_384;
 
+/// How far a job has got within its window.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct RejectionCursor {
+    #[serde(with = "serde_bytes")]
+    window_end: Vec<u8>,
+    /// The destination and name of the latest rejection. A window is released in that order.
+    position: Option<(ShardId, LocalName)>,
+}
+
+impl SweepKey {
+    /// The job that rejects the resolver at `key` if its incarnation has ended.
+    pub fn from_resolver(&EntryKey(holder, name): &EntryKey) -> Self {
+        Self(holder, SweepPhase::Resolvers, get_lifetime(name))
+    }
+}
+
+impl Sweep {
+    /// Whether this job has rejected `held`, whose entry is still stored at `key`.
+    pub fn has_rejected(&self, key: &EntryKey, held: HeldResolver) -> bool {
+        self.rejection_cursor.as_ref().is_some_and(|cursor| {
+            let (encoded_key, position) = (key.to_bytes(), (held.resolver.promise.shard, key.1));
+            encoded_key < self.remaining.start
+                || (encoded_key < cursor.window_end && Some(position) <= cursor.position)
+        })
+    }
+}
+
 /// Resolvers between a job's durable cursor and `unread`. A new leader reads the rest again.
 pub struct RejectionWindow {
     unread: KeyRange,
     read_count: usize,
     is_full: bool,
+    /// Part of the window is already rejected, so it has to end where it did then.
+    is_resumed: bool,
     resolvers: BTreeMap<ShardId, VecDeque<(LocalName, HeldResolver)>>,
 }
 
 impl RejectionWindow {
-    fn new(unread: KeyRange) -> Self {
-        Self { unread, read_count: 0, is_full: false, resolvers: BTreeMap::new() }
+    fn new(job: &Sweep) -> Self {
+        let mut unread = job.remaining.clone();
+        let cursor =
+            job.rejection_cursor.as_ref().filter(|cursor| cursor.window_end > unread.start);
+        if let Some(cursor) = cursor {
+            unread.end.clone_from(&cursor.window_end);
+        }
+        let is_resumed = cursor.is_some();
+        Self { unread, read_count: 0, is_full: false, is_resumed, resolvers: BTreeMap::new() }
     }
 
-    fn read_page(&mut self, store: &mut Store, includes_durable: bool) {
-        for (EntryKey(_, name), entry) in
-            store.scan_bounded_page::<EntryKey>(&mut self.unread, PAGE_ROW_COUNT)
-        {
+    fn read_page(&mut self, store: &mut Store, job: &Sweep, incarnation: Incarnation) {
+        for (key, entry) in store.scan_bounded_page::<EntryKey>(&mut self.unread, PAGE_ROW_COUNT) {
             self.read_count += 1;
-            if let Referent::Resolver(held) = entry.referent
-                && (includes_durable || !held.is_durable)
-            {
-                self.resolvers
-                    .entry(held.resolver.promise.shard)
-                    .or_default()
-                    .push_back((name, held));
+            let Referent::Resolver(held) = entry.referent else { continue };
+            let is_skipped = match incarnation {
+                WHOLE_HOLDER => store.get(SweepKey::from_resolver(&key)).is_some(),
+                _ => held.is_durable || (self.is_resumed && job.has_rejected(&key, held)),
+            };
+            if !is_skipped {
+                let destination = held.resolver.promise.shard;
+                self.resolvers.entry(destination).or_default().push_back((key.1, held));
             }
         }
         let capacity = (self.resolvers.len() * ROWS_PER_DESTINATION).min(MAX_WINDOW_ROW_COUNT);
-        self.is_full = self.unread.is_empty() || self.read_count >= capacity;
+        self.is_full = self.unread.is_empty() || (!self.is_resumed && self.read_count >= capacity);
     }
 
     fn pop_resolver(&mut self) -> Option<(LocalName, HeldResolver)> {
@@ -99,21 +138,31 @@ impl Kernel {
         limit: usize,
     ) -> usize {
         let window = self.sweeper.windows.remove(&component);
-        let mut window = window.unwrap_or_else(|| RejectionWindow::new(job.remaining.clone()));
+        let mut window = window.unwrap_or_else(|| RejectionWindow::new(job));
         // The rate depends on the destination, which is unknown until the window is full.
         let limit = if window.is_full { limit } else { 0 };
         if !window.is_full {
-            window.read_page(&mut self.store, incarnation == WHOLE_HOLDER);
+            window.read_page(&mut self.store, job, incarnation);
         }
         let mut rejected_count = 0;
         while rejected_count < limit
             && let Some((name, held)) = window.pop_resolver()
         {
+            match &mut job.rejection_cursor {
+                Some(cursor) => {
+                    cursor.window_end.clone_from(&window.unread.start);
+                    cursor.position = Some((held.resolver.promise.shard, name));
+                }
+                None => self.store.delete(EntryKey(component, name)),
+            }
             self.reject_resolver(component, name, held);
             rejected_count += 1;
         }
         if window.resolvers.is_empty() {
-            job.remaining = window.unread;
+            job.remaining.start = window.unread.start;
+            if job.remaining.is_empty() && job.rejection_cursor.is_some() {
+                self.store.delete_range(&job.first_key, &job.remaining.end);
+            }
         } else {
             self.sweeper.windows.insert(component, window);
         }
@@ -121,7 +170,6 @@ impl Kernel {
     }
 
     fn reject_resolver(&mut self, holder: HolderId, name: LocalName, held: HeldResolver) {
-        self.store.delete(EntryKey(holder, name));
         let component = holder.to_component(self.shard);
         let reason =
             if !held.is_durable && has_ended(name, self.store.get_component(holder).incarnation) {

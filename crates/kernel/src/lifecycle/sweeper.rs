@@ -10,7 +10,10 @@ use rustc_hash::FxHashMap;
 use vatwork_abi::{Incarnation, NameKind};
 use vatwork_types::MonotonicTime;
 
-use super::{progress::RecentUpgrades, rejections::RejectionWindow};
+use super::{
+    progress::RecentUpgrades,
+    rejections::{RejectionCursor, RejectionWindow},
+};
 use crate::{
     Kernel,
     channels::AcknowledgementStatus,
@@ -115,10 +118,16 @@ impl Kernel {
         let object_count = std::mem::take(&mut counts.transient_objects);
         let element_count = std::mem::take(&mut counts.transient_elements);
         counts.transient_bytes = 0;
+        // A durable resolver could lie among the others.
+        let deletes_range = counts.durable_resolvers == 0
+            && resolver_count >= self.config.min_range_deletion_resolver_count;
         let get_key = |phase| SweepKey(component, phase, ended);
         if resolver_count > 0 {
             let range = KeyRange::from_prefix::<EntryKey>((component, NameKind::Resolver, ended));
             self.add_range_job(get_key(SweepPhase::Resolvers), range, resolver_count);
+            let job =
+                self.store.get_mut(get_key(SweepPhase::Resolvers)).expect("job was just added");
+            job.rejection_cursor = deletes_range.then(RejectionCursor::default);
         }
         // Revoked objects have entries but are not counted, so this job always runs.
         let range = KeyRange::from_prefix::<EntryKey>((component, NameKind::Object, ended));
@@ -134,11 +143,15 @@ impl Kernel {
         self.names.forget_holder(holder);
         self.backpressure.forget_holder(holder);
         self.congestion_marks.forget_holder(holder);
-        // The new jobs cover the ranges of the unfinished ones.
+        // The new jobs cover the ranges of the unfinished ones, except where only a job's cursor
+        // tells which resolvers are rejected.
         let (rejection_count, cleanup_count) = self.count_unswept_rows(holder);
         for key in self.sweeper.iter_job_keys(holder).collect::<Vec<_>>() {
-            self.remove_job(key);
+            if self.store.get(key.clone()).is_some_and(|job| job.rejection_cursor.is_none()) {
+                self.remove_job(key);
+            }
         }
+        let rejection_count = rejection_count - self.count_unswept_rows(holder).0;
         self.sweeper.windows.remove(&holder);
 
         let counts = std::mem::take(&mut self.store.get_usage_mut(holder).live);

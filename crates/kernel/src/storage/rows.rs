@@ -14,6 +14,7 @@ use super::KeyRange;
 pub use super::counts::{LiveCounts, RecordRole, Usage, adjust_count};
 use crate::{
     identity::{HolderId, Identity, Message, PromiseId, Resolver, RetryChain, Sender},
+    lifecycle::rejections::RejectionCursor,
     promise_cycles::{Probe, WaitState},
     quota::{Charge, get_outcome_charge},
 };
@@ -394,6 +395,8 @@ pub struct Sweep {
     /// For `FinalMessages`: each peer must acknowledge the segments before this sequence number.
     /// While this is empty, the next step takes the current end of each outbox.
     pub unacknowledged: Vec<(ShardId, u64)>,
+    /// For `Resolvers`: present if the job keeps the entries that it has rejected until its end.
+    pub rejection_cursor: Option<RejectionCursor>,
 }
 
 /// One step of freeing.

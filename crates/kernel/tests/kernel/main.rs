@@ -8,6 +8,7 @@ mod overload;
 mod promise_cycles;
 mod random_faults;
 mod random_guest;
+mod rejections;
 mod scans;
 mod scheduling;
 mod sessions;
