@@ -16,6 +16,7 @@ mod imports;
 mod instance;
 mod instrument;
 mod memory_image;
+mod redundant_marks;
 mod write_barrier;
 
 pub use cache::{CompileMode, ModuleCache, lower_thread_priority};

@@ -13,6 +13,8 @@ use wasm_encoder::{BlockType, Function, InstructionSink, MemArg, MemoryType, Val
 use wasmparser::{FunctionBody, Operator, WasmFeatures};
 use wasmtime::Result;
 
+use crate::redundant_marks::MarkTracker;
+
 /// The proposals that a module can use. [`classify_write`] must list each of their instructions
 /// that writes memory.
 pub(crate) const GUEST_FEATURES: WasmFeatures =
@@ -41,7 +43,7 @@ const ADDED_LOCALS: [ValType; 7] = {
 };
 
 enum MemoryWrite {
-    /// The operands are an address and a value.
+    /// The operands are an address and a value. The card at `offset` from the address covers it.
     Store { value_type: ValType, offset: u64 },
     /// The operands are an address, a source or byte, and a length.
     Bulk,
@@ -69,10 +71,11 @@ fn classify_write(operator: &Operator<'_>) -> Option<MemoryWrite> {
         | V128Store64Lane { memarg, .. } => (ValType::V128, memarg),
         _ => return None,
     };
-    Some(MemoryWrite::Store { value_type, offset: memarg.offset })
+    let offset = memarg.offset - memarg.offset % (MARGIN_BYTES - MAX_STORE_BYTES) as u64;
+    Some(MemoryWrite::Store { value_type, offset })
 }
 
-/// Returns the valid function `body` with a barrier before each write.
+/// Returns the valid function `body` with a barrier before each write that needs one.
 pub(crate) fn insert_barriers(body: &FunctionBody<'_>, parameter_count: u32) -> Result<Function> {
     let mut locals = Vec::new();
     for declaration in body.get_locals_reader()? {
@@ -83,11 +86,24 @@ pub(crate) fn insert_barriers(body: &FunctionBody<'_>, parameter_count: u32) -> 
     locals.extend(ADDED_LOCALS.map(|value_type| (1, value_type)));
     let mut function = Function::new(locals);
     let mut operators = body.get_operators_reader()?;
+    let (mut marks, mut follows_tee) = (MarkTracker::new(body)?, false);
     while !operators.eof() {
         let start = operators.original_position() - body.range().start;
-        if let Some(write) = classify_write(&operators.read()?) {
-            emit_barrier(&mut function.instructions(), write, first_added_local);
+        let (operator, mut code) = (operators.read()?, function.instructions());
+        match classify_write(&operator) {
+            Some(MemoryWrite::Store { offset, .. }) if !marks.claim_mark(1, offset) => {}
+            Some(write) => emit_barrier(&mut code, write, first_added_local),
+            // Compilers open a stack frame like this, so one mark here covers most stores to the frame.
+            None if follows_tee
+                && matches!(operator, Operator::GlobalSet { .. })
+                && marks.claim_mark(0, 0) =>
+            {
+                emit_card_mark(code.local_tee(first_added_local).local_get(first_added_local));
+            }
+            None => {}
         }
+        marks.record_operator(&operator);
+        follows_tee = matches!(operator, Operator::LocalTee { .. });
         let end = operators.original_position() - body.range().start;
         function.raw(body.as_bytes()[start..end].iter().copied());
     }
@@ -105,7 +121,7 @@ fn emit_barrier(code: &mut InstructionSink<'_>, write: MemoryWrite, first_added_
         MemoryWrite::Store { value_type, offset } => {
             let value = find_value_local(value_type);
             code.local_set(value).local_tee(address).local_get(address);
-            if offset > (MARGIN_BYTES - MAX_STORE_BYTES) as u64 {
+            if offset > 0 {
                 // If the sum wraps, the store traps.
                 code.i32_const(offset as i32).i32_add();
             }

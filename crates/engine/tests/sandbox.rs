@@ -2,6 +2,8 @@
 
 use std::rc::Rc;
 
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 use vatwork_abi::{Durability, KindSpec, Manifest, Schema, TrapPolicy};
 use vatwork_engine::{CompileMode, ModuleCache, WasmtimeEngine, describe_module};
 use vatwork_types::{engine::*, hash_module};
@@ -158,6 +160,57 @@ fn every_kind_of_write_is_undone_wherever_it_lands() {
             run_delivery(&*module, &vec![1; address]).unwrap_err();
             let memory = run_delivery(&*module, b"").unwrap();
             assert!(memory == initial_memory, "write={write} address={address}");
+        }
+    }
+}
+
+/// Random stores, assignments and control flow, in which every store goes through `$a` or `$b`.
+fn generate_statements(random: &mut ChaCha8Rng, depth: u32) -> String {
+    let generate_statement = |random: &mut ChaCha8Rng| {
+        let local = ["$a", "$b"][random.random_range(..2usize)];
+        let offset = [0, 8, 239, 240, 2000][random.random_range(..5usize)];
+        let address = "(call $draw)";
+        let condition = "(i32.and (call $draw) (i32.const 1))";
+        let store =
+            |value: &str| format!("(i32.store offset={offset} (local.get {local}) {value})");
+        let kind = random.random_range(..if depth < 3 { 12u32 } else { 7 });
+        let mut nest = || generate_statements(random, depth + 1);
+        match kind {
+            0..=3 => store("(i32.const -1)"),
+            4 => store(&format!("(local.tee {local} {address})")),
+            5 => format!("(local.set {local} {address})"),
+            6 => format!("(global.set $frame (local.tee {local} {address}))"),
+            7 => format!("(if {condition} (then {}) (else {}))", nest(), nest()),
+            8 => format!("(block {} (br_if 0 {condition}) {})", nest(), nest()),
+            9 => store(&format!("(block (result i32) {} (i32.const -1))", nest())),
+            10 => format!(
+                "(local.get {local}) (loop (param i32) (i32.store (i32.const -1)) (drop (br_if 0 {address} {condition})))"
+            ),
+            _ => format!("(loop {} (br_if 0 {condition}))", nest()),
+        }
+    };
+    (0..3).map(|_| generate_statement(random)).collect()
+}
+
+#[test]
+fn stores_that_share_a_barrier_are_undone_on_every_path() {
+    let definitions = "(global $frame (mut i32) (i32.const 0)) (global $state (mut i32) (i32.const 0))
+        (func $draw (result i32)
+          (global.set $state (i32.add (i32.mul (global.get $state) (i32.const 1664525)) (i32.const 12345)))
+          (i32.shr_u (global.get $state) (i32.const 17)))";
+    for seed in 0..150 {
+        let statements = generate_statements(&mut ChaCha8Rng::seed_from_u64(seed), 0);
+        let body = format!(
+            "(local $a i32) (local $b i32) (global.set $state (local.get $length))
+             (if (local.get $length) (then {statements} {statements} unreachable))
+             (call $write_output (i32.const 0) (i32.const 65536))"
+        );
+        let module = load_module(definitions, &body);
+        let initial_memory = run_delivery(&*module, b"").unwrap();
+        for length in 1..20 {
+            run_delivery(&*module, &vec![0; length]).unwrap_err();
+            let memory = run_delivery(&*module, b"").unwrap();
+            assert!(memory == initial_memory, "seed={seed} length={length}");
         }
     }
 }
