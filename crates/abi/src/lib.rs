@@ -23,6 +23,7 @@
 
 pub mod codec;
 mod delivery;
+mod envelope;
 pub mod limits;
 mod manifest;
 mod module_hash;
@@ -33,6 +34,7 @@ mod syscall;
 mod value;
 
 pub use delivery::*;
+pub use envelope::append_envelope;
 pub use manifest::*;
 pub use module_hash::*;
 pub use name::*;

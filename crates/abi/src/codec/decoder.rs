@@ -1,12 +1,24 @@
 //! Reads untrusted CBOR into serde's data model. Time and memory are linear in the input.
 
-use cbor4ii::core::marker::{BREAK, NULL};
-use serde::de::{self, DeserializeSeed, Deserializer, Visitor};
+use cbor4ii::core::{
+    major,
+    marker::{BREAK, NULL},
+};
+use serde::de::{self, DeserializeSeed, Deserializer, Expected, Visitor};
 
 use super::{CodecError, token::Token};
 use crate::limits::MAX_NESTING_DEPTH;
 
 type Result<T> = std::result::Result<T, CodecError>;
+
+const MAX_SHORT_ARGUMENT: u8 = 23;
+
+/// Field names are short, and `str::from_utf8` checks short text one byte at a time.
+#[allow(unsafe_code)]
+fn convert_ascii(bytes: &[u8]) -> Option<&str> {
+    // SAFETY: ASCII is valid UTF-8.
+    bytes.is_ascii().then(|| unsafe { str::from_utf8_unchecked(bytes) })
+}
 
 pub(super) struct Decoder<'de> {
     input: &'de [u8],
@@ -37,9 +49,58 @@ impl<'de> Decoder<'de> {
         Token::read(&mut self.input)
     }
 
+    /// Reads an item's head if it is of `major_type` and one byte long, and returns its argument.
+    /// Nearly all heads of a record are, and this costs a fraction of a [`Token`].
+    #[inline]
+    fn read_short_head(&mut self, major_type: u8) -> Option<usize> {
+        let (initial_byte, remainder) = self.input.split_first()?;
+        let argument = initial_byte.wrapping_sub(major_type << 5);
+        if argument > MAX_SHORT_ARGUMENT {
+            return None;
+        }
+        self.input = remainder;
+        Some(argument.into())
+    }
+
+    #[inline(never)]
+    fn read_text(&mut self, expected: &dyn Expected) -> Result<&'de str> {
+        let input = self.input;
+        if let Some(length) = self.read_short_head(major::STRING)
+            && let Some(text) = self.input.split_off(..length).and_then(convert_ascii)
+        {
+            return Ok(text);
+        }
+        self.input = input;
+        match self.read_token()? {
+            Token::Text(text) => Ok(text),
+            token => Err(token.into_type_error(expected)),
+        }
+    }
+
+    /// Reads the head of an array or a map.
+    #[inline(never)]
+    fn read_length(&mut self, major_type: u8, expected: &dyn Expected) -> Result<Option<usize>> {
+        if let Some(length) = self.read_short_head(major_type) {
+            return Ok(Some(length));
+        }
+        match (major_type, self.read_token()?) {
+            (major::ARRAY, Token::Array(length)) | (major::MAP, Token::Map(length)) => Ok(length),
+            (_, token) => Err(token.into_type_error(expected)),
+        }
+    }
+
+    /// The error for an item that is not `expected`.
+    #[cold]
+    fn read_type_error(&mut self, expected: &dyn Expected) -> CodecError {
+        self.read_token().map_or_else(|error| error, |token| token.into_type_error(expected))
+    }
+
     /// Like `read_token`, but parses a map key in decimal text: JSON has no integer keys.
     #[inline(never)]
     fn read_integer_token(&mut self) -> Result<Token<'de>> {
+        if let Some(integer) = self.read_short_head(major::UNSIGNED) {
+            return Ok(Token::Unsigned(integer as u64));
+        }
         let is_key = self.input.len() == self.input_length_at_key;
         Ok(match self.read_token()? {
             token @ Token::Text(text) if is_key => Token::from_decimal(text).unwrap_or(token),
@@ -106,9 +167,29 @@ impl<'de> Deserializer<'de> for &mut Decoder<'de> {
         }
     }
 
-    accept_tokens!(deserialize_unit: |decoder.read_token, visitor| {
-        Token::Null => visitor.visit_unit(),
-    });
+    fn deserialize_unit<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value> {
+        if self.skip_byte_if(NULL) {
+            visitor.visit_unit()
+        } else {
+            Err(self.read_type_error(&visitor))
+        }
+    }
+
+    fn deserialize_str<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value> {
+        let text = self.read_text(&visitor)?;
+        visitor.visit_borrowed_str(text)
+    }
+
+    fn deserialize_seq<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value> {
+        let length = self.read_length(major::ARRAY, &visitor)?;
+        self.visit_container(length, |array| visitor.visit_seq(array))
+    }
+
+    fn deserialize_map<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value> {
+        let length = self.read_length(major::MAP, &visitor)?;
+        self.visit_container(length, |map| visitor.visit_map(map))
+    }
+
     accept_tokens!(deserialize_bool: |decoder.read_token, visitor| {
         Token::Bool(value) => visitor.visit_bool(value),
     });
@@ -127,17 +208,8 @@ impl<'de> Deserializer<'de> for &mut Decoder<'de> {
         Token::Signed(value) => visitor.visit_i64(value),
         Token::Float(value) => visitor.visit_f64(value),
     });
-    accept_tokens!(deserialize_str: |decoder.read_token, visitor| {
-        Token::Text(value) => visitor.visit_borrowed_str(value),
-    });
     accept_tokens!(deserialize_bytes: |decoder.read_token, visitor| {
         Token::Bytes(value) => visitor.visit_borrowed_bytes(value),
-    });
-    accept_tokens!(deserialize_seq: |decoder.read_token, visitor| {
-        Token::Array(length) => decoder.visit_container(length, |array| visitor.visit_seq(array)),
-    });
-    accept_tokens!(deserialize_map: |decoder.read_token, visitor| {
-        Token::Map(length) => decoder.visit_container(length, |map| visitor.visit_map(map)),
     });
     accept_tokens!(deserialize_enum(&str, &[&str]): |decoder.read_token, visitor| {
         Token::Text(variant) => visitor.visit_enum(de::value::BorrowedStrDeserializer::new(variant)),

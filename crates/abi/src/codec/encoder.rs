@@ -9,7 +9,7 @@ use cbor4ii::core::{
 use serde::{Serialize, ser};
 
 use super::CodecError;
-use crate::limits::MAX_NESTING_DEPTH;
+use crate::{envelope::append_bytes, limits::MAX_NESTING_DEPTH};
 
 type Result<T = ()> = std::result::Result<T, CodecError>;
 
@@ -21,8 +21,9 @@ pub(super) struct Encoder {
 impl enc::Write for Encoder {
     type Error = Infallible;
 
+    #[inline]
     fn push(&mut self, bytes: &[u8]) -> std::result::Result<(), Infallible> {
-        self.output.extend_from_slice(bytes);
+        append_bytes(&mut self.output, bytes);
         Ok(())
     }
 }

@@ -28,7 +28,7 @@ pub struct KeyWriter {
 }
 
 pub(super) fn encode_key(key: &impl Key) -> KeyWriter {
-    let mut writer = KeyWriter::default();
+    let mut writer = KeyWriter { bytes: Vec::with_capacity(32), references: Vec::new() };
     key.write_key(&mut writer);
     writer
 }

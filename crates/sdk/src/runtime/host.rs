@@ -3,7 +3,7 @@
 use std::cell::Cell;
 
 use serde::{Serialize, de::DeserializeOwned};
-use vatwork_abi::{LocalName, Record, Syscall, SyscallResult};
+use vatwork_abi::{LocalName, Record, Syscall, SyscallResult, append_envelope};
 
 #[cfg(target_arch = "wasm32")]
 #[allow(unsafe_code)]
@@ -71,7 +71,9 @@ pub(super) fn write_output(output: &impl Serialize) {
 }
 
 fn encode_envelope(envelope: &impl Serialize) -> Vec<u8> {
-    postcard::to_io(envelope, Vec::with_capacity(256)).unwrap_or_else(|_| report_abi_mismatch())
+    let mut bytes = Vec::with_capacity(512);
+    append_envelope(envelope, &mut bytes).unwrap_or_else(|_| report_abi_mismatch());
+    bytes
 }
 
 thread_local! {
