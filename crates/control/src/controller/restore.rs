@@ -78,7 +78,7 @@ impl Controller {
                 Table::DedicatedShards.put_row(&mut self.state, &shard.0.to_be_bytes(), &shard);
             }
         } else if is_copied_row(row) {
-            self.state.put(key, value.to_vec());
+            self.state.put(key, value);
         } else {
             return Err(describe_malformed_row(key));
         }

@@ -48,7 +48,8 @@ fn each_promise_is_rejected_once_across_crashes_and_a_termination() {
                 );
             }
         }
-        assert!((1..PROMISE_COUNT).contains(&count_notifications(&client)));
+        let notified_count = count_notifications(&client);
+        assert!((1..PROMISE_COUNT).contains(&notified_count), "notified_count={notified_count}");
         client.run_until_idle();
         client.audit_state();
         assert_eq!(count_notifications(&client), PROMISE_COUNT);
