@@ -90,7 +90,7 @@ impl Controller {
 
     /// The last chunk makes the module visible.
     pub(super) fn store_chunk(&mut self, module: ModuleHash, chunk_index: u64, chunk: &[u8]) {
-        self.state.put(&encode_chunk_key(module, chunk_index), chunk.to_vec());
+        self.state.put(&encode_chunk_key(module, chunk_index), chunk);
         if is_last_chunk(chunk) {
             let size = chunk_index * CHUNK_BYTES as u64 + chunk.len() as u64;
             Table::ModuleSizes.put_row(&mut self.state, &module.0, &size);

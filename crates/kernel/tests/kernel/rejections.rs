@@ -8,20 +8,19 @@ use vatwork_types::inspect::{Query, Report};
 use crate::support::*;
 
 const WAITER_SHARD_COUNT: u32 = 6;
-const PROMISE_COUNT: u64 = 4800;
+const PROMISE_COUNT: u64 = 9600;
 
 /// Returns once the hub, in shard 2, has switched. Its resolvers alternate between the other shards.
 fn upgrade_hub() -> (Client, Spawned) {
     let mut client = Client::new(2 + WAITER_SHARD_COUNT);
     let (hub, module) = (client.spawn_service(2), client.service_module);
-    for shard in 3..3 + WAITER_SHARD_COUNT {
-        let waiter = client.spawn_service(shard).root;
-        client.call_method::<()>(hub.admin, SUSPEND, ());
-        let count = PROMISE_COUNT / u64::from(WAITER_SHARD_COUNT);
-        let calls = Calls { target: hub.root, method: "subscribe".into(), count, retry_count: 0 };
-        client.call_method::<()>(waiter, "call_many", calls);
+    let waiters =
+        Vec::from_iter((3..3 + WAITER_SHARD_COUNT).map(|shard| client.spawn_service(shard).root));
+    for (_, waiter) in (0..PROMISE_COUNT).step_by(40).zip(waiters.iter().cycle()) {
+        let calls =
+            Calls { target: hub.root, method: "subscribe".into(), count: 40, retry_count: 0 };
+        client.call_method::<()>(*waiter, "call_many", calls);
     }
-    client.call_method::<()>(hub.admin, RESUME, ());
     client.run_until_idle();
     client.call_method::<UpgradeReport>(hub.admin, UPGRADE, create_upgrade(module, ()));
     (client, hub)
