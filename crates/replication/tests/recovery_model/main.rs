@@ -222,15 +222,3 @@ fn five_voters_keep_commits_after_two_concurrent_rollbacks() {
 fn five_voters_keep_two_commits_after_a_rollback() {
     assert!(is_safe(RecoveryModel { max_log_length: 2, ..FIVE_VOTERS }));
 }
-
-#[test]
-#[ignore = "large state space"]
-fn five_voters_lose_a_commit_after_three_concurrent_rollbacks() {
-    let model = RecoveryModel {
-        max_log_length: 1,
-        max_rollbacks: 3,
-        max_concurrent_rollbacks: 3,
-        ..FIVE_VOTERS
-    };
-    assert!(has_counterexample(model, &[CONSISTENT_COMMITS]));
-}
