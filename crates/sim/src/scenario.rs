@@ -12,7 +12,7 @@ use vatwork_replication::ReplicationConfig;
 use vatwork_types::NodeId;
 
 use crate::{
-    cluster::{Delay, Timing},
+    cluster::{Delay, Timing, read_slice_clock},
     faults::Fault,
     program::ProgramConfig,
     workload::OPERATION_COUNT,
@@ -80,6 +80,9 @@ impl Scenario {
         let [backup_step, rollout_step] = [0.25, 0.3].map(|probability| {
             random.random_bool(probability).then(|| random.random_range(0..step_count))
         });
+        let has_terminations = random.random_bool(0.7);
+        // The model expects a redelivered dead letter that only the quota trapped in its old order.
+        let has_quota = has_terminations && random.random_bool(0.25);
         let has_expiry = backup_step.is_none() && random.random_bool(0.3);
         Self {
             node_count: replica_count + choose_value(random, [0, 0, 1, 2, 3]),
@@ -118,11 +121,12 @@ impl Scenario {
             },
             max_component_count: random.random_range(2..=7),
             operation_weights: std::array::from_fn(|_| choose_value(random, [0, 1, 2, 4])),
-            has_terminations: random.random_bool(0.7),
+            has_terminations,
             program: ProgramConfig {
                 action_weights: std::array::from_fn(|_| choose_value(random, [0, 1, 2, 4])),
                 failure_probability: choose_value(random, [0.02, 0.1, 0.25]),
-                max_padding_bytes: choose_value(random, [0, 0, 1000, 20_000]),
+                max_padding_bytes: choose_value(random, [0, 0, 0, 1000, 20_000, 100_000]),
+                storage_quota_bytes: has_quota.then(|| choose_value(random, [3000, 8000, 30_000])),
             },
         }
     }
@@ -146,6 +150,9 @@ impl Scenario {
         config.worker_count = (1 + config.boot_id % self.max_worker_count) as usize;
         config.pipeline_depth = self.pipeline_depth;
         config.kernel = self.kernel.clone();
+        if let Some(quota_bytes) = self.program.storage_quota_bytes {
+            config.kernel.storage_quota_bytes = quota_bytes;
+        }
         config.replication = self.replication.clone();
         config.control = self.control.clone();
         if !config.bootstrap.nodes.contains_key(&config.node) {
@@ -171,6 +178,7 @@ fn generate_kernel_config(random: &mut impl Rng) -> KernelConfig {
     let defaults = KernelConfig::default();
     let sweep_rate = choose_value(random, [500, 100_000]);
     KernelConfig {
+        slice_clock: random.random::<bool>().then_some(read_slice_clock),
         max_slice_event_count: choose_value(random, [1, 4, usize::MAX, usize::MAX]),
         max_yielded_execution_count: choose_value(random, [1, 8]),
         table_cache_bytes: choose_value(random, [0, 4096, defaults.table_cache_bytes]),
@@ -179,6 +187,8 @@ fn generate_kernel_config(random: &mut impl Rng) -> KernelConfig {
         lazy_frame_delay: choose_duration(random, [5, 100, 100]),
         max_component_queue_length: choose_value(random, [8, 1000, 1000]),
         max_shard_queue_length: choose_value(random, [16, 1000, 1000]),
+        congestion_turn_count: choose_value(random, [4, defaults.congestion_turn_count]),
+        max_unacknowledged_rejection_count: choose_value(random, [2, 1000]),
         sender_queue_quota: choose_value(random, [2, 1000]),
         throttle_delay: choose_duration(random, [1, 20]),
         min_rejection_rate: 500,
@@ -194,6 +204,7 @@ fn generate_replication_config(random: &mut impl Rng) -> ReplicationConfig {
     let defaults = ReplicationConfig::default();
     ReplicationConfig {
         election_jitter: choose_duration(random, [40, 150]),
+        spare_append_delay: choose_duration(random, [0, 0, 15]),
         recovery_timeout: choose_duration(random, [500, 10_000]),
         disk_stall_timeout: choose_duration(random, [200, 2000]),
         max_message_bytes: choose_value(random, [512, 8192, defaults.max_message_bytes]),

@@ -4,6 +4,7 @@ mod client;
 mod commit_log;
 mod network;
 mod process;
+mod slice_clock;
 mod status;
 mod timing;
 
@@ -32,6 +33,7 @@ pub use self::{
     commit_log::CommitLog,
     network::{Network, PacketFaults},
     process::{Clock, Disk, Process},
+    slice_clock::read_slice_clock,
     status::CONDITION_TIMEOUT,
     timing::{Delay, Timing},
 };
@@ -85,6 +87,7 @@ impl Cluster {
     }
 
     pub fn with_start_time(config: ClusterConfig, time: MonotonicTime) -> Self {
+        slice_clock::reset_slice_clock(config.seed);
         let mut cluster = Self {
             time,
             processes: BTreeMap::new(),

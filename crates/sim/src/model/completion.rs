@@ -19,7 +19,7 @@ impl Model {
         });
         let watcher = self.watchers.values().find(|watcher| {
             !self.components[&watcher.component].is_termination_requested
-                && !Step::from_value(&watcher.context).may_trap()
+                && !self.may_trap(Step::from_value(&watcher.context))
                 && watcher.promises.iter().all(|promise| self.must_settle(*promise))
         });
         message

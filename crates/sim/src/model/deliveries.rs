@@ -14,6 +14,7 @@ use crate::program::{Execution, Step};
 impl Model {
     pub(super) fn replay_execution(&mut self, execution: Execution) {
         tracing::trace!(?execution, "committed");
+        self.check_quota(&execution);
         let Execution { component, version, root, event, syscalls, result, .. } = execution;
         let mut reply = None;
         match event {

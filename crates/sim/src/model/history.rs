@@ -79,6 +79,7 @@ impl Model {
     /// Applies the inputs of `original` that precede `cut` to this new model. That fails if the cut
     /// holds an effect without its cause. Returns the IDs of the executions among them.
     pub fn replay_history(&mut self, original: &mut Self, cut: &Cut) -> FxHashSet<u32> {
+        self.finished_steps.clone_from(&original.finished_steps);
         let (mut promises, mut execution_ids) = (FxHashMap::default(), FxHashSet::default());
         for (mut input, old_promise) in original.take_inputs_before(cut) {
             match &mut input {

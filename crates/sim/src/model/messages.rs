@@ -212,7 +212,7 @@ impl Model {
             ("revoked", is_revoked),
             ("abandoned", is_abandoned),
             ("no_such_method", message.kind == MessageKind::MissingMethod),
-            ("trapped", step.may_trap()),
+            ("trapped", self.may_trap(step)),
             ("failed", fails || may_be_cancelled),
             ("invalid_arguments", fails),
         ];

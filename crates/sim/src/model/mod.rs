@@ -11,6 +11,7 @@ mod history;
 mod messages;
 mod outcomes;
 mod promises;
+mod quota;
 mod state;
 mod syscalls;
 
@@ -91,6 +92,10 @@ pub struct Model {
     pub components: BTreeMap<Actor, Component>,
     pub checker: Checker,
     pub coverage: Coverage,
+    /// `None` if the run cannot reach the storage quota.
+    pub quota_bytes: Option<u64>,
+    /// The steps of the deliveries that have run to their end, committed or not.
+    pub finished_steps: FxHashSet<u32>,
     module_hashes: Vec<ModuleHash>,
     /// Each input, with the result of [`Self::apply_input`]. Only a run with a backup needs them.
     history: Option<Vec<(Input, Option<PromiseId>)>>,

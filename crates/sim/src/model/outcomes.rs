@@ -19,6 +19,8 @@ use super::{
 };
 use crate::program::FailureMode;
 
+const QUOTA_TRAP_TEXT: &str = "exceeds storage_quota_bytes=";
+
 /// Separates the structure of `outcome` from its slots.
 fn split_outcome<N>(outcome: Outcome<N>) -> (Outcome<()>, Vec<N>) {
     let mut slots = Vec::new();
@@ -172,6 +174,12 @@ impl Model {
             (Reason::Failed { error }, _) => {
                 return self.bind_abort_error(observer, index, &error.slots);
             }
+            (Reason::Trapped { message }, _) => {
+                return self.coverage.add_count(
+                    "outcome: trapped by the quota",
+                    message.contains(QUOTA_TRAP_TEXT).into(),
+                );
+            }
             _ => return,
         };
         self.compare_reasons(observer, reason, expected);
@@ -208,6 +216,10 @@ impl Model {
                     "refusal: already terminated",
                     component.is_some_and(|own| own.is_termination_requested),
                 )
+            }
+            // The program's migrations change no size.
+            ServiceError::MigrationFailed { message } => {
+                ("refusal: migration failed", !message.contains(QUOTA_TRAP_TEXT))
             }
             _ => ("refusal: other", true),
         };

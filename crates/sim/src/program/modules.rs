@@ -69,6 +69,9 @@ impl Modules {
         Rc::new_cyclic(|modules| {
             let (engine, mut hashes) = (NativeEngine::default(), Vec::new());
             for (index, (oldest_schema_version, schema_version, on_trap)) in (0..).zip(VERSIONS) {
+                // A component that the quota has suspended would never drain its queue.
+                let on_trap =
+                    if config.storage_quota_bytes.is_some() { TrapPolicy::Reject } else { on_trap };
                 let version =
                     ModuleVersion { index, schema_version, oldest_schema_version, on_trap };
                 hashes.push(register_version(&engine, modules.clone(), version));

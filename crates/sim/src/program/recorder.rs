@@ -4,7 +4,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use vatwork_abi::{Event, LocalName, Syscall, SyscallResult, Value};
 use vatwork_checker::{Actor, Version};
 
-use super::Marker;
+use super::{Marker, Step};
 
 /// One delivery that ran to its end.
 #[derive(Clone, Debug)]
@@ -22,12 +22,25 @@ pub struct Execution {
     pub result: Value,
 }
 
+impl Execution {
+    /// The value that holds the delivery's [`Step`]. A migration has none.
+    pub fn get_input(&self) -> Option<&Value> {
+        match &self.event {
+            Event::Start { arguments } | Event::Message { arguments, .. } => Some(arguments),
+            Event::Notification { context, .. } => Some(&context.value),
+            Event::Migration { .. } => None,
+        }
+    }
+}
+
 #[derive(Default)]
 pub struct Recorder {
     /// Once set, no guest causes its own suspension.
     pub are_faults_stopped: bool,
     /// Uses of forged names, which are never part of a committed delivery.
     pub forgeries: Vec<vatwork_checker::Event>,
+    /// The step of each execution that the model has yet to be told of.
+    pub finished_steps: Vec<u32>,
     /// In the order in which they ended. `None` once committed.
     executions: Vec<Option<Execution>>,
     /// The executions before this index ran on an earlier cluster. A restore copies their markers.
@@ -48,6 +61,7 @@ impl Recorder {
 
     /// Returns the text that the guest must log as its last syscall.
     pub(super) fn add_execution(&mut self, execution: Execution) -> String {
+        self.finished_steps.extend(execution.get_input().map(|input| Step::from_value(input).id));
         self.executions.push(Some(execution));
         Marker::EXECUTION.format_id(self.executions.len() as u32 - 1)
     }

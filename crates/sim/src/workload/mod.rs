@@ -114,9 +114,11 @@ pub struct Workload {
 
 impl Workload {
     pub fn new(cluster: Cluster, modules: Rc<Modules>, scenario: Rc<Scenario>) -> Self {
+        let mut model = Model::new(modules.hashes.clone(), scenario.backup_step.is_some());
+        model.quota_bytes = scenario.program.storage_quota_bytes;
         Self {
             cluster,
-            model: Model::new(modules.hashes.clone(), scenario.backup_step.is_some()),
+            model,
             modules,
             scenario,
             component_ids: BTreeMap::new(),
@@ -163,6 +165,9 @@ impl Workload {
 
     /// Passes everything that has committed, and then everything that was answered, to the model.
     pub fn check_progress(&mut self) {
+        self.model
+            .finished_steps
+            .extend(self.modules.recorder.borrow_mut().finished_steps.drain(..));
         let write_sets = self.cluster.commit_log.lock().take_write_sets();
         for (position, write_set) in write_sets {
             for execution in self.modules.recorder.borrow_mut().take_executions(&write_set) {
