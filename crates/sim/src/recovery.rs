@@ -16,7 +16,6 @@ use crate::{
     faults::add_node,
     invariants::{audit_reference_counts, find_leak, list_stored_messages},
     simulation::Simulation,
-    workload::Phase,
 };
 
 /// Longer than a kernel delays a commit, so a cluster that was idle at two consecutive checks, with
@@ -27,21 +26,13 @@ const OPERATOR_DELAY: Duration = Duration::from_secs(40);
 const MAX_DEAD_LETTER_PAGE_COUNT: u32 = 20;
 
 impl Simulation {
-    /// Returns false if the faults exceeded the tolerance of a group, which rightly waits, or
-    /// made the restore fail.
+    /// Returns false if the faults exceeded the tolerance of a group, which rightly waits.
     pub fn recover_from_faults(&mut self) -> bool {
         tracing::debug!(time_us = self.workload.cluster.time.0, "faults stop");
         self.workload.modules.recorder.borrow_mut().are_faults_stopped = true;
         if !self.wait_for_repair() {
             tracing::info!("a group lost its majority");
             self.audit_state();
-            return false;
-        }
-        self.wait_while(|simulation| {
-            simulation.add_missing_node();
-            (simulation.workload.phase == Phase::Restoring).then(|| "the restore".into())
-        });
-        if self.workload.phase == Phase::RestoreFailed {
             return false;
         }
         self.wait_until_idle();
@@ -97,12 +88,12 @@ impl Simulation {
         let mut is_repairable = true;
         self.wait_while(|simulation| {
             let cluster = &simulation.workload.cluster;
-            if cluster.is_healthy() {
+            if cluster.is_healthy() && !simulation.workload.is_restoring {
                 return None;
             }
             if cluster.time >= operator_time {
                 operator_time = cluster.time + OPERATOR_DELAY;
-                is_repairable = !simulation.has_lost_majority();
+                is_repairable = !simulation.has_lost_majority() && !simulation.has_lost_founder();
                 simulation.vouch_for_disks();
                 simulation.add_missing_node();
             }
@@ -123,6 +114,13 @@ impl Simulation {
                 .filter(|status| status.replicas.iter().any(|replica| replica.shard == *shard));
             !voters.is_disjoint(damaged_nodes) && 2 * intact.count() <= voters.len()
         })
+    }
+
+    /// A shard that a restore adds needs each of its founders once, as the initial shards do.
+    fn has_lost_founder(&self) -> bool {
+        let (map, retired_nodes) = (self.workload.cluster.get_map(), &self.faults.retired_nodes);
+        self.workload.is_restoring
+            && map.shards.values().any(|placement| !placement.founders.is_disjoint(retired_nodes))
     }
 
     /// A replica that restarted waits for every other voter, so for ever if one was destroyed.

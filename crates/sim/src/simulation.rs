@@ -16,7 +16,7 @@ use crate::{
     program::Modules,
     rollout::run_rollout,
     scenario::Scenario,
-    workload::{Phase, Workload},
+    workload::Workload,
 };
 
 /// How often the clients resend everything that is unanswered, through another node.
@@ -117,7 +117,7 @@ impl Simulation {
         let scenario = self.workload.scenario.clone();
         for _ in 0..scenario.step_count {
             let is_populated =
-                self.workload.phase == Phase::Serving && self.workload.count_live_components() >= 2;
+                !self.workload.is_restoring && self.workload.count_live_components() >= 2;
             if scenario.has_early_faults || is_populated {
                 break;
             }
@@ -125,10 +125,10 @@ impl Simulation {
             self.advance_time(Duration::from_millis(30));
         }
         for step in 0..scenario.step_count {
-            if self.workload.phase == Phase::Serving && scenario.backup_step == Some(step) {
+            if !self.workload.is_restoring && scenario.backup_step == Some(step) {
                 self.workload.spawn_task("backup", run_backup);
             }
-            if self.workload.phase == Phase::Serving && scenario.rollout_step == Some(step) {
+            if !self.workload.is_restoring && scenario.rollout_step == Some(step) {
                 self.workload.spawn_task("rollout", run_rollout);
             }
             self.run_step(&scenario);
@@ -150,7 +150,7 @@ impl Simulation {
 
     /// The counts of a partly loaded archive are not yet complete.
     pub fn audit_state(&self) {
-        if self.workload.phase == Phase::Serving {
+        if !self.workload.is_restoring {
             audit_reference_counts(&self.workload.cluster);
         }
     }
@@ -169,9 +169,7 @@ impl Simulation {
         }
         for request in self.faults.control_requests.drain(..) {
             // A restore needs the next shard IDs for itself.
-            if self.workload.phase == Phase::Serving
-                || !matches!(request, ControlRequest::AddShard { .. })
-            {
+            if !self.workload.is_restoring || !matches!(request, ControlRequest::AddShard { .. }) {
                 self.workload.submit_control_request(request);
             }
         }

@@ -90,6 +90,10 @@ impl Controller {
     /// Abandons each added shard that cannot form because a founder is down. It holds no state,
     /// because hosts start its kernel only once the map says that it has formed.
     pub(super) fn abandon_blocked_shards(&mut self) {
+        // A restore needs each ID in its archive, and an abandoned one is never allocated again.
+        if self.is_restoring() {
+            return;
+        }
         self.map.shards.retain(|&shard, placement| {
             shard <= self.last_initial_shard || placement.founders.is_disjoint(&self.map.down_nodes)
         });

@@ -57,6 +57,11 @@ impl Controller {
         Ok(response)
     }
 
+    pub(super) fn is_restoring(&self) -> bool {
+        let progress: Option<RestoreProgress> = Table::Restore.get_row(&self.state, &[]);
+        progress.is_some_and(|progress| !progress.is_finished)
+    }
+
     /// A cluster without modules has never had a component.
     fn has_modules(&self) -> bool {
         !Table::ModuleSizes.list_rows::<u64>(&self.state, &[], 1).is_empty()

@@ -20,30 +20,15 @@ use super::{
 };
 use crate::{
     cluster::Delay,
-    workload::{Phase, TaskContext, Workload, create_session_request},
+    workload::{TaskContext, Workload, create_session_request},
 };
 
 const CRASH_DELAY: Delay = Delay::new(Duration::from_millis(50), Duration::from_secs(2));
 
 /// `old_sessions` are those of the original cluster.
 pub async fn run_restore(context: &TaskContext, archive: Archive, old_sessions: Vec<SessionId>) {
-    let has_all_shards = loop {
-        let attempt = pin!(restore_shards(context, &archive));
-        let result = match context.sample_bool(0.5).await {
-            true => attempt.await,
-            false => match select(attempt, pin!(context.sleep_for(CRASH_DELAY))).await {
-                Either::Left((result, _)) => result,
-                Either::Right(_) => Err(TransientError),
-            },
-        };
-        match result {
-            Ok(has_all_shards) => break has_all_shards,
-            Err(TransientError) => tracing::info!("restore: interrupted"),
-        }
-    };
-    if !has_all_shards {
-        tracing::info!("restore: a shard could not form");
-        return context.access_workload(|workload| workload.phase = Phase::RestoreFailed).await;
+    while attempt_restore(context, &archive).await.is_err() {
+        tracing::info!("restore: interrupted");
     }
     let response = send_step(context, ShardId::CONTROL, create_request(RestoreStep::Finish)).await;
     assert_eq!(response.ok(), Some(Response::Done));
@@ -65,13 +50,23 @@ pub async fn run_restore(context: &TaskContext, archive: Archive, old_sessions: 
     }
 }
 
+async fn attempt_restore(context: &TaskContext, archive: &Archive) -> Result<(), TransientError> {
+    let attempt = pin!(restore_shards(context, archive));
+    if context.sample_bool(0.5).await {
+        return attempt.await;
+    }
+    match select(attempt, pin!(context.sleep_for(CRASH_DELAY))).await {
+        Either::Left((result, _)) => result,
+        Either::Right(_) => Err(TransientError),
+    }
+}
+
 fn create_request(step: RestoreStep) -> BackupRequest {
     BackupRequest::Restore([1; 32], step)
 }
 
-/// Performs every step but the control group's `Finish`. Returns false if the cluster has abandoned
-/// a forming shard that the archive needs, which `vatwork restore` reports as a failure.
-async fn restore_shards(context: &TaskContext, archive: &Archive) -> Result<bool, TransientError> {
+/// Performs every step but the control group's `Finish`.
+async fn restore_shards(context: &TaskContext, archive: &Archive) -> Result<(), TransientError> {
     let generation = context
         .access_workload(|workload| workload.cluster.random.random_range(1..=u32::MAX))
         .await;
@@ -81,16 +76,15 @@ async fn restore_shards(context: &TaskContext, archive: &Archive) -> Result<bool
         panic!("Begin got response={response:?}");
     };
     let shards = create_shards(context, archive).await?;
-    if !archive.cut.write_set_counts.keys().all(|shard| shards.contains(shard)) {
-        return Ok(false);
-    }
+    let missing_shard = archive.cut.write_set_counts.keys().find(|shard| !shards.contains(shard));
+    assert_eq!(missing_shard, None, "the restore cannot create a shard of its archive");
     for actual in
         broadcast_step(context, &shards, create_request(RestoreStep::Begin { generation })).await?
     {
         assert_eq!(actual, response, "a repeated restore changed its generation");
     }
     try_join_all(archive.chunks.keys().map(|shard| load_chunks(context, archive, *shard))).await?;
-    broadcast_step(context, &shards, create_request(RestoreStep::Finish)).await.map(|_| true)
+    broadcast_step(context, &shards, create_request(RestoreStep::Finish)).await.map(drop)
 }
 
 /// Adds shards up to the last one of `archive`, and returns all shards.

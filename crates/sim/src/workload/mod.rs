@@ -32,14 +32,6 @@ use crate::{
 /// The IDs of sessions and of their steps are above those that guests allocate.
 const FIRST_CLIENT_ID: u32 = 4_000_000_000;
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Phase {
-    /// The shards hold parts of an archive, and no session is open.
-    Restoring,
-    RestoreFailed,
-    Serving,
-}
-
 #[derive(Default)]
 struct Session {
     shard: ShardId,
@@ -101,7 +93,8 @@ pub struct Workload {
     pub scenario: Rc<Scenario>,
     /// The components that a session has identified, which any session can then import.
     pub component_ids: BTreeMap<Actor, ComponentId>,
-    pub phase: Phase,
+    /// While set, the shards hold parts of an archive, and no session is open.
+    pub is_restoring: bool,
     /// While set, no component ID passes between sessions. A cut orders only what channels carry.
     pub is_capturing: bool,
     /// The completed backup, from which the run continues on another cluster.
@@ -122,7 +115,7 @@ impl Workload {
             modules,
             scenario,
             component_ids: BTreeMap::new(),
-            phase: Phase::Serving,
+            is_restoring: false,
             is_capturing: false,
             archive: None,
             tasks: Tasks::default(),
@@ -151,7 +144,7 @@ impl Workload {
             .add_count("backup: holds a delivery that is due", has_pending_work.into());
         self.component_ids = original.component_ids.clone();
         self.component_ids.retain(|actor, _| self.model.components.contains_key(actor));
-        (self.last_id, self.phase) = (original.last_id, Phase::Restoring);
+        (self.last_id, self.is_restoring) = (original.last_id, true);
         let old_sessions = original.sessions.values().filter_map(|session| session.id).collect();
         self.spawn_task("restore", async |context| {
             run_restore(context, archive, old_sessions).await
@@ -159,7 +152,7 @@ impl Workload {
     }
 
     pub fn start_sessions(&mut self) {
-        self.phase = Phase::Serving;
+        self.is_restoring = false;
         (0..self.scenario.session_count).for_each(|_| self.open_session());
     }
 
