@@ -173,5 +173,5 @@ impl Simulation {
 }
 
 fn create_operator_opening() -> RequestBody {
-    create_opening(ShardId(1), "operator", LONG_IDLE_TIMEOUT_S)
+    create_opening(ShardId(1), "operator", LONG_IDLE_TIMEOUT_S, false)
 }

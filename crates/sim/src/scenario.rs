@@ -187,6 +187,8 @@ fn generate_kernel_config(random: &mut impl Rng) -> KernelConfig {
         lazy_frame_delay: choose_duration(random, [5, 100, 100]),
         max_component_queue_length: choose_value(random, [8, 1000, 1000]),
         max_shard_queue_length: choose_value(random, [16, 1000, 1000]),
+        max_queue_delay: choose_duration(random, [0, 50]),
+        max_burst_duration: choose_duration(random, [0, 1000]),
         congestion_turn_count: choose_value(random, [4, defaults.congestion_turn_count]),
         max_unacknowledged_rejection_count: choose_value(random, [2, 1000]),
         sender_queue_quota: choose_value(random, [2, 1000]),

@@ -125,10 +125,12 @@ impl Simulation {
             self.advance_time(Duration::from_millis(30));
         }
         for step in 0..scenario.step_count {
-            if !self.workload.is_restoring && scenario.backup_step == Some(step) {
+            let has_components =
+                !self.workload.is_restoring && !self.workload.model.components.is_empty();
+            if has_components && scenario.backup_step == Some(step) {
                 self.workload.spawn_task("backup", run_backup);
             }
-            if !self.workload.is_restoring && scenario.rollout_step == Some(step) {
+            if has_components && scenario.rollout_step == Some(step) {
                 self.workload.spawn_task("rollout", run_rollout);
             }
             self.run_step(&scenario);

@@ -106,9 +106,12 @@ pub(super) async fn read_outline(
     context: &TaskContext,
 ) -> Result<(ClusterOutline, Vec<Bytes>), TransientError> {
     let mut outline = ClusterOutline::default();
-    let chunks = read_cut(context, &BTreeSet::new()).await?.into_values().flatten();
-    let chunks =
-        chunks.map(|chunk| outline.select_early_rows(&decode_rows(&chunk)).into_bytes()).collect();
+    let mut chunks = Vec::new();
+    for chunk in read_cut(context, &BTreeSet::new()).await?.into_values().flatten() {
+        if !outline.is_complete {
+            chunks.push(outline.select_early_rows(&decode_rows(&chunk)).into_bytes());
+        }
+    }
     Ok((outline, chunks))
 }
 

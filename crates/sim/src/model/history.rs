@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use rustc_hash::{FxHashMap, FxHashSet};
-use vatwork_abi::{LocalName, Outcome, Value};
+use vatwork_abi::{LocalName, Outcome};
 use vatwork_checker::Actor;
 use vatwork_types::{
     SessionId, ShardId,
@@ -11,7 +11,7 @@ use vatwork_types::{
 };
 
 use super::{Identity, Model, PromiseId};
-use crate::program::{Execution, Step};
+use crate::program::Execution;
 
 #[derive(Clone)]
 pub enum Input {
@@ -22,8 +22,8 @@ pub enum Input {
     /// A session was given a name.
     Name(Actor, LocalName, Identity),
     Outcome(Actor, PromiseId, Outcome),
-    /// The message with these arguments was refused at a promise queue with this limit.
-    Refusal(Value, u64),
+    /// The message with this step ID was shed, or refused at a promise queue with this limit.
+    Refusal(u32, Option<u64>),
 }
 
 /// The committed prefix of each shard that a backup holds.
@@ -48,7 +48,7 @@ impl Model {
             Input::Outcome(session, promise, outcome) => {
                 self.check_outcome(session, promise, &outcome)
             }
-            Input::Refusal(arguments, queue_limit) => self.refuse_message(&arguments, queue_limit),
+            Input::Refusal(step_id, queue_limit) => self.refuse_message(step_id, queue_limit),
         }
         if let Some((history, input)) = self.history.as_mut().zip(copy) {
             history.push((input, promise));
@@ -87,9 +87,7 @@ impl Model {
                 Input::Name(_, _, Identity::Promise(promise)) | Input::Outcome(_, promise, _) => {
                     *promise = promises[promise];
                 }
-                Input::Refusal(arguments, _)
-                    if !self.message_indexes.contains_key(&Step::from_value(arguments).id) =>
-                {
+                Input::Refusal(step_id, _) if !self.message_indexes.contains_key(step_id) => {
                     continue;
                 }
                 _ => {}

@@ -81,6 +81,12 @@ fn parse_message(method: &str, arguments: Value) -> (MessageKind, Value) {
     }
 }
 
+/// `None` for an `Admin` request other than an upgrade.
+pub fn find_step_id(method: &str, arguments: &Value) -> Option<u32> {
+    let (kind, arguments) = parse_message(method, arguments.clone());
+    (kind != MessageKind::OtherAdminRequest).then(|| Step::from_value(&arguments).id)
+}
+
 impl Model {
     /// Returns the result promise of a client's call, to be passed to [`Self::send_message`].
     pub(super) fn create_result(&mut self, session: Actor) -> PromiseId {
@@ -132,19 +138,16 @@ impl Model {
         self.messages.push(message);
     }
 
-    pub fn mark_unconfirmed(&mut self, method: &str, arguments: Value) {
-        let (kind, arguments) = parse_message(method, arguments);
-        if kind != MessageKind::OtherAdminRequest {
-            self.messages[self.message_indexes[&Step::from_value(&arguments).id]].is_unconfirmed =
-                true;
-        }
+    pub fn mark_unconfirmed(&mut self, step_id: u32) {
+        self.messages[self.message_indexes[&step_id]].is_unconfirmed = true;
     }
 
-    /// Records the refusal of the message with `arguments`. At least `queue_limit` others must have
-    /// been sent to promises that lead to the same destination.
-    pub(super) fn refuse_message(&mut self, arguments: &Value, queue_limit: u64) {
-        let index = self.message_indexes[&Step::from_value(arguments).id];
+    /// With a `queue_limit`, at least that many other messages must have been sent to promises that
+    /// lead to the same destination.
+    pub(super) fn refuse_message(&mut self, step_id: u32, queue_limit: Option<u64>) {
+        let index = self.message_indexes[&step_id];
         self.messages[index].is_refused = true;
+        let Some(queue_limit) = queue_limit else { return self.coverage.add_count("load shed", 1) };
         let find_final_destination = |target| match self.find_destination(target) {
             Destination::Promise(promise) => {
                 self.find_followed_promise(promise).map(Destination::Promise)

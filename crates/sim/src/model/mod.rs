@@ -23,6 +23,7 @@ use vatwork_checker::{Actor, Checker};
 
 pub use self::{
     history::{Cut, Input},
+    messages::find_step_id,
     promises::PromiseId,
 };
 use self::{

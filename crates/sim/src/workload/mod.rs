@@ -254,7 +254,7 @@ impl Workload {
             .filter(|(actor, _)| !self.scenario.has_expiry() || is_waiting(**actor));
         let timeout_s = self.scenario.idle_timeout_s;
         let openings = sessions
-            .map(|(actor, session)| create_opening(session.shard, *actor, timeout_s))
+            .map(|(actor, session)| create_opening(session.shard, *actor, timeout_s, false))
             .collect();
         self.cancel_requests(|_| true);
         openings
@@ -274,7 +274,8 @@ impl Workload {
         };
         let actor = self.allocate_id();
         self.sessions.insert(actor, Session { shard, ..Session::default() });
-        let opening = create_opening(shard, actor, self.scenario.idle_timeout_s);
+        let sheds_load = self.cluster.random.random();
+        let opening = create_opening(shard, actor, self.scenario.idle_timeout_s, sheds_load);
         self.submit_request(opening, Some(actor), Expectation::SessionOpened);
     }
 
@@ -352,10 +353,15 @@ impl Workload {
     }
 }
 
-pub fn create_opening(shard: ShardId, key: impl ToString, idle_timeout_s: u32) -> RequestBody {
+pub fn create_opening(
+    shard: ShardId,
+    key: impl ToString,
+    idle_timeout_s: u32,
+    sheds_load: bool,
+) -> RequestBody {
     RequestBody::Shard(
         shard,
-        ShardRequest::OpenSession { key: key.to_string(), idle_timeout_s, sheds_load: false },
+        ShardRequest::OpenSession { key: key.to_string(), idle_timeout_s, sheds_load },
     )
 }
 

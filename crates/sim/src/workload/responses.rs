@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use vatwork_abi::{LocalName, Outcome, Value};
+use vatwork_abi::{LocalName, Outcome};
 use vatwork_checker::Actor;
 use vatwork_types::{
     inspect::Report,
@@ -11,16 +11,16 @@ use vatwork_types::{
 };
 
 use super::{Expectation, PendingRequest, Workload};
-use crate::model::{Identity, Input, PromiseId};
+use crate::model::{Identity, Input, PromiseId, find_step_id};
 
-/// The method and arguments of `submission`, if it is a message.
-fn find_message(submission: Option<&SessionOperation>) -> Option<(&str, &Value)> {
+/// The step ID of `submission`, if it is a message that has one.
+fn find_message(submission: Option<&SessionOperation>) -> Option<u32> {
     match submission? {
         SessionOperation::Submit {
             command:
                 Command::Call { method, arguments, .. } | Command::Send { method, arguments, .. },
             ..
-        } => Some((method, arguments)),
+        } => find_step_id(method, arguments),
         _ => None,
     }
 }
@@ -52,10 +52,10 @@ impl Workload {
         if let Some(actor) = request.session {
             if let Response::Refused(RequestError::UnknownSession { .. }) = response {
                 self.handle_session_expiry(actor, request.start_time + latency);
-                if let Some((method, arguments)) = find_message(request.submission.as_ref())
+                if let Some(step_id) = find_message(request.submission.as_ref())
                     && !request.is_accepted
                 {
-                    self.model.mark_unconfirmed(method, arguments.clone());
+                    self.model.mark_unconfirmed(step_id);
                 }
                 self.model
                     .coverage
@@ -78,8 +78,15 @@ impl Workload {
                 _,
                 Response::Refused(RequestError::Invalid { message }),
             ) if message.starts_with("promise_queue_length=") => {
-                assert!(!is_accepted, "G1: submission={submission:?} was accepted, then refused");
-                self.handle_full_promise_queue(submission.as_ref());
+                let queue_limit = self.scenario.kernel.max_component_queue_length;
+                self.handle_refusal(submission.as_ref(), is_accepted, Some(queue_limit));
+            }
+            (
+                Expectation::Equal(_) | Expectation::Outcome(_),
+                _,
+                Response::Refused(RequestError::LoadShed { .. }),
+            ) => {
+                self.handle_refusal(submission.as_ref(), is_accepted, None);
             }
             (Expectation::Equal(expected) | Expectation::Repeated(expected), ..) => {
                 assert_eq!(response, expected, "G1: wrong response to submission={submission:?}");
@@ -120,12 +127,17 @@ impl Workload {
         }
     }
 
-    fn handle_full_promise_queue(&mut self, submission: Option<&SessionOperation>) {
-        let Some((_, arguments)) = find_message(submission) else {
-            panic!("submission={submission:?} is not a message, but was refused as one");
+    fn handle_refusal(
+        &mut self,
+        submission: Option<&SessionOperation>,
+        is_accepted: bool,
+        queue_limit: Option<u64>,
+    ) {
+        assert!(!is_accepted, "G1: submission={submission:?} was accepted, then refused");
+        let Some(step_id) = find_message(submission) else {
+            panic!("submission={submission:?} is exempt from backpressure, but was refused");
         };
-        let queue_limit = self.scenario.kernel.max_component_queue_length;
-        self.model.apply_input(Input::Refusal(arguments.clone(), queue_limit));
+        self.model.apply_input(Input::Refusal(step_id, queue_limit));
     }
 
     fn handle_stored_module(&mut self) {
