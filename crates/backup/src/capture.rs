@@ -136,8 +136,9 @@ impl Cut<'_> {
     async fn capture_groups(&self) -> Result<()> {
         try_join_all(self.iter_groups().map(|shard| self.run_step(shard, CutStep::Prepare)))
             .await?;
-        let captures = self.shards.iter().map(|&shard| self.run_step(shard, CutStep::Capture));
-        try_join_all(captures).await?;
+        for step in [CutStep::Capture, CutStep::Resume] {
+            try_join_all(self.shards.iter().map(|&shard| self.run_step(shard, step))).await?;
+        }
         self.run_step(ShardId::CONTROL, CutStep::Capture).await.map(drop)
     }
 

@@ -30,8 +30,12 @@ pub enum CutStep {
     /// From now on, the leader captures its state before it accepts a frame that was sent after the
     /// sender's capture. Every shard must be prepared before any captures.
     Prepare,
-    /// Captures the state, unless a frame has caused that already.
+    /// Captures the state, unless a frame has caused that already. A shard then holds back its
+    /// responses, so that no client can carry a later effect to a shard that has yet to capture.
     Capture,
+    /// Sent once every shard has captured. `NotFound` if the shard could not hold back its
+    /// responses for so long.
+    Resume,
     /// Returns `Chunk`, or `Done` after the last one. Only the latest index can be repeated.
     Read {
         chunk_index: u64,

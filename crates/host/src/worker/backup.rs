@@ -26,8 +26,8 @@ impl Worker {
             BackupRequest::Cut(id, step) => {
                 let result = leader.cuts.run_step(now.monotonic, id, step);
                 // A commit confirms the leadership, so that a deposed leader's old state is never
-                // captured. The later steps need none.
-                if step != CutStep::Prepare {
+                // captured, and no successor has answered a client before `Resume`.
+                if !matches!(step, CutStep::Prepare | CutStep::Resume) {
                     return self.release_response(shard, reply_to, result);
                 }
                 result

@@ -3,9 +3,9 @@
 //! A capture is a snapshot of the applied state, and a frame is released only after the writes
 //! that it depends on are applied. Frames released after a capture carry the cut's ID, and their
 //! receiver captures before it accepts them. So no capture holds an effect whose cause is missing
-//! from another, and nothing waits.
+//! from another. Clients carry no such ID, so responses wait until every shard has captured.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use vatwork_storage::{SnapshotReader, StateStore};
@@ -13,7 +13,10 @@ use vatwork_types::{
     MonotonicTime, ShardId,
     backup::{BackupResponse, CutId, CutStep},
     request::{RequestError, Response},
+    state_machine::Output,
 };
+
+use super::Event;
 
 const MAX_CUT_COUNT: usize = 8;
 /// Sending a chunk delays the other responses on its connection's thread.
@@ -23,8 +26,23 @@ const CHUNK_NOT_READY: RequestError = RequestError::Overloaded { retry_after_ms:
 /// Frees the snapshots of a client that has disappeared.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 
+/// Beyond either limit, the responses are released and the backup has to start again.
+const MAX_HOLD_DURATION: Duration = Duration::from_millis(500);
+const MAX_HELD_BYTES: usize = 16 << 20;
+
+/// Whether a cut holds back the shard's responses.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Hold {
+    #[default]
+    NotStarted,
+    Until(MonotonicTime),
+    Resumed,
+    Expired,
+}
+
 #[derive(Default)]
 struct Cut {
+    hold: Hold,
     expiry_time: MonotonicTime,
     snapshot: Option<Box<dyn SnapshotReader>>,
     read_count: u64,
@@ -36,11 +54,13 @@ pub struct Cuts {
     shard: ShardId,
     state: Arc<dyn StateStore>,
     cuts: BTreeMap<CutId, Cut>,
+    held_responses: Vec<Output>,
+    held_bytes: usize,
 }
 
 impl Cuts {
     pub fn new(shard: ShardId, state: Arc<dyn StateStore>) -> Self {
-        Self { shard, state, cuts: BTreeMap::new() }
+        Self { shard, state, cuts: BTreeMap::new(), held_responses: Vec::new(), held_bytes: 0 }
     }
 
     /// The cuts that precede a frame released now.
@@ -49,9 +69,54 @@ impl Cuts {
     }
 
     /// Does nothing unless the cut `id` is prepared and not yet captured.
-    pub fn capture_state(&mut self, id: CutId) {
-        if let Some(cut) = self.cuts.get_mut(&id) {
-            cut.snapshot.get_or_insert_with(|| self.state.open_snapshot(self.shard));
+    pub fn capture_state(&mut self, now: MonotonicTime, id: CutId) {
+        if let Some(cut) = self.cuts.get_mut(&id).filter(|cut| cut.snapshot.is_none()) {
+            cut.snapshot = Some(self.state.open_snapshot(self.shard));
+            if self.shard != ShardId::CONTROL {
+                cut.hold = Hold::Until(now + MAX_HOLD_DURATION);
+            }
+        }
+    }
+
+    fn find_hold_deadline(&self) -> Option<MonotonicTime> {
+        let deadlines = self.cuts.values().filter_map(|cut| match cut.hold {
+            Hold::Until(deadline) => Some(deadline),
+            _ => None,
+        });
+        deadlines.min()
+    }
+
+    /// When `release_responses` is due.
+    pub fn get_deadline(&self) -> Option<MonotonicTime> {
+        self.held_responses.first().map(|_| self.find_hold_deadline().unwrap_or_default())
+    }
+
+    /// Removes the responses from `outputs` if they must wait, or follow one that does.
+    pub fn hold_responses(&mut self, outputs: &mut Vec<Output>) {
+        if self.held_responses.is_empty() && self.find_hold_deadline().is_none() {
+            return;
+        }
+        self.held_responses.extend(outputs.extract_if(.., |output| {
+            let Output::Response { response, .. } = output else { return false };
+            let counter = postcard::ser_flavors::Size::default();
+            self.held_bytes += postcard::serialize_with_flavor(response, counter).unwrap_or(0);
+            true
+        }));
+    }
+
+    /// Ends the holds that have reached a limit, and releases the responses if none remains.
+    pub fn release_responses(&mut self, now: MonotonicTime, events: &mut Vec<Event>) {
+        for cut in self.cuts.values_mut() {
+            if let Hold::Until(deadline) = cut.hold
+                && (deadline <= now || self.held_bytes > MAX_HELD_BYTES)
+            {
+                cut.hold = Hold::Expired;
+            }
+        }
+        if !self.held_responses.is_empty() && self.find_hold_deadline().is_none() {
+            self.held_bytes = 0;
+            let outputs = mem::take(&mut self.held_responses);
+            events.push(Event::Released { shard: self.shard, outputs, cuts: Vec::new() });
         }
     }
 
@@ -77,7 +142,11 @@ impl Cuts {
         cut.expiry_time = now + IDLE_TIMEOUT;
         match step {
             CutStep::Prepare => {}
-            CutStep::Capture => self.capture_state(id),
+            CutStep::Capture => self.capture_state(now, id),
+            CutStep::Resume => match cut.hold {
+                Hold::Until(_) | Hold::Resumed => cut.hold = Hold::Resumed,
+                Hold::NotStarted | Hold::Expired => return Err(describe_lost_cut(shard)),
+            },
             CutStep::Read { chunk_index } => {
                 return cut.read_chunk(chunk_index).ok_or_else(|| describe_lost_cut(shard));
             }

@@ -113,7 +113,7 @@ impl Leader {
         }
         self.unsealed_input_bytes += input.get_size_hint();
         if let LeaderInput::Frame { cuts, .. } = &input {
-            cuts.iter().for_each(|&cut| self.cuts.capture_state(cut));
+            cuts.iter().for_each(|&cut| self.cuts.capture_state(now.monotonic, cut));
         }
         match (self.get_machine_mut(), input) {
             (_, LeaderInput::Request(request)) => return self.handle_request(now, request),
@@ -197,6 +197,7 @@ impl Leader {
         replicator: &mut Replicator,
         events: &mut Vec<Event>,
     ) -> Option<usize> {
+        self.cuts.release_responses(now.monotonic, events);
         if !self.should_propose(replicator) {
             return None;
         }
@@ -237,12 +238,13 @@ impl Leader {
         &mut self,
         now: Now,
         batch_number: u64,
-        outputs: Vec<Output>,
+        mut outputs: Vec<Output>,
         events: &mut Vec<Event>,
     ) {
         self.get_machine_mut().as_dyn_mut().handle_applied(now, batch_number);
         // The map goes first, so that no response refers to a map that this node lacks.
         self.release_maps(events);
+        self.cuts.hold_responses(&mut outputs);
         if !outputs.is_empty() {
             let cuts = self.cuts.list_captured_cuts();
             events.push(Event::Released { shard: self.shard, outputs, cuts });
@@ -261,7 +263,7 @@ impl Leader {
         if self.should_propose(replicator) {
             return Some(MonotonicTime::default());
         }
-        self.get_slice_deadline()
+        self.get_slice_deadline().into_iter().chain(self.cuts.get_deadline()).min()
     }
 }
 

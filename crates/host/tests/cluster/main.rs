@@ -1,6 +1,7 @@
 //! Whole clusters in memory and in simulated time, with the production kernel and engine.
 
 mod client;
+mod cuts;
 mod efficiency;
 mod failback;
 mod failures;

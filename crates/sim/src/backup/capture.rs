@@ -143,6 +143,7 @@ async fn capture_groups(
         send_step(context, *shard, Cut(id, CutStep::Capture)).await
     });
     try_join_all(captures).await?;
+    broadcast_step(context, shards, Cut(id, CutStep::Resume)).await?;
     send_step(context, ShardId::CONTROL, Cut(id, CutStep::Capture)).await.map(drop)
 }
 

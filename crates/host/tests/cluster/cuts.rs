@@ -1,0 +1,51 @@
+//! A shard holds back its responses between its capture and that of every other shard.
+
+use std::time::Duration;
+
+use vatwork_sim::cluster::{Cluster, OPERATOR};
+use vatwork_types::{
+    NodeId, ShardId,
+    backup::{BackupRequest, CutId, CutStep},
+    request::{RequestBody, RequestError, Response},
+};
+
+use crate::{client::Counter, setup::start_cluster};
+
+fn run_cut_step(cluster: &mut Cluster, step: CutStep) -> Response {
+    let body = RequestBody::Backup(ShardId(1), BackupRequest::Cut(CutId(1), step));
+    let request_id = cluster.submit_request(NodeId(1), OPERATOR, body);
+    cluster.wait_for_response(request_id).0
+}
+
+/// Also returns the ID of a call that has waited 100 ms since the capture.
+fn call_captured_shard() -> (Cluster, Counter, u64) {
+    let mut cluster = start_cluster(3);
+    let mut counter = Counter::deploy(&mut cluster, NodeId(1), ShardId(1), ShardId(1));
+    for step in [CutStep::Prepare, CutStep::Capture] {
+        assert_eq!(run_cut_step(&mut cluster, step), Response::Done);
+    }
+    let request_id = counter.submit_increment(&mut cluster);
+    cluster.run_for(Duration::from_millis(100));
+    assert!(!cluster.has_response(request_id));
+    (cluster, counter, request_id)
+}
+
+#[test]
+fn no_client_sees_an_effect_after_the_capture_until_the_shard_resumes() {
+    let (mut cluster, mut counter, request_id) = call_captured_shard();
+    for _ in 0..2 {
+        assert_eq!(run_cut_step(&mut cluster, CutStep::Resume), Response::Done);
+        assert!(cluster.has_response(request_id));
+    }
+    counter.verify_increments(&mut cluster);
+}
+
+#[test]
+fn shard_resumes_without_its_backup_client_and_then_refuses_the_cut() {
+    let (mut cluster, mut counter, request_id) = call_captured_shard();
+    cluster.run_for(Duration::from_millis(450));
+    assert!(cluster.has_response(request_id));
+    let response = run_cut_step(&mut cluster, CutStep::Resume);
+    assert!(matches!(response, Response::Refused(RequestError::NotFound { .. })), "{response:?}");
+    counter.verify_increments(&mut cluster);
+}
