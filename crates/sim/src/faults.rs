@@ -219,7 +219,8 @@ impl FaultInjector {
         }
     }
 
-    /// Ends expired faults, and does what happens without one: flushes and backups of disks.
+    /// Ends expired faults, and does what happens without one: flushes and backups of disks,
+    /// and releases of caches.
     pub fn run_step(&mut self, cluster: &mut Cluster) {
         self.conditions.retain(|(end_time, _)| *end_time > cluster.time);
         self.retired_nodes.extend(&cluster.get_map().removed_nodes);
@@ -238,6 +239,10 @@ impl FaultInjector {
         }
         if cluster.random.random_bool(0.1) {
             self.backups.insert(node, disk.clone_durable());
+        }
+        if cluster.processes.contains_key(&node) && cluster.random.random_bool(0.05) {
+            let now = cluster.get_now(node);
+            cluster.get_host(node).release_caches(now);
         }
         let is_complete = cluster.processes.len() + self.retired_nodes.len() == cluster.disks.len();
         if !self.damaged_nodes.is_empty() && is_complete && cluster.is_healthy() {

@@ -9,7 +9,7 @@ use rand::{Rng, distr::weighted::WeightedIndex};
 use vatwork_host::{ControlConfig, HostConfig};
 use vatwork_kernel::KernelConfig;
 use vatwork_replication::ReplicationConfig;
-use vatwork_types::NodeId;
+use vatwork_types::{NodeId, module_chunks::CHUNK_BYTES};
 
 use crate::{
     cluster::{Delay, Timing, read_slice_clock},
@@ -126,6 +126,7 @@ impl Scenario {
                 action_weights: std::array::from_fn(|_| choose_value(random, [0, 1, 2, 4])),
                 failure_probability: choose_value(random, [0.02, 0.1, 0.25]),
                 max_padding_bytes: choose_value(random, [0, 0, 0, 1000, 20_000, 100_000]),
+                last_module_bytes: choose_value(random, [0, 0, 0, 0, CHUNK_BYTES, CHUNK_BYTES + 1]),
                 storage_quota_bytes: has_quota.then(|| choose_value(random, [3000, 8000, 30_000])),
             },
         }

@@ -1,5 +1,6 @@
 //! Whole clusters in memory and in simulated time, with the production kernel and engine.
 
+mod backup;
 mod client;
 mod cuts;
 mod efficiency;

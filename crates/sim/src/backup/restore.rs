@@ -27,8 +27,10 @@ const CRASH_DELAY: Delay = Delay::new(Duration::from_millis(50), Duration::from_
 
 /// `old_sessions` are those of the original cluster.
 pub async fn run_restore(context: &TaskContext, archive: Archive, old_sessions: Vec<SessionId>) {
-    while attempt_restore(context, &archive).await.is_err() {
+    // After a crash just before the last step, the repetition meets shards that already serve.
+    while attempt_restore(context, &archive).await.is_err() || context.sample_bool(0.2).await {
         tracing::info!("restore: interrupted");
+        context.sleep_for(CRASH_DELAY).await;
     }
     let response = send_step(context, ShardId::CONTROL, create_request(RestoreStep::Finish)).await;
     assert_eq!(response.ok(), Some(Response::Done));

@@ -16,6 +16,8 @@ use vatwork_types::{
     state::StateReader,
 };
 
+use super::bounded_reader::BoundedReader;
+
 #[derive(Default)]
 struct GroupHistory {
     write_sets: Vec<Bytes>,
@@ -130,7 +132,7 @@ impl StateStore for CheckedState {
     }
 
     fn create_reader(&self, shard: ShardId) -> Box<dyn StateReader + Send> {
-        self.inner.create_reader(shard)
+        Box::new(BoundedReader::new(self.inner.create_reader(shard)))
     }
 
     fn get_flushed_index(&self, shard: ShardId) -> u64 {

@@ -1,5 +1,6 @@
 //! Drives production hosts over in-memory links and disks, in simulated time.
 
+mod bounded_reader;
 mod client;
 mod commit_log;
 mod network;

@@ -118,6 +118,15 @@ impl ComponentState {
                 let actual = page.iter().map(|(key, record)| (&**key, &record.value));
                 assert!(actual.eq(expected), "wrong ScanEntries page={page:?}");
             }
+            (
+                Syscall::ScanEntries { collection, start, .. },
+                SyscallResult::ScanInterrupted { start: next_start },
+            ) => {
+                let mut skipped =
+                    self.get_entries(collection).range(start.into_vec()..next_start.into_vec());
+                assert_eq!(skipped.next(), None, "an interrupted ScanEntries skipped an entry");
+                tracing::info!("a guest's scan was interrupted");
+            }
             (syscall, result) => panic!("syscall={syscall:?} returned result={result:?}"),
         }
     }

@@ -74,6 +74,9 @@ impl Modules {
                     if config.storage_quota_bytes.is_some() { TrapPolicy::Reject } else { on_trap };
                 let version =
                     ModuleVersion { index, schema_version, oldest_schema_version, on_trap };
+                if index as usize + 1 == VERSIONS.len() {
+                    engine.min_module_bytes.set(config.last_module_bytes);
+                }
                 hashes.push(register_version(&engine, modules.clone(), version));
             }
             Self { seed, config, recorder: RefCell::default(), engine, hashes }

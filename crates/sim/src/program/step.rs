@@ -13,6 +13,7 @@ pub struct ProgramConfig {
     pub action_weights: [u32; Self::ACTION_COUNT],
     pub failure_probability: f64,
     pub max_padding_bytes: usize,
+    pub last_module_bytes: usize,
     /// `None` keeps the default, which no run reaches.
     pub storage_quota_bytes: Option<u64>,
 }

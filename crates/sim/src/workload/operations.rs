@@ -8,6 +8,7 @@ use vatwork_abi::{LocalName, Value, services::*};
 use vatwork_checker::Actor;
 use vatwork_native_engine::to_value;
 use vatwork_types::{
+    TraceId,
     inspect::Query,
     request::{RequestBody, Response, ShardRequest},
     session::{Capability, Command, CommandId, SessionOperation},
@@ -252,7 +253,7 @@ impl Workload {
     fn inspect_component(&mut self, _session: Actor) -> Option<()> {
         let (&actor, &component) = self.component_ids.iter().choose(&mut self.cluster.random)?;
         let Component { incarnation, delivery_count, .. } = self.model.components[&actor];
-        let (query, expectation) = match self.cluster.random.random_range(0..6) {
+        let (query, expectation) = match self.cluster.random.random_range(0..8) {
             0 => (Query::DecidedPromises { component, after: None, limit: 8 }, Expectation::Any),
             1 => (Query::Watchers { component, after: None, limit: 8 }, Expectation::Any),
             2 => (
@@ -260,6 +261,8 @@ impl Workload {
                 Expectation::Any,
             ),
             3 => (Query::Component { component }, Expectation::Component(actor, incarnation)),
+            4 => (Query::Upgrades, Expectation::Any),
+            5 => (Query::Trace { trace: TraceId(0), cursor: Vec::new() }, Expectation::Any),
             _ => (
                 Query::Logs { component, after: Some(delivery_count - 1), limit: 1 },
                 Expectation::LogRecord,
