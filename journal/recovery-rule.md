@@ -60,8 +60,35 @@ The first four were expected, and the fifth was found by reasoning. The last thr
 The first five run with the ordinary tests. The other nine took 10 minutes on six loaded threads.
 
 **Tolerance.** Three voters tolerate one rolled-back disk at a time; two at once have a counterexample.
-Five tolerate two, which the model shows for elections only; we did not run it with log entries. One
-seed in eight of the randomized test has five voters and two unreliable disks.
+Five tolerate two. One seed in eight of the randomized test has five voters and two unreliable disks.
+
+## Commits among five voters
+
+A second rollback multiplied the states of an election by 72, so with a log entry we expected about two billion, and at
+first did not run it. Two reductions made it feasible. Both need a fixed membership, and were only measured together:
+
+- Replicas are interchangeable, so each state is stored with its replicas sorted by a signature.
+- A follower's commit index, and a match index that can commit nothing, enable no transition and are cleared.
+
+A separate, more abstract model was only reasoned about: it would have needed its own argument that it matches the rule.
+A test walks random paths and checks that each state and its representative have the same successors, up to all 120
+permutations. Every weaker rule still has its counterexample.
+
+| Voters | Terms | Log length | Rollbacks | States before | States after, all safe |
+|---|---|---|---|---|---|
+| 5 | 2 | 0 | 1 | 83,000 | 3,323 |
+| 5 | 2 | 0 | 2 at once | 5,984,907 | 178,488 |
+| 5 | 2 | 1 | 1 | 25,887,855 | 189,538 |
+| 5 | 2 | 2 | 1 | not run | 2,765,928 |
+| 5 | 2 | 1 | 2 at once | not run | 18,661,400 |
+| 3, with a restart | 3 | 2 | 1 | 55,786,760 | 6,675,991 |
+
+The first three run with the ordinary tests. The largest took 108 s on four threads.
+
+"Ask 3 of 4" failed first on a second leader in one term, which hid what it does to commits. With that as a separate
+property, it loses one after 46,535 states: the rolled-back voter misses the one peer that knows the new term, and then
+acknowledges the entries of both leaders. We also looked for a lost commit with three rollbacks at once, which must exist,
+but depth-first search did not reach it in 500 s.
 
 ## Does the implementation follow the model?
 

@@ -72,6 +72,33 @@ The call now gets a stored `Invalid` error, which consumes its number. The queue
 `Overloaded`. The workload sends to promises under every limit again. 12 of 4,000 seeds reach the error, and the model checks that
 enough other messages could have filled the queue, and that the refused one is neither stored nor delivered.
 
+## Checking a restore
+
+The restored cluster must behave as the original would have from the cut on. The first two options were only reasoned about.
+
+| Option | Assessment |
+|---|---|
+| Recount the restored rows, and run new components beside them | Says nothing about the messages, promises and upgrades in flight |
+| Stop the clients, take the cut, and keep the model | The cut would hold nothing in flight |
+| Record the model's inputs, and replay those before the cut into a new model | Chosen. 525 of the first 866 restored cuts held a delivery that was due |
+
+Each shard's rows are compared with the state after each committed write set, which both locates the cut and shows that it is a
+real state. A command precedes the cut if that prefix wrote its result row; this is the one place where the simulator needs the schema.
+
+## Backup, rollouts, expiry, quotas and load shedding
+
+| Fault | Found | Fix |
+|---|---|---|
+| A node was down while a restore added a shard. The shard was abandoned with its ID, so no repetition could succeed | 2 of 840 restores | It waits for its founders during a restore. If one is destroyed, the restore needs a new cluster, as before |
+| A session that had waited for a result expired up to 10 minutes late | 4 of the first 66 seeds | It is checked once in each idle timeout |
+| Unsynced bytes were measured to 8 KiB. With a limit of 4 KiB, leaders handed over without end; the default is 64 MiB | 1 of 3,000, in which a key therefore never expired | The resolution follows the limit |
+| A dry run's module was never deleted after a change of leader | 3 of 3,000 | The new leader starts the timer again |
+
+The endless handovers had passed the earlier progress check, because the cluster served between them.
+
+Line coverage of 1,800 seeds was then 94% of the kernel, 97% of replication and of the host, and 87% of the control plane. It showed
+that no seed interrupted a scan, released a cache or stored a module of two chunks; they do now. Forced recovery is the largest part left.
+
 ## What was not a bug
 
 - A destroyed node was not replaced because every other candidate was draining or removed. The simulated operator now adds one.

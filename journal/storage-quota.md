@@ -51,4 +51,7 @@ thresholds for outcomes and outboxes at 1. They passed too.
 We also ran it once with a quota of 2,500 bytes, which took three temporary changes. The model had to allow any delivery
 to trap. A quota trap must not suspend, because such a component never drained its queue. And dead letters could not be
 redelivered: the model expects their original order, which failed 7 of 500 seeds. With those changes, 2,000 seeds passed.
-The regular simulation never reaches the quota.
+About one seed in six now has such a quota; the model permits a trap only for a delivery that ran to its end.
+
+A review found that a migrated watcher context counted as growth, and the one that it replaced did not. A component at
+its quota could therefore not finish a migration.

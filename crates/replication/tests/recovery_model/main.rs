@@ -204,7 +204,7 @@ fn five_voters_elect_one_leader_per_term_after_two_concurrent_rollbacks() {
     assert!(is_safe(TWO_OF_FIVE_ROLLED_BACK));
 }
 
-/// The entry commits on the forgotten acknowledgement, after the three peers have answered.
+/// The fourth peer can be the only one that knows the newest term, or the forgotten entry.
 #[test]
 fn querying_three_of_four_peers_loses_a_commit() {
     let model = RecoveryModel { rule: Rule::QueryAllButOne, max_log_length: 1, ..FIVE_VOTERS };
