@@ -85,6 +85,10 @@ impl Kernel {
                 self.delete_module(module);
             }
         }
+        // It may also have been retaining one. The timer deletes those that nothing asks for again.
+        if let Some(&module) = self.modules.unused.first() {
+            self.retain_dry_run_module(module);
+        }
     }
 
     /// After `Pending`, `waiter` is woken to ask again.

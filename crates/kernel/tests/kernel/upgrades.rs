@@ -119,9 +119,14 @@ fn module_of_a_dry_run_is_kept_for_the_next_one_and_then_deleted() {
 
     let mut dry_run = create_upgrade(module, ());
     dry_run.options.dry_run = true;
-    assert!(client.try_call(component.admin, UPGRADE, dry_run).is_ok());
-    assert_eq!(client.audit_state().table_row_counts["module_uses"], 2);
-    assert_eq!(release_and_audit(&mut client, &[]), initial);
+    for changes_leader in [false, true] {
+        assert!(client.try_call(component.admin, UPGRADE, &dry_run).is_ok());
+        assert_eq!(client.audit_state().table_row_counts["module_uses"], 2);
+        if changes_leader {
+            client.restart_leader(1);
+        }
+        assert_eq!(release_and_audit(&mut client, &[]), initial);
+    }
 }
 
 #[test]
