@@ -125,6 +125,18 @@ fn idle_session_expires_and_releases_what_it_held() {
 }
 
 #[test]
+fn new_leader_restarts_the_idle_timeout_of_a_session() {
+    let mut client = Client::new(1);
+    for _ in 0..2 {
+        client.advance_time(Duration::from_secs(3000));
+        client.run_until_idle();
+        let response = client.run_operation(SessionOperation::KeepAlive);
+        assert!(matches!(response, Response::SessionOpened { .. }), "response={response:?}");
+        client.restart_leader(1);
+    }
+}
+
+#[test]
 fn released_name_of_a_keyed_result_lasts_until_the_result_expires() {
     let mut client = Client::new(1);
     let hub = client.spawn_service(1).root;

@@ -38,7 +38,6 @@ pub async fn run_backup(context: &TaskContext) {
     }
     loop {
         let result = attempt_backup(context).await;
-        context.access_workload(|workload| workload.is_capturing = false).await;
         if let Ok(archive) = result {
             tracing::info!("backup: completed");
             let archive = Archive { named_components, ..archive };
@@ -54,7 +53,6 @@ async fn attempt_backup(context: &TaskContext) -> Result<Archive, TransientError
     let min_counts = commit_log.lock().count_write_sets();
     let initial_terms = commit_log.lock().list_terms_and_memberships();
     let (outline, mut control_chunks) = read_outline(context).await?;
-    context.access_workload(|workload| workload.is_capturing = true).await;
     let mut archive =
         Archive { chunks: read_cut(context, &outline.shards).await?, ..Archive::default() };
     for chunk in archive.chunks.remove(&ShardId::CONTROL).unwrap_or_default() {

@@ -103,6 +103,7 @@ impl Model {
     fn take_inputs_before(&mut self, cut: &Cut) -> Vec<(Input, Option<PromiseId>)> {
         let mut restored = self.history.take().expect("a run with a backup records its history");
         let mut inputs = restored.split_off(self.restored_input_count);
+        check_client_order(&inputs, cut);
         let mut active_sessions = FxHashSet::default();
         inputs.reverse();
         inputs.retain(|(input, _)| match input {
@@ -119,5 +120,27 @@ impl Model {
         });
         restored.extend(inputs.into_iter().rev());
         restored
+    }
+}
+
+/// A cut that holds a command also holds every call, of any session, that was answered before it.
+fn check_client_order(inputs: &[(Input, Option<PromiseId>)], cut: &Cut) {
+    let (mut later_calls, mut answered_call) = (FxHashMap::default(), None);
+    for (input, promise) in inputs {
+        match input {
+            Input::Command(_, _, id) if cut.admitted_commands.contains(id) => {
+                assert_eq!(
+                    answered_call, None,
+                    "a cut holds command={id:?}, but not an earlier one"
+                );
+            }
+            Input::Command(_, Command::Call { .. }, id) => {
+                later_calls.extend(promise.zip(Some(id)))
+            }
+            Input::Outcome(_, promise, _) => {
+                answered_call = answered_call.or(later_calls.remove(promise))
+            }
+            _ => {}
+        }
     }
 }

@@ -95,8 +95,6 @@ pub struct Workload {
     pub component_ids: BTreeMap<Actor, ComponentId>,
     /// While set, the shards hold parts of an archive, and no session is open.
     pub is_restoring: bool,
-    /// While set, no component ID passes between sessions. A cut orders only what channels carry.
-    pub is_capturing: bool,
     /// The completed backup, from which the run continues on another cluster.
     pub archive: Option<Archive>,
     tasks: Tasks,
@@ -116,7 +114,6 @@ impl Workload {
             scenario,
             component_ids: BTreeMap::new(),
             is_restoring: false,
-            is_capturing: false,
             archive: None,
             tasks: Tasks::default(),
             sessions: BTreeMap::new(),

@@ -241,9 +241,6 @@ impl Workload {
     }
 
     fn import_component(&mut self, session: Actor) -> Option<()> {
-        if self.is_capturing {
-            return None;
-        }
         let (&component, &id) = self.component_ids.iter().choose(&mut self.cluster.random)?;
         self.import_capability(session, Capability::Root(id), Identity::Root(component));
         self.import_capability(session, Capability::Admin(id), Identity::Admin(component));

@@ -92,11 +92,7 @@ impl TaskContext {
         options: UpgradeOptions,
     ) -> Option<Response> {
         let session = self.access_workload(Workload::choose_session).await?;
-        let id = self
-            .access_workload(move |workload| {
-                (!workload.is_capturing).then(|| workload.component_ids[&component])
-            })
-            .await?;
+        let id = self.access_workload(move |workload| workload.component_ids[&component]).await;
         let (import, identity) =
             (SessionOperation::Import(Capability::Admin(id)), Identity::Admin(component));
         let response =
