@@ -132,6 +132,8 @@ fn new_leader_restarts_the_idle_timeout_of_a_session() {
         client.run_until_idle();
         let response = client.run_operation(SessionOperation::KeepAlive);
         assert!(matches!(response, Response::SessionOpened { .. }), "response={response:?}");
+        // This write stores the service time, so the next idle check is due 600 s after the restart.
+        client.spawn_service(1);
         client.restart_leader(1);
     }
 }
