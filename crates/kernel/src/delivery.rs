@@ -155,8 +155,13 @@ impl Kernel {
         self.store.get(WatcherKey(component, watcher)).is_none()
     }
 
-    pub(crate) fn begin_transaction(&self, component: HolderId, version: Version) -> Transaction {
-        Transaction::new(component.to_component(self.shard), version, self.now.unix_us)
+    pub(crate) fn begin_transaction(
+        &mut self,
+        component: HolderId,
+        version: Version,
+    ) -> Transaction {
+        let changes = self.executions.spare_changes.take().unwrap_or_default();
+        Transaction::new(component.to_component(self.shard), version, self.now.unix_us, changes)
     }
 
     pub(crate) fn open_scope<'a>(&'a mut self, transaction: &'a mut Transaction) -> Scope<'a> {

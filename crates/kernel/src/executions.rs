@@ -10,6 +10,7 @@ use crate::{
     delivery::ActiveDelivery,
     identity::HolderId,
     storage::{rows::Lane, schema::LaneKey},
+    transaction::Changes,
 };
 
 #[derive(Default)]
@@ -19,6 +20,8 @@ pub struct Executions {
     discarded: VecDeque<(HolderId, Lane)>,
     /// Slots held until each component's next turn.
     reserved: FxHashMap<HolderId, Lane>,
+    /// The emptied tables of the latest committed transaction.
+    pub spare_changes: Option<Box<Changes>>,
 }
 
 impl Kernel {

@@ -38,8 +38,9 @@ enum Action {
     Refuse(CommandState),
 }
 
+/// It detects a client's mistake. A constructed collision only returns that session's own result.
 fn compute_fingerprint(command: &Command) -> [u8; 8] {
-    *blake3::hash(&encode(command)).as_bytes().first_chunk().expect("a hash has 32 bytes")
+    xxhash_rust::xxh3::xxh3_64(&encode(command)).to_le_bytes()
 }
 
 impl Kernel {

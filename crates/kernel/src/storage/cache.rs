@@ -18,7 +18,7 @@ const READ_COST_NS: u64 = 4000;
 const WRITE_COST_NS: u64 = 300;
 
 /// A created row of a bulk table that is not used again leaves after this many later ones.
-const MAX_CREATED_ROW_COUNT: usize = 1024;
+const MAX_CREATED_ROW_COUNT: usize = 256;
 /// A slab of more slots than this is compacted once it is mostly vacant.
 const MAX_SPARSE_SLOT_COUNT: usize = 4096;
 

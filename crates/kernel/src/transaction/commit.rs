@@ -25,32 +25,32 @@ const LOG_CAPACITY: u64 = 1024;
 impl Kernel {
     /// The counts of the delivered event must outlast this call.
     pub(crate) fn commit_transaction(&mut self, transaction: Transaction) {
-        let Transaction { component, trace, retry, changes, .. } = transaction;
+        let Transaction { component, trace, retry, mut changes, .. } = transaction;
         let component = HolderId::from(component);
         for (promise, callee) in &changes.promises {
             self.create_promise(*promise, component, *callee, retry);
         }
         // Every new entry must exist before a record counts its name.
         let new_names = self.insert_new_entries(component, &changes);
-        for (name, staged) in changes.resolvers.into_iter().filter(|(_, staged)| !staged.is_new) {
+        for (name, staged) in changes.resolvers.drain().filter(|(_, staged)| !staged.is_new) {
             self.update_resolver(component, name, staged.value);
         }
-        for (name, staged) in changes.objects {
+        for (name, staged) in changes.objects.drain() {
             self.store_object(component, name, staged.value);
         }
-        for (name, elements) in changes.elements {
+        for (name, elements) in changes.elements.drain() {
             self.store_elements(component, name, changes.collections[&name].value, elements);
         }
         let watches =
             changes.effects.iter().filter(|effect| matches!(effect, Effect::Watch { .. }));
         self.enforce_notification_quota(component, watches.count() as u32);
         let settlement_limit = self.store.get_cost_ns() + SETTLEMENT_BUDGET_NS;
-        for effect in changes.effects {
+        for effect in changes.effects.drain(..) {
             // Messages that an earlier effect's resolution released precede this effect's.
             self.run_settlements(settlement_limit.saturating_sub(self.store.get_cost_ns()));
             self.apply_effect(component, trace, effect);
         }
-        for (promise, _) in changes.promises {
+        for (promise, _) in changes.promises.drain(..) {
             self.adjust_promise(promise, -1);
         }
         for name in new_names.into_iter().filter(|name| !is_root(*name)) {
@@ -58,9 +58,10 @@ impl Kernel {
                 self.queue_garbage(Garbage::Entry(component, name));
             }
         }
-        if let Some(reason) = changes.exit_reason {
+        if let Some(reason) = changes.exit_reason.take() {
             self.terminate_component(component, reason);
         }
+        self.executions.spare_changes = changes.recycle();
     }
 
     fn get_entry_mut(&mut self, component: HolderId, name: LocalName) -> &mut Entry {

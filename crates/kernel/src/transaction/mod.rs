@@ -46,6 +46,7 @@ use crate::{
 /// Most writes, sends and other staged operations of one delivery.
 const MAX_STAGED_COUNT: usize = 1 << 17;
 const MAX_STAGED_BYTES: usize = 32 << 20;
+const MAX_RECYCLED_CAPACITY: usize = 32;
 const SYSCALL_COST_NS: u64 = 300;
 /// The guest yields after this much kernel work, and traps after that much in all.
 const YIELD_COST_NS: u64 = 500_000;
@@ -100,7 +101,7 @@ enum Effect {
 }
 
 #[derive(Default)]
-struct Changes {
+pub struct Changes {
     imports: FxHashMap<LocalName, NewImport>,
     import_names: FxHashMap<Identity, LocalName>,
     /// Created promises, each with the called component.
@@ -118,6 +119,45 @@ struct Changes {
     exit_reason: Option<String>,
 }
 
+impl Changes {
+    /// Empties it for another delivery, which then allocates no table. Large tables are dropped.
+    fn recycle(mut self: Box<Self>) -> Option<Box<Self>> {
+        let Self {
+            imports,
+            import_names,
+            promises,
+            objects,
+            collections,
+            resolvers,
+            elements,
+            new_timers,
+            ended_timers,
+            effects,
+            exit_reason,
+        } = &mut *self;
+        macro_rules! clear_tables {
+            ($($table:ident),+) => {$(
+                if $table.capacity() > MAX_RECYCLED_CAPACITY {
+                    return None;
+                }
+                $table.clear();
+            )+};
+        }
+        clear_tables!(
+            imports,
+            import_names,
+            promises,
+            objects,
+            collections,
+            resolvers,
+            elements,
+            effects
+        );
+        (*new_timers, *ended_timers, *exit_reason) = Default::default();
+        Some(self)
+    }
+}
+
 pub struct Transaction {
     component: ComponentId,
     version: Version,
@@ -128,14 +168,20 @@ pub struct Transaction {
     reply: Reply,
     /// The first `start` has yet to write the root object.
     is_root_unwritten: bool,
-    changes: Changes,
+    changes: Box<Changes>,
     staged_count: usize,
     staged_bytes: usize,
     total_cost_ns: u64,
 }
 
 impl Transaction {
-    pub fn new(component: ComponentId, version: Version, unix_us: u64) -> Self {
+    /// `changes` must be empty.
+    pub fn new(
+        component: ComponentId,
+        version: Version,
+        unix_us: u64,
+        changes: Box<Changes>,
+    ) -> Self {
         Self {
             component,
             version,
@@ -144,7 +190,7 @@ impl Transaction {
             retry: RetryChain::default(),
             reply: Reply::NotExpected,
             is_root_unwritten: false,
-            changes: Changes::default(),
+            changes,
             staged_count: 0,
             staged_bytes: 0,
             total_cost_ns: 0,
