@@ -1,5 +1,7 @@
 //! The kernel's state and entry points.
 
+mod slices;
+
 use std::{collections::VecDeque, rc::Rc};
 
 use bytes::Bytes;
@@ -11,7 +13,7 @@ use vatwork_types::{
     inspect::ShardStatistics,
     request::{Principal, ReplyAddress, RequestError, Response, ShardRequest},
     state::StateReader,
-    state_machine::{Batch, LeaderStateMachine, Output},
+    state_machine::Output,
 };
 
 use crate::{
@@ -40,15 +42,9 @@ use crate::{
 /// The time for one slice's deliveries, and for each other kind of work in it.
 const DELIVERY_BUDGET_NS: u64 = 1_500_000;
 const TASK_BUDGET_NS: u64 = 400_000;
-/// Unless foreground work is backlogged, deferred segments and the sweeper get more time, which
-/// amortizes the packets of a turn. See `journal/storm-profile.md`.
-const STORM_DELIVERY_BUDGET_NS: u64 = 2_500_000;
-const SWEEP_BUDGET_NS: u64 = 800_000;
-/// Writes that no output depends on are committed at once above this size.
-const MAX_LAZY_BYTES: usize = 64 << 10;
 const MAX_EARLY_FRAME_COUNT: usize = 16_384;
 
-/// The leader logic of one shard. See [`LeaderStateMachine`] for how to drive it.
+/// The leader logic of one shard. It is driven as a [`vatwork_types::state_machine::LeaderStateMachine`].
 pub struct Kernel {
     pub(crate) shard: ShardId,
     pub(crate) config: KernelConfig,
@@ -258,30 +254,6 @@ impl Kernel {
         }
     }
 
-    /// Like `get_next_deadline`, without the commits that only record elapsed time.
-    pub fn get_work_deadline(&self) -> Option<MonotonicTime> {
-        if !self.has_epoch() || self.is_replication_congested() {
-            let query_time = self.forced_recovery.as_ref().and_then(ForcedRecovery::get_deadline);
-            return self.commit_deadline.or(query_time);
-        }
-        if self.scheduler.has_runnable_components()
-            || self.garbage_count + self.settlement_count + self.deferred.get_item_count() > 0
-            || !self.early_frames.is_empty()
-            || !self.ingress.is_empty()
-        {
-            return Some(self.now.monotonic);
-        }
-        let deadlines = [
-            self.commit_deadline,
-            self.channels.get_deadline(),
-            self.modules.get_deadline(),
-            self.scheduler.get_wake_deadline(),
-            self.sweeper.get_deadline(),
-            self.get_alarm_deadline(),
-        ];
-        deadlines.into_iter().flatten().min()
-    }
-
     /// Releases `response` with the next batch.
     pub fn send_response(&mut self, reply_to: ReplyAddress, response: Response) {
         self.outputs.push(Some(Output::Response { reply_to, response }));
@@ -328,106 +300,10 @@ impl Kernel {
         }
     }
 
-    fn serve_early_frames(&mut self) {
-        let end_ns = self.read_clock_ns() + DELIVERY_BUDGET_NS;
-        while self.read_clock_ns() < end_ns
-            && let Some((source, payload)) = self.early_frames.pop_front()
-        {
-            self.serve_frame(source, &payload);
-            if self.early_frames.is_empty() {
-                self.early_frames.shrink_to_fit();
-            }
-        }
-    }
-
     /// Makes the host take another batch if frames are waiting for one.
     fn schedule_remaining_frames(&mut self) {
         if self.channels.has_urgent_frames() {
             self.commit_deadline = Some(self.now.monotonic);
         }
-    }
-
-    /// Nothing can observe a write before an output depends on it, so such writes wait for a while
-    /// to share another commit.
-    fn should_seal_batch(&mut self) -> bool {
-        if !self.outputs.is_empty() || self.channels.has_urgent_frames() {
-            return true;
-        }
-        let unsealed_bytes = self.store.flush_changes();
-        if unsealed_bytes == 0 && !self.channels.has_open_segments() {
-            (self.is_commit_due, self.commit_deadline) = (false, None);
-            return false;
-        }
-        let now = self.now.monotonic;
-        let deadline = *self.commit_deadline.get_or_insert(now + self.config.lazy_commit_delay);
-        self.is_commit_due || deadline <= now || unsealed_bytes > MAX_LAZY_BYTES
-    }
-}
-
-impl LeaderStateMachine for Kernel {
-    fn run_slice(&mut self, now: Now) {
-        self.set_time(now);
-        self.is_commit_due |= self.commit_deadline.take_if(|time| *time <= now.monotonic).is_some();
-        self.advance_forced_recovery();
-        if !self.has_epoch() || self.is_replication_congested() {
-            return;
-        }
-        if self.names.needs_new_epoch() && self.epoch_batch_number.is_none() {
-            self.propose_epoch();
-        }
-        self.overload.begin_slice(now.monotonic);
-        self.serve_early_frames();
-        self.run_channel_tick();
-        self.poll_modules();
-        self.scheduler.wake_due_components(now.monotonic);
-        self.run_clock_checkpoint();
-        self.fire_alarms(TASK_BUDGET_NS);
-        let is_backlogged = self.is_foreground_backlogged || self.is_thread_backlogged;
-        self.run_sweeper(if is_backlogged { TASK_BUDGET_NS } else { SWEEP_BUDGET_NS });
-        self.apply_overdue_segments();
-        self.run_settlements(TASK_BUDGET_NS);
-        let is_storm = !is_backlogged && self.deferred.get_item_count() > 0;
-        self.run_deliveries(if is_storm { STORM_DELIVERY_BUDGET_NS } else { DELIVERY_BUDGET_NS });
-        self.is_foreground_backlogged =
-            self.scheduler.has_foreground_work() || !self.ingress.is_empty();
-        let is_behind = self.is_garbage_backlogged();
-        self.collect_garbage(if is_behind { DELIVERY_BUDGET_NS } else { TASK_BUDGET_NS });
-        self.store.evict_rows(self.config.table_cache_bytes);
-    }
-
-    fn get_next_deadline(&self) -> Option<MonotonicTime> {
-        let can_run = self.has_epoch() && !self.is_replication_congested();
-        let checkpoint_time = self.get_checkpoint_deadline().filter(|_| can_run);
-        self.get_work_deadline().into_iter().chain(checkpoint_time).min()
-    }
-
-    fn take_batch(&mut self, now: Now) -> Option<Batch> {
-        self.set_time(now);
-        if !self.should_seal_batch() {
-            return None;
-        }
-        self.emit_frames();
-        self.add_service_time_to_batch();
-        let number = self.batch_number;
-        self.batch_number += 1;
-        (self.is_commit_due, self.commit_deadline) = (false, None);
-        self.schedule_remaining_frames();
-        let write_set = self.store.seal_batch(number);
-        self.store.evict_rows(self.config.table_cache_bytes);
-        Some(Batch { number, write_set, outputs: self.outputs.drain(..).flatten().collect() })
-    }
-
-    fn handle_applied(&mut self, now: Now, batch_number: u64) {
-        self.set_time(now);
-        self.store.handle_applied(batch_number);
-        if self.copied_results.0 <= batch_number {
-            self.copied_results = (0, 0);
-        }
-        if self.epoch_batch_number.take_if(|number| *number <= batch_number).is_some() {
-            self.names = NameAllocator::new(self.store.get_header_mut().epoch);
-            self.statistics = ShardStatistics::default();
-        }
-        self.report_refusals(batch_number);
-        self.release_stored_modules(batch_number);
     }
 }
