@@ -2,6 +2,7 @@
 //! archive, loads an archive into a new cluster, and recounts the references in either.
 
 pub mod archive;
+mod batches;
 mod capture;
 mod cluster;
 mod files;

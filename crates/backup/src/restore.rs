@@ -13,15 +13,14 @@ use anyhow::{Result, bail};
 use futures::{TryStreamExt, future::try_join_all, stream::FuturesUnordered};
 use serde::Serialize;
 use vatwork_client::Error;
-use vatwork_kernel::expire_sessions;
 use vatwork_types::{
     ShardId,
-    backup::{ArchiveId, BackupRequest, BackupResponse, RestoreStep, decode_chunk},
+    backup::{ArchiveId, BackupRequest, BackupResponse, RestoreStep},
 };
 
 use crate::{
-    ArchiveSummary, Cluster, Progress, archive::ArchiveReader, capture::list_shards,
-    files::verify_archive,
+    ArchiveSummary, Cluster, Progress, archive::ArchiveReader, batches::BatchReader,
+    capture::list_shards, files::verify_archive,
 };
 
 /// Most chunks in transit, each of another shard.
@@ -49,7 +48,7 @@ pub async fn restore_backup(cluster: Cluster<'_>, path: &Path) -> Result<Restore
     // lacks needs the new generation too.
     let shards = create_shards(cluster, &header.shards).await?;
     restore.broadcast_step(&shards, RestoreStep::Begin { generation }).await?;
-    restore.load_chunks(&mut reader).await?;
+    restore.load_chunks(BatchReader::new(&mut reader, header.shards.len())).await?;
     if reader.get_checksum() != archive.id {
         bail!("file={path:?} changed during the restore; restore into a new cluster");
     }
@@ -101,13 +100,10 @@ impl Restore<'_> {
     }
 
     /// Keeps at most one chunk of each group in transit, so that they arrive in order.
-    async fn load_chunks(&self, reader: &mut ArchiveReader<File>) -> Result<()> {
+    async fn load_chunks(&self, mut reader: BatchReader<'_, File>) -> Result<()> {
         let (mut chunk_counts, mut busy_shards) = (BTreeMap::new(), BTreeSet::new());
         let mut loads = FuturesUnordered::new();
-        while let Some((shard, mut chunk)) = reader.read_chunk()? {
-            if shard != ShardId::CONTROL {
-                chunk = expire_sessions(&decode_chunk(&chunk)?).into_bytes();
-            }
+        while let Some((shard, chunk)) = reader.read_batch()? {
             while (busy_shards.contains(&shard) || loads.len() == TRANSFER_CONCURRENCY)
                 && let Some(idle_shard) = loads.try_next().await?
             {
