@@ -31,6 +31,11 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "Shard {{ $labels.shard }} refused data from a defective shard, which its log names. Run `vatwork recount`."
+      - alert: VatworkDiskFilling
+        expr: vatwork_shard_storage_quota_bytes < 0.5 * max_over_time(vatwork_shard_storage_quota_bytes[30d])
+        labels: { severity: warning }
+        annotations:
+          summary: "A replica of shard {{ $labels.shard }} is short of disk space, which has halved the storage quota."
       - alert: VatworkTraps
         expr: increase(vatwork_shard_trap_count[10m]) > 0
         labels: { severity: warning }

@@ -11,7 +11,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use vatwork_types::{MonotonicTime, NodeId};
+use vatwork_types::{DiskSpace, MonotonicTime, NodeId};
 
 use crate::{
     TICK_INTERVAL, count_ticks,
@@ -54,6 +54,7 @@ pub enum PeerEvent {
 struct Peer {
     liveness: Liveness,
     last_boot_id: Option<u64>,
+    disk_space: DiskSpace,
     is_monitored: bool,
     owes_reply: bool,
     /// Ticks since the last packet from the peer, while it is monitored or owes a reply.
@@ -80,6 +81,8 @@ pub struct Peers {
     /// The peers whose `packets` is not empty.
     pending_peers: Vec<NodeId>,
     events: VecDeque<(NodeId, PeerEvent)>,
+    /// Every packet reports it.
+    pub own_disk_space: DiskSpace,
 }
 
 impl Peers {
@@ -99,6 +102,12 @@ impl Peers {
     pub fn iter_active_peers(&self) -> impl Iterator<Item = (NodeId, bool)> {
         let active_peers = self.peers.iter().filter(|(_, peer)| peer.liveness != Liveness::Unknown);
         active_peers.map(|(&node, peer)| (node, peer.liveness != Liveness::Down))
+    }
+
+    /// The disks of the monitored peers that are up.
+    pub fn iter_disk_spaces(&self) -> impl Iterator<Item = (NodeId, DiskSpace)> {
+        let live_peers = self.iter_monitored_peers().filter(|node| self.is_up(*node));
+        live_peers.map(|node| (node, self.peers[&node].disk_space))
     }
 
     pub fn iter_monitored_peers(&self) -> impl Iterator<Item = NodeId> {
@@ -155,6 +164,7 @@ impl Peers {
         }
         let has_gap = header.sequence.saturating_sub(peer.received_sequence) > 1;
         peer.received_sequence = peer.received_sequence.max(header.sequence);
+        peer.disk_space = header.disk_space;
         peer.owes_reply = false;
         peer.silent_tick_count = 0;
         peer.idle_tick_count = 0;
@@ -233,6 +243,7 @@ impl Peers {
                 boot_id,
                 sequence: peer.sent_sequence,
                 map_version,
+                disk_space: self.own_disk_space,
                 requests_reply: mem::take(&mut peer.requests_reply),
                 is_receiver_timed_out: peer.is_timed_out(),
             };

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use vatwork_control::{MapDelta, NodeReport};
 use vatwork_types::{
-    NodeId, ShardId,
+    DiskSpace, NodeId, ShardId,
     backup::CutId,
     cluster_map::{ClusterMap, NodeDescriptor},
     control::ControlRequest,
@@ -16,7 +16,7 @@ use vatwork_types::{
 
 /// No packet is larger. One exceeds 1 MiB only by its last message.
 pub const MAX_PACKET_BYTES: usize = 256 << 20;
-pub const HEADER_BYTES: usize = 28;
+pub const HEADER_BYTES: usize = 34;
 /// The versions of this format and of the replication messages in it.
 const VERSIONS: [u8; 2] = [1, vatwork_replication::PROTOCOL_VERSION];
 
@@ -39,6 +39,7 @@ pub struct Header {
     pub sequence: u64,
     #[serde(with = "postcard::fixint::le")]
     pub map_version: u64,
+    pub disk_space: DiskSpace,
     /// The receiver must send a packet at once.
     pub requests_reply: bool,
     /// The sender's timeout for the receiver has expired. This reveals a one-way partition.

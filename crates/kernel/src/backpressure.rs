@@ -80,6 +80,7 @@ impl Kernel {
     pub(crate) fn is_target_overloaded(&mut self, target: Identity) -> bool {
         let component_limit = self.config.max_component_queue_length;
         match target {
+            Identity::Object(_) | Identity::Promise(_) if self.is_disk_exhausted() => true,
             Identity::Object(object) if object.owner.shard == self.shard => {
                 let length = self.scheduler.get_queue_length(object.owner.into());
                 let is_shard_full =

@@ -184,7 +184,7 @@ impl Kernel {
     }
 
     fn resume_delivery(&mut self, component: HolderId, mut delivery: ActiveDelivery) {
-        let quota_bytes = self.config.storage_quota_bytes;
+        let quota_bytes = self.get_storage_quota(component);
         let mut scope = self.open_scope(&mut delivery.transaction);
         let (result, fuel_used) = match delivery.execution.resume(&mut scope) {
             ExecutionStatus::Yielded => {

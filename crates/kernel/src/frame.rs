@@ -1,5 +1,7 @@
 //! The wire format of channels: a version byte, then a [`Frame`] in postcard.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use vatwork_abi::Outcome;
@@ -93,6 +95,8 @@ pub struct Signals {
     /// The sender discarded segments that arrived ahead of `next_inbound_sequence`.
     pub has_gap: bool,
     pub needs_prompt_ack: bool,
+    /// The sender's storage quota, for each component whose rows there exceed it.
+    pub exceeded_quotas: BTreeMap<HolderId, u64>,
     /// The sender and weight of each message that arrived above its quota.
     pub throttled_senders: Vec<(HolderId, u32)>,
     /// One element for each mark of [`crate::congestion`].

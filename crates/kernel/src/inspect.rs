@@ -153,12 +153,13 @@ impl Kernel {
             });
         };
         let history = self.store.get(HistoryKey(holder)).cloned().unwrap_or_default();
-        let Usage { live: counts, queued_bytes, .. } = self.store.get_usage(holder);
+        let usage = self.store.get_usage(holder);
         let storage = StorageUsage {
-            state_bytes: counts.get_state_bytes(),
-            queued_bytes,
-            quota_bytes: self.config.storage_quota_bytes,
+            state_bytes: usage.get_state_bytes(),
+            queued_bytes: usage.queued_bytes,
+            quota_bytes: self.get_storage_quota(holder),
         };
+        let Usage { live: counts, .. } = usage;
         let tables = TableSizes {
             durable_object_count: counts.durable_objects,
             transient_object_count: counts.transient_objects,

@@ -23,6 +23,7 @@ use crate::{
     channels::Channels,
     congestion::CongestionMarks,
     deferral::DeferredSegments,
+    disk_limits::DiskLimits,
     executions::Executions,
     forced_recovery::ForcedRecovery,
     identity::HolderId,
@@ -60,6 +61,7 @@ pub struct Kernel {
     pub(crate) congestion_marks: CongestionMarks,
     pub(crate) deferred: DeferredSegments,
     pub(crate) directory: ShardDirectory,
+    pub(crate) disk_limits: DiskLimits,
     pub(crate) executions: Executions,
     pub(crate) forced_recovery: Option<ForcedRecovery>,
     pub(crate) ingress: Ingress,
@@ -141,6 +143,7 @@ impl Kernel {
             congestion_marks: CongestionMarks::default(),
             deferred: DeferredSegments::default(),
             directory: ShardDirectory::new(seed),
+            disk_limits: DiskLimits::default(),
             executions: Executions::default(),
             ingress: Ingress::default(),
             modules: Modules::default(),
@@ -250,6 +253,7 @@ impl Kernel {
             queued_event_count: self.scheduler.get_total_queue_length(),
             outbox_row_count: self.channels.outbox_item_count,
             pending_sweep_count: self.sweeper.get_job_count() + self.garbage_count,
+            storage_quota_bytes: self.get_shard_quota(),
             ..self.statistics.clone()
         }
     }

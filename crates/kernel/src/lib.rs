@@ -11,7 +11,7 @@
 //! | `alarms`, `service_clock` | Timers, and the elapsed time that they are measured in. |
 //! | `inbox`, `scheduler`, `backpressure`, `congestion` | What runs next. |
 //! | `ingress`, `overload` | When clients' requests are admitted or refused. |
-//! | `quota` | Charging components for what they queue. |
+//! | `quota`, `disk_limits` | Charging components for what they queue, and limiting them to the space on disk. |
 //! | `delivery`, `executions`, `transaction` | Running guest code atomically. |
 //! | `lifecycle` | Modules, spawn, upgrade, migration, termination and the sweeper. |
 //! | `session` | Durable client sessions. |
@@ -30,6 +30,7 @@ mod congestion;
 mod dead_letters;
 mod deferral;
 mod delivery;
+mod disk_limits;
 mod executions;
 mod forced_recovery;
 mod frame;

@@ -22,6 +22,8 @@ use crate::{
 pub const ROW_BYTES: u64 = 64;
 /// An import has an entry, a reverse entry and a count.
 pub const IMPORT_BYTES: u64 = 3 * ROW_BYTES;
+/// A component's row, usage and history outlast it, so its spawner is charged for them permanently.
+pub const SPAWN_BYTES: u64 = 1024;
 const REPORT_UNIT_BYTES: u64 = 64 << 10;
 /// An outcome up to this size is covered by the charge for whatever holds its promise.
 const MAX_UNCHARGED_OUTCOME_BYTES: u64 = 512;
@@ -89,7 +91,10 @@ impl Kernel {
         match reported_delta {
             0 => {}
             delta if sender.shard == self.shard => self.adjust_queued_bytes(sender.holder, delta),
-            delta => self.send_item(sender.shard, Item::Charge(sender.holder, delta)),
+            delta => {
+                self.send_item(sender.shard, Item::Charge(sender.holder, delta));
+                self.enforce_remote_quota(sender, (previous_bytes + delta) as u64);
+            }
         }
     }
 

@@ -22,6 +22,7 @@ pub(crate) enum Event {
     WorkerOutputs(Vec<WorkerOutput>),
     LogSynced,
     StatusRequested(oneshot::Sender<StatusReport>),
+    DiskMeasured(vatwork_types::DiskSpace),
     ShutdownRequested,
 }
 

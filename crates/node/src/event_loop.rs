@@ -121,6 +121,7 @@ impl EventLoop {
             }
             Event::WorkerOutputs(outputs) => self.host.handle_worker_outputs(now, outputs),
             Event::LogSynced => {}
+            Event::DiskMeasured(disk_space) => self.host.set_disk_space(disk_space),
             Event::StatusRequested(sender) => {
                 let process = ProcessStatus::collect(self.store.log.get_statistics(), &self.links);
                 let (mut node, call_latency) =

@@ -5,6 +5,7 @@ mod clock;
 mod cluster_file;
 mod code_exchange;
 mod config;
+mod disk_monitor;
 mod endpoints;
 mod event;
 mod event_loop;

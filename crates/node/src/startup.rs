@@ -16,6 +16,7 @@ use crate::{
     Address, ClusterFile, Handshake, NodeConfig,
     clock::Clock,
     code_exchange::{CodeClient, CodeServer},
+    disk_monitor::start_disk_monitor,
     endpoints::build_monitoring_routes,
     event::{Event, EventSender, create_event_queue},
     event_loop::EventLoop,
@@ -71,6 +72,9 @@ async fn serve_node(
     let node = config.get_node();
     let (sender, events) = create_event_queue();
     forward_signals(sender.clone())?;
+    start_disk_monitor(config.data_dir.clone(), sender.clone()).with_context(|| {
+        format!("cannot measure the free space of data_dir={:?}", config.data_dir)
+    })?;
     let clock = Clock::start();
     let identity = Handshake { cluster_id: cluster.cluster_id, sender: node };
     let authenticator = Arc::new(Authenticator::new(identity, &tls));

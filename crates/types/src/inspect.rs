@@ -101,6 +101,8 @@ pub struct ShardStatistics {
     pub outbox_row_count: u64,
     /// Unfinished sweeper jobs and steps of garbage collection.
     pub pending_sweep_count: u64,
+    /// What each component can use at present. It falls as the replicas' disks fill.
+    pub storage_quota_bytes: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

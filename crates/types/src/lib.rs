@@ -3,6 +3,7 @@
 pub mod backup;
 pub mod cluster_map;
 pub mod control;
+mod disk_space;
 pub mod engine;
 pub mod hashing;
 mod ids;
@@ -18,6 +19,7 @@ pub mod state_machine;
 pub mod status;
 mod time;
 
+pub use disk_space::DiskSpace;
 pub use ids::*;
 pub use time::*;
 pub use vatwork_abi as abi;

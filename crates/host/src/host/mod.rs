@@ -16,7 +16,7 @@ use std::{
 use bytes::Bytes;
 use vatwork_replication::Replicator;
 use vatwork_types::{
-    MonotonicTime, NodeId, Now, ShardId,
+    DiskSpace, MonotonicTime, NodeId, Now, ShardId,
     cluster_map::ClusterMap,
     engine::Engine,
     request::{ReplyAddress, Response},
@@ -163,6 +163,11 @@ impl Host {
         self.handle_peer_events(now);
     }
 
+    /// Call this a few times a second. The storage quotas of this node's shards depend on it.
+    pub fn set_disk_space(&mut self, disk_space: DiskSpace) {
+        self.peers.own_disk_space = disk_space;
+    }
+
     pub fn handle_worker_outputs(&mut self, now: Now, outputs: Vec<WorkerOutput>) {
         for WorkerOutput(event) in outputs {
             self.handle_worker_event(now, event);
@@ -215,6 +220,10 @@ impl Host {
         self.routes.handle_tick(&mut self.peers);
         self.peers.handle_tick(now.monotonic);
         self.handle_peer_events(now);
+        let own_disk = (self.config.node, self.peers.own_disk_space);
+        let disk_spaces =
+            Arc::new(BTreeMap::from_iter(self.peers.iter_disk_spaces().chain([own_disk])));
+        self.workers.broadcast_command(now, || Command::SetDiskSpaces(disk_spaces.clone()));
         self.workers.broadcast_command(now, || Command::Tick);
         self.handle_membership_tick(now);
         self.has_been_ready = self.has_been_ready || self.is_ready();

@@ -3,6 +3,7 @@
 mod backlog;
 mod backup;
 mod cuts;
+mod disk_spaces;
 mod failback;
 mod leader;
 mod leadership;
@@ -31,7 +32,7 @@ use vatwork_kernel::{Kernel, visit_stored_modules};
 use vatwork_replication::{Event as ReplicationEvent, Replicator};
 use vatwork_storage::StateStore;
 use vatwork_types::{
-    MonotonicTime, NodeId, Now, ShardId,
+    DiskSpace, MonotonicTime, NodeId, Now, ShardId,
     abi::ModuleHash,
     cluster_map::ClusterMap,
     engine::{Engine, ModuleStatus},
@@ -53,6 +54,7 @@ pub struct Worker {
     /// The modules of the replicas that are not compiled yet.
     uncompiled_modules: Vec<ModuleHash>,
     map: Arc<ClusterMap>,
+    disk_spaces: Arc<BTreeMap<NodeId, DiskSpace>>,
     /// The boot ID of each peer that is up.
     live_peers: BTreeMap<NodeId, u64>,
     leaders: BTreeMap<ShardId, Leader>,
@@ -93,6 +95,7 @@ impl Worker {
             map: Arc::default(),
             live_peers: BTreeMap::new(),
             leaders: BTreeMap::new(),
+            disk_spaces: Arc::default(),
             pending_terms: BTreeMap::new(),
             last_scheduled_shard: ShardId::default(),
             failback: Failback::default(),
@@ -176,6 +179,7 @@ impl Worker {
             }
             Command::Initialize { index, backlog } => (self.index, self.backlog) = (index, backlog),
             Command::SetMap(map) => self.set_map(now, map),
+            Command::SetDiskSpaces(disk_spaces) => self.set_disk_spaces(disk_spaces),
             Command::OpenReplica(shard) => {
                 self.replicator
                     .open_replica(now.monotonic, shard)

@@ -1,11 +1,14 @@
 //! What the host and a worker tell each other. Both directions are reliable and ordered.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use vatwork_replication::Message;
 use vatwork_types::{
-    MonotonicTime, NodeId, ShardId, backup::CutId, cluster_map::ClusterMap, state_machine::Output,
-    status::ReplicaSummary,
+    DiskSpace, MonotonicTime, NodeId, ShardId, backup::CutId, cluster_map::ClusterMap,
+    state_machine::Output, status::ReplicaSummary,
 };
 
 use super::Backlog;
@@ -24,6 +27,7 @@ pub enum Command {
         backlog: Arc<Backlog>,
     },
     SetMap(Arc<ClusterMap>),
+    SetDiskSpaces(Arc<BTreeMap<NodeId, DiskSpace>>),
     OpenReplica(ShardId),
     BootstrapGroup(ShardId),
     /// `boot_id` is `None` unless the peer is up.

@@ -3,6 +3,7 @@
 mod backup;
 mod client;
 mod cuts;
+mod disk_spaces;
 mod efficiency;
 mod failback;
 mod failures;

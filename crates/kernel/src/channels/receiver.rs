@@ -31,6 +31,9 @@ impl Kernel {
         for (sender, weight) in frame.signals.throttled_senders {
             self.add_throttle_delay(sender, weight);
         }
+        for (component, quota_bytes) in frame.signals.exceeded_quotas {
+            self.set_remote_quota(component, quota_bytes);
+        }
         for (sequence, payload) in (frame.first_sequence..u64::MAX).zip(frame.segments) {
             self.receive_segment(peer, frame.sender_epoch, sequence, payload);
         }

@@ -75,7 +75,11 @@ impl Kernel {
         &mut self,
         request: &Message,
     ) -> Result<ShardId, Rejection<Identity>> {
-        match decode_spawn_request(request)?.placement {
+        let placement = decode_spawn_request(request)?.placement;
+        if request.sender.shard == self.shard && !request.sender.holder.is_session {
+            self.store.get_usage_mut(request.sender.holder).spawn_count += 1;
+        }
+        match placement {
             Placement::Any => Ok(self.directory.select_shard().unwrap_or(self.shard)),
             Placement::Shard(shard) => Some(ShardId(shard))
                 .filter(|shard| *shard == self.shard || self.directory.all_shards.contains(shard))
@@ -85,7 +89,9 @@ impl Kernel {
 
     /// Reserves a component for a request that was placed in this shard.
     pub(crate) fn begin_spawn(&mut self, request: Box<Message>) {
-        let arguments = match decode_spawn_request(&request) {
+        let space_check =
+            self.check_spawn_space(request.sender).map_err(|error| create_failure(&error));
+        let arguments = match space_check.and_then(|()| decode_spawn_request(&request)) {
             Ok(arguments) => arguments,
             Err(rejection) => return self.return_to_sender(request, rejection),
         };

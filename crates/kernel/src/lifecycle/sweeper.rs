@@ -141,6 +141,7 @@ impl Kernel {
     /// Hands all tables of an ended component or session to the sweeper.
     pub(crate) fn sweep_holder(&mut self, holder: HolderId) {
         self.names.forget_holder(holder);
+        self.disk_limits.forget_holder(holder);
         self.backpressure.forget_holder(holder);
         self.congestion_marks.forget_holder(holder);
         // The new jobs cover the ranges of the unfinished ones, except where only a job's cursor

@@ -8,7 +8,7 @@ use vatwork_abi::{LocalName, Record};
 use super::rows::SchemaIndex;
 use crate::{
     names::{DURABLE, get_lifetime},
-    quota::{IMPORT_BYTES, ROW_BYTES, get_value_bytes},
+    quota::{IMPORT_BYTES, ROW_BYTES, SPAWN_BYTES, get_value_bytes},
 };
 
 /// Transient counts cover the current incarnation only.
@@ -37,7 +37,7 @@ pub fn adjust_count(count: &mut u64, delta: i64) {
 
 impl LiveCounts {
     /// What the holder's own tables count toward its storage quota.
-    pub fn get_state_bytes(&self) -> u64 {
+    fn get_state_bytes(&self) -> u64 {
         let resolver_bytes = ROW_BYTES * (self.durable_resolvers + self.transient_resolvers);
         self.durable_bytes + self.transient_bytes + IMPORT_BYTES * self.imports + resolver_bytes
     }
@@ -128,10 +128,19 @@ pub struct Usage {
     pub live: LiveCounts,
     /// The sum of what all shards have reported; see [`crate::quota`].
     pub queued_bytes: u64,
+    /// The spawns that the component has requested.
+    pub spawn_count: u64,
     pub trap_count: u64,
     /// The part of `trap_count` that belongs to the current incarnation.
     pub incarnation_trap_count: u64,
     pub dead_letter_count: u64,
     pub last_dead_letter_sequence: u64,
     pub last_log_sequence: u64,
+}
+
+impl Usage {
+    /// What counts toward the storage quota besides `queued_bytes`.
+    pub fn get_state_bytes(&self) -> u64 {
+        self.live.get_state_bytes() + SPAWN_BYTES * self.spawn_count
+    }
 }

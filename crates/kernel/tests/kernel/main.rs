@@ -1,6 +1,7 @@
 //! Tests of several kernels connected in memory, running native guests.
 
 mod channels;
+mod disk_limits;
 mod garbage_collection;
 mod ingress;
 mod load_shedding;

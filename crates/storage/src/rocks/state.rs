@@ -30,6 +30,7 @@ use super::{
     compaction_pacer::pace_compactions,
     database::{OpenError, OpenMode, build_common_options, open_database, scan_rows},
     failure::{exit_on_corruption, unwrap_or_exit},
+    space::SpaceReclaimer,
     tombstones::find_scan_end,
 };
 use crate::{AppliedState, SnapshotReader, StateStore};
@@ -54,6 +55,7 @@ pub struct RocksState {
     write_options: WriteOptions,
     /// Even starting a flush can wait for earlier ones, so a separate thread does it.
     flusher: Option<(SyncSender<()>, JoinHandle<()>)>,
+    _reclaimer: SpaceReclaimer,
 }
 
 impl RocksState {
@@ -68,6 +70,7 @@ impl RocksState {
         write_options.disable_wal(true);
         Ok(Self {
             flusher: Some(start_flusher(database.clone())),
+            _reclaimer: SpaceReclaimer::start(database.clone()),
             database,
             cache,
             cache_bytes,

@@ -1,0 +1,172 @@
+//! With default settings, runaway components stop before a small disk is full.
+
+use vatwork_abi::{codec::Slot, services::*, *};
+use vatwork_types::{
+    DiskSpace,
+    request::{RequestError, Response},
+    session::{Capability, SessionOperation},
+};
+
+use crate::support::*;
+
+const CAPACITY_BYTES: u64 = 32 << 20;
+const RESERVE_BYTES: u64 = CAPACITY_BYTES / 4;
+/// The shard whose replicas have small disks.
+const SMALL_SHARD: u32 = 2;
+
+fn get_free_bytes(cluster: &mut Cluster) -> u64 {
+    let rows = cluster.get_shard(SMALL_SHARD).state.rows.borrow();
+    let stored_bytes: usize = rows.iter().map(|(key, value)| key.len() + value.len()).sum();
+    CAPACITY_BYTES.checked_sub(stored_bytes as u64).expect("the disk is not full")
+}
+
+fn set_free_bytes(cluster: &mut Cluster, shard: u32, free_bytes: [u64; 3]) {
+    let spaces = free_bytes.map(|free_bytes| DiskSpace::new(free_bytes, CAPACITY_BYTES));
+    cluster.get_shard(shard).kernel.set_disk_spaces(spaces.into());
+}
+
+/// Reports the free space after each round, until it has stopped changing. Returns it.
+fn run_until_growth_ends(cluster: &mut Cluster) -> u64 {
+    let (mut free_bytes, mut unchanged_count) = (0, 0);
+    cluster.run_until(|cluster| {
+        let previous_bytes = std::mem::replace(&mut free_bytes, get_free_bytes(cluster));
+        set_free_bytes(cluster, SMALL_SHARD, [free_bytes; 3]);
+        unchanged_count = if previous_bytes == free_bytes { unchanged_count + 1 } else { 0 };
+        unchanged_count == 2000
+    });
+    cluster.audit_state();
+    free_bytes
+}
+
+fn create_payload() -> String {
+    "x".repeat(50_000)
+}
+
+/// Spawns a component that issues `create_syscall(held)` in an endless chain of timers.
+fn spawn_runaway(
+    client: &mut Client,
+    shard: u32,
+    held: Slot,
+    create_syscall: impl Fn(LocalName) -> Syscall + 'static,
+) -> Spawned {
+    let manifest = create_manifest(&[], &["run"], 1);
+    let module = client.engine.register_module(manifest, move |guest, event| {
+        let (held, delay_us) = match event {
+            Event::Start { arguments } => (arguments.slots[0], 100_000),
+            Event::Notification { context, .. } => (context.value.slots[0], 1000),
+            event => panic!("unexpected event={event:?}"),
+        };
+        let (handler, context) = ("run".into(), to_record(Slot(held)));
+        guest.run_syscall(Syscall::WriteObject { object: guest.root, record: to_record(()) })?;
+        guest.run_syscall(Syscall::SetTimer { delay_us, handler, context })?;
+        guest.run_syscall(create_syscall(held)).map(|_| Completion::Return(Value::null()))
+    });
+    from_value(&client.try_spawn(shard, module, held).unwrap())
+}
+
+fn store_payload(_: LocalName) -> Syscall {
+    Syscall::SetTimer {
+        delay_us: u64::MAX,
+        handler: "run".into(),
+        context: to_record(create_payload()),
+    }
+}
+
+fn try_to_grow(client: &mut Client, root: Slot) -> Outcome {
+    client.try_call(root, "create", ("durable", 100, None::<Slot>))
+}
+
+fn terminate_component(client: &mut Client, component: Spawned) {
+    client.call_method::<()>(component.admin, TERMINATE, TerminateArguments { reason: "".into() });
+}
+
+#[test]
+fn runaway_components_leave_space_for_their_neighbour_and_can_be_terminated() {
+    for runaway_count in [1, 6] {
+        let mut client = Client::new(2);
+        let neighbour = client.spawn_service(SMALL_SHARD).root;
+        let runaways: Vec<_> = (0..runaway_count)
+            .map(|_| spawn_runaway(&mut client, SMALL_SHARD, neighbour, store_payload))
+            .collect();
+        let free_bytes = run_until_growth_ends(&mut client);
+        assert!((RESERVE_BYTES..CAPACITY_BYTES * 2 / 3).contains(&free_bytes), "{free_bytes}");
+        try_to_grow(&mut client, neighbour).unwrap();
+
+        for runaway in runaways {
+            let letters = client.list_dead_letters(runaway.root);
+            assert!(letters[0].cause.contains("exceeds storage_quota_bytes"), "{letters:?}");
+            terminate_component(&mut client, runaway);
+        }
+        assert!(run_until_growth_ends(&mut client) > CAPACITY_BYTES - (1 << 20));
+    }
+}
+
+#[test]
+fn sender_on_a_large_disk_stops_before_its_messages_fill_a_small_one() {
+    let mut client = Client::new(2);
+    let target = client.spawn_service(SMALL_SHARD);
+    client.call_method::<()>(target.admin, SUSPEND, ());
+    let sender = spawn_runaway(&mut client, 1, target.root, |target| {
+        let (method, arguments) = ("identify".into(), to_value(create_payload()));
+        Syscall::Send { target, method, arguments, reply: ReplyMode::OneWay }
+    });
+    assert!(run_until_growth_ends(&mut client) > RESERVE_BYTES);
+    assert!(client.inspect_owner(sender.root).storage.quota_bytes < CAPACITY_BYTES);
+
+    let queued_count = client.inspect_owner(target.root).summary.queued_event_count;
+    client.call_method::<()>(target.admin, RESUME, ());
+    run_until_growth_ends(&mut client);
+    assert_eq!(client.get_statistics(SMALL_SHARD).message_count, queued_count);
+    assert!(client.inspect_owner(sender.root).storage.quota_bytes > CAPACITY_BYTES);
+}
+
+#[test]
+fn runaway_spawner_leaves_space_for_its_neighbour_and_for_an_operator() {
+    let mut client = Client::new(2);
+    let neighbour = client.spawn_service(SMALL_SHARD).root;
+    let module = client.engine.register_module(create_manifest(&[], &[], 1), |guest, _| {
+        let (object, record) = (guest.root, to_record(create_payload()));
+        guest.run_syscall(Syscall::WriteObject { object, record })?;
+        Ok(Completion::Return(Value::null()))
+    });
+    let Response::Imported(spawner) =
+        client.run_operation(SessionOperation::Import(Capability::Spawner))
+    else {
+        panic!("the Spawner was not imported");
+    };
+    let runaway = spawn_runaway(&mut client, SMALL_SHARD, Slot(spawner), move |target| {
+        let (labels, placement) = (Default::default(), Placement::Shard(SMALL_SHARD));
+        let arguments =
+            to_value(SpawnArguments { module, arguments: Value::null(), labels, placement });
+        Syscall::Send { target, method: SPAWN.into(), arguments, reply: ReplyMode::Promise }
+    });
+    assert!(run_until_growth_ends(&mut client) > RESERVE_BYTES);
+    client.run_until_idle();
+    assert!(
+        client.list_dead_letters(runaway.root)[0].cause.contains("exceeds storage_quota_bytes")
+    );
+    try_to_grow(&mut client, neighbour).unwrap();
+    client.spawn_service(SMALL_SHARD);
+}
+
+#[test]
+fn only_a_majority_of_full_disks_stops_a_small_component_and_only_until_there_is_space() {
+    let mut client = Client::new(1);
+    let [root, other] = [(); 2].map(|()| client.spawn_service(1));
+    let root = root.root;
+    set_free_bytes(&mut client, 1, [0, CAPACITY_BYTES, CAPACITY_BYTES]);
+    try_to_grow(&mut client, root).unwrap();
+
+    set_free_bytes(&mut client, 1, [RESERVE_BYTES, CAPACITY_BYTES, RESERVE_BYTES]);
+    assert!(matches!(try_to_grow(&mut client, root).unwrap_err().reason, Reason::Trapped { .. }));
+    assert_eq!(client.call_method::<u64>(root, "add", 1), 1);
+
+    set_free_bytes(&mut client, 1, [0, CAPACITY_BYTES, 0]);
+    terminate_component(&mut client, other);
+    let response = client.run_command(create_call(root, "add", 1));
+    assert!(matches!(response, Response::Refused(RequestError::Overloaded { .. })), "{response:?}");
+    client.next_sequence -= 1;
+
+    set_free_bytes(&mut client, 1, [CAPACITY_BYTES; 3]);
+    try_to_grow(&mut client, root).unwrap();
+}
