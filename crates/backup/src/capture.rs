@@ -47,10 +47,12 @@ pub trait ChunkSink {
     fn add_chunk(&mut self, shard: ShardId, chunk: Bytes) -> Result<()>;
 }
 
-/// Returns a sink that has received a whole, consistent cut. Each attempt uses a new sink.
+/// Returns a sink that has received a consistent cut of all groups but `excluded_shards`. Each
+/// attempt uses a new sink.
 pub async fn capture_cluster<S: ChunkSink>(
     cluster: Cluster<'_>,
     action: &str,
+    excluded_shards: &BTreeSet<ShardId>,
     create_sink: impl Fn(Header) -> Result<S>,
 ) -> Result<S> {
     let record = ControlRequest::RecordAction { key: generate_key(), action: action.to_owned() };
@@ -58,7 +60,7 @@ pub async fn capture_cluster<S: ChunkSink>(
     let mut attempt_count = 0;
     loop {
         attempt_count += 1;
-        match attempt_capture(cluster, &create_sink).await {
+        match attempt_capture(cluster, excluded_shards, &create_sink).await {
             Err(error) if is_transient(&error) && attempt_count == MAX_ATTEMPT_COUNT => {
                 return Err(error).context(format!("no cut lasted in {attempt_count} attempts"));
             }
@@ -87,6 +89,7 @@ fn is_transient(error: &anyhow::Error) -> bool {
 
 async fn attempt_capture<S: ChunkSink>(
     cluster: Cluster<'_>,
+    excluded_shards: &BTreeSet<ShardId>,
     create_sink: impl Fn(Header) -> Result<S>,
 ) -> Result<S> {
     let unix_time_us = UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
@@ -94,7 +97,12 @@ async fn attempt_capture<S: ChunkSink>(
     let ClusterOutline { shards, generations, .. } = outline;
     let mut sink = create_sink(Header { unix_time_us, shards: shards.clone(), generations })?;
     early_chunks.into_iter().try_for_each(|chunk| sink.add_chunk(ShardId::CONTROL, chunk))?;
-    run_with_cut(cluster, shards, async |cut| cut.read_groups(&mut sink).await).await?;
+    let mut checker = CutChecker::new(shards.clone());
+    let read_groups = async |cut: &Cut<'_>| cut.read_groups(&mut sink, &mut checker).await;
+    run_with_cut(cluster, &shards - excluded_shards, read_groups).await?;
+    excluded_shards.iter().for_each(|shard| checker.exclude_shard(*shard));
+    // A leader that was deposed without knowing it has a successor whose frames name no cut.
+    checker.check_channels()?;
     Ok(sink)
 }
 
@@ -152,8 +160,7 @@ impl Cut<'_> {
         Ok((outline, chunks))
     }
 
-    async fn read_groups(&self, sink: &mut impl ChunkSink) -> Result<()> {
-        let mut checker = CutChecker::new(self.shards.clone());
+    async fn read_groups(&self, sink: &mut impl ChunkSink, checker: &mut CutChecker) -> Result<()> {
         let permits = Semaphore::new(MAX_CONCURRENT_READ_COUNT);
         let queues = self.group_by_leader().await?.into_values();
         let mut chunks =
@@ -167,8 +174,7 @@ impl Cut<'_> {
             }
             sink.add_chunk(shard, chunk)?;
         }
-        // A leader that was deposed without knowing it has a successor whose frames name no cut.
-        Ok(checker.check_channels()?)
+        Ok(())
     }
 
     async fn group_by_leader(&self) -> Result<BTreeMap<Option<NodeId>, ReadQueue>> {

@@ -48,7 +48,9 @@ pub async fn write_backup(cluster: Cluster<'_>, path: &Path) -> Result<ArchiveSu
             let file = NamedTempFile::with_prefix_in("vatwork-partial-", directory_path)?;
             Ok(ArchiveWriter::new(file, header)?)
         };
-        let file = capture_cluster(cluster, "start a backup", create_writer).await?.finish()?;
+        let file = capture_cluster(cluster, "start a backup", &Default::default(), create_writer)
+            .await?
+            .finish()?;
         file.as_file().sync_all()?;
         let summary = verify_archive(file.path(), |_, _| Ok(()))?;
         file.persist_noclobber(&path)?;

@@ -1,5 +1,6 @@
 //! The client side of backups: captures a consistent cut of a running cluster, stores it in an
-//! archive, loads an archive into a new cluster, and recounts the references in either.
+//! archive, loads an archive into a new cluster, and recounts the references in either. A cut also
+//! serves to replace lost shards.
 
 pub mod archive;
 mod batches;
@@ -7,10 +8,12 @@ mod capture;
 mod cluster;
 mod files;
 mod recount;
+mod replacement;
 mod restore;
 
 pub use cluster::{Cluster, Progress};
 pub use files::{ArchiveSummary, write_backup};
 pub use recount::{recount_archive, recount_cluster};
+pub use replacement::replace_shards;
 pub use restore::{RestoreSummary, restore_backup};
 pub use vatwork_kernel::AuditReport;

@@ -85,17 +85,25 @@ async fn create_shards(
     Ok(shards)
 }
 
-struct Restore<'a> {
-    cluster: Cluster<'a>,
-    archive: ArchiveId,
+pub(crate) struct Restore<'a> {
+    pub cluster: Cluster<'a>,
+    pub archive: ArchiveId,
 }
 
 impl Restore<'_> {
-    async fn run_step(&self, shard: ShardId, step: RestoreStep) -> Result<Option<BackupResponse>> {
+    pub async fn run_step(
+        &self,
+        shard: ShardId,
+        step: RestoreStep,
+    ) -> Result<Option<BackupResponse>> {
         self.cluster.send_request(shard, BackupRequest::Restore(self.archive, step)).await
     }
 
-    async fn broadcast_step(&self, shards: &BTreeSet<ShardId>, step: RestoreStep) -> Result<()> {
+    pub async fn broadcast_step(
+        &self,
+        shards: &BTreeSet<ShardId>,
+        step: RestoreStep,
+    ) -> Result<()> {
         try_join_all(shards.iter().map(|&shard| self.run_step(shard, step.clone()))).await.map(drop)
     }
 

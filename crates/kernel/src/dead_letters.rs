@@ -2,7 +2,7 @@
 //! until an `Admin` redelivers or discards them.
 
 use vatwork_abi::{
-    ModuleHash, Reason, Value, codec::decode_value, limits::MAX_TEXT_BYTES, services::ServiceError,
+    Reason, Value, codec::decode_value, limits::MAX_TEXT_BYTES, services::ServiceError,
 };
 use vatwork_types::inspect::DeadLetter;
 
@@ -11,7 +11,7 @@ use crate::{
     identity::{HolderId, Sender},
     quota::get_dead_letter_charge,
     storage::{
-        rows::{Component, Event, Lane, Status, StoredDeadLetter},
+        rows::{Component, Event, Lane, StoredDeadLetter},
         schema::{ComponentKey, DeadLetterKey},
     },
     transaction::get_schema_name,
@@ -50,11 +50,9 @@ impl Kernel {
         reason: &Reason<N>,
     ) {
         if component == HolderId::KERNEL {
-            self.store.get_slot(ComponentKey(component)).get_or_insert_with(|| {
-                let reason = "holds the dead letters that belong to no component".to_owned();
-                let status = Status::Terminated { reason, has_proof: true };
-                Component::new(status, ModuleHash([0; 32]), Default::default())
-            });
+            self.store
+                .get_slot(ComponentKey(component))
+                .get_or_insert_with(Component::create_kernel_row);
         }
         let (entry_point, trace) = match &event {
             Event::Message(message) => (message.method.clone(), message.trace),

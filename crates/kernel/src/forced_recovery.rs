@@ -3,7 +3,8 @@
 //! That replica may lack commits. If another shard has seen their effects, the channel between the
 //! two and their reference counts disagree, and messages would be lost. So the kernel starts no
 //! epoch until every other shard's channel agrees with its own. It then starts a new generation,
-//! because clients may hold names and sequence numbers from the lost commits.
+//! because clients may hold names and sequence numbers from the lost commits. A shard whose channels
+//! disagree can only be [replaced](crate::replacement).
 
 use std::collections::BTreeSet;
 
@@ -13,7 +14,11 @@ use vatwork_types::{MonotonicTime, ShardId, state_machine::Output};
 use crate::{
     CutError, Kernel,
     backup::check_channel,
-    storage::{encode, rows::Channel, schema::ChannelKey},
+    storage::{
+        encode,
+        rows::{Channel, ShardOrigin},
+        schema::{ChannelKey, HeaderKey},
+    },
 };
 
 /// Takes the position of an ordinary frame's version byte.
@@ -47,8 +52,8 @@ impl ForcedRecovery {
     pub fn describe_conflict(&self) -> Option<String> {
         let conflict = self.conflict.as_ref()?;
         Some(format!(
-            "the forced replica lacks commits that another shard has seen ({conflict}); restore a \
-             backup into a new cluster"
+            "the forced replica lacks commits that another shard has seen ({conflict}); run \
+             `vatwork cluster replace-shards`, or restore a backup into a new cluster"
         ))
     }
 }
@@ -62,6 +67,11 @@ impl Kernel {
         })
     }
 
+    /// Whether the shard lacks commits that another has seen, so that it can never serve again.
+    pub fn needs_replacement(&self) -> bool {
+        self.forced_recovery.as_ref().is_some_and(|recovery| recovery.conflict.is_some())
+    }
+
     fn list_unverified_peers(&self) -> Vec<ShardId> {
         let Some(recovery) = &self.forced_recovery else { return Vec::new() };
         let shards = self.directory.get_shards().difference(&recovery.consistent_peers);
@@ -72,10 +82,13 @@ impl Kernel {
         let (peers, now) = (self.list_unverified_peers(), self.now.monotonic);
         let Some(recovery) = &mut self.forced_recovery else { return };
         let nonce = recovery.nonce;
-        if peers.is_empty() {
+        if peers.is_empty() && recovery.conflict.is_none() {
             let header = self.store.get_header_mut();
             header.forced_recovery_count = self.config.forced_recovery_count;
             header.epoch = recovery.known_epoch.max(header.epoch as u32).into();
+            if header.origin == ShardOrigin::UnverifiedReplacement {
+                header.origin = ShardOrigin::Replacement;
+            }
             self.forced_recovery = None;
             self.start_generation(nonce);
         } else if recovery.get_deadline().is_some_and(|deadline| deadline <= now) {
@@ -98,9 +111,12 @@ impl Kernel {
                 if nonce == recovery.nonce =>
             {
                 recovery.known_epoch = recovery.known_epoch.max(channel.peer_epoch);
+                // If only the peer is behind, it finds that in a forced recovery of its own.
+                let is_behind = own_channel.outbox.end < channel.next_inbound_sequence
+                    || own_channel.next_inbound_sequence < channel.outbox.start;
                 match check_channel((self.shard, &own_channel), (peer, &channel)) {
-                    Ok(()) => _ = recovery.consistent_peers.insert(peer),
-                    Err(conflict) => recovery.conflict = Some(conflict),
+                    Err(conflict) if is_behind => recovery.conflict = Some(conflict),
+                    _ => _ = recovery.consistent_peers.insert(peer),
                 }
             }
             _ => {}
@@ -117,6 +133,13 @@ impl Kernel {
         };
         let mut channel = row.unwrap_or_default();
         channel.next_inbound_sequence += self.deferred.get_segment_count(peer);
+        if self
+            .store
+            .get(HeaderKey(()))
+            .is_some_and(|header| header.origin == ShardOrigin::UnverifiedReplacement)
+        {
+            channel.outbox.end = channel.outbox.start;
+        }
         channel
     }
 

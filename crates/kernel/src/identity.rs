@@ -185,6 +185,17 @@ impl Identity {
         }
     }
 
+    /// The shard that has the authoritative row of this object or promise.
+    pub fn get_shard(&self) -> Option<ShardId> {
+        self.as_promise()
+            .map(|promise| promise.shard)
+            .or(self.get_component().map(|owner| owner.shard))
+    }
+
+    pub fn as_resolver(&self) -> Option<Resolver> {
+        if let Self::Resolver(resolver) = self { Some(*resolver) } else { None }
+    }
+
     /// The promise that reports the termination of this object's component.
     pub fn to_monitor(self) -> Result<PromiseId, String> {
         let component = self.get_component().ok_or("the Spawner cannot be monitored")?;
@@ -248,6 +259,19 @@ impl Message {
             forward_count,
             preceding_notification_end,
         }
+    }
+
+    /// The reply, and the resolvers among the arguments.
+    pub fn iter_resolvers(&self) -> impl Iterator<Item = Resolver> {
+        self.arguments.slots.iter().filter_map(Identity::as_resolver).chain(self.reply)
+    }
+
+    /// Returns a copy for the dead letters of `shard` that holds no count and is charged to nobody.
+    pub fn remove_references(self, shard: ShardId) -> Box<Self> {
+        let sender = Sender { shard, holder: HolderId { is_session: true, ..HolderId::KERNEL } };
+        let target = Identity::from_root(HolderId::KERNEL.to_component(shard));
+        let arguments = map_value(self.arguments, |_| Identity::StaleResolver);
+        Box::new(Self::new(sender, target, self.method, arguments, self.trace))
     }
 
     /// The terminated components whose proofs this message carries.

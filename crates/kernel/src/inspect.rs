@@ -76,9 +76,7 @@ impl Kernel {
     ) -> Result<HolderId, RequestError> {
         match self.store.find_component(component.into()) {
             Some(_) if component.shard == self.shard => Ok(component.into()),
-            _ => Err(RequestError::NotFound {
-                message: format!("component={component} does not exist in shard={}", self.shard),
-            }),
+            _ => Err(RequestError::NotFound { message: self.describe_absent_component(component) }),
         }
     }
 

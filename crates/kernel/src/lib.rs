@@ -17,7 +17,8 @@
 //! | `session` | Durable client sessions. |
 //! | `inspect`, `trace`, `audit` | Read-only reports. |
 //! | `admin_records` | What sessions ask of `Admin` objects, for the audit log. |
-//! | `backup`, `forced_recovery` | Checking a consistent cut, and loading one. |
+//! | `backup` | Checking a consistent cut, and loading one. |
+//! | `forced_recovery`, `replacement` | Continuing after a shard has lost its majority, or its state. |
 
 mod admin_records;
 mod alarms;
@@ -48,6 +49,7 @@ mod promises;
 mod quota;
 mod reference_table;
 mod references;
+mod replacement;
 mod routing;
 mod scheduler;
 mod service_clock;
@@ -65,4 +67,5 @@ pub use kernel::Kernel;
 pub use lifecycle::module_rows::{
     ModuleWrite, parse_module_write, read_stored_module, visit_stored_modules,
 };
+pub use replacement::plan_replacements;
 pub use storage::Overlay;

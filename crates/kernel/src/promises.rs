@@ -17,7 +17,7 @@ use crate::{
     },
     quota::{get_follower_charge, get_message_charge},
     references::is_counted,
-    routing::{create_failure, create_unknown_component_failure, wrap_rejection},
+    routing::{create_failure, wrap_rejection},
     storage::{
         KeyRange,
         rows::{
@@ -72,7 +72,7 @@ impl Kernel {
             return None;
         }
         let Some(row) = self.store.find_component(component.into()) else {
-            return Some(Err(create_unknown_component_failure(component)));
+            return Some(Err(self.reject_absent_component(component)));
         };
         matches!(row.status, Status::Terminated { has_proof: true, .. })
             .then(|| Ok(Value::from_slot(Identity::Proof(component))))

@@ -1,7 +1,7 @@
 //! Takes a message to its target's queue, or disposes of one that cannot be delivered.
 
 use vatwork_abi::{Reason, Rejection, Value, codec::encode_value, truncate_causes};
-use vatwork_types::{ComponentId, ShardId};
+use vatwork_types::ShardId;
 
 use crate::{
     Kernel,
@@ -21,11 +21,6 @@ pub fn create_plain_value<N>(data: &(impl serde::Serialize + ?Sized)) -> Value<N
 /// A `Failed` rejection raised by the kernel.
 pub fn create_failure(error: &(impl serde::Serialize + ?Sized)) -> Rejection<Identity> {
     Reason::Failed { error: create_plain_value(error) }.into()
-}
-
-/// Only an operator's import can name a component that never existed.
-pub fn create_unknown_component_failure(component: ComponentId) -> Rejection<Identity> {
-    create_failure(&format!("component={component} does not exist"))
 }
 
 /// Demotes `cause` to a cause. Excess causes can be dropped, so count the slots afterwards.
@@ -67,7 +62,8 @@ impl Kernel {
             return self.begin_spawn(message);
         };
         if self.store.find_component(component.into()).is_none() {
-            return self.return_to_sender(message, create_unknown_component_failure(component));
+            let rejection = self.reject_absent_component(component);
+            return self.return_to_sender(message, rejection);
         }
         if message.iter_proofs().next().is_some() {
             let notifications = self.store.get(LaneKey(component.into(), Lane::Notifications));
@@ -102,7 +98,11 @@ impl Kernel {
     ) {
         self.drop_resolvers(&mut message.arguments);
         let Some(reply) = message.reply else {
-            return self.record_dead_letter(component, Event::Message(message), &rejection.reason);
+            let reason = match (&rejection.reason, rejection.causes.first()) {
+                (Reason::ResolverDropped, Some(explanation)) => explanation,
+                (reason, _) => reason,
+            };
+            return self.record_dead_letter(component, Event::Message(message), reason);
         };
         self.retain_identities(rejection.iter_slots());
         self.resolve_promise(reply, Err(rejection));

@@ -23,7 +23,8 @@ pub trait Reference: Copy + Key + From<AnyRef> + Into<AnyRef> {
         R::from(self.into())
     }
 
-    /// A promise that is fulfilled when the object's owner terminates, and at no other time.
+    /// A promise that is fulfilled when the object's owner terminates, and at no other time. It is
+    /// rejected if the owner's shard loses its state.
     fn monitor(self) -> Promise<Termination> {
         Promise::from_name(request_name(Syscall::Monitor { object: self.get_local_name() }))
     }

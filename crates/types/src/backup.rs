@@ -50,6 +50,9 @@ pub enum RestoreStep {
     Begin {
         generation: u32,
     },
+    /// Like `Begin`, for a shard that cannot serve after a forced recovery. Its rows are deleted.
+    /// The [`ArchiveId`] is random, and a later attempt supersedes an unfinished one.
+    BeginReplacement,
     /// Has no effect if the chunk is loaded already.
     Load {
         chunk_index: u64,
@@ -77,6 +80,7 @@ impl BackupRequest {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RestoreProgress {
     pub archive: ArchiveId,
+    /// 0 in a replacement, which chooses its own.
     pub generation: u32,
     pub loaded_chunk_count: u64,
     pub is_finished: bool,
@@ -85,6 +89,10 @@ pub struct RestoreProgress {
 impl RestoreProgress {
     pub fn new(archive: ArchiveId, generation: u32) -> Self {
         Self { archive, generation, loaded_chunk_count: 0, is_finished: false }
+    }
+
+    pub fn is_replacement(&self) -> bool {
+        self.generation == 0
     }
 
     pub fn check_archive(&self, archive: ArchiveId) -> Result<(), RequestError> {

@@ -21,7 +21,7 @@ use crate::{
 };
 
 pub async fn recount_cluster(cluster: Cluster<'_>, max_listed_count: usize) -> Result<AuditReport> {
-    capture_cluster(cluster, "start a recount", |_| Recount::new())
+    capture_cluster(cluster, "start a recount", &Default::default(), |_| Recount::new())
         .await?
         .run_audit(max_listed_count)
 }
@@ -55,27 +55,37 @@ fn describe_file_failure() -> String {
     format!("cannot use a temporary file in TMPDIR={:?}", tempfile::env::temp_dir())
 }
 
-struct Recount {
+/// The rows of a cut, in a temporary file.
+pub(crate) struct Recount {
     error: FirstError,
     file: Rc<BlockFile>,
     tables: BTreeMap<ShardId, FileTable>,
 }
 
 impl Recount {
-    fn new() -> Result<Self> {
+    pub fn new() -> Result<Self> {
         let (file, error) = (tempfile::tempfile(), FirstError::default());
         let file = BlockFile::new(file.with_context(describe_file_failure)?, error.clone());
         Ok(Self { error, file, tables: BTreeMap::new() })
     }
 
-    fn run_audit(mut self, max_listed_count: usize) -> Result<AuditReport> {
+    fn run_audit(self, max_listed_count: usize) -> Result<AuditReport> {
+        self.analyze_rows(|readers, scratch| {
+            audit_with_scratch(readers, AuditScratch { max_listed_count, ..scratch })
+        })
+    }
+
+    pub fn analyze_rows<T>(
+        mut self,
+        analyze: impl FnOnce(&[(ShardId, &dyn StateReader)], AuditScratch) -> T,
+    ) -> Result<T> {
         self.tables.values_mut().for_each(FileTable::finish_writing);
         self.error.take_result()?;
         let readers: Vec<_> =
             self.tables.iter().map(|(shard, table)| (*shard, table as &dyn StateReader)).collect();
         let sorter = Box::new(FileSorter::new(self.error.clone()));
         let table = Box::new(FileTable::new(self.file));
-        let report = audit_with_scratch(&readers, AuditScratch { sorter, table, max_listed_count });
+        let report = analyze(&readers, AuditScratch { sorter, table, max_listed_count: 0 });
         self.error.take_result().map(|()| report)
     }
 }

@@ -8,12 +8,12 @@ use serde_json::json;
 use tokio::signal::unix::{SignalKind, signal};
 use vatwork_backup::{
     ArchiveSummary, AuditReport, Cluster, Progress, recount_archive, recount_cluster,
-    restore_backup, write_backup,
+    replace_shards, restore_backup, write_backup,
 };
 
 use crate::{
     connection::ConnectionOptions,
-    output::{OutputOptions, escape_controls, format_time},
+    output::{OutputOptions, escape_controls, format_list, format_time},
 };
 
 /// See `journal/backup.md`.
@@ -57,6 +57,36 @@ pub struct RecountArguments {
     output: OutputOptions,
     #[command(flatten)]
     connection: ConnectionOptions,
+}
+
+#[derive(clap::Args)]
+pub struct ReplaceShardsArguments {
+    /// Every shard that `force-recover` has left unavailable
+    #[arg(required = true, value_name = "SHARD", value_parser = clap::value_parser!(u32).range(1..))]
+    shards: Vec<u32>,
+    /// Confirm that the components of these shards will be lost
+    #[arg(long, required = true)]
+    accept_data_loss: bool,
+    #[command(flatten)]
+    rate: RateOption,
+    #[command(flatten)]
+    output: OutputOptions,
+    #[command(flatten)]
+    connection: ConnectionOptions,
+}
+
+pub fn run_replace_shards(arguments: ReplaceShardsArguments) -> Result<()> {
+    let ReplaceShardsArguments { shards, rate, output, connection, .. } = arguments;
+    let shards = shards.into_iter().map(vatwork_types::ShardId).collect();
+    run_transfer(&connection, rate.mib_per_s, async |cluster| {
+        replace_shards(cluster, &shards).await
+    })?;
+    let summary = format!(
+        "Replaced shards {}. Their components are lost; deploy them again. `vatwork dead-letters \
+         cSHARD.0.0` lists the one-way messages that were sent to them",
+        format_list(&shards)
+    );
+    output.print_summary(&json!({"shards": shards}), summary)
 }
 
 pub fn run_backup(BackupArguments { rate, archive }: BackupArguments) -> Result<()> {

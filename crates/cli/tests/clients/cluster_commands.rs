@@ -7,7 +7,8 @@ use tokio::{
     io::copy_bidirectional,
     net::{TcpListener, TcpStream},
 };
-use vatwork_types::NodeId;
+use vatwork_client::SessionPool;
+use vatwork_types::{NodeId, ShardId, session::Capability};
 
 use crate::support::{TestCluster, assert_contains, wait_until};
 
@@ -76,6 +77,42 @@ fn forced_recovery_restarts_a_shard_from_its_last_replica() {
         cluster.run(&format!("cluster force-recover {shard} {leader} --accept-data-loss"));
     }
     assert_eq!(cluster.run(&format!("call {} get", component.as_str().unwrap())), "3");
+}
+
+/// The even shards are on nodes 4 to 6, and the other groups on nodes 1 to 3.
+#[test]
+fn replacing_a_stale_shard_keeps_the_data_of_the_others() {
+    let cluster = TestCluster::start(6);
+    cluster.run("deploy kept counter_v1.wasm --shard 1");
+    cluster.run("deploy lost counter_v1.wasm --shard 2");
+    cluster.nodes.kill_node(NodeId(6)).unwrap();
+    let call_across_shards = async || {
+        let client = cluster.connect().await;
+        let lost = Capability::Root(client.resolve_name("lost").await.unwrap());
+        let session = SessionPool::new(&client).get_session(ShardId(1)).await.unwrap();
+        session.import(lost).await.unwrap().call::<u64>("get", &json!({})).await
+    };
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    assert_eq!(runtime.block_on(call_across_shards()).unwrap(), 0);
+    [4, 5].into_iter().for_each(|node| cluster.nodes.kill_node(NodeId(node)).unwrap());
+    cluster.nodes.start_node(NodeId(6)).unwrap();
+    wait_until(|| read_status(&cluster).matches("node=6: ").count() == 6);
+    for shard in (2..=12).step_by(2) {
+        cluster.run(&format!("cluster force-recover {shard} 6 --accept-data-loss"));
+    }
+    wait_until(|| read_status(&cluster).contains("replace-shards"));
+    cluster.run(r#"call kept increment {"amount":3}"#);
+
+    cluster
+        .assert_failure("cluster replace-shards 1 2 --accept-data-loss", "cannot replace shard=1");
+    cluster.run("cluster replace-shards 2 --accept-data-loss");
+    let error = runtime.block_on(call_across_shards()).unwrap_err();
+    assert_contains(&error.to_string(), "a shard lost its state");
+    cluster.assert_failure("call lost get", "was lost with the state of shard=2");
+    cluster.run("deploy lost counter_v1.wasm --shard 2");
+    assert_eq!(runtime.block_on(call_across_shards()).unwrap(), 0);
+    assert_eq!(cluster.run("call kept get"), "3");
+    assert_eq!(cluster.run_json("recount")["mismatch_count"], 0);
 }
 
 /// The timeout is below the usual wait of 5 s for one node's status.

@@ -123,15 +123,17 @@ impl Operator {
         Ok(deployment)
     }
 
-    /// Fails if a live component has `name`. Returns the terminated component that has it, if any.
+    /// Fails if a live component has `name`. Returns the terminated or lost one that has it, if any.
     pub async fn check_name_is_available(&self, name: &str) -> Result<Option<ComponentId>> {
         let component = match self.client.resolve_name(name).await {
             Err(Error::Refused(RequestError::NotFound { .. })) => return Ok(None),
             result => result?,
         };
-        if let ComponentStatus::Terminated { .. } =
-            self.get_component(component).await?.summary.status
-        {
+        let is_live = match self.get_component(component).await {
+            Err(Error::Refused(RequestError::NotFound { .. })) => false,
+            details => !matches!(details?.summary.status, ComponentStatus::Terminated { .. }),
+        };
+        if !is_live {
             return Ok(Some(component));
         }
         let message = format!("name={name:?} is already bound to component={component}");

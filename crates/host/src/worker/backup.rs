@@ -53,6 +53,8 @@ impl Worker {
     ) {
         let leader = self.leaders.get_mut(&shard).expect("the caller found the leader");
         let mut loader = ShardLoader::new(self.state.create_reader(shard));
+        loader.is_replaceable =
+            matches!(leader.get_machine(), Machine::Kernel(kernel) if kernel.needs_replacement());
         let result = loader.run_step(archive, step);
         if !loader.is_loading() {
             self.release_response(shard, reply_to, result);
@@ -70,7 +72,7 @@ impl Worker {
             && matches!(leader.get_machine(), Machine::Loader(loader) if !loader.is_loading())
             && !leader.has_uncommitted_entries()
         {
-            let kernel = self.create_machine(now, shard, 0);
+            let kernel = self.create_machine(now, shard, leader.term);
             *self.find_machine(shard).expect("the shard has a leader") = kernel;
         }
     }

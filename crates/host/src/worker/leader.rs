@@ -66,6 +66,7 @@ struct UncommittedEntry {
 
 pub struct Leader {
     pub cuts: Cuts,
+    pub term: u64,
     shard: ShardId,
     machine: Machine,
     pipeline_depth: usize,
@@ -78,9 +79,16 @@ pub struct Leader {
 }
 
 impl Leader {
-    pub fn new(shard: ShardId, machine: Machine, pipeline_depth: usize, cuts: Cuts) -> Self {
+    pub fn new(
+        shard: ShardId,
+        term: u64,
+        machine: Machine,
+        pipeline_depth: usize,
+        cuts: Cuts,
+    ) -> Self {
         Self {
             cuts,
+            term,
             shard,
             machine,
             pipeline_depth: pipeline_depth.clamp(1, MAX_UNCOMMITTED_ENTRY_COUNT),

@@ -20,6 +20,7 @@ impl Worker {
         for (shard, term) in startable.collect::<Vec<_>>() {
             let mut leader = Leader::new(
                 shard,
+                term,
                 self.create_machine(now, shard, term),
                 self.config.pipeline_depth,
                 Cuts::new(shard, self.state.clone()),

@@ -9,12 +9,13 @@ mod scratch;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use crate::storage::schema::get_table_name;
-use graph::ReferenceGraph;
+use crate::{identity::PromiseId, storage::schema::get_table_name};
+use graph::{Fact, Node, ReferenceGraph};
 use reachability::AdjacencyTable;
 use recount::ShardAuditor;
+pub(crate) use recount::{Readers, visit_rows};
 pub use scratch::{AuditScratch, SortedTable, Sorter};
 use vatwork_types::{ShardId, state::StateReader};
 
@@ -75,14 +76,8 @@ pub fn audit_with_scratch(
     AuditScratch { sorter, table, max_listed_count }: AuditScratch,
 ) -> AuditReport {
     let readers: BTreeMap<_, _> = shards.iter().copied().collect();
-    let (mut graph, mut mismatches) =
-        (ReferenceGraph::new(sorter), Findings::new(max_listed_count));
-    for shard in readers.keys() {
-        ShardAuditor::new(*shard, &readers, &mut graph, &mut mismatches).record_holders();
-    }
-    for shard in readers.keys() {
-        ShardAuditor::new(*shard, &readers, &mut graph, &mut mismatches).recount_tables();
-    }
+    let mut mismatches = Findings::new(max_listed_count);
+    let graph = build_graph(&readers, sorter, &mut mismatches);
     mismatches.extend(charges::find_charge_mismatches(&readers));
     let (mut adjacency, mut cycles) = (AdjacencyTable::new(table), Findings::new(max_listed_count));
     counts::check_counts(graph, &mut adjacency, &mut mismatches);
@@ -96,6 +91,34 @@ pub fn audit_with_scratch(
         row_count: table_row_counts.values().sum(),
         table_row_counts,
     }
+}
+
+fn build_graph(
+    readers: &Readers,
+    sorter: Box<dyn Sorter>,
+    mismatches: &mut Findings,
+) -> ReferenceGraph {
+    let mut graph = ReferenceGraph::new(sorter);
+    for shard in readers.keys() {
+        ShardAuditor::new(*shard, readers, &mut graph, mismatches).record_holders();
+    }
+    for shard in readers.keys() {
+        ShardAuditor::new(*shard, readers, &mut graph, mismatches).recount_tables();
+    }
+    graph
+}
+
+/// The pending promises whose resolver is in none of these shards, nor in their outboxes.
+pub(crate) fn list_orphaned_promises(readers: &Readers, sorter: Box<dyn Sorter>) -> Vec<PromiseId> {
+    let (mut pending, mut resolvable) = (BTreeSet::new(), BTreeSet::new());
+    build_graph(readers, sorter, &mut Findings::new(0)).visit_facts(|node, fact, _| {
+        match (node, fact) {
+            (Node::Promise(_, promise), Fact::PendingPromise) => pending.extend([promise]),
+            (Node::Promise(_, promise), Fact::HasResolver) => resolvable.extend([promise]),
+            _ => {}
+        }
+    });
+    pending.difference(&resolvable).copied().collect()
 }
 
 fn count_table_rows(readers: &recount::Readers) -> BTreeMap<&'static str, u64> {

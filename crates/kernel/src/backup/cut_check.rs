@@ -55,6 +55,11 @@ impl CutChecker {
         Ok(())
     }
 
+    /// Exempts the channels to `shard`, whose rows are not part of the cut.
+    pub fn exclude_shard(&mut self, shard: ShardId) {
+        self.channels.retain(|(_, peer), _| *peer != shard);
+    }
+
     pub fn check_channels(&self) -> Result<(), CutError> {
         let unused_channel = Channel::default();
         for (&(shard, peer), channel) in &self.channels {

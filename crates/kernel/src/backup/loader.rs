@@ -1,4 +1,5 @@
-//! The state machine that leads a shard instead of its kernel while a backup is being loaded.
+//! The state machine that leads a shard instead of its kernel while a backup or a
+//! [replacement](crate::replacement) is being loaded.
 
 use std::{mem, ops::ControlFlow};
 
@@ -15,7 +16,7 @@ use crate::{
     identity::HolderId,
     storage::{
         Key, KeyRange, decode, encode,
-        rows::ShardHeader,
+        rows::{ShardHeader, ShardOrigin},
         schema::{ComponentKey, HeaderKey, RestoreKey, SCHEMA_VERSION},
     },
 };
@@ -23,6 +24,8 @@ use crate::{
 pub struct ShardLoader {
     state: Overlay,
     progress: Option<RestoreProgress>,
+    /// The shard's kernel [needs a replacement](crate::Kernel::needs_replacement).
+    pub is_replaceable: bool,
     batch_number: u64,
     outputs: Vec<Output>,
 }
@@ -31,7 +34,13 @@ impl ShardLoader {
     /// `reader` must show every committed write.
     pub fn new(reader: Box<dyn StateReader>) -> Self {
         let progress = reader.get(&RestoreKey(()).to_bytes()).map(|value| decode(&value));
-        Self { state: Overlay::new(reader), progress, batch_number: 0, outputs: Vec::new() }
+        Self {
+            state: Overlay::new(reader),
+            progress,
+            is_replaceable: false,
+            batch_number: 0,
+            outputs: Vec::new(),
+        }
     }
 
     /// While this is true, no kernel may run on the shard's rows.
@@ -52,6 +61,12 @@ impl ShardLoader {
         step: RestoreStep,
     ) -> Result<Response, RequestError> {
         let mut progress = match (self.progress, &step) {
+            (known, RestoreStep::BeginReplacement)
+                if known.is_none_or(|known| known.archive != archive) =>
+            {
+                self.begin_replacement()?;
+                RestoreProgress::new(archive, 0)
+            }
             (Some(progress), _) => progress,
             (None, &RestoreStep::Begin { generation }) if !self.has_components() => {
                 self.state.delete_range(&[], &[u8::MAX]);
@@ -75,16 +90,43 @@ impl ShardLoader {
                 progress.loaded_chunk_count += 1;
             }
             RestoreStep::Finish if !progress.is_finished => {
-                self.set_generation(progress.generation);
+                if !progress.is_replacement() {
+                    self.set_generation(progress.generation);
+                }
                 progress.is_finished = true;
             }
-            RestoreStep::Load { .. } | RestoreStep::Finish => {}
+            RestoreStep::BeginReplacement | RestoreStep::Load { .. } | RestoreStep::Finish => {}
         }
         // This also replaces the row that the backup of a restored cluster holds.
         if self.progress.replace(progress) != Some(progress) {
             self.state.put(&RestoreKey(()).to_bytes(), encode(&progress));
         }
         Ok(response)
+    }
+
+    /// Keeps only the epoch, and the count by which the kernel knows that it must compare its channels.
+    fn begin_replacement(&mut self) -> Result<(), RequestError> {
+        let is_interrupted =
+            self.progress.is_some_and(|known| known.is_replacement() && !known.is_finished);
+        if !self.is_replaceable && !is_interrupted {
+            let message =
+                "only a shard that cannot serve after `cluster force-recover` can be replaced";
+            return Err(RequestError::Conflict { message: message.to_owned() });
+        }
+        let (settlements, garbage, admin_records) = Default::default();
+        let origin = ShardOrigin::UnverifiedReplacement;
+        let header =
+            ShardHeader { settlements, garbage, admin_records, origin, ..self.read_header() };
+        self.state.delete_range(&[], &[u8::MAX]);
+        self.state.put(&HeaderKey(()).to_bytes(), encode(&header));
+        Ok(())
+    }
+
+    fn read_header(&self) -> ShardHeader {
+        match self.state.get(&HeaderKey(()).to_bytes()) {
+            Some(value) => decode(&value),
+            None => ShardHeader { schema_version: SCHEMA_VERSION, ..ShardHeader::default() },
+        }
     }
 
     fn has_components(&self) -> bool {
@@ -100,14 +142,10 @@ impl ShardLoader {
 
     /// Keeps the epoch's sequence number, by which the kernel recognises its earlier names.
     fn set_generation(&mut self, generation: u32) {
-        let key = HeaderKey(()).to_bytes();
-        let mut header = match self.state.get(&key) {
-            Some(value) => decode(&value),
-            None => ShardHeader { schema_version: SCHEMA_VERSION, ..ShardHeader::default() },
-        };
+        let mut header = self.read_header();
         header.forced_recovery_count = 0;
         header.epoch = u64::from(generation) << 32 | u64::from(header.epoch as u32);
-        self.state.put(&key, encode(&header));
+        self.state.put(&HeaderKey(()).to_bytes(), encode(&header));
     }
 }
 

@@ -27,7 +27,7 @@ use crate::{
 };
 
 const MAX_SEGMENT_BYTES: usize = 64 << 10;
-const MAX_SEGMENT_ITEM_COUNT: u64 = 256;
+pub const MAX_SEGMENT_ITEM_COUNT: u64 = 256;
 /// A frame ends with the segment that reaches this size.
 const MAX_FRAME_BYTES: usize = 128 << 10;
 /// Most unacknowledged data in transit to one peer. A receiver acknowledges a quarter at once.

@@ -18,9 +18,10 @@ use crate::{
     names::{get_root_name, has_ended, is_root},
     quota::get_reported_bytes,
     references::is_counted,
+    replacement::create_loss_rejection,
     routing::create_failure,
     storage::{
-        rows::{Referent, Status},
+        rows::{Event, Referent, Status},
         schema::{ChargeKey, EntryKey, PromiseKey},
     },
     transaction::{check_limit, check_method_name, check_name_kind, check_value_size},
@@ -80,7 +81,8 @@ impl Kernel {
     }
 
     fn validate_component(&mut self, component: ComponentId) -> Result<(), String> {
-        require_condition(self.store.find_component(component.into()).is_some(), || {
+        let has_row = self.store.find_component(component.into()).is_some();
+        require_condition(has_row || self.is_lost_component(component), || {
             format!("component={component} does not exist")
         })
     }
@@ -93,8 +95,10 @@ impl Kernel {
             }
             Identity::Resolver(resolver) => !resolver.promise.is_monitor,
             Identity::Proof(component) if component.shard == self.shard => {
-                let status = self.store.find_component(component.into()).map(|row| &row.status);
-                matches!(status, Some(Status::Terminated { has_proof: true, .. }))
+                match self.store.find_component(component.into()) {
+                    Some(row) => matches!(row.status, Status::Terminated { has_proof: true, .. }),
+                    None => self.is_lost_component(component),
+                }
             }
             _ => true,
         };
@@ -149,26 +153,34 @@ impl Kernel {
         )
     }
 
-    /// Skips `item`. Its sender gets back the counts of its slots, and a rejection of a call.
+    /// Skips `item`. Its sender gets back the counts of its slots, and any answer that it awaits.
     pub(super) fn refuse_item(&mut self, peer: ShardId, item: Item, cause: String) {
         for slot in item.iter_slots().filter(|slot| is_counted(slot)) {
             self.send_item(peer, Item::Decrement(*slot));
         }
-        if let Item::Message(message) = item {
-            let slots = message.arguments.slots.into_iter();
-            for slot in slots.chain(message.reply.map(Identity::Resolver)) {
-                if let Identity::Resolver(resolver) = slot
-                    && self.validate_identity(slot).is_ok()
-                {
-                    let text = format!("shard={} refused an invalid message", self.shard);
-                    self.resolve_promise(resolver, Err(create_failure(&text)));
-                }
+        match item {
+            Item::Message(message) => self.refuse_message(*message, &cause),
+            Item::Subscribe(promise) if promise.shard == self.shard => {
+                self.send_item(peer, Item::Settle(promise, Err(create_loss_rejection())));
             }
+            _ => {}
         }
         let (refusals, batch_number) = (&mut self.channels.refusals.0, self.batch_number);
         match refusals.back_mut().filter(|last| last.batch_number == batch_number) {
             Some(last) => last.count += 1,
             None => refusals.push_back(BatchRefusals { batch_number, count: 1, peer, cause }),
+        }
+    }
+
+    /// `cause` names identities, so only an operator may see it.
+    fn refuse_message(&mut self, message: Message, cause: &str) {
+        for resolver in message.iter_resolvers().filter(|resolver| !resolver.promise.is_monitor) {
+            let text = format!("shard={} refused an invalid message", self.shard);
+            self.resolve_promise(resolver, Err(create_failure(&text)));
+        }
+        if message.reply.is_none() {
+            let event = Event::Message(message.remove_references(self.shard));
+            self.record_dead_letter(HolderId::KERNEL, event, &create_failure(cause).reason);
         }
     }
 

@@ -47,6 +47,17 @@ pub struct ShardHeader {
     pub settlements: QueueBounds,
     pub garbage: QueueBounds,
     pub admin_records: QueueBounds,
+    pub origin: ShardOrigin,
+}
+
+/// Whether the shard's rows descend from a [replacement](crate::replacement).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ShardOrigin {
+    #[default]
+    Original,
+    /// It has yet to compare its channels, and has sent nothing from its outboxes.
+    UnverifiedReplacement,
+    Replacement,
 }
 
 /// A position in [`Component::schemas`].
@@ -67,6 +78,16 @@ pub struct Component {
 }
 
 impl Component {
+    /// The row of [`HolderId::KERNEL`].
+    pub fn create_kernel_row() -> Self {
+        let reason = "holds the dead letters that belong to no component".to_owned();
+        Self::new(
+            Status::Terminated { reason, has_proof: true },
+            ModuleHash([0; 32]),
+            BTreeMap::new(),
+        )
+    }
+
     /// A component that has not run yet.
     pub fn new(status: Status, module: ModuleHash, labels: BTreeMap<String, String>) -> Self {
         Self {

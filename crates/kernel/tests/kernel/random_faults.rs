@@ -10,7 +10,7 @@ use std::{
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use vatwork_abi::{ModuleHash, services::*};
+use vatwork_abi::{ModuleHash, Reason, services::*};
 use vatwork_kernel::KernelConfig;
 use vatwork_types::{TraceId, request::*, session::*};
 
@@ -26,6 +26,8 @@ struct Simulation {
     components: Vec<Spawned>,
     /// Each command without a final response, and its latest request, by sequence number.
     unanswered: BTreeMap<u64, (Command, u64)>,
+    /// False while a shard lacks commits that the others have seen.
+    is_consistent: bool,
 }
 
 impl Simulation {
@@ -62,7 +64,15 @@ impl Simulation {
         let components: Vec<Spawned> = (0..COMPONENT_COUNT as u32).map(spawn_component).collect();
         let roots: Vec<_> = components.iter().map(|component| component.root).collect();
         roots.iter().for_each(|root| client.call_method(*root, "introduce", &roots));
-        Self { client, random, observations, modules, components, unanswered: BTreeMap::new() }
+        Self {
+            client,
+            random,
+            observations,
+            modules,
+            components,
+            unanswered: BTreeMap::new(),
+            is_consistent: true,
+        }
     }
 
     fn submit_random_command(&mut self) {
@@ -126,7 +136,7 @@ impl Simulation {
                 self.client.restart_leader(shard);
                 self.resend_commands();
             }
-            1..=4 => drop(self.client.audit_state()),
+            1..=4 if self.is_consistent => drop(self.client.audit_state()),
             5..=7 => self.submit_random_command(),
             8..=60 => {
                 self.client.advance_time(Duration::from_micros(self.random.random_range(0..10_000)))
@@ -169,6 +179,47 @@ impl Simulation {
         }
     }
 
+    fn run_random_steps(&mut self, step_count: u32) {
+        (0..step_count).for_each(|_| self.run_random_step());
+    }
+
+    fn run_with_lost_shards(&mut self, lost_count: usize) {
+        self.run_random_steps(1000);
+        while self.client.list_lost_shards().len() < lost_count {
+            assert!(self.client.now.monotonic.0 < 600_000_000, "a stale shard found no conflict");
+            self.run_random_step();
+        }
+    }
+
+    /// Rolls `stale_shards` back and then replaces them, while the other shards keep working.
+    fn lose_shards(&mut self, stale_shards: &[u32]) {
+        let states: Vec<_> =
+            stale_shards.iter().map(|shard| self.client.copy_state(*shard)).collect();
+        self.run_random_steps(8000);
+        self.is_consistent = false;
+        for (shard, state) in stale_shards.iter().zip(states) {
+            self.client.force_recovery(*shard, state);
+        }
+        self.run_with_lost_shards(stale_shards.len());
+        let plan = self.client.plan_replacement_steps();
+        self.run_with_lost_shards(stale_shards.len());
+        plan.into_iter().for_each(|(shard, steps)| self.client.load_replacement(shard, steps));
+        self.is_consistent = true;
+        self.client.audit_state();
+    }
+
+    /// Neither a call nor a monitor reports a lost component as terminated or as having failed.
+    fn check_lost_component(&mut self, index: usize) {
+        let root = self.components[index].root;
+        let may_have_proof = self.observations.borrow().terminated.contains(&index);
+        let monitor = (!may_have_proof).then_some(Command::Monitor { object: root.0 });
+        for command in monitor.into_iter().chain([create_call(root, "report", ())]) {
+            let response = self.client.run_command(command);
+            let is_unknown = matches!(&response, Response::Settled(Err(rejection)) if rejection.reason == Reason::ResolverDropped);
+            assert!(is_unknown, "response={response:?}");
+        }
+    }
+
     fn check_teardown(&mut self) {
         self.observations.borrow_mut().terminated.extend(0..COMPONENT_COUNT);
         for component in &self.components {
@@ -193,15 +244,19 @@ impl Simulation {
     }
 }
 
-#[test]
-fn random_programs_keep_every_guarantee_under_faults() {
+fn list_seeds() -> std::ops::Range<u64> {
     let seeds = std::env::var("KERNEL_TEST_SEEDS").unwrap_or("0..40".into());
     let (start, end) = seeds.split_once("..").expect("KERNEL_TEST_SEEDS is START..END");
+    start.parse().unwrap()..end.parse().unwrap()
+}
+
+#[test]
+fn random_programs_keep_every_guarantee_under_faults() {
     let mut rejection_kinds = BTreeSet::new();
-    for seed in start.parse().unwrap()..end.parse().unwrap() {
+    for seed in list_seeds() {
         println!("seed={seed}");
         let mut simulation = Simulation::new(seed);
-        (0..8000).for_each(|_| simulation.run_random_step());
+        simulation.run_random_steps(8000);
         simulation.check_progress();
         simulation.check_teardown();
         rejection_kinds.append(&mut simulation.observations.borrow_mut().rejection_kinds);
@@ -209,4 +264,40 @@ fn random_programs_keep_every_guarantee_under_faults() {
     let expected =
         ["abandoned", "failed", "resolver_dropped", "revoked", "terminated", "trapped", "upgraded"];
     assert_eq!(rejection_kinds, expected.into());
+}
+
+#[test]
+fn survivors_keep_every_guarantee_when_other_shards_are_lost_and_replaced() {
+    for seed in list_seeds() {
+        println!("seed={seed}");
+        let lost_shards: &[u32] = if seed % 4 == 0 { &[2, 3] } else { &[3] };
+        let is_lost = |index: usize| lost_shards.contains(&(index as u32 % SHARD_COUNT + 1));
+        let mut simulation = Simulation::new(seed);
+        simulation.lose_shards(lost_shards);
+        simulation.run_random_steps(2000);
+        simulation.client.run_until_idle();
+        for index in (0..COMPONENT_COUNT).filter(|index| is_lost(*index)) {
+            simulation.check_lost_component(index);
+            simulation.observations.borrow_mut().terminated.insert(index);
+        }
+        simulation.check_progress();
+        let root = simulation.client.spawn_service(3).root;
+        assert_eq!(simulation.client.call_method::<u64>(root, "add", 2), 2);
+
+        let mut indexes = 0..;
+        simulation.components.retain(|_| !indexes.next().is_some_and(is_lost));
+        simulation.check_teardown();
+        let row_counts = simulation.client.audit_state().table_row_counts;
+        assert!(
+            !row_counts.contains_key("subscribers")
+                && !row_counts.contains_key("pipelined_messages")
+        );
+        assert!(
+            (1..=SHARD_COUNT).all(|shard| simulation
+                .client
+                .get_statistics(shard)
+                .refused_item_count
+                == 0)
+        );
+    }
 }

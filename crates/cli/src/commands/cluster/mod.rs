@@ -32,6 +32,8 @@ pub enum Command {
     Vouch(administration::NodeArguments),
     /// Restart a shard that has lost its majority from one node's replica. This can lose saved data
     ForceRecover(administration::ForceRecoverArguments),
+    /// Give up the components of shards that cannot be recovered, and keep those of all others
+    ReplaceShards(super::backup::ReplaceShardsArguments),
 }
 
 pub fn run(command: Command) -> anyhow::Result<()> {
@@ -47,5 +49,6 @@ pub fn run(command: Command) -> anyhow::Result<()> {
         Command::AddShard(arguments) => administration::run_add_shard(arguments),
         Command::Vouch(arguments) => administration::run_vouch(arguments),
         Command::ForceRecover(arguments) => administration::run_force_recover(arguments),
+        Command::ReplaceShards(arguments) => super::backup::run_replace_shards(arguments),
     }
 }

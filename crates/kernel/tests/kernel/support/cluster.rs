@@ -15,6 +15,8 @@ use vatwork_types::{request::*, state::*, state_machine::*, *};
 use super::NativeEngine;
 
 pub const OPERATOR: Principal = Principal { token: TokenId(1), is_operator: true };
+pub(super) const REPLY_ADDRESS: ReplyAddress =
+    ReplyAddress { node: NodeId(1), connection_id: 1, request_id: 0 };
 /// The simulated time of one round of slices, commits and frames.
 pub const ROUND_TIME: Duration = Duration::from_millis(1);
 
@@ -46,7 +48,7 @@ impl ShardState {
     }
 }
 
-struct StateHandle(Rc<ShardState>);
+pub struct StateHandle(pub Rc<ShardState>);
 
 impl StateReader for StateHandle {
     fn get(&self, key: &[u8]) -> Option<Vec<u8>> {
@@ -96,6 +98,7 @@ pub struct Cluster {
     pub broken_links: BTreeSet<(u32, u32)>,
     pub responses: BTreeMap<u64, Vec<Response>>,
     pub traffic: Traffic,
+    pub(super) forced_recovery_counts: BTreeMap<u32, u64>,
     config: KernelConfig,
     shard_count: u32,
     request_count: u64,
@@ -117,6 +120,7 @@ impl Cluster {
             config,
             shard_count,
             request_count: 0,
+            forced_recovery_counts: BTreeMap::new(),
         };
         (1..=shard_count).for_each(|shard| cluster.restart_leader(shard));
         cluster
@@ -132,11 +136,12 @@ impl Cluster {
         self.start_leader(shard, state);
     }
 
-    fn start_leader(&mut self, shard: u32, state: Rc<ShardState>) {
+    pub(super) fn start_leader(&mut self, shard: u32, state: Rc<ShardState>) {
         self.engine.clear_cache();
         let (reader, engine) = (Box::new(StateHandle(state.clone())), self.engine.clone());
-        let mut kernel =
-            Kernel::new(ShardId(shard), 0, self.config.clone(), reader, engine, 0, self.now);
+        let forced_recovery_count = self.forced_recovery_counts.get(&shard).copied().unwrap_or(0);
+        let config = KernelConfig { forced_recovery_count, ..self.config.clone() };
+        let mut kernel = Kernel::new(ShardId(shard), 0, config, reader, engine, 0, self.now);
         kernel.set_shards((1..=self.shard_count).map(|shard| (ShardId(shard), false)));
         self.shards.insert(shard, Shard { kernel, state, uncommitted: VecDeque::new() });
     }
@@ -158,7 +163,7 @@ impl Cluster {
     pub fn send_request(&mut self, shard: u32, principal: Principal, request: ShardRequest) -> u64 {
         self.request_count += 1;
         let (now, request_id) = (self.now, self.request_count);
-        let reply_to = ReplyAddress { node: NodeId(1), connection_id: 1, request_id };
+        let reply_to = ReplyAddress { request_id, ..REPLY_ADDRESS };
         self.get_shard(shard).kernel.handle_request(now, reply_to, principal, request);
         request_id
     }
@@ -255,7 +260,7 @@ impl Cluster {
     }
 }
 
-fn apply_writes(state: &ShardState, write_set: &WriteSet, traffic: &mut Traffic) {
+pub(super) fn apply_writes(state: &ShardState, write_set: &WriteSet, traffic: &mut Traffic) {
     traffic.commit_count += u64::from(!write_set.is_empty());
     traffic.write_bytes += write_set.as_bytes().len() as u64;
     let mut rows = state.rows.borrow_mut();

@@ -2,6 +2,7 @@
 
 mod client;
 mod cluster;
+mod data_loss;
 mod service;
 
 pub use client::*;

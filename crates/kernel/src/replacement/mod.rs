@@ -1,0 +1,87 @@
+//! Replaces shards whose state is lost, while the other shards keep running.
+//!
+//! A replacement has no components. Its rows are those that the lost shard would have if it had
+//! dropped everything: the counts that other shards rely on, and outboxes that release all others
+//! and reject each promise that it could have settled. The other shards need no repair of their own.
+//!
+//! The rows follow from a consistent cut of the survivors. They stay valid after the cut, because a
+//! lost shard sends nothing, and whatever the survivors send it later waits in their outboxes.
+//! See `journal/lost-shards.md`.
+
+mod rows;
+mod survey;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rows::Replacements;
+use survey::Survey;
+use vatwork_abi::{Reason, Rejection};
+use vatwork_types::{
+    ComponentId, ShardId,
+    state::{StateReader, WriteSet},
+};
+
+use crate::{
+    Kernel, Sorter,
+    audit::list_orphaned_promises,
+    identity::Identity,
+    routing::create_failure,
+    storage::{rows::ShardOrigin, schema::HeaderKey},
+};
+
+/// Returns the chunks of rows of each of `lost_shards`. `survivors` is a consistent cut of all other
+/// shards, captured at `unix_time_us`.
+pub fn plan_replacements(
+    survivors: &[(ShardId, &dyn StateReader)],
+    lost_shards: &BTreeSet<ShardId>,
+    sorter: Box<dyn Sorter>,
+    unix_time_us: u64,
+) -> BTreeMap<ShardId, Vec<WriteSet>> {
+    let readers = survivors.iter().copied().collect();
+    let mut survey = Survey::read_survivors(&readers, lost_shards);
+    survey.orphaned_promises.extend(list_orphaned_promises(&readers, sorter));
+    Replacements::build(survey, lost_shards, unix_time_us).into_chunks()
+}
+
+/// The rejection of whatever depended on a lost shard. Both its reason and its innermost cause, which
+/// survives any wrapping, mean that the outcome is unknown.
+pub fn create_loss_rejection() -> Rejection<Identity> {
+    let explanation = create_failure("a shard lost its state").reason;
+    Rejection {
+        reason: Reason::ResolverDropped,
+        causes: vec![explanation, Reason::ResolverDropped],
+    }
+}
+
+impl Kernel {
+    /// Whether `component`, which has no row, may have existed before this shard was replaced.
+    pub(crate) fn is_lost_component(&mut self, component: ComponentId) -> bool {
+        component.shard == self.shard
+            && self.is_restored_holder(component.into())
+            && self
+                .store
+                .get(HeaderKey(()))
+                .is_some_and(|header| header.origin != ShardOrigin::Original)
+    }
+
+    /// Says why `component` has no row. Only an operator's import can name one that never existed.
+    pub(crate) fn describe_absent_component(&mut self, component: ComponentId) -> String {
+        match self.is_lost_component(component) {
+            true => {
+                format!("component={component} was lost with the state of shard={}", self.shard)
+            }
+            false => format!("component={component} does not exist in shard={}", self.shard),
+        }
+    }
+
+    /// The outcome of a call to, or a monitor of, a component without a row.
+    pub(crate) fn reject_absent_component(
+        &mut self,
+        component: ComponentId,
+    ) -> Rejection<Identity> {
+        match self.is_lost_component(component) {
+            true => create_loss_rejection(),
+            false => create_failure(&self.describe_absent_component(component)),
+        }
+    }
+}

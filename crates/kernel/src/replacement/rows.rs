@@ -1,0 +1,225 @@
+//! Builds the rows of the replacements from a [`Survey`].
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use vatwork_types::{
+    ShardId,
+    inspect::DeadLetter,
+    state::{Write, WriteSet},
+};
+
+use super::{
+    create_loss_rejection,
+    survey::{Holding, Survey},
+};
+use crate::{
+    channels::MAX_SEGMENT_ITEM_COUNT,
+    frame::Item,
+    identity::{HolderId, Identity, Message, Sender},
+    storage::{Key, MAX_PAGE_BYTES, encode, rows::*, schema::*},
+};
+
+/// The holdings of one identity.
+type Holdings = BTreeMap<ShardId, Holding>;
+
+pub struct Replacements {
+    /// The encoded rows of each lost shard.
+    rows: BTreeMap<ShardId, BTreeMap<Vec<u8>, Vec<u8>>>,
+    /// By lost shard and survivor.
+    outboxes: BTreeMap<(ShardId, ShardId), Vec<Item>>,
+}
+
+impl Replacements {
+    pub fn build(survey: Survey, lost_shards: &BTreeSet<ShardId>, unix_time_us: u64) -> Self {
+        let rows = lost_shards.iter().map(|shard| (*shard, BTreeMap::new())).collect();
+        let mut replacements = Self { rows, outboxes: BTreeMap::new() };
+        let create_settlement = |promise| Item::Settle(promise, Err(create_loss_rejection()));
+        for promise in survey.orphaned_promises {
+            replacements.send_item(promise.shard, create_settlement(promise));
+        }
+        for (promise, subscriber) in survey.subscriptions {
+            replacements
+                .outboxes
+                .entry((promise.shard, subscriber))
+                .or_default()
+                .push(create_settlement(promise));
+        }
+        for (component, balance_bytes) in survey.charge_balances {
+            replacements.balance_charges(component, balance_bytes);
+        }
+        let mut holdings = survey.holdings.into_iter().peekable();
+        while let Some(&((identity, _), _)) = holdings.peek() {
+            let group = std::iter::from_fn(|| holdings.next_if(|(key, _)| key.0 == identity));
+            replacements
+                .balance_counts(identity, group.map(|(key, holding)| (key.1, holding)).collect());
+        }
+        replacements.add_dead_letters(survey.unacknowledged_messages, unix_time_us);
+        replacements.add_channels(&survey.channels);
+        replacements
+    }
+
+    fn is_lost(&self, shard: ShardId) -> bool {
+        self.rows.contains_key(&shard)
+    }
+
+    fn put_row<K: Key>(&mut self, shard: ShardId, key: K, row: K::Row) {
+        self.rows.get_mut(&shard).expect("shard is lost").insert(key.to_bytes(), encode(&row));
+    }
+
+    /// Sends `item` from any replacement. Does nothing if `destination` is lost too.
+    fn send_item(&mut self, destination: ShardId, item: Item) {
+        if let Some(&source) = self.rows.keys().next().filter(|_| !self.is_lost(destination)) {
+            self.outboxes.entry((source, destination)).or_default().push(item);
+        }
+    }
+
+    /// Withdraws what the lost shards had charged, and expects the survivors to withdraw theirs.
+    fn balance_charges(&mut self, Sender { shard, holder }: Sender, balance_bytes: i64) {
+        if balance_bytes < 0 && self.is_lost(shard) {
+            let usage = Usage { queued_bytes: balance_bytes.unsigned_abs(), ..Usage::default() };
+            self.put_row(shard, UsageKey(holder), usage);
+        } else if balance_bytes > 0 {
+            self.send_item(shard, Item::Charge(holder, -balance_bytes));
+        }
+    }
+
+    /// A replacement keeps counting `identity` for the survivors that got it from the lost shard.
+    /// Every other count that is kept for a lost shard ends.
+    fn balance_counts(&mut self, identity: Identity, mut holdings: Holdings) {
+        let owner = identity.get_shard().expect("a counted identity has a shard");
+        let mut parent = match self.is_lost(owner) {
+            true => Some(owner),
+            false => self.find_parent(&holdings),
+        };
+        let lost_holders =
+            holdings.keys().filter(|shard| self.is_lost(**shard) && **shard != owner);
+        for shard in Vec::from_iter(lost_holders.copied()) {
+            if let Some(parent) = parent {
+                holdings.entry(parent).or_default().balance -= 1;
+            }
+            holdings.entry(shard).or_default().parent = parent.replace(shard);
+        }
+        for (shard, holding) in holdings {
+            match self.is_lost(shard) {
+                true => self.put_holding(shard, identity, holding),
+                false => (0..holding.balance)
+                    .for_each(|_| self.send_item(shard, Item::Decrement(identity))),
+            }
+        }
+    }
+
+    /// A survivor that keeps a count for a lost shard, and whose own count depends on none. There is
+    /// one unless the identity needs no counts any more.
+    fn find_parent(&self, holdings: &Holdings) -> Option<ShardId> {
+        let candidates = holdings.iter().filter(|(_, holding)| holding.balance > 0);
+        candidates.map(|(shard, _)| *shard).find(|shard| {
+            let ancestors =
+                std::iter::successors(Some(*shard), |shard| holdings.get(shard)?.parent);
+            !ancestors.take(holdings.len()).any(|ancestor| self.is_lost(ancestor))
+        })
+    }
+
+    fn put_holding(
+        &mut self,
+        shard: ShardId,
+        identity: Identity,
+        Holding { balance, parent }: Holding,
+    ) {
+        let (reference_count, exported_count) = (balance.unsigned_abs(), balance.unsigned_abs());
+        match identity {
+            Identity::Promise(promise) => {
+                let outcome = (promise.shard == shard).then(|| Err(create_loss_rejection()));
+                let row = Promise {
+                    reference_count,
+                    exported_count,
+                    parent,
+                    outcome,
+                    ..Promise::default()
+                };
+                self.put_row(shard, PromiseKey(promise), row);
+            }
+            // The objects of a lost component are not counted in its own shard.
+            Identity::Object(object) if object.owner.shard != shard => {
+                let parent = parent.unwrap_or(object.owner.shard);
+                self.put_row(
+                    shard,
+                    RemoteObjectKey(object),
+                    RemoteObject { reference_count, exported_count, parent },
+                );
+            }
+            _ => {}
+        }
+    }
+
+    fn add_dead_letters(&mut self, messages: Vec<(ShardId, Message)>, unix_time_us: u64) {
+        let mut counts = BTreeMap::new();
+        for (shard, message) in messages {
+            let sequence = *counts.entry(shard).and_modify(|count| *count += 1).or_insert(1);
+            let (trace, entry_point) = (message.trace, message.method.clone());
+            let target =
+                message.target.get_component().map_or("Spawner".into(), |owner| owner.to_string());
+            let cause = format!(
+                "the shard lost its state; delivery from sender={} to target={target} is unknown",
+                message.sender
+            );
+            let summary = DeadLetter { sequence, unix_time_us, trace, entry_point, cause };
+            let event = Event::Message(message.remove_references(shard));
+            self.put_row(
+                shard,
+                DeadLetterKey(HolderId::KERNEL, sequence),
+                StoredDeadLetter { summary, event },
+            );
+        }
+        for (shard, count) in counts {
+            let usage = Usage {
+                dead_letter_count: count,
+                last_dead_letter_sequence: count,
+                ..Usage::default()
+            };
+            self.put_row(shard, UsageKey(HolderId::KERNEL), usage);
+            self.put_row(shard, ComponentKey(HolderId::KERNEL), Component::create_kernel_row());
+        }
+    }
+
+    /// Each channel continues where the survivor's end of it is.
+    fn add_channels(&mut self, survivor_channels: &BTreeMap<(ShardId, ShardId), Channel>) {
+        let mut outboxes = std::mem::take(&mut self.outboxes);
+        for &(survivor, shard) in survivor_channels.keys().filter(|(_, peer)| self.is_lost(*peer)) {
+            outboxes.entry((shard, survivor)).or_default();
+        }
+        for ((shard, survivor), items) in outboxes {
+            let other_end = survivor_channels.get(&(survivor, shard)).cloned().unwrap_or_default();
+            let mut outbox = other_end.next_inbound_sequence..other_end.next_inbound_sequence;
+            for items in items.chunks(MAX_SEGMENT_ITEM_COUNT as usize) {
+                let payload = items.iter().flat_map(encode).collect();
+                let summary =
+                    SegmentSummary { item_count: items.len() as u64, ..Default::default() };
+                self.put_row(
+                    shard,
+                    SegmentKey(survivor, push_index(&mut outbox)),
+                    Segment { payload, summary },
+                );
+            }
+            let (outbox_item_count, next_inbound_sequence) =
+                (items.len() as u64, other_end.outbox.end);
+            let channel =
+                Channel { outbox, outbox_item_count, next_inbound_sequence, ..Channel::default() };
+            self.put_row(shard, ChannelKey(survivor), channel);
+        }
+    }
+
+    pub fn into_chunks(self) -> BTreeMap<ShardId, Vec<WriteSet>> {
+        self.rows.into_iter().map(|(shard, rows)| (shard, split_into_chunks(&rows))).collect()
+    }
+}
+
+fn split_into_chunks(rows: &BTreeMap<Vec<u8>, Vec<u8>>) -> Vec<WriteSet> {
+    let mut chunks = Vec::<WriteSet>::new();
+    for (key, value) in rows {
+        let mut chunk =
+            chunks.pop_if(|chunk| chunk.as_bytes().len() < MAX_PAGE_BYTES).unwrap_or_default();
+        chunk.push(Write::Put { key, value });
+        chunks.push(chunk);
+    }
+    chunks
+}

@@ -1,0 +1,138 @@
+//! Finds what the surviving shards' rows expect of the lost ones.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use vatwork_types::{ShardId, state::StateReader};
+
+use crate::{
+    audit::{Readers, visit_rows},
+    frame::{Item, decode_items},
+    identity::{Identity, Message, ObjectId, PromiseId, Sender},
+    quota::get_reported_bytes,
+    references::is_counted,
+    storage::{rows::Channel, schema::*},
+};
+
+/// One shard's part in the indirect counting of one identity.
+#[derive(Clone, Copy, Default)]
+pub struct Holding {
+    /// The shard's exported counts, minus those that survivors account for. A survivor keeps the
+    /// remainder for lost shards. For a lost shard it is negative.
+    pub balance: i64,
+    pub parent: Option<ShardId>,
+}
+
+#[derive(Default)]
+pub struct Survey {
+    /// By shard and peer.
+    pub channels: BTreeMap<(ShardId, ShardId), Channel>,
+    pub holdings: BTreeMap<(Identity, ShardId), Holding>,
+    /// Each component's `queued_bytes`, minus what the survivors have reported.
+    pub charge_balances: BTreeMap<Sender, i64>,
+    /// Promises whose resolver was in a lost shard, or on its way to one.
+    pub orphaned_promises: Vec<PromiseId>,
+    /// The proxies that await an outcome from a lost shard.
+    pub subscriptions: Vec<(PromiseId, ShardId)>,
+    /// The one-way messages that a lost shard has not acknowledged.
+    pub unacknowledged_messages: Vec<(ShardId, Message)>,
+}
+
+impl Survey {
+    pub fn read_survivors(readers: &Readers, lost_shards: &BTreeSet<ShardId>) -> Self {
+        let mut survey = Self::default();
+        for (&shard, &reader) in readers {
+            visit_rows(reader, |ChannelKey(peer), row| {
+                survey.channels.extend([((shard, peer), row)])
+            });
+            survey.read_counts(shard, reader);
+            survey.read_charges(shard, reader);
+        }
+        survey.subscriptions.retain(|(promise, _)| lost_shards.contains(&promise.shard));
+        for (&shard, &reader) in readers {
+            visit_rows(reader, |SegmentKey(peer, sequence), segment| {
+                let cursor =
+                    survey.channels.get(&(peer, shard)).map_or(0, |row| row.next_inbound_sequence);
+                for item in decode_items(&segment.payload).expect("stored segment is well-formed") {
+                    if lost_shards.contains(&peer) {
+                        survey.add_undeliverable_item(peer, item);
+                    } else if sequence >= cursor {
+                        survey.add_item_in_transit(shard, peer, &item);
+                    }
+                }
+            });
+        }
+        survey
+    }
+
+    fn add_balance(&mut self, identity: Identity, shard: ShardId, delta: i64) {
+        self.holdings.entry((identity, shard)).or_default().balance += delta;
+    }
+
+    fn add_holding(
+        &mut self,
+        identity: Identity,
+        shard: ShardId,
+        exported_count: u64,
+        parent: Option<ShardId>,
+    ) {
+        // A row that has exported nothing is nobody's parent.
+        if exported_count > 0 {
+            let holding = self.holdings.entry((identity, shard)).or_default();
+            *holding = Holding { balance: holding.balance + exported_count as i64, parent };
+        }
+        if let Some(parent) = parent {
+            self.add_balance(identity, parent, -1);
+        }
+    }
+
+    fn read_counts(&mut self, shard: ShardId, reader: &dyn StateReader) {
+        visit_rows(reader, |EntryKey(holder, name), row| {
+            let object = ObjectId { owner: holder.to_component(shard), name };
+            self.add_holding(Identity::Object(object), shard, row.exported_count, None);
+        });
+        visit_rows(reader, |RemoteObjectKey(object), row| {
+            self.add_holding(Identity::Object(object), shard, row.exported_count, Some(row.parent));
+        });
+        visit_rows(reader, |PromiseKey(promise), row| {
+            self.add_holding(Identity::Promise(promise), shard, row.exported_count, row.parent);
+            self.subscriptions.extend(row.is_subscribed.then_some((promise, shard)));
+        });
+    }
+
+    fn add_charge_balance(&mut self, component: Sender, delta_bytes: i64) {
+        if delta_bytes != 0 {
+            *self.charge_balances.entry(component).or_default() += delta_bytes;
+        }
+    }
+
+    fn read_charges(&mut self, shard: ShardId, reader: &dyn StateReader) {
+        visit_rows(reader, |UsageKey(holder), usage| {
+            self.add_charge_balance(Sender { shard, holder }, usage.queued_bytes as i64);
+        });
+        visit_rows(reader, |ChargeKey(sender), bytes| {
+            self.add_charge_balance(sender, -get_reported_bytes(bytes))
+        });
+    }
+
+    fn add_item_in_transit(&mut self, source: ShardId, destination: ShardId, item: &Item) {
+        for slot in item.iter_slots().filter(|slot| is_counted(slot)) {
+            self.add_balance(*slot, source, -1);
+        }
+        match *item {
+            Item::Decrement(identity) => self.add_balance(identity, destination, -1),
+            Item::Charge(holder, delta_bytes) => {
+                self.add_charge_balance(Sender { shard: destination, holder }, delta_bytes);
+            }
+            _ => {}
+        }
+    }
+
+    /// The lost shard may or may not have received `item`, so its replacement skips it.
+    fn add_undeliverable_item(&mut self, lost_shard: ShardId, item: Item) {
+        let Item::Message(message) = item else { return };
+        self.orphaned_promises.extend(message.iter_resolvers().map(|resolver| resolver.promise));
+        if message.reply.is_none() {
+            self.unacknowledged_messages.push((lost_shard, *message));
+        }
+    }
+}

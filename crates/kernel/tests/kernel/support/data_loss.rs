@@ -1,0 +1,76 @@
+//! Forced recovery from a stale replica, and the replacement of shards.
+
+use std::{collections::BTreeSet, rc::Rc};
+
+use vatwork_kernel::{AuditScratch, ShardLoader, plan_replacements};
+use vatwork_types::{
+    ShardId, backup::RestoreStep, state::StateReader, state_machine::LeaderStateMachine,
+};
+
+use super::*;
+
+impl Cluster {
+    pub fn copy_state(&self, shard: u32) -> Rc<ShardState> {
+        let state = ShardState::default();
+        state.rows.replace(self.shards[&shard].state.rows.borrow().clone());
+        Rc::new(state)
+    }
+
+    /// Continues `shard` from a replica that has `state`. The frames of the old replicas are lost.
+    pub fn force_recovery(&mut self, shard: u32, state: Rc<ShardState>) {
+        self.frames.retain(|(source, ..)| *source != shard);
+        *self.forced_recovery_counts.entry(shard).or_default() += 1;
+        self.start_leader(shard, state);
+    }
+
+    pub fn list_lost_shards(&self) -> BTreeSet<ShardId> {
+        let shards = self.shards.iter().filter(|(_, shard)| shard.kernel.needs_replacement());
+        shards.map(|(id, _)| ShardId(*id)).collect()
+    }
+
+    /// Returns the steps that replace each lost shard, from the present state of the others.
+    pub fn plan_replacement_steps(&self) -> Vec<(u32, Vec<RestoreStep>)> {
+        let lost_shards = self.list_lost_shards();
+        let states =
+            self.shards.iter().map(|(id, shard)| (ShardId(*id), StateHandle(shard.state.clone())));
+        let states: Vec<_> = states.filter(|(id, _)| !lost_shards.contains(id)).collect();
+        let readers: Vec<_> =
+            states.iter().map(|(id, state)| (*id, state as &dyn StateReader)).collect();
+        let plan = plan_replacements(
+            &readers,
+            &lost_shards,
+            AuditScratch::default().sorter,
+            self.now.unix_us,
+        );
+        let list_steps = |(shard, chunks): (ShardId, Vec<vatwork_types::state::WriteSet>)| {
+            let loads = (0..).zip(chunks).map(|(chunk_index, chunk)| RestoreStep::Load {
+                chunk_index,
+                chunk: chunk.into_bytes(),
+            });
+            let steps = [RestoreStep::BeginReplacement]
+                .into_iter()
+                .chain(loads)
+                .chain([RestoreStep::Finish]);
+            (shard.0, steps.collect())
+        };
+        plan.into_iter().map(list_steps).collect()
+    }
+
+    /// Runs each step twice, as a client that resends does, and each time under a new leader.
+    pub fn load_replacement(&mut self, shard: u32, steps: Vec<RestoreStep>) {
+        let state = self.get_shard(shard).state.clone();
+        let mut is_replaceable = self.get_shard(shard).kernel.needs_replacement();
+        for step in steps.iter().flat_map(|step| [step, step]) {
+            let mut loader = ShardLoader::new(Box::new(StateHandle(state.clone())));
+            loader.is_replaceable = std::mem::take(&mut is_replaceable);
+            let response = loader.run_step([1; 32], step.clone()).unwrap();
+            loader.send_response(REPLY_ADDRESS, response);
+            apply_writes(
+                &state,
+                &loader.take_batch(self.now).unwrap().write_set,
+                &mut self.traffic,
+            );
+        }
+        self.restart_leader(shard);
+    }
+}
