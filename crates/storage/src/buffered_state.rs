@@ -208,7 +208,8 @@ impl StateReader for BufferedReader {
     }
 
     fn find_scan_end(&self, start: &[u8], end: &[u8], row_count: usize) -> Option<Vec<u8>> {
-        self.store.find_scan_end(start, end, row_count)
+        let buffers = self.buffers.read_recursive();
+        WriteBuffer::find_scan_end(buffers.iter_buffers(), &*self.store, (start, end), row_count)
     }
 
     fn scan(&self, start: &[u8], end: &[u8], visit: &mut RowVisitor<'_>) {

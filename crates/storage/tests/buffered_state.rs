@@ -129,3 +129,15 @@ fn prefetched_chunks_equal_those_that_are_read_directly() {
     assert!(expected.len() > 10);
     assert_eq!(Vec::from_iter(actual), expected);
 }
+
+#[test]
+fn bounded_scan_ends_within_a_long_run_of_buffered_deletions() {
+    let state = BufferedState::new(Arc::new(MemoryState::default()), 1 << 20).unwrap();
+    let mut write_set = WriteSet::default();
+    (0..2000u16).for_each(|index| write_set.push(Write::Delete { key: &index.to_be_bytes() }));
+    let applied = AppliedState { index: 1, metadata: Default::default() };
+    state.apply_write_sets(ShardId(1), &[write_set.into_bytes()], &applied);
+    let reader = state.create_reader(ShardId(1));
+    assert_eq!(reader.find_scan_end(&[0], &[u8::MAX], 1), Some(512u16.to_be_bytes().into()));
+    assert_eq!(reader.find_scan_end(&1500u16.to_be_bytes(), &[u8::MAX], 1), None);
+}

@@ -178,6 +178,7 @@ impl Store {
         range: &mut KeyRange,
         limit: usize,
     ) -> Vec<(K, K::Row)> {
+        K::select_cache(&mut self.caches).flush(&mut self.backend);
         let Some(page_end) = self.backend.overlay.find_scan_end(&range.start, &range.end, limit)
         else {
             return self.scan_page(range, limit);

@@ -66,7 +66,7 @@ impl Overlay {
 
     /// See [`StateReader::find_scan_end`].
     pub fn find_scan_end(&self, start: &[u8], end: &[u8], row_count: usize) -> Option<Vec<u8>> {
-        self.store.find_scan_end(start, end, row_count)
+        WriteBuffer::find_scan_end(self.iter_layers(), &*self.store, (start, end), row_count)
     }
 
     /// Approximate size of the next write set. It is 0 exactly when that write set is empty.

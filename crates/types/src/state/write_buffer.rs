@@ -3,7 +3,7 @@
 use std::ops::ControlFlow;
 
 use super::{
-    RowVisitor, Write, WriteSet,
+    RowVisitor, StateReader, Write, WriteSet,
     row_map::{HashedKey, RowKind, RowMap},
 };
 
@@ -11,6 +11,8 @@ use super::{
 const ROW_OVERHEAD_BYTES: usize = 64;
 /// Reads search the deleted ranges linearly, so each counts as this much.
 const RANGE_OVERHEAD_BYTES: usize = 32 << 10;
+/// The deletions in one buffer that a bounded scan crosses.
+const MAX_SKIPPED_DELETION_COUNT: usize = 512;
 
 /// Writes that hide the rows below them. A row is newer than every deleted range that contains it.
 #[derive(Default)]
@@ -116,6 +118,26 @@ impl WriteBuffer {
         buffers.find_map(|buffer| {
             buffer.rows.get(hashed_key).or_else(|| buffer.find_deleted_range_end(key).map(|_| None))
         })
+    }
+
+    /// [`StateReader::find_scan_end`] for `buffers` on top of `store`.
+    pub fn find_scan_end<'a>(
+        buffers: impl Iterator<Item = &'a Self>,
+        store: &dyn StateReader,
+        (start, end): (&[u8], &[u8]),
+        row_count: usize,
+    ) -> Option<Vec<u8>> {
+        let buffer_ends = buffers.filter(|_| start < end).filter_map(|buffer| {
+            let mut live_count = 0;
+            let page = buffer.rows.iter_range(start, end).take_while(|(_, value)| {
+                live_count += usize::from(value.is_some());
+                live_count < row_count
+            });
+            let mut deletions = page.filter(|(_, value)| value.is_none());
+            deletions.nth(MAX_SKIPPED_DELETION_COUNT).map(|(key, _)| key.to_vec())
+        });
+        let buffer_end = buffer_ends.min();
+        store.find_scan_end(start, buffer_end.as_deref().unwrap_or(end), row_count).or(buffer_end)
     }
 
     /// Visits the rows with `start <= key < end` in key order, until `visit` breaks. `buffers` are
