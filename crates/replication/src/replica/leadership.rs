@@ -54,6 +54,9 @@ pub(super) struct Follower {
     pub snapshot: Option<OutgoingSnapshot>,
     /// The index of the latest snapshot that was opened for this follower.
     pub snapshot_index: u64,
+    /// What has been sent of that snapshot. As much log is retained, because it costs less than the
+    /// next snapshot, which the log would outgrow again.
+    pub snapshot_bytes: u64,
     /// The match index when `probe_deadline` was set.
     previous_match_index: u64,
     /// The number of consecutive retransmit intervals without progress.
@@ -321,7 +324,8 @@ impl Replica {
         let indexes = self.leadership.followers.iter().filter_map(|(&address, follower)| {
             let index = self.get_progress(address).matched.max(follower.snapshot_index);
             let divisor = if environment.is_live(address.node) { 1 } else { 4 };
-            let max_bytes = environment.config.max_retained_bytes / divisor;
+            let max_bytes =
+                environment.config.max_retained_bytes.max(follower.snapshot_bytes) / divisor;
             (index >= log.get_base().index && log.get_bytes_after(index) <= max_bytes)
                 .then_some(index)
         });

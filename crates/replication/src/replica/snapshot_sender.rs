@@ -207,6 +207,13 @@ impl Replica {
                 self.schedule_step(deadline);
             }
             if let Some(chunk) = chunk {
+                let follower =
+                    self.leadership.followers.get_mut(&receiver).expect("receiver is a follower");
+                match &chunk.content {
+                    ChunkContent::Header(_) => follower.snapshot_bytes = 0,
+                    ChunkContent::Rows(rows) => follower.snapshot_bytes += rows.len() as u64,
+                    ChunkContent::End => {}
+                }
                 self.send_message(environment, receiver, Body::SnapshotChunk(chunk));
             }
         }
