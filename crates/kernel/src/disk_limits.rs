@@ -4,26 +4,37 @@
 //! first, and however many do, they leave space for the smaller ones. No sum over components or
 //! shards is needed. See `journal/disk-limits.md`.
 
+use std::time::Duration;
+
 use rustc_hash::FxHashMap;
 use vatwork_abi::services::ServiceError;
-use vatwork_types::DiskSpace;
+use vatwork_types::{DiskSpace, MonotonicTime, ShardId};
 
 use crate::{
     Kernel,
     identity::{HolderId, Sender},
+    storage::schema::ChargeKey,
 };
 
 /// A single component can thus fill two thirds of the available space.
 const QUOTA_PER_AVAILABLE_BYTE: u64 = 2;
+const QUERY_INTERVAL: Duration = Duration::from_secs(1);
+
+struct RemoteQuota {
+    shard: ShardId,
+    quota_bytes: u64,
+    /// Its next use after this time asks `shard` whether it still applies.
+    query_time: MonotonicTime,
+}
 
 #[derive(Default)]
 pub struct DiskLimits {
     fullest: DiskSpace,
     /// The fullest disk that a quorum needs.
     median: DiskSpace,
-    /// The quota of another shard, for each component whose queued rows there exceed it. That shard
-    /// repeats it whenever they grow, so a new leader soon learns it again.
-    remote_quotas: FxHashMap<HolderId, u64>,
+    /// For each component whose queued rows in another shard exceed the quota there. That shard
+    /// repeats its quota whenever they grow, so a new leader soon learns it again.
+    remote_quotas: FxHashMap<HolderId, RemoteQuota>,
 }
 
 impl Kernel {
@@ -45,31 +56,55 @@ impl Kernel {
     }
 
     pub(crate) fn get_storage_quota(&mut self, component: HolderId) -> u64 {
-        let shard_quota = self.get_shard_quota();
-        let Some(&remote_quota) = self.disk_limits.remote_quotas.get(&component) else {
+        let (shard_quota, now) = (self.get_shard_quota(), self.now.monotonic);
+        let Some(remote) = self.disk_limits.remote_quotas.get_mut(&component) else {
             return shard_quota;
         };
-        if self.store.get_usage(component).queued_bytes > remote_quota {
-            return shard_quota.min(remote_quota);
+        if self.store.get_usage(component).queued_bytes <= remote.quota_bytes {
+            self.disk_limits.forget_holder(component);
+            return shard_quota;
         }
-        self.disk_limits.forget_holder(component);
-        shard_quota
+        if remote.query_time <= now {
+            remote.query_time = now + QUERY_INTERVAL;
+            self.channels.get_signals_mut(remote.shard).quota_queries.push(component);
+        }
+        shard_quota.min(remote.quota_bytes)
     }
 
-    /// This shard has reported `queued_bytes` for `sender`, a component of another shard.
-    pub(crate) fn enforce_remote_quota(&mut self, sender: Sender, queued_bytes: u64) {
+    /// Tells the shard of `sender` if its rows in this shard exceed the quota here.
+    pub(crate) fn enforce_remote_quota(&mut self, sender: Sender) {
+        if self.find_exceeded_quota(sender).is_some() {
+            self.send_remote_quota(sender);
+        }
+    }
+
+    fn find_exceeded_quota(&mut self, sender: Sender) -> Option<u64> {
         let quota_bytes = self.get_shard_quota();
-        if queued_bytes > quota_bytes {
-            self.channels
-                .get_signals_mut(sender.shard)
-                .exceeded_quotas
-                .insert(sender.holder, quota_bytes);
-        }
+        (*self.store.get(ChargeKey(sender))? > quota_bytes).then_some(quota_bytes)
     }
 
-    pub(crate) fn set_remote_quota(&mut self, component: HolderId, quota_bytes: u64) {
-        if self.store.get_live_incarnation(component).is_some() {
-            self.disk_limits.remote_quotas.insert(component, quota_bytes);
+    pub(crate) fn send_remote_quota(&mut self, sender: Sender) {
+        let quota_bytes = self.find_exceeded_quota(sender);
+        self.channels
+            .get_signals_mut(sender.shard)
+            .exceeded_quotas
+            .insert(sender.holder, quota_bytes);
+    }
+
+    pub(crate) fn receive_remote_quota(
+        &mut self,
+        shard: ShardId,
+        component: HolderId,
+        quota_bytes: Option<u64>,
+    ) {
+        let quotas = &mut self.disk_limits.remote_quotas;
+        if let Some(quota_bytes) = quota_bytes
+            && self.store.get_live_incarnation(component).is_some()
+        {
+            let query_time = self.now.monotonic + QUERY_INTERVAL;
+            quotas.insert(component, RemoteQuota { shard, quota_bytes, query_time });
+        } else if quotas.get(&component).is_some_and(|known| known.shard == shard) {
+            quotas.remove(&component);
         }
     }
 

@@ -95,8 +95,10 @@ pub struct Signals {
     /// The sender discarded segments that arrived ahead of `next_inbound_sequence`.
     pub has_gap: bool,
     pub needs_prompt_ack: bool,
-    /// The sender's storage quota, for each component whose rows there exceed it.
-    pub exceeded_quotas: BTreeMap<HolderId, u64>,
+    /// The sender's storage quota, for each component whose rows there exceed it. `None` ends that.
+    pub exceeded_quotas: BTreeMap<HolderId, Option<u64>>,
+    /// The components for which the sender requests an element of `exceeded_quotas`.
+    pub quota_queries: Vec<HolderId>,
     /// The sender and weight of each message that arrived above its quota.
     pub throttled_senders: Vec<(HolderId, u32)>,
     /// One element for each mark of [`crate::congestion`].

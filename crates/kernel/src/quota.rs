@@ -93,7 +93,7 @@ impl Kernel {
             delta if sender.shard == self.shard => self.adjust_queued_bytes(sender.holder, delta),
             delta => {
                 self.send_item(sender.shard, Item::Charge(sender.holder, delta));
-                self.enforce_remote_quota(sender, (previous_bytes + delta) as u64);
+                self.enforce_remote_quota(sender);
             }
         }
     }

@@ -17,6 +17,9 @@ pub struct Arguments {
     /// Delete this dead letter
     #[arg(long, value_name = "SEQUENCE", conflicts_with_all = ["after", "limit"])]
     discard: Option<u64>,
+    /// Delete every dead letter of the component
+    #[arg(long, conflicts_with_all = ["redeliver", "discard", "after", "limit"])]
+    discard_all: bool,
     /// List the dead letters after this one
     #[arg(long, value_name = "SEQUENCE")]
     after: Option<u64>,
@@ -34,12 +37,29 @@ pub fn run(arguments: Arguments) -> Result<()> {
         } else if let Some(sequence) = arguments.discard {
             operator.discard_dead_letter(component, sequence).await?;
             ("discarded", sequence)
+        } else if arguments.discard_all {
+            let count = discard_all_letters(operator, component).await?;
+            let report = json!({"component": component, "discarded_count": count});
+            return output.print_summary(&report, format_args!("Discarded {count} dead letters"));
         } else {
             return print_dead_letters(&arguments, operator, component).await;
         };
         let report = json!({"component": component, action: sequence});
         output.print_summary(&report, format_args!("Dead letter {sequence} was {action}"))
     })
+}
+
+/// Returns the number of discarded letters.
+async fn discard_all_letters(operator: &Operator, component: ComponentId) -> Result<usize> {
+    let (mut count, mut last_sequence) = (0, None);
+    loop {
+        let page = operator.list_dead_letters(component, last_sequence).await?;
+        let Some(last) = page.last() else { return Ok(count) };
+        (count, last_sequence) = (count + page.len(), Some(last.sequence));
+        let discards =
+            page.iter().map(|letter| operator.discard_dead_letter(component, letter.sequence));
+        futures::future::try_join_all(discards).await?;
+    }
 }
 
 async fn print_dead_letters(

@@ -61,6 +61,9 @@ fn storage_quota_stops_components_that_multiply_messages_between_shards() {
     cluster.run("upgrade owner churner.wasm");
     cluster.run("terminate owner");
     cluster.run("recount");
+    cluster.run("dead-letters owner --discard-all");
+    cluster.run("dead-letters peer --discard-all");
+    assert!(cluster.run_json("recount")["table_row_counts"]["dead_letters"].is_null());
 }
 
 #[test]

@@ -9,6 +9,7 @@ use super::{SEGMENT_OVERHEAD_BYTES, WINDOW_BYTES};
 use crate::{
     Kernel,
     frame::{Frame, Item, decode_items},
+    identity::Sender,
 };
 
 impl Kernel {
@@ -32,7 +33,10 @@ impl Kernel {
             self.add_throttle_delay(sender, weight);
         }
         for (component, quota_bytes) in frame.signals.exceeded_quotas {
-            self.set_remote_quota(component, quota_bytes);
+            self.receive_remote_quota(peer, component, quota_bytes);
+        }
+        for holder in frame.signals.quota_queries {
+            self.send_remote_quota(Sender { shard: peer, holder });
         }
         for (sequence, payload) in (frame.first_sequence..u64::MAX).zip(frame.segments) {
             self.receive_segment(peer, frame.sender_epoch, sequence, payload);

@@ -113,11 +113,16 @@ fn sender_on_a_large_disk_stops_before_its_messages_fill_a_small_one() {
     assert!(run_until_growth_ends(&mut client) > RESERVE_BYTES);
     assert!(client.inspect_owner(sender.root).storage.quota_bytes < CAPACITY_BYTES);
 
+    set_free_bytes(&mut client, SMALL_SHARD, [10 * CAPACITY_BYTES; 3]);
+    client.run_for(std::time::Duration::from_secs(1));
+    client.inspect_owner(sender.root);
+    client.run_until_idle();
+    assert!(client.inspect_owner(sender.root).storage.quota_bytes > CAPACITY_BYTES);
+
     let queued_count = client.inspect_owner(target.root).summary.queued_event_count;
     client.call_method::<()>(target.admin, RESUME, ());
     run_until_growth_ends(&mut client);
     assert_eq!(client.get_statistics(SMALL_SHARD).message_count, queued_count);
-    assert!(client.inspect_owner(sender.root).storage.quota_bytes > CAPACITY_BYTES);
 }
 
 #[test]
