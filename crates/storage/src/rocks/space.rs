@@ -14,7 +14,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use rocksdb::DB;
+use rocksdb::{BottommostLevelCompaction, CompactOptions, DB};
 use vatwork_types::DiskSpace;
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(5);
@@ -67,7 +67,10 @@ fn run_compactions(database: &DB, stop_receiver: &mpsc::Receiver<()>) {
             .is_ok_and(|space| space.get_available_bytes() < space.get_reserve_bytes());
         if is_nearly_full && sequence != compacted_sequence {
             tracing::warn!(directory = ?database.path(), "compacting because the disk is nearly full");
-            database.compact_range(None::<&[u8]>, None::<&[u8]>);
+            // Moving the deletions down suffices, and rewriting the last level would need space.
+            let mut options = CompactOptions::default();
+            options.set_bottommost_level_compaction(BottommostLevelCompaction::Skip);
+            database.compact_range_opt(None::<&[u8]>, None::<&[u8]>, &options);
             compacted_sequence = sequence;
         }
         pause = CHECK_INTERVAL.max(start_time.elapsed() * PAUSE_FACTOR);
