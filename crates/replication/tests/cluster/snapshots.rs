@@ -134,3 +134,24 @@ fn snapshot_waits_for_a_busy_store_on_either_side_while_writes_continue() {
         cluster.wait_until_converged();
     }
 }
+
+/// About 4,500 bytes are written during each snapshot of 15,000.
+#[test]
+fn follower_catches_up_although_the_log_outgrows_its_retention_during_a_snapshot() {
+    let mut config = create_small_config();
+    (config.max_log_bytes, config.max_retained_bytes) = (1000, 1000);
+    config.snapshot_bytes_per_second = 10_000;
+    let mut cluster = Cluster::new(1, 3, config);
+    cluster.add_group(SHARD, create_node_set(1..=3));
+    cluster.start_all_nodes();
+    cluster.wait_until_converged();
+    cluster.crash_node(NODE_3);
+    cluster.commit_writes(300);
+    cluster.start_node(NODE_3);
+    let has_caught_up = (0..1000).any(|_| {
+        cluster.commit_writes(1);
+        cluster.run_for_ms(30);
+        cluster.get_status(NODE_3).applied_index == cluster.get_status(NODE_2).applied_index
+    });
+    assert!(has_caught_up);
+}
