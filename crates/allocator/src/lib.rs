@@ -81,10 +81,8 @@ impl ThreadCache {
         }
         byte_count <= MAX_LIST_BYTES
     }
-}
 
-impl Drop for ThreadCache {
-    fn drop(&mut self) {
+    fn free_blocks(&self) {
         for class in (0..SIZE_CLASS_COUNT).map(SizeClass) {
             while let Some(block) = self.pop_block(class) {
                 // SAFETY: mimalloc allocated the block with this layout.
@@ -92,6 +90,17 @@ impl Drop for ThreadCache {
             }
         }
     }
+}
+
+impl Drop for ThreadCache {
+    fn drop(&mut self) {
+        self.free_blocks();
+    }
+}
+
+/// Returns this thread's cached blocks to mimalloc, in which each keeps a whole page in use.
+pub fn flush_thread_cache() {
+    CACHE.with(ThreadCache::free_blocks);
 }
 
 // SAFETY: a block is owned by one caller or one list. A layout always maps to the same class, whose

@@ -34,6 +34,7 @@ impl IdleDetector {
 
 /// Covers the pages that the calling thread owns, and those that no thread does.
 pub(crate) fn trim_thread_heap() {
+    vatwork_allocator::flush_thread_cache();
     mimalloc::collect(true);
 }
 

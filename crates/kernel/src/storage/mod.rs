@@ -128,6 +128,7 @@ impl Store {
     /// Frees the cache of every table that is not resident.
     pub fn release_caches(&mut self) {
         self.caches.release_all(&mut self.backend);
+        self.key_filters = KeyFilters::default();
     }
 
     /// Reads a row of a table that is never cached, because its rows are large.
