@@ -124,6 +124,14 @@ message was still stored when the simulator judged the cluster idle. The simulat
 two idle checks, so the deletion of the outbox row had not committed. Idle now also requires no delivery between the checks.
 On `6dfad3f`, all of seeds 0 to 99,999 passed.
 
+With backup, rollouts, expiry and quotas, seeds 0 to 19,999 passed on `097d3dd`, 24 of them for safety only. They held 4,742 restores,
+5,481 rollouts, 5,063 expired sessions and 16,696 expired keys. Two of seeds 20,000 to 39,999 failed on `e0f2f95`:
+
+- In 29,420, a deposed leader that had missed a restore's `Begin` refused its next step as "the shard is in use". That answer now
+  waits for a commit.
+- In 34,062, a learner received snapshots without end. Each took 1.6 s, and the entries written meanwhile exceeded the seed's
+  retention of 4 KiB. This is not fixed. With the default limits it needs 1 GiB of writes during each snapshot.
+
 ## Cost
 
 The aim was 50 ms of CPU time for a seed. The first version took 69 to 87 ms, and 100 ms once it had long promise queues and slow

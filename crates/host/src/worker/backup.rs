@@ -57,7 +57,9 @@ impl Worker {
             matches!(leader.get_machine(), Machine::Kernel(kernel) if kernel.needs_replacement());
         let result = loader.run_step(archive, step);
         if !loader.is_loading() {
-            self.release_response(shard, reply_to, result);
+            // The response waits for a commit, because a successor may have begun the restore.
+            let response = result.unwrap_or_else(Response::Refused);
+            leader.get_machine_mut().send_response(reply_to, response);
         } else if leader.has_uncommitted_entries() {
             self.release_response(shard, reply_to, Err(OVERLOADED));
         } else {

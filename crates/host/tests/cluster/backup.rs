@@ -39,3 +39,15 @@ fn a_shard_that_a_restore_adds_keeps_its_id_while_a_founder_is_down() {
     cluster.start_node(NodeId(3));
     assert_eq!(cluster.wait_for_response(request_id).0, ControlResponse::Shard(ShardId(4)).into());
 }
+
+#[test]
+fn a_leader_without_a_majority_refuses_no_step_of_a_restore() {
+    let mut cluster = start_cluster(3);
+    let leader = cluster.get_leader(ShardId(1)).unwrap();
+    cluster.isolate_node(leader);
+    let finish = BackupRequest::Restore([1; 32], RestoreStep::Finish);
+    let request_id =
+        cluster.submit_request(leader, OPERATOR, RequestBody::Backup(ShardId(1), finish));
+    cluster.run_for(Duration::from_secs(5));
+    assert!(!cluster.has_response(request_id));
+}
