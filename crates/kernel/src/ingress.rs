@@ -44,6 +44,10 @@ impl WaitingRequest {
         }
     }
 
+    fn get_credit_cost(&self) -> usize {
+        1 + self.request.get_payload_size() / BYTES_PER_CREDIT
+    }
+
     fn estimate_size(&self) -> usize {
         size_of::<Self>() + self.request.get_payload_size()
     }
@@ -65,7 +69,8 @@ pub struct Ingress {
     byte_count: usize,
     /// What is left of [`GUARANTEED_REQUEST_COUNT`].
     credit: usize,
-    /// The last admitted request joined an inbox that already had events.
+    /// The last admitted request joined an inbox that already had events, or was large. Large
+    /// requests are admitted one at a time, because one left over from a slice goes into the log.
     is_paused: bool,
     /// The request that is being admitted has waited too long in an overloaded shard.
     pub is_request_overdue: bool,
@@ -116,7 +121,7 @@ impl Ingress {
 
 impl Kernel {
     pub(crate) fn receive_request(&mut self, request: WaitingRequest) {
-        if self.ingress.credit > 0 && self.ingress.is_empty() {
+        if self.ingress.credit > 0 && self.ingress.is_empty() && request.get_credit_cost() == 1 {
             self.admit_request(request, false);
         } else if self.ingress.has_room(request.get_queue_key()) {
             self.ingress.push_request(request, self.overload.get_busy_time());
@@ -146,12 +151,12 @@ impl Kernel {
     }
 
     fn admit_request(&mut self, request: WaitingRequest, is_overdue: bool) {
+        let cost = request.get_credit_cost();
         let WaitingRequest { reply_to, principal, request } = request;
         self.ingress.is_request_overdue = is_overdue;
         let backlog_length = self.scheduler.get_backlog_length();
-        let cost = 1 + request.get_payload_size() / BYTES_PER_CREDIT;
         self.ingress.credit = self.ingress.credit.saturating_sub(cost);
         self.serve_request(reply_to, principal, request);
-        self.ingress.is_paused = self.scheduler.get_backlog_length() > backlog_length;
+        self.ingress.is_paused = cost > 1 || self.scheduler.get_backlog_length() > backlog_length;
     }
 }
