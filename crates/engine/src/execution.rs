@@ -6,6 +6,7 @@ use std::{
     task::{Context, Poll, Waker},
 };
 
+use vatwork_abi::limits::MAX_BODY_BYTES;
 use vatwork_types::engine::{
     Execution, ExecutionLimits, ExecutionStatus, SyscallFlow, SyscallHandler,
 };
@@ -18,6 +19,9 @@ use crate::{
 
 /// Fuel for one syscall, on top of one unit for each byte of its request and result.
 const SYSCALL_FUEL: u64 = 2_000;
+/// A slice is longer by this much for each byte of input, up to the size of one body. Merely
+/// reading a large message would otherwise yield, which puts the message into the log.
+const SLICE_FUEL_PER_INPUT_BYTE: u64 = 12;
 
 type CallFuture = Pin<Box<dyn Future<Output = (Box<GuestInstance>, wasmtime::Result<u64>)>>>;
 
@@ -36,8 +40,10 @@ impl FiberExecution {
         pool: Rc<InstancePool>,
         entry_point: EntryPoint,
         input: Vec<u8>,
-        limits: ExecutionLimits,
+        mut limits: ExecutionLimits,
     ) -> Self {
+        let input_fuel = SLICE_FUEL_PER_INPUT_BYTE * input.len().min(MAX_BODY_BYTES) as u64;
+        limits.slice_fuel = limits.slice_fuel.saturating_add(input_fuel);
         let call = Box::pin(async move {
             let result = instance.call_export(entry_point, input, limits).await;
             (instance, result)
