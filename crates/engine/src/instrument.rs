@@ -9,7 +9,7 @@ use crate::write_barrier::{
 };
 
 /// Bounds the time of one reset, and the memory of an idle instance.
-const MAX_INITIAL_MEMORY_PAGES: u64 = 64;
+const MAX_INITIAL_MEMORY_PAGES: u64 = 96;
 const MAX_MUTABLE_GLOBAL_COUNT: usize = 1024;
 
 pub(crate) struct InstrumentedModule {

@@ -267,7 +267,7 @@ fn each_refused_module_names_its_cause() {
         (vec![0; 9 << 20], "exceeds the limit"),
         (wat::parse_str("(module)").unwrap(), "does not export `memory`"),
         (wat::parse_str(r#"(module (memory (export "memory") 1))"#).unwrap(), "vatwork_describe"),
-        (wat::parse_str("(module (memory 65))").unwrap(), "page_count=65"),
+        (wat::parse_str("(module (memory 97))").unwrap(), "page_count=97"),
         (assemble_module(&valid, r#"(import "wasi" "exit" (func))"#, ""), "wasi::exit"),
         (assemble_module(&valid, "(func $init) (start $init)", ""), "start function"),
         (assemble_module(&valid, "(table 1 funcref)", set_table), "table.set"),

@@ -12,7 +12,8 @@ use std::{
     ptr,
 };
 
-const INITIAL_HEAP_BYTES: usize = 1 << 20;
+/// Holds two copies of a message of almost 1 MiB.
+const INITIAL_HEAP_BYTES: usize = (2 << 20) + (256 << 10);
 const PAGE_BYTES: usize = 1 << 16;
 /// The least size and alignment of a block.
 const MIN_BLOCK_BYTES: usize = 16;
