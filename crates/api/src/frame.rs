@@ -13,6 +13,8 @@ use vatwork_types::{
 pub const MAX_FRAME_REQUEST_COUNT: usize = 4096;
 /// A sender adds nothing to a frame whose estimated size has reached this.
 pub const TARGET_FRAME_BYTES: usize = 256 << 10;
+/// The largest HTTP/2 frame that either side accepts. The default of 16 KiB costs a write each.
+pub const MAX_HTTP2_FRAME_BYTES: u32 = 256 << 10;
 /// Largest encoded [`ClientFrame`].
 pub const MAX_FRAME_BYTES: usize = MAX_MODULE_BYTES + (1 << 20);
 

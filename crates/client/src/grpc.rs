@@ -42,7 +42,8 @@ impl GrpcTransport {
 
     async fn open_channel(&self, address: &str) -> Result<GatewayClient<Channel>> {
         let connect = async {
-            let endpoint = Endpoint::from_shared(format!("https://{address}"))?;
+            let endpoint = Endpoint::from_shared(format!("https://{address}"))?
+                .max_frame_size(vatwork_api::MAX_HTTP2_FRAME_BYTES);
             endpoint.tls_config(self.tls.clone())?.connect().await
         };
         let channel = connect.await.map_err(|error| {

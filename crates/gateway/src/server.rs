@@ -112,6 +112,7 @@ impl Server {
             .http2()
             .timer(TokioTimer::new())
             .keep_alive_interval(KEEP_ALIVE_INTERVAL)
+            .max_frame_size(vatwork_api::MAX_HTTP2_FRAME_BYTES)
             .max_concurrent_streams(MAX_STREAM_COUNT);
         let service = service_fn(|request| self.handle_request(request, authentication_signal));
         builder.serve_connection(stream, service).await

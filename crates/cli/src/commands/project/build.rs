@@ -19,7 +19,7 @@ use crate::{input, output::OutputOptions};
 const WASM_TARGET: &str = "wasm32-unknown-unknown";
 const PROFILE_SETTINGS: [&str; 4] =
     ["inherits='release'", "lto='fat'", "codegen-units=1", "strip='debuginfo'"];
-/// A guest's stack is part of its initial memory, which is limited to 4 MiB.
+/// A guest's stack is part of its initial memory, which is limited to 6 MiB.
 const STACK_FLAG: &str = "-Clink-arg=-zstack-size=65536";
 /// Below the user's cache directory. `scripts/setup` installs it where it does not use rustup.
 const GUEST_TOOLCHAIN_DIRECTORY: &str = "vatwork/guest-toolchain/bin";
