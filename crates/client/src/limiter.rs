@@ -167,11 +167,12 @@ impl Permit {
     /// The message is sent for the first time. If the window or the connection is the bottleneck,
     /// the shard sees no queue, and this delay is the only sign of overload.
     pub fn report_first_send(&self, now: Instant) {
-        if now <= self.issued_at + MAX_SEND_DELAY {
-            return;
-        }
         let is_overload = |period: &Range<Instant>| period.end - period.start >= MAX_BURST_DURATION;
         let mut state = self.limiter.state.lock();
+        if now <= self.issued_at + MAX_SEND_DELAY {
+            state.delay_period.take_if(|period| !is_overload(period));
+            return;
+        }
         let current_period = state.delay_period.take().filter(|period| {
             now < period.end + if is_overload(period) { OVERLOAD_EXPIRY } else { BURST_EXPIRY }
         });

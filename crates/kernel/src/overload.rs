@@ -33,6 +33,7 @@ pub struct OverloadDetector {
     /// The busy time of the first excessive delay of the current burst or overload.
     episode_start: Duration,
     episode_expiry: MonotonicTime,
+    is_overloaded: bool,
     /// A non-empty lane's current sample, and its newest message, which succeeds that.
     samples: FxHashMap<(HolderId, Lane), (Sample, Sample)>,
 }
@@ -45,6 +46,13 @@ impl OverloadDetector {
     pub fn begin_slice(&mut self, now: MonotonicTime) {
         self.busy_time += now.duration_since(self.last_slice_time).min(MAX_SLICE_INTERVAL);
         self.last_slice_time = now;
+    }
+
+    /// The shard has caught up, which ends a burst. Otherwise consecutive batches would add up.
+    pub fn handle_idle_shard(&mut self) {
+        if !self.is_overloaded {
+            self.episode_expiry = MonotonicTime::default();
+        }
     }
 
     /// The event at `index` has left its lane.
@@ -72,6 +80,7 @@ impl Kernel {
         }
         let is_overloaded =
             detector.busy_time - detector.episode_start >= self.config.max_burst_duration;
+        detector.is_overloaded = is_overloaded;
         detector.episode_expiry = now + if is_overloaded { OVERLOAD_EXPIRY } else { BURST_EXPIRY };
         is_overloaded
     }

@@ -50,6 +50,7 @@ class Limiter:
         self._current, self._previous = Generation(), Generation()
         self._reduced_limit, self._reduction_time = math.inf, -math.inf
         self._delay_start_time = self._delay_expiry_time = -math.inf
+        self._is_overloaded = False
 
     def check_capacity(self, now: float, target: Hashable) -> None:
         """Raises `OverloadedError` if a message to `target` would exceed a limit."""
@@ -93,10 +94,12 @@ class Limiter:
     def report_first_send(self, permit: "Permit", now: float) -> None:
         delay_s = now - permit.issue_time
         if delay_s <= MAX_SEND_DELAY_S:
+            if not self._is_overloaded:
+                self._delay_expiry_time = -math.inf
             return
         if now >= self._delay_expiry_time:
             self._delay_start_time = now
-        is_overload = now - self._delay_start_time >= MAX_BURST_DURATION_S
+        self._is_overloaded = is_overload = now - self._delay_start_time >= MAX_BURST_DURATION_S
         self._delay_expiry_time = now + (OVERLOAD_EXPIRY_S if is_overload else BURST_EXPIRY_S)
         if is_overload:
             self.report_overload(permit, now, min(2 * MAX_SEND_DELAY_S / delay_s, REDUCTION_FACTOR))

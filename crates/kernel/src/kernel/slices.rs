@@ -96,6 +96,9 @@ impl LeaderStateMachine for Kernel {
         self.run_deliveries(if is_storm { STORM_DELIVERY_BUDGET_NS } else { DELIVERY_BUDGET_NS });
         self.is_foreground_backlogged =
             self.scheduler.has_foreground_work() || !self.ingress.is_empty();
+        if self.ingress.is_empty() && !self.scheduler.has_runnable_components() {
+            self.overload.handle_idle_shard();
+        }
         let is_behind = self.is_garbage_backlogged();
         self.collect_garbage(if is_behind { DELIVERY_BUDGET_NS } else { TASK_BUDGET_NS });
         self.store.evict_rows(self.config.table_cache_bytes);

@@ -123,7 +123,7 @@ fn neither_repeated_bursts_nor_a_pause_shed_a_call() {
         caller.exchange_calls(&mut client, 2000);
         client.run_for(Duration::from_millis(100));
         client.advance_time(Duration::from_millis(400));
-        client.run_for(Duration::from_millis(700));
+        client.run_for(Duration::from_millis(80));
     }
     caller.exchange_calls(&mut client, 0);
     assert_eq!((caller.results.len(), caller.shed_count), (8000, 0));
