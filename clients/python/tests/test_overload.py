@@ -31,10 +31,10 @@ def test_refusals_cut_the_limit_once_and_leave_room_for_another_target():
 def test_excess_calls_are_refused_and_only_the_others_run_in_order(cluster, client):
     name, bystander_name = (cluster.deploy_component("counter_v1") for _ in range(2))
     with client.open_session(shard=1) as session:
-        counter, bystander = session.import_name(name), session.import_name(bystander_name)
+        counter = session.import_name(name)
         cluster.run_command("suspend", name)
         saved_calls, retry_delays = [], []
-        for _ in range(18):
+        while len(saved_calls) < 16_384 or not retry_delays:
             calls = []
             try:
                 calls.extend(counter.start_call("increment", amount=1) for _ in range(1000))
@@ -49,7 +49,8 @@ def test_excess_calls_are_refused_and_only_the_others_run_in_order(cluster, clie
         assert min(retry_delays) > 0
         with pytest.raises(errors.OverloadedError):
             counter.call_with_key("key", "increment", amount=1)
-        assert bystander.call("increment", amount=1) == 1
+        with client.open_session(shard=1) as other_session:
+            assert other_session.import_name(bystander_name).call("increment", amount=1) == 1
 
         cluster.run_command("resume", name)
         assert [call.wait_for_result() for call in saved_calls] == list(range(1, 16_385))

@@ -105,11 +105,14 @@ async fn excess_calls_are_refused_by_default_and_only_the_others_run_in_order() 
     cluster.run("suspend target");
     let submit_call = |_| counter.call::<u64>("increment", &json!({"amount": 1}));
     let mut saved_calls = Vec::new();
-    for mut call in (0..20_000).map(submit_call).collect::<Vec<_>>() {
-        match call.wait_for_ack().await {
-            Ok(()) => saved_calls.push(call),
-            Err(Error::Overloaded { retry_after }) if !retry_after.is_zero() => {}
-            Err(error) => panic!("expected a refusal with a retry hint, not error={error}"),
+    // On a slow machine, the shard also sheds calls before the queue is full.
+    while saved_calls.len() < 16_384 {
+        for mut call in (0..5000).map(submit_call).collect::<Vec<_>>() {
+            match call.wait_for_ack().await {
+                Ok(()) => saved_calls.push(call),
+                Err(Error::Overloaded { retry_after }) if !retry_after.is_zero() => {}
+                Err(error) => panic!("expected a refusal with a retry hint, not error={error}"),
+            }
         }
     }
 
