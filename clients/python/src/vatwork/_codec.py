@@ -38,7 +38,8 @@ def check_identifier(parameter: str, text: str) -> None:
     check_limit(f"{parameter}_bytes", len(text.encode()), MAX_IDENTIFIER_BYTES)
 
 
-def encode_value(session: Session, value: object) -> Value:
+def encode_value(session: Session, value: object, output: Value) -> int:
+    """Fills in the empty `output`, and returns the size of its body."""
     slots: list[LocalName] = []
 
     def encode_object(encoder: cbor2.CBOREncoder, item: object) -> None:
@@ -57,7 +58,10 @@ def encode_value(session: Session, value: object) -> Value:
         raise errors.EncodeError(f"cannot encode the arguments: {error}") from error
     check_limit("body_bytes", len(body), MAX_BODY_BYTES)
     check_limit("slot_count", len(slots), MAX_SLOT_COUNT)
-    return Value(body=body, slots=slots)
+    output.body = body
+    if slots:
+        output.slots.extend(slots)
+    return len(body)
 
 
 def decode_value(session: Session, value: Value) -> Any:

@@ -26,7 +26,7 @@ FETCH_INTERVAL_S = 5.0
 RESEND_REFUSAL_KINDS = ("overloaded_retry_after_ms", "out_of_sequence_expected")
 
 
-@dataclass(eq=False)
+@dataclass(eq=False, slots=True)
 class Submission:
     request: Request
     shard: int
@@ -38,12 +38,28 @@ class Submission:
     """Called at the last response, before any waiter can observe it."""
     permit: Permit | None = None
     attempt_count: int = 0
-    acknowledgement: Future[None] = field(default_factory=Future)
-    response: Future[Response] = field(default_factory=Future)
+    is_acknowledged: bool = False
+    outcome: Response | errors.VatworkError | None = None
+    _futures: dict[bool, Future[None]] = field(default_factory=dict)
+    """By `needs_outcome`. A future is costly, so it exists only while somebody waits."""
 
-    def __post_init__(self) -> None:
-        # Cancelling a task that awaits the response must not cancel this future.
-        self.response.set_running_or_notify_cancel()
+    def find_future(self, needs_outcome: bool) -> Future[None] | None:
+        """Returns a future for the outcome or the acknowledgement, unless that has arrived."""
+        if self._has_arrived(needs_outcome):
+            return None
+        future: Future[None] = Future()
+        # Cancelling a task that awaits this future must not cancel it.
+        future.set_running_or_notify_cancel()
+        future = self._futures.setdefault(needs_outcome, future)
+        # The driver sets the state before it takes the futures, so no wake-up is lost.
+        return None if self._has_arrived(needs_outcome) else future
+
+    def get_response(self) -> Response:
+        """The outcome must have arrived."""
+        if isinstance(self.outcome, errors.VatworkError):
+            raise self.outcome
+        assert self.outcome is not None
+        return self.outcome
 
     def can_be_withdrawn(self) -> bool:
         """An earlier attempt could still arrive, and a numbered command would leave a gap."""
@@ -51,9 +67,16 @@ class Submission:
         return is_keyed and self.permit is not None and self.attempt_count == 1
 
     def set_error(self, error: errors.VatworkError) -> None:
-        if not self.acknowledgement.done():
-            self.acknowledgement.set_exception(error)
-        self.response.set_exception(error)
+        self.outcome = error
+        self.wake_waiters()
+
+    def wake_waiters(self) -> None:
+        for needs_outcome in self._futures.copy():
+            if self._has_arrived(needs_outcome):
+                self._futures.pop(needs_outcome).set_result(None)
+
+    def _has_arrived(self, needs_outcome: bool) -> bool:
+        return self.outcome is not None or (self.is_acknowledged and not needs_outcome)
 
 
 @dataclass
@@ -160,7 +183,8 @@ class Dispatcher:
         queue = self._queues_by_request_id.get(request_id)
         if queue is None:
             return
-        refusal_kind = response.refused.WhichOneof("kind")
+        response_kind = response.WhichOneof("body")
+        refusal_kind = response.refused.WhichOneof("kind") if response_kind == "refused" else None
         attempts = queue.unacknowledged if request_id in queue.unacknowledged else queue.accepted
         submission = attempts[request_id]
         permit = submission.permit
@@ -172,10 +196,10 @@ class Dispatcher:
             return
         del attempts[request_id]
         if permit:
-            permit.limiter.release_permit(permit, is_answered=not response.HasField("accepted"))
+            permit.limiter.release_permit(permit, is_answered=response_kind != "accepted")
         queue.ack_timeout_s = MIN_ACK_TIMEOUT_S
         queue.restart_ack_timeout(now)
-        if response.HasField("accepted"):
+        if response_kind == "accepted":
             submission.request = create_fetch(submission.request)
             queue.accepted[request_id] = submission
             queue.fetch_time = min(queue.fetch_time, now + FETCH_INTERVAL_S)
@@ -196,10 +220,10 @@ def publish_response(submission: Submission, response: Response) -> None:
     if response.HasField("refused"):
         submission.set_error(convert_refusal(response.refused))
         return
-    if not submission.acknowledgement.done():
-        submission.acknowledgement.set_result(None)
+    submission.is_acknowledged = True
     if not response.HasField("accepted"):
-        submission.response.set_result(response)
+        submission.outcome = response
+    submission.wake_waiters()
 
 
 def convert_refusal(refusal: Refusal) -> errors.VatworkError:

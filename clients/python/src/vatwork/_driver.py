@@ -53,7 +53,7 @@ class Driver:
     def perform_request(self, submission: Submission) -> Response:
         self.submit_request(submission)
         Pending(submission, lambda _: None, self.timeout_s).wait_for_result()
-        return submission.response.result()
+        return submission.get_response()
 
     def close(self) -> None:
         self._is_closing.set()

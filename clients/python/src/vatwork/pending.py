@@ -4,13 +4,11 @@ import asyncio
 import threading
 from collections.abc import Callable, Generator
 from concurrent.futures import Future
-from typing import Any, TypeVar
+from typing import Any
 
 from vatwork._dispatcher import Submission
 from vatwork.errors import ResultTimeoutError
 from vatwork.v1.gateway_pb2 import Response
-
-T = TypeVar("T")
 
 
 class Pending:
@@ -33,18 +31,24 @@ class Pending:
 
     def wait_for_ack(self, timeout_s: float | None = None) -> None:
         """Returns once the call is saved. It is then delivered even if this process exits."""
-        self._wait_for_future(self._submission.acknowledgement, timeout_s)
+        self._wait_for_future(self._submission.find_future(needs_outcome=False), timeout_s)
+        if not self._submission.is_acknowledged:
+            self._submission.get_response()
 
     def wait_for_result(self, timeout_s: float | None = None) -> Any:
-        return self._decode_response(self._wait_for_future(self._submission.response, timeout_s))
+        self._wait_for_future(self._submission.find_future(needs_outcome=True), timeout_s)
+        return self._decode_response(self._submission.get_response())
 
     def __await__(self) -> Generator[Any, None, Any]:
-        response = yield from asyncio.wrap_future(self._submission.response).__await__()
-        return self._decode_response(response)
+        if future := self._submission.find_future(needs_outcome=True):
+            yield from asyncio.wrap_future(future).__await__()
+        return self._decode_response(self._submission.get_response())
 
-    def _wait_for_future(self, future: Future[T], timeout_s: float | None) -> T:
+    def _wait_for_future(self, future: Future[None] | None, timeout_s: float | None) -> None:
+        if future is None:
+            return
         timeout_s = self._timeout_s if timeout_s is None else timeout_s
         try:
-            return future.result(timeout_s if timeout_s < threading.TIMEOUT_MAX else None)
+            future.result(timeout_s if timeout_s < threading.TIMEOUT_MAX else None)
         except TimeoutError:
             raise ResultTimeoutError(timeout_s, self) from None

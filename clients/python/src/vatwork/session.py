@@ -2,11 +2,10 @@
 
 import contextlib
 import functools
-import secrets
+import random
 import threading
 import time
 from collections.abc import Mapping
-from concurrent.futures import Future
 from typing import Self
 
 from vatwork import _codec
@@ -16,8 +15,8 @@ from vatwork._limiter import Limiter, Permit
 from vatwork.errors import ClientClosedError, UnauthenticatedError, UnknownSessionError
 from vatwork.pending import Pending
 from vatwork.reference import Reference
-from vatwork.v1.gateway_pb2 import Request, Response, SessionOpened
-from vatwork.v1.session_pb2 import DiscardResults, Invocation, Release, SessionRequest, Submit
+from vatwork.v1.gateway_pb2 import Request, SessionOpened
+from vatwork.v1.session_pb2 import DiscardResults, Release, SessionRequest, Submit
 from vatwork.v1.value_pb2 import Empty
 
 KEEP_ALIVES_PER_IDLE_TIMEOUT = 5
@@ -32,6 +31,7 @@ class Session:
     ) -> None:
         self._driver = driver
         self._limiter = limiter
+        self._trace_generator = random.Random()
         self._id = opened.session
         # Held while a command is queued, so that the queue is in sequence order.
         self._lock = threading.Lock()
@@ -40,7 +40,7 @@ class Session:
         self._answered_sequences: set[int] = set()
         self._keep_alive_interval_s = idle_timeout_s / KEEP_ALIVES_PER_IDLE_TIMEOUT
         self._keep_alive_time = time.monotonic() + self._keep_alive_interval_s
-        self._maintenance_response: Future[Response] | None = None
+        self._last_maintenance: Submission | None = None
         driver.maintenance_tasks.add(self._run_maintenance)
 
     def __enter__(self) -> Self:
@@ -89,25 +89,33 @@ class Session:
         _codec.check_identifier("method", method)
         if idempotency_key is not None:
             _codec.check_identifier("idempotency_key", idempotency_key)
-        value = _codec.encode_value(self, arguments)
-        invocation = Invocation(target=target._to_name(self), method=method, arguments=value)
-        command = Submit(send=invocation) if is_one_way else Submit(call=invocation)
-        permit = limiter.issue_permit(now, target_key, len(value.body)) if limiter else None
-        return self._submit_command(command, idempotency_key, permit)
+        # Filling in nested messages copies the arguments once; constructing them, at every level.
+        request = Request()
+        command = request.session.submit
+        invocation = command.send if is_one_way else command.call
+        invocation.target.CopyFrom(target._to_name(self))
+        invocation.method = method
+        body_bytes = _codec.encode_value(self, arguments, invocation.arguments)
+        permit = limiter.issue_permit(now, target_key, body_bytes) if limiter else None
+        return self._submit_request(request, idempotency_key, permit)
 
     def _create_submission(self, operation: SessionRequest) -> Submission:
         operation.session.CopyFrom(self._id)
-        if operation.HasField("submit"):
-            # Below 2^53, so that every JSON parser reads it exactly. 0 means untraced.
-            operation.submit.trace = secrets.randbits(53) or 1
         return Submission(Request(session=operation), self._id.shard, queue_key=self)
 
-    def _submit_command(
-        self, command: Submit, idempotency_key: str | None = None, permit: Permit | None = None
+    def _submit_command(self, command: Submit) -> Pending:
+        return self._submit_request(Request(session=SessionRequest(submit=command)), None, None)
+
+    def _submit_request(
+        self, request: Request, idempotency_key: str | None, permit: Permit | None
     ) -> Pending:
-        submission = self._create_submission(SessionRequest(submit=command))
-        submission.permit = permit
-        command_id = submission.request.session.submit.id
+        operation = request.session
+        operation.session.CopyFrom(self._id)
+        command = operation.submit
+        # Below 2^53, so that every JSON parser reads it exactly. 0 means untraced.
+        command.trace = self._trace_generator.getrandbits(53) or 1
+        submission = Submission(request, self._id.shard, queue_key=self, permit=permit)
+        command_id = command.id
         if idempotency_key is None:
             with self._lock:
                 command_id.sequence = sequence = self._next_sequence
@@ -139,10 +147,10 @@ class Session:
 
     def _run_maintenance(self, now: float) -> None:
         """Discards results or keeps the session alive, with one round in flight at a time."""
-        if (response := self._maintenance_response) is not None:
-            if not response.done():
+        if (last_maintenance := self._last_maintenance) is not None:
+            if last_maintenance.outcome is None:
                 return
-            if response.exception() is not None:
+            if isinstance(last_maintenance.outcome, Exception):
                 self._driver.maintenance_tasks.discard(self._run_maintenance)
                 return
         submissions = self._create_discards()
@@ -150,5 +158,5 @@ class Session:
             submissions.append(self._create_submission(SessionRequest(keep_alive=Empty())))
         for submission in submissions:
             self._driver.submit_request(submission)
-            self._maintenance_response = submission.response
+            self._last_maintenance = submission
             self._keep_alive_time = now + self._keep_alive_interval_s
