@@ -37,6 +37,8 @@ class Submission:
     on_answer: Callable[[], None] = lambda: None
     """Called at the last response, before any waiter can observe it."""
     permit: Permit | None = None
+    trace: int = 0
+    """Kept here, because a fetch replaces `request` once the command is saved."""
     attempt_count: int = 0
     is_acknowledged: bool = False
     outcome: Response | errors.VatworkError | None = None

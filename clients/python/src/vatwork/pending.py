@@ -27,7 +27,7 @@ class Pending:
     @property
     def trace(self) -> int:
         """The ID under which `vatwork trace` finds what this call causes."""
-        return self._submission.request.session.submit.trace
+        return self._submission.trace
 
     def wait_for_ack(self, timeout_s: float | None = None) -> None:
         """Returns once the call is saved. It is then delivered even if this process exits."""

@@ -113,8 +113,8 @@ class Session:
         operation.session.CopyFrom(self._id)
         command = operation.submit
         # Below 2^53, so that every JSON parser reads it exactly. 0 means untraced.
-        command.trace = self._trace_generator.getrandbits(53) or 1
-        submission = Submission(request, self._id.shard, queue_key=self, permit=permit)
+        command.trace = trace = self._trace_generator.getrandbits(53) or 1
+        submission = Submission(request, self._id.shard, queue_key=self, permit=permit, trace=trace)
         command_id = command.id
         if idempotency_key is None:
             with self._lock:
