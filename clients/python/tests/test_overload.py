@@ -20,11 +20,11 @@ def acquire_all_permits(limiter, now, target):
 def test_refusals_cut_the_limit_once_and_leave_room_for_another_target():
     limiter = Limiter(ClientBudget())
     permits = acquire_all_permits(limiter, 0, "flooded")
-    assert len(permits) == 32_768
+    assert len(permits) == 16_384
     for permit in permits:
         limiter.report_overload(permit, 0)
         limiter.release_permit(permit, is_answered=True)
-    assert len(acquire_all_permits(limiter, 0, "flooded")) == 24_576
+    assert len(acquire_all_permits(limiter, 0, "flooded")) == 12_288
     assert acquire_all_permits(limiter, 0, "other")
 
 

@@ -23,8 +23,9 @@ use crate::{Error, Result};
 
 /// For the unacknowledged messages of all of a client's sessions.
 const MAX_UNACKNOWLEDGED_BYTES: usize = 128 << 20;
-/// The memory of a queued message apart from its arguments.
-const MESSAGE_OVERHEAD_BYTES: usize = 512;
+/// Added to the size of a message's arguments. It exceeds the real overhead, so that it also bounds
+/// the backlog of small messages that builds up before the first sign of overload.
+const MESSAGE_OVERHEAD_BYTES: usize = 4096;
 const MIN_LIMIT: f64 = 8.0;
 const REDUCTION_FACTOR: f64 = 0.75;
 /// Signs of overload lag, so those within this time count as one.
@@ -33,7 +34,7 @@ const LIMIT_DOUBLING_TIME: Duration = Duration::from_secs(1);
 /// A message counts for one to two generations. Subscriptions stay unanswered far longer.
 const GENERATION_DURATION: Duration = Duration::from_secs(2);
 /// A longer wait for room in the session's window is excessive.
-const MAX_SEND_DELAY: Duration = Duration::from_millis(50);
+const MAX_SEND_DELAY: Duration = Duration::from_millis(100);
 /// Excessive delays are a sign of overload once they have lasted this long.
 const MAX_BURST_DURATION: Duration = Duration::from_secs(1);
 /// They have ended after this long without one, during a burst and during an overload.
@@ -126,7 +127,14 @@ impl Limiter {
         state.generations[0].total_count += 1;
         *state.generations[0].target_counts.entry(target).or_default() += 1;
         let (limiter, generation_number) = (self.clone(), state.generation_number);
-        Ok(Permit { limiter, target, generation_number, issued_at: now, byte_count })
+        Ok(Permit {
+            limiter,
+            target,
+            generation_number,
+            issued_at: now,
+            weighted_count,
+            byte_count,
+        })
     }
 }
 
@@ -136,6 +144,8 @@ pub(crate) struct Permit {
     target: LocalName,
     generation_number: usize,
     issued_at: Instant,
+    /// What counted toward the limit at `issued_at`.
+    weighted_count: usize,
     /// 0 once the message is acknowledged.
     byte_count: usize,
 }
@@ -147,19 +157,14 @@ impl Permit {
         self.limiter.client_bytes.fetch_sub(byte_count, Relaxed);
     }
 
-    /// The shard has refused the message.
+    /// The shard has refused the message. One that predates the last reduction says nothing new.
     pub fn report_overload(&self, now: Instant) {
-        self.reduce_limit(now, REDUCTION_FACTOR);
-    }
-
-    /// A message that predates the last reduction says nothing new.
-    fn reduce_limit(&self, now: Instant, factor: f64) {
         let mut state = self.limiter.state.lock();
         if state.reduction.is_none_or(|(reduced_at, _)| {
             self.issued_at > reduced_at && now >= reduced_at + MIN_REDUCTION_INTERVAL
         }) {
             let weighted_count = state.count_messages() + state.count_messages_to(self.target);
-            let limit = state.get_limit(now).min(weighted_count as f64) * factor;
+            let limit = state.get_limit(now).min(weighted_count as f64) * REDUCTION_FACTOR;
             state.reduction = Some((now, limit.max(MIN_LIMIT)));
         }
     }
@@ -178,9 +183,12 @@ impl Permit {
         });
         let period = current_period.map_or(now, |period| period.start)..now;
         if is_overload(state.delay_period.insert(period)) {
-            drop(state);
-            let factor = (2 * MAX_SEND_DELAY).div_duration_f64(now - self.issued_at);
-            self.reduce_limit(now, factor.min(REDUCTION_FACTOR));
+            // Delay is proportional to the backlog, so this limit would have given the target delay.
+            let factor = MAX_SEND_DELAY.div_duration_f64(now - self.issued_at);
+            let limit = (self.weighted_count as f64 * factor).max(MIN_LIMIT);
+            if limit < state.get_limit(now) {
+                state.reduction = Some((now, limit));
+            }
         }
     }
 }

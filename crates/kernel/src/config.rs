@@ -85,7 +85,7 @@ impl Default for KernelConfig {
             max_component_queue_length: 16_384,
             max_shard_queue_length: 65_536,
             congestion_turn_count: 4096,
-            max_queue_delay: Duration::from_millis(50),
+            max_queue_delay: Duration::from_millis(100),
             max_burst_duration: Duration::from_secs(1),
             sender_queue_quota: 4096,
             throttle_delay: Duration::from_micros(500),

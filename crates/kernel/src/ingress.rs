@@ -26,6 +26,9 @@ const MAX_WAITING_BYTES: usize = 8 << 20;
 const SHORT_QUEUE_BYTES: usize = 32 << 10;
 /// A session with a shorter queue does not cause an overload, so its calls are not shed.
 const SHORT_QUEUE_LENGTH: usize = 8;
+/// Shedding a cheap call costs nearly as much as delivering it, so it cannot shorten the queue. It
+/// only tells the client to send less, and more of it in a slice would displace deliveries.
+const MAX_OVERDUE_REQUEST_COUNT: usize = 24;
 
 /// The token keeps others from filling a session's queue with requests that it will refuse.
 type QueueKey = (TokenId, Option<SessionId>);
@@ -69,6 +72,8 @@ pub struct Ingress {
     byte_count: usize,
     /// What is left of [`GUARANTEED_REQUEST_COUNT`].
     credit: usize,
+    /// The requests of this slice that were treated as overdue.
+    overdue_count: usize,
     /// The last admitted request joined an inbox that already had events, or was large. Large
     /// requests are admitted one at a time, because one left over from a slice goes into the log.
     is_paused: bool,
@@ -83,6 +88,7 @@ impl Ingress {
 
     pub fn begin_slice(&mut self) {
         self.credit = GUARANTEED_REQUEST_COUNT;
+        self.overdue_count = 0;
     }
 
     fn has_room(&self, key: QueueKey) -> bool {
@@ -137,7 +143,9 @@ impl Kernel {
             && self.should_admit(end_ns)
             && let Some((request, arrival_time)) = self.ingress.pop_request()
         {
-            let is_overdue = arrival_time.is_some_and(|time| self.check_queue_delay(time));
+            let is_overdue = arrival_time.is_some_and(|time| self.check_queue_delay(time))
+                && self.ingress.overdue_count < MAX_OVERDUE_REQUEST_COUNT;
+            self.ingress.overdue_count += usize::from(is_overdue);
             self.admit_request(request, is_overdue);
         }
     }

@@ -12,14 +12,14 @@ from dataclasses import dataclass, field
 from vatwork.errors import OverloadedError
 
 MAX_UNACKNOWLEDGED_BYTES = 128 << 20
-MESSAGE_OVERHEAD_BYTES = 2048
+MESSAGE_OVERHEAD_BYTES = 4096
 MIN_LIMIT = 8
 REDUCTION_FACTOR = 0.75
 MIN_REDUCTION_INTERVAL_S = 0.1
 LIMIT_DOUBLING_TIME_S = 1.0
 MAX_DOUBLING_COUNT = 64
 GENERATION_DURATION_S = 2.0
-MAX_SEND_DELAY_S = 0.05
+MAX_SEND_DELAY_S = 0.1
 MAX_BURST_DURATION_S = 1.0
 BURST_EXPIRY_S = 0.2
 OVERLOAD_EXPIRY_S = 3.0
@@ -67,7 +67,12 @@ class Limiter:
     def issue_permit(self, now: float, target: Hashable, argument_bytes: int) -> "Permit":
         with self._budget.lock:
             permit = Permit(
-                self, self._current, target, now, MESSAGE_OVERHEAD_BYTES + argument_bytes
+                self,
+                self._current,
+                target,
+                now,
+                self._get_weighted_count(target),
+                MESSAGE_OVERHEAD_BYTES + argument_bytes,
             )
             self._add_bytes(permit.byte_count)
             self._current.total_count += 1
@@ -82,14 +87,15 @@ class Limiter:
             permit.generation.total_count -= is_answered
             permit.generation.target_counts[permit.target] -= is_answered
 
-    def report_overload(
-        self, permit: "Permit", now: float, factor: float = REDUCTION_FACTOR
-    ) -> None:
+    def report_overload(self, permit: "Permit", now: float) -> None:
         """A message that predates the last reduction says nothing new."""
         with self._budget.lock:
             if min(permit.issue_time, now - MIN_REDUCTION_INTERVAL_S) > self._reduction_time:
                 limit = min(self._get_limit(now), self._get_weighted_count(permit.target))
-                self._reduced_limit, self._reduction_time = max(limit * factor, MIN_LIMIT), now
+                self._reduced_limit, self._reduction_time = (
+                    max(limit * REDUCTION_FACTOR, MIN_LIMIT),
+                    now,
+                )
 
     def report_first_send(self, permit: "Permit", now: float) -> None:
         delay_s = now - permit.issue_time
@@ -101,8 +107,11 @@ class Limiter:
             self._delay_start_time = now
         self._is_overloaded = is_overload = now - self._delay_start_time >= MAX_BURST_DURATION_S
         self._delay_expiry_time = now + (OVERLOAD_EXPIRY_S if is_overload else BURST_EXPIRY_S)
-        if is_overload:
-            self.report_overload(permit, now, min(2 * MAX_SEND_DELAY_S / delay_s, REDUCTION_FACTOR))
+        # Delay is proportional to the backlog, so this limit would have given the target delay.
+        limit = max(permit.weighted_count * MAX_SEND_DELAY_S / delay_s, MIN_LIMIT)
+        with self._budget.lock:
+            if is_overload and limit < self._get_limit(now):
+                self._reduced_limit, self._reduction_time = limit, now
 
     def _add_bytes(self, byte_count: int) -> None:
         self._unacknowledged_bytes += byte_count
@@ -126,4 +135,5 @@ class Permit:
     generation: Generation
     target: Hashable
     issue_time: float
+    weighted_count: int
     byte_count: int

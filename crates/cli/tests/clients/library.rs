@@ -120,7 +120,7 @@ async fn excess_calls_are_refused_by_default_and_only_the_others_run_in_order() 
     let arguments = Echo { value: "x".repeat(1_000_000) };
     let root = SessionPool::new(&client).get_named_root("target").await.unwrap();
     let large_calls = Vec::from_iter((0..100).map(|_| root.call::<u64>("get", &arguments)));
-    assert_eq!(large_calls.iter().filter(|call| call.get_sequence().is_some()).count(), 68);
+    assert_eq!(large_calls.iter().filter(|call| call.get_sequence().is_some()).count(), 67);
     for call in large_calls {
         assert!(matches!(call.await, Err(Error::Overloaded { .. })));
     }

@@ -8,7 +8,7 @@ fn create_target(counter: u32) -> LocalName {
 
 fn acquire_all_permits(limiter: &Arc<Limiter>, now: Instant, counter: u32) -> Vec<Permit> {
     let target = create_target(counter);
-    std::iter::from_fn(|| limiter.acquire_permit(now, target, 512).ok()).collect()
+    std::iter::from_fn(|| limiter.acquire_permit(now, target, 0).ok()).collect()
 }
 
 /// Returns a limiter whose shard refused one of 100 messages to one target, at the returned time.
@@ -26,7 +26,7 @@ fn unacknowledged_bytes_are_bounded_and_one_session_leaves_room_for_another() {
     let (now, client_bytes) = (Instant::now(), Arc::<AtomicUsize>::default());
     let limiters = [(); 2].map(|()| Limiter::new(now, client_bytes.clone()));
     let mut permits = limiters.each_ref().map(|limiter| acquire_all_permits(limiter, now, 1));
-    assert_eq!(permits.each_ref().map(Vec::len), [64 << 10, 32 << 10]);
+    assert_eq!(permits.each_ref().map(Vec::len), [16 << 10, 8 << 10]);
 
     permits.iter_mut().flatten().for_each(Permit::release_bytes);
     assert!(limiters[0].acquire_permit(now, create_target(1), 0).is_ok());

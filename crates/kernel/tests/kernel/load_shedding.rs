@@ -74,6 +74,7 @@ impl Caller {
 fn create_client(capacity: usize) -> Client {
     let config = KernelConfig {
         max_slice_event_count: capacity,
+        max_queue_delay: Duration::from_millis(50),
         max_burst_duration: Duration::from_millis(200),
         ..KernelConfig::default()
     };
@@ -127,4 +128,21 @@ fn neither_repeated_bursts_nor_a_pause_shed_a_call() {
     }
     caller.exchange_calls(&mut client, 0);
     assert_eq!((caller.results.len(), caller.shed_count), (8000, 0));
+}
+
+#[test]
+fn shedding_does_not_displace_the_delivery_of_cheap_calls() {
+    let mut client = create_client(usize::MAX);
+    let counter = client.spawn_service(1).root;
+    let mut caller = Caller::open(&mut client, "flood", counter);
+    let mut delivered_counts = Vec::new();
+    for _ in 0..100 {
+        let previous_count = caller.results.len();
+        caller.exchange_calls(&mut client, 10_000 - caller.send_times.len());
+        delivered_counts.push(caller.results.len() - previous_count);
+        client.run_round();
+        client.advance_time(Duration::from_millis(10));
+    }
+    assert!(caller.shed_count > 0);
+    assert!(10 * delivered_counts[99] >= 8 * delivered_counts[10], "{delivered_counts:?}");
 }
