@@ -20,6 +20,11 @@ const MAX_UNACKNOWLEDGED_CHUNKS: usize = 4;
 const CHUNK_TIMEOUT_FACTOR: u32 = 3;
 /// A transfer is abandoned after this many consecutive timeouts.
 const MAX_TIMEOUT_COUNT: u32 = 8;
+/// A receiver spends about a core on writing, flushing and compacting at the full rate, which delays
+/// its own shards. A snapshot that is not urgent gets this fraction: `journal/replica-moves.md`.
+const BACKGROUND_RATE_DIVISOR: u64 = 4;
+/// A snapshot is urgent once the entries after it fill this fraction of `max_retained_bytes`.
+const URGENT_RETENTION_DIVISOR: u64 = 8;
 const READ_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 pub(super) struct OutgoingSnapshot {
@@ -61,7 +66,11 @@ impl OutgoingSnapshot {
         self.get_timeout_deadline(environment).into_iter().chain(send_time).min()
     }
 
-    fn poll_chunk(&mut self, environment: &mut Environment) -> Option<SnapshotChunk> {
+    fn poll_chunk(
+        &mut self,
+        environment: &mut Environment,
+        bytes_per_second: u64,
+    ) -> Option<SnapshotChunk> {
         let now = environment.now;
         if self.get_timeout_deadline(environment).is_some_and(|deadline| deadline <= now) {
             self.timeout_count += 1;
@@ -89,9 +98,8 @@ impl OutgoingSnapshot {
         self.next_number += 1;
         let content = self.unacknowledged_chunks[offset].clone();
         if let ChunkContent::Rows(rows) = &content {
-            let rate = environment.config.snapshot_bytes_per_second.max(1);
-            environment.next_chunk_time =
-                now + Duration::from_micros(rows.len() as u64 * 1_000_000 / rate);
+            environment.next_chunk_time = now
+                + Duration::from_micros(rows.len() as u64 * 1_000_000 / bytes_per_second.max(1));
         }
         Some(SnapshotChunk {
             transfer: self.transfer,
@@ -188,6 +196,18 @@ impl Replica {
         });
     }
 
+    /// A snapshot is urgent if the group lacks a copy, or if the log might outgrow its retention.
+    fn get_snapshot_rate(&self, environment: &Environment, receiver: Address) -> u64 {
+        let config = &environment.config;
+        let copies = self.membership.iter_voters().filter(|&voter| {
+            voter != receiver && self.get_health(environment, voter).is_available()
+        });
+        let log_bytes = self.get_bytes_after(self.leadership.followers[&receiver].snapshot_index);
+        let is_urgent = copies.count() < self.get_target().nodes.len()
+            || log_bytes > config.max_retained_bytes / URGENT_RETENTION_DIVISOR;
+        config.snapshot_bytes_per_second / if is_urgent { 1 } else { BACKGROUND_RATE_DIVISOR }
+    }
+
     /// Sends at most one chunk to each follower that needs a snapshot.
     pub(super) fn advance_outgoing_snapshots(&mut self, environment: &mut Environment) {
         let followers = self.leadership.followers.keys().copied();
@@ -197,12 +217,13 @@ impl Replica {
             .collect();
         for receiver in receivers {
             self.open_outgoing_snapshot(environment, receiver);
+            let bytes_per_second = self.get_snapshot_rate(environment, receiver);
             let Some(snapshot) = self.get_outgoing_snapshot(receiver) else { continue };
             if snapshot.timeout_count > MAX_TIMEOUT_COUNT {
                 self.close_outgoing_snapshot(receiver);
                 continue;
             }
-            let chunk = snapshot.poll_chunk(environment);
+            let chunk = snapshot.poll_chunk(environment, bytes_per_second);
             if let Some(deadline) = snapshot.get_next_deadline(environment) {
                 self.schedule_step(deadline);
             }

@@ -155,3 +155,30 @@ fn follower_catches_up_although_the_log_outgrows_its_retention_during_a_snapshot
     });
     assert!(has_caught_up);
 }
+
+#[test]
+fn snapshot_gets_the_full_rate_only_if_a_copy_is_missing_or_the_log_grows_quickly() {
+    let measure_move_ms = |is_voter_lost, write_probability| {
+        let mut cluster = Cluster::start(4, 3);
+        cluster.commit_writes(3000);
+        if is_voter_lost {
+            cluster.crash_node(NODE_3);
+        }
+        cluster.run_for_ms(1000);
+        cluster.set_target_nodes(SHARD, create_node_set([1, 2, 4]));
+        cluster.write_probability = write_probability;
+        let is_receiving = |cluster: &mut Cluster| {
+            let reason = cluster.find_status(NODE_4, SHARD).and_then(|status| status.waiting_for);
+            matches!(reason, Some(WaitReason::Snapshot { .. }))
+        };
+        cluster.wait_until(is_receiving);
+        cluster.wait_until(|cluster| !is_receiving(cluster))
+    };
+    let background_ms = measure_move_ms(false, 0.0);
+    for urgent_ms in [measure_move_ms(true, 0.0), measure_move_ms(false, 1.0)] {
+        assert!(
+            2 * urgent_ms < background_ms,
+            "urgent_ms={urgent_ms} background_ms={background_ms}"
+        );
+    }
+}
