@@ -1,6 +1,6 @@
 //! What a host is created from.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use vatwork_control::{BootstrapConfig, BootstrapError, ControlConfig};
 use vatwork_kernel::KernelConfig;
@@ -26,6 +26,8 @@ pub struct HostConfig {
     /// While a group has this many uncommitted entries, new work accumulates into a larger one.
     /// See `journal/adaptive-batching.md`.
     pub pipeline_depth: usize,
+    /// Reads the CPU time of the calling thread. Constant in a simulation, where turns take none.
+    pub read_thread_cpu_time: fn() -> Duration,
     pub kernel: KernelConfig,
     pub replication: ReplicationConfig,
     pub control: ControlConfig,
@@ -47,6 +49,7 @@ impl HostConfig {
             has_lost_store: false,
             worker_count: 1,
             pipeline_depth: 2,
+            read_thread_cpu_time: || Duration::ZERO,
             kernel: KernelConfig::default(),
             replication: ReplicationConfig::default(),
             control: ControlConfig::default(),

@@ -11,6 +11,7 @@ mod host;
 mod map_cache;
 mod peers;
 mod routes;
+mod starvation;
 mod wire;
 mod worker;
 mod worker_pool;

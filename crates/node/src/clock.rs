@@ -5,12 +5,17 @@ use std::{
     time::{Duration, Instant, SystemTime},
 };
 
+use rustix::time::{ClockId, clock_gettime};
 use vatwork_types::{MonotonicTime, Now};
 
 /// Monotonic nanoseconds since the first call.
 pub(crate) fn read_slice_clock() -> u64 {
     static ORIGIN: LazyLock<Instant> = LazyLock::new(Instant::now);
     ORIGIN.elapsed().as_nanos() as u64
+}
+
+pub(crate) fn read_thread_cpu_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("CPU time is not negative")
 }
 
 #[derive(Clone, Copy)]

@@ -10,7 +10,7 @@ use vatwork_storage::rocks::StateOptions;
 
 use crate::{
     ClusterFile, NodeConfig,
-    clock::{Clock, read_slice_clock},
+    clock::{Clock, read_slice_clock, read_thread_cpu_time},
     event::{Event, EventSender},
     store::Store,
     worker_thread::WorkerThread,
@@ -82,6 +82,7 @@ fn build_host_config(config: &NodeConfig, cluster: &ClusterFile, store: &Store) 
         cluster.to_bootstrap_config(),
     );
     host_config.worker_count = config.worker_count.get().into();
+    host_config.read_thread_cpu_time = read_thread_cpu_time;
     host_config.kernel.slice_clock = Some(read_slice_clock);
     host_config.kernel.storage_quota_bytes = u64::from(config.storage_quota_mib.get()) << 20;
     let replication = &mut host_config.replication;

@@ -2,8 +2,9 @@
 
 use std::time::{Duration, Instant};
 
-use rustix::time::{ClockId, clock_gettime};
 use vatwork_storage::segmented_log::LogStatistics;
+
+use crate::clock::read_thread_cpu_time;
 
 /// Each record takes at least the threshold to cause, which bounds their rate.
 pub(crate) struct SlowStepLog {
@@ -23,11 +24,15 @@ pub(crate) struct StepTimes {
 impl SlowStepLog {
     /// Only the calling thread may use the result.
     pub(crate) fn new(threshold: Duration) -> Self {
-        Self { threshold, cpu_time: read_cpu_time(), log_statistics: LogStatistics::default() }
+        Self {
+            threshold,
+            cpu_time: read_thread_cpu_time(),
+            log_statistics: LogStatistics::default(),
+        }
     }
 
     pub(crate) fn finish_step(&mut self, times: StepTimes) {
-        let previous_cpu_time = std::mem::replace(&mut self.cpu_time, read_cpu_time());
+        let previous_cpu_time = std::mem::replace(&mut self.cpu_time, read_thread_cpu_time());
         if times.due.elapsed() >= self.threshold {
             tracing::warn!(
                 start_delay_us = times.start.duration_since(times.due).as_micros() as u64,
@@ -51,8 +56,4 @@ impl SlowStepLog {
             tracing::warn!(duration_us, sync_count, bytes, "slow log sync");
         }
     }
-}
-
-fn read_cpu_time() -> Duration {
-    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("CPU time is not negative")
 }

@@ -132,6 +132,13 @@ impl Replicator {
         self.slots.values().filter_map(Slot::get_replica).any(Replica::is_catching_up)
     }
 
+    /// Whether `shard` has a learner on a live node. A handover would restart its snapshot.
+    pub fn has_live_learner(&self, shard: ShardId) -> bool {
+        self.get_replica(shard).is_some_and(|replica| {
+            replica.membership.iter_non_voters().any(|member| self.environment.is_live(member.node))
+        })
+    }
+
     /// Starts handing leadership to `target`, or to the most suitable follower. Returns false if
     /// this node does not lead `shard`, or no such live and current voter exists.
     pub fn transfer_leadership(
@@ -142,6 +149,14 @@ impl Replicator {
     ) -> bool {
         self.get_replica_mut(now, shard)
             .is_some_and(|(replica, environment)| replica.start_handover(environment, target))
+    }
+
+    /// Starts a handover in each group that this node leads, if it has an eligible successor.
+    pub fn yield_leaderships(&mut self, now: MonotonicTime) {
+        self.environment.now = now;
+        for replica in self.slots.values_mut().filter_map(Slot::get_replica_mut) {
+            replica.yield_leadership(&self.environment);
+        }
     }
 
     /// Ends the wait for recovery answers, on the operator's word that the disk was not rolled

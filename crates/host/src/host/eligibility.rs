@@ -1,4 +1,5 @@
-//! Tells peers when this node would serve slowly as a leader, so that they hand it no leadership.
+//! Tells peers when this node would serve slowly as a leader, so that they hand it no leadership,
+//! and gives up its own while it is starved.
 
 use std::time::Duration;
 
@@ -11,13 +12,24 @@ use crate::{TICK_INTERVAL, wire::PeerMessage, worker::Command};
 const ANNOUNCEMENT_LIFETIME: Duration = TICK_INTERVAL.saturating_mul(3);
 
 impl Host {
+    pub(super) fn check_starvation(&mut self, now: Now) {
+        self.starvation.handle_tick(now.monotonic, (self.config.read_thread_cpu_time)());
+        if self.starvation.is_starved() {
+            self.workers.broadcast_command(now, || Command::YieldLeaderships);
+        }
+    }
+
     /// Runs at each tick, and when a compilation starts: a small shard's learner is promoted
     /// within a tick of receiving its modules.
     pub(super) fn announce_ineligibility(&mut self) {
         let summary = self.workers.get_summary();
         let is_compiling = summary.is_compiling;
         self.has_announced_compilation = is_compiling;
-        if is_compiling || summary.is_catching_up || self.shutdown.is_some() {
+        if is_compiling
+            || summary.is_catching_up
+            || self.shutdown.is_some()
+            || self.starvation.was_recently_starved()
+        {
             let peers = self.peers.iter_monitored_peers().filter(|&peer| self.peers.is_up(peer));
             for peer in Vec::from_iter(peers) {
                 self.peers.send_message(peer, &PeerMessage::Ineligible { is_compiling });

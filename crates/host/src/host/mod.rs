@@ -30,6 +30,7 @@ use crate::{
     map_cache::MapCache,
     peers::{Liveness, PeerEvent, Peers},
     routes::Routes,
+    starvation::StarvationDetector,
     wire::{HEADER_BYTES, PeerMessage, decode_packet},
     worker::{Command, Event, Worker, WorkerInput, WorkerOutput},
     worker_pool::WorkerPool,
@@ -59,6 +60,7 @@ pub struct Host {
     map_cache: MapCache,
     control_client: ControlClient,
     rate_meter: RateMeter,
+    starvation: StarvationDetector,
     /// The leader and term of each local replica that knows a leader.
     replica_leaders: BTreeMap<ShardId, (NodeId, u64)>,
     /// For each node that has sent a request through a relay, the latest such relay.
@@ -110,6 +112,7 @@ impl Host {
             map_cache,
             control_client: ControlClient::new(config.node, config.boot_id),
             rate_meter: RateMeter::default(),
+            starvation: StarvationDetector::default(),
             replica_leaders: BTreeMap::new(),
             response_relays: BTreeMap::new(),
             misrouted_inputs: BTreeSet::new(),
@@ -148,6 +151,7 @@ impl Host {
         let (header, messages) = decode_packet(&packet)?;
         self.counters.received_packet_count += 1;
         self.counters.received_bytes += packet.len() as u64;
+        self.starvation.count_input();
         self.peers.handle_header(from, &header);
         self.handle_peer_events(now);
         for message in messages {
@@ -178,6 +182,7 @@ impl Host {
     /// ready, when the log's durable sequence has advanced, and at the deadline.
     pub fn run_turn(&mut self, read_clock: impl Fn() -> Now) -> Outputs {
         let now = read_clock();
+        self.starvation.handle_turn(now.monotonic);
         if now.monotonic >= self.next_tick_time {
             self.handle_tick(now);
         }
@@ -211,7 +216,11 @@ impl Host {
 
     /// When the next turn is due, if no input arrives. A time in the past means at once.
     pub fn get_next_deadline(&self) -> MonotonicTime {
-        let deadlines = [self.workers.get_next_deadline(), self.control_client.get_next_deadline()];
+        let deadlines = [
+            self.workers.get_next_deadline(),
+            self.control_client.get_next_deadline(),
+            self.starvation.get_next_deadline(),
+        ];
         deadlines.into_iter().flatten().fold(self.next_tick_time, Ord::min)
     }
 
@@ -227,6 +236,7 @@ impl Host {
         self.workers.broadcast_command(now, || Command::Tick);
         self.handle_membership_tick(now);
         self.has_been_ready = self.has_been_ready || self.is_ready();
+        self.check_starvation(now);
         self.announce_ineligibility();
         self.tick_count = self.tick_count.wrapping_add(1);
     }

@@ -66,6 +66,7 @@ impl Worker {
     /// Transfers each leadership to any voter during a shutdown, and otherwise to its preferred node.
     pub(super) fn transfer_leaderships(&mut self, now: Now) {
         for &shard in self.leaders.keys() {
+            let has_live_learner = self.replicator.has_live_learner(shard);
             let mut start_transfer =
                 |target| self.replicator.transfer_leadership(now.monotonic, shard, target);
             if self.is_shutting_down {
@@ -74,7 +75,9 @@ impl Worker {
                 && let Some((&node, &boot_id)) =
                     self.live_peers.get_key_value(&placement.preferred_leader)
             {
-                self.failback.handle_tick(shard, (node, boot_id), || start_transfer(Some(node)));
+                self.failback.handle_tick(shard, (node, boot_id), || {
+                    !has_live_learner && start_transfer(Some(node))
+                });
             }
         }
     }

@@ -231,6 +231,7 @@ impl Worker {
                 self.replicator.mark_peer_ineligible(peer, deadline);
                 self.failback.postpone_transfers(peer);
             }
+            Command::YieldLeaderships => self.replicator.yield_leaderships(now.monotonic),
             Command::Tick => {
                 self.uncompiled_modules.retain(|&module| is_compiling(&*self.engine, module));
                 self.leaders.values_mut().for_each(|leader| leader.cuts.expire_cuts(now.monotonic));

@@ -56,6 +56,7 @@ pub enum Command {
         peer: NodeId,
         deadline: MonotonicTime,
     },
+    YieldLeaderships,
     BeginShutdown,
     ReleaseCaches,
     Tick,

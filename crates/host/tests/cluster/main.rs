@@ -12,3 +12,4 @@ mod founding;
 mod membership;
 mod requests;
 mod setup;
+mod starvation;

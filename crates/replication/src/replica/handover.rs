@@ -71,14 +71,25 @@ impl Replica {
         }
     }
 
+    pub fn yield_leadership(&mut self, environment: &Environment) {
+        let successor = self.choose_successor(environment, None);
+        if successor.is_some_and(|voter| self.is_eligible(environment, voter)) {
+            self.start_automatic_handover(environment);
+        }
+    }
+
     /// A leader that is being removed still serves well, so it waits for an eligible successor. It
     /// waits for the preferred leader in particular, which saves a second handover.
     pub(super) fn start_removal_handover(&mut self, environment: &Environment) {
         let timeout = environment.config.successor_timeout;
         let deadline = *self.leadership.successor_deadline.get_or_insert(environment.now + timeout);
-        let successor = self
-            .choose_successor(environment, self.preferred_leader)
-            .or_else(|| self.choose_successor(environment, None));
+        let preferred_node = self.preferred_leader.filter(|&node| {
+            let mut voters = self.membership.iter_voters().filter(|&voter| voter != self.address);
+            voters.any(|voter| {
+                voter.node == node && self.get_health(environment, voter).is_available()
+            })
+        });
+        let successor = self.choose_successor(environment, preferred_node);
         if deadline <= environment.now
             || successor.is_some_and(|voter| self.is_eligible(environment, voter))
         {

@@ -1,0 +1,96 @@
+//! Nodes whose threads rarely run. Each of the 3 nodes leads the shard of its own number.
+
+use std::{cell::Cell, time::Duration};
+
+use vatwork_sim::cluster::Cluster;
+use vatwork_types::{NodeId, ShardId};
+
+use crate::{
+    client::Counter,
+    setup::{start_cluster, start_configured_cluster},
+};
+
+const LEADER: NodeId = NodeId(2);
+const SHARD: ShardId = ShardId(2);
+const CALL_INTERVAL: Duration = Duration::from_millis(2);
+
+fn start_load(cluster: &mut Cluster) -> Counter {
+    let mut counter = Counter::deploy(cluster, NodeId(1), SHARD, SHARD);
+    counter.submit_increments(cluster, 200, CALL_INTERVAL);
+    counter
+}
+
+fn stall_nodes(cluster: &mut Cluster, counter: &mut Counter, nodes: &[NodeId], call_count: u32) {
+    for (is_paused, call_count) in [(true, call_count), (false, 3)] {
+        for node in nodes {
+            cluster.processes.get_mut(node).unwrap().is_paused = is_paused;
+        }
+        counter.submit_increments(cluster, call_count, CALL_INTERVAL);
+    }
+}
+
+/// For 0.6 s under load, `nodes` run for 6 ms in every 50.
+fn starve_nodes(cluster: &mut Cluster, counter: &mut Counter, nodes: &[NodeId]) {
+    (0..12).for_each(|_| stall_nodes(cluster, counter, nodes, 22));
+}
+
+fn count_leader_changes(cluster: &Cluster) -> u64 {
+    let replicas = cluster.get_statuses().into_values().flat_map(|status| status.replicas);
+    replicas.filter(|replica| replica.shard == SHARD).map(|replica| replica.term - 1).max().unwrap()
+}
+
+#[test]
+fn a_starved_leader_hands_over_to_a_healthy_follower_and_leads_again_once_it_recovers() {
+    let mut cluster = start_cluster(3);
+    let mut counter = start_load(&mut cluster);
+    starve_nodes(&mut cluster, &mut counter, &[LEADER]);
+    counter.verify_increments(&mut cluster);
+    (0..10).for_each(|_| starve_nodes(&mut cluster, &mut counter, &[LEADER]));
+    let latency = counter.verify_increments(&mut cluster).pop().unwrap();
+    assert!(latency < Duration::from_millis(5), "simulated latency={latency:?}");
+    assert_eq!(count_leader_changes(&cluster), 1);
+    cluster.wait_until(|cluster| cluster.get_leader(SHARD) == Some(LEADER));
+}
+
+#[test]
+fn a_leader_stays_if_its_followers_are_starved_too() {
+    let mut cluster = start_cluster(3);
+    let mut counter = start_load(&mut cluster);
+    (0..5).for_each(|_| starve_nodes(&mut cluster, &mut counter, &[1, 2, 3].map(NodeId)));
+    assert_eq!(count_leader_changes(&cluster), 0);
+}
+
+#[test]
+fn a_leader_stays_after_a_single_stall() {
+    let mut cluster = start_cluster(3);
+    let mut counter = start_load(&mut cluster);
+    stall_nodes(&mut cluster, &mut counter, &[LEADER], 200);
+    counter.submit_increments(&mut cluster, 500, CALL_INTERVAL);
+    assert_eq!(count_leader_changes(&cluster), 0);
+}
+
+#[test]
+fn a_leader_stays_if_its_own_work_makes_its_turns_long() {
+    thread_local!(static CPU_TIME: Cell<Duration> = Cell::default());
+    let mut cluster =
+        start_configured_cluster(3, |config| config.read_thread_cpu_time = || CPU_TIME.get());
+    let mut counter = start_load(&mut cluster);
+    for _ in 0..60 {
+        CPU_TIME.set(CPU_TIME.get() + 22 * CALL_INTERVAL);
+        stall_nodes(&mut cluster, &mut counter, &[LEADER], 22);
+    }
+    assert_eq!(count_leader_changes(&cluster), 0);
+}
+
+#[test]
+fn handovers_become_rare_if_every_leader_is_starved_in_turn() {
+    let mut cluster = start_cluster(3);
+    let mut counter = start_load(&mut cluster);
+    for _ in 0..100 {
+        let leader = cluster.get_leader(SHARD);
+        starve_nodes(&mut cluster, &mut counter, leader.as_slice());
+        counter.verify_increments(&mut cluster);
+    }
+    let change_count = count_leader_changes(&cluster);
+    assert!((3..=15).contains(&change_count), "change_count={change_count} in a minute");
+}
