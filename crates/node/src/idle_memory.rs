@@ -1,5 +1,4 @@
-//! Decides when a node has become idle, and returns free memory to the operating system. See
-//! `journal/node-memory.md`.
+//! Decides when a node has become idle and should release its caches. See `journal/node-memory.md`.
 
 use std::time::Duration;
 
@@ -30,12 +29,6 @@ impl IdleDetector {
         *self = Self { next_check_time: now + CHECK_INTERVAL, sync_count, idle_interval_count };
         RELEASE_INTERVAL_COUNTS.contains(&idle_interval_count)
     }
-}
-
-/// Covers the pages that the calling thread owns, and those that no thread does.
-pub(crate) fn trim_thread_heap() {
-    vatwork_allocator::flush_thread_cache();
-    mimalloc::collect(true);
 }
 
 #[cfg(test)]

@@ -10,6 +10,7 @@ mod endpoints;
 mod event;
 mod event_loop;
 mod gateway_thread;
+mod heap;
 mod host_setup;
 mod idle_memory;
 mod logging;

@@ -21,6 +21,7 @@ use crate::{
     event::{Event, EventSender, create_event_queue},
     event_loop::EventLoop,
     gateway_thread::GatewayThread,
+    heap::start_heap_purger,
     host_setup::start_host,
     idle_memory::IdleDetector,
     logging::install_logger,
@@ -39,6 +40,7 @@ pub fn run_node(config: &NodeConfig) -> Result<()> {
     let tls = TlsConfigs::load(config)?;
     install_logger(config.log_level, config.log_format);
     raise_file_limit();
+    start_heap_purger()?;
     let _lock = DirectoryLock::acquire(&config.data_dir)?;
     let runtime = tokio::runtime::Builder::new_current_thread()
         .max_blocking_threads(MAX_BLOCKING_THREAD_COUNT)

@@ -14,7 +14,7 @@ use vatwork_host::{HostConfig, Worker, WorkerInput};
 use crate::{
     clock::Clock,
     event::{Event, EventSender},
-    idle_memory::trim_thread_heap,
+    heap::trim_thread_heap,
     slow_steps::{SlowStepLog, StepTimes},
     store::Store,
 };
