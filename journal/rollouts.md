@@ -44,3 +44,19 @@ are upper bounds. Seconds for the whole command, with the configurations alterna
 
 The time follows the number of batches. Each is a chain of at least five commits: the audit record for importing the `Admin`, the import,
 the audit record for the upgrade, the upgrade, and the outcomes. The chain was not shortened, since the default soak alone takes 30 s.
+
+## Dry runs
+
+A dry run of 4,974 escrows took 16 s on three local nodes. The first suspect was the module: no component used it, so each shard deleted
+it after every batch and replicated it again. A shard now keeps it for 1 s after a dry run. That removes the repeated writes, but two runs
+on the loaded machine still took 11 and 15 s. The time is again the chain of commits in each batch.
+
+On six 2-core machines under `settlement` at 8,000 messages/s, one run each. The bystanders' p99 between the runs was 22 to 29 ms.
+
+| Concurrency | Duration | Bystanders' p99 | Their worst 1 s p99 |
+|---|---|---|---|
+| 16 | 13.8 s | 40 ms | 72 ms |
+| 64 | 4.7 s | 41 ms | 46 ms |
+| 256 | 1.9 s | 35 ms | 38 ms |
+
+A small batch limits the damage of a faulty version, and a dry run does none, so its default is now 256.

@@ -71,8 +71,9 @@ struct PlanOptions {
     /// How long to observe the canaries, such as 90s or 5min
     #[arg(long, default_value = "30s", value_name = "DURATION")]
     soak: humantime::Duration,
-    /// Components to upgrade at a time
-    #[arg(long, default_value_t = 16, value_name = "COUNT")]
+    /// Components to upgrade at a time [default: 16, or 256 for a dry run]
+    #[arg(long, default_value_t = 16, hide_default_value = true, value_name = "COUNT")]
+    #[arg(default_value_if("dry_run", "true", "256"))]
     #[arg(value_parser = clap::value_parser!(u32).range(1..=i64::from(MAX_BATCH_SIZE)))]
     concurrency: u32,
     /// Halt when more upgrades than this have failed
