@@ -243,7 +243,7 @@ impl Kernel {
         let mut range = KeyRange::from_object_imports(owner, incarnation);
         range.start = range.start.max(cursor.unwrap_or_default());
         let mut reference_counts = BTreeMap::<HolderId, u64>::new();
-        for (ImportNameKey(_, holder), _) in self.store.scan_page(&mut range, 4 * MAX_PAGE_LENGTH) {
+        for (ImportNameKey(_, holder), _) in self.store.scan_page(&mut range, MAX_PAGE_LENGTH) {
             *reference_counts.entry(holder).or_default() += 1;
         }
         let name_holder =

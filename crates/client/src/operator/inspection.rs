@@ -91,7 +91,8 @@ impl Operator {
         component: ComponentId,
         after: Option<LocalName>,
     ) -> Result<Vec<DecidedPromise>> {
-        let query = Query::DecidedPromises { component, after, limit: PAGE_LIMIT };
+        // These rows are small, and a hub has hundreds of thousands.
+        let query = Query::DecidedPromises { component, after, limit: 4 * PAGE_LIMIT };
         match self.inspect(component.shard, query).await? {
             Report::DecidedPromises(promises) => Ok(promises),
             report => Err(Error::from_unexpected_response(report)),
