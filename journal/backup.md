@@ -3,8 +3,6 @@
 Shards commit independently. Snapshots taken one after another can hold a message's effect without its send, or neither
 the message nor its effect. A backup needs a consistent cut, and an exchange cannot pause for one.
 
-Times below are from a 32-core machine with a load average of 80 to 150.
-
 ## Taking the cut
 
 | Option | Outcome |
@@ -34,6 +32,12 @@ a queued upgrade. After them, it can name a component that the cut lacks. It is 
 from frames it still passed: on one machine the capture requests arrive almost together. A second test now captures one
 shard, sends a call through it, and only then captures the other. It fails without the marks.
 
+**Clients are a channel too.** The first design marked only frames. A client could withdraw in a shard that had captured and then deposit
+in one that had not, so the backup held the deposit alone. Marking every response and request was only reasoned about: it fails when two
+client processes talk to each other. Instead a shard holds its responses from its capture until the command reports that all shards have
+captured. That report takes a commit, which shows that no successor has answered. After 500 ms the shard releases them and refuses the cut,
+so a command that dies cannot stop the cluster.
+
 ## Restoring
 
 Writing each node's store offline was considered and not built: it needs the archive on every machine, and a way to found
@@ -50,6 +54,32 @@ of another generation. No second clean-up path exists.
 
 ## Measurements
 
+`settlement --scale 1 --rate 8000` on six 2-core machines, with the command on the generator's machine. The processors differ between
+machines. The three variants alternated within one run, which passed the checker. The first backup of each had 14.4 million rows
+(129 MiB), and the others, after the hub's sweep, 11.6 million. Latencies are in ms; those in brackets are from the 8 s after that backup.
+
+| Variant | Duration, s | Bystanders' p99 | Their worst 1 s p99 | Hub callers' worst 1 s p99 |
+|---|---|---|---|---|
+| Read on the shard's thread, no rate limit | 28, 17, 18 | 28 (23), 38 (43), 41 (36) | 75 (27), 87 (89), 89 (53) | 78 (42), 46 (17), 21 (21) |
+| Read on a background thread | 29, 17, 17 | 27 (25), 74 (53), 96 (74) | 33 (30), 111 (88), 140 (133) | 58 (29), 19 (27), 132 (18) |
+| The same, at 8 MiB/s per node | 38, 19, 18 | 33 (27), 48 (42), 65 (66) | 62 (33), 101 (54), 115 (133) | 47 (26), 29 (24), 30 (20) |
+
+The last is the default. It adds about 2 ms to the bystanders' median and up to 7 ms to their p99. **Neither change shows a gain** beyond the
+variation of the periods without a backup: all three variants keep one chunk per node in flight, so round trips already set the rate.
+Both are kept as bounds for a faster network or a slower disk, which were not measured. One run each at 4 and 16 MiB/s took 32 and 15 s.
+
+A second run took a backup 2 s after the hub's upgrade, in 27 s, with a worst 1-second p99 of 90 ms for bystanders and 110 ms for the hub's
+callers. That run was ended before its checker. The archive was restored onto four of the machines:
+
+- It took 38 s with one commit for each chunk, and 22 s with chunks joined up to 512 KiB (one run each).
+- The hub had 138,783 rejections left to send. 31 s later it decided exactly 200,000 promises again, and its 3.2 million entries were swept.
+- The 4,974 escrows held exactly their deposits in total, with nothing locked. No component had a trap, a dead letter or a queued event.
+- A recount found no mismatch, a new component's ID had the printed generation, and the two restores had different generations.
+
+## Earlier measurements
+
+These are from one 32-core machine with a load average of 80 to 150.
+
 `settlement --scale 1 --rate 5000`, three nodes, 14.4 million rows, 8.4 bytes per row after LZ4. Seven backups ran during
 one run, whose history passed the checker.
 
@@ -59,11 +89,11 @@ one run, whose history passed the checker.
 - Archives had 115 to 120 MiB. `backup` peaked at 32 MB of memory, `restore` at 34 MB, and the largest restoring node at 210 MB.
 - One backup was cut in the middle of the hub's sweep. On five nodes, the sweep's remaining 1.7 million entries were
   freed, the hub again decided exactly 200,000 promises, and a recount found no mismatch.
-- The recount needs 6.5 GB for 3 million references. It would need about ten times that at scale 10; its graph would have
-  to be made compact first.
+- The recount needed 6.5 GB; see [recount.md](recount.md).
 
 The effect on latency could not be separated from the machine's noise. In alternating periods, the median 1-second p99 over
 all calls was 1,305, 461 and 397 ms without a backup, and 599, 597 and 1,189 ms with one. The run's worst second, a p99 of
-13 s, fell within an earlier backup and is unexplained. This needs measuring on dedicated machines.
+13 s, fell within an earlier backup. It was never reproduced. The probable cause is the hub's upgrade on starved cores: with three nodes
+on three shared cores and no backup, that alone gave a worst 1-second p99 of 5.4 s.
 
 A change of leader restarts the whole backup, which will hurt a cluster that changes leaders more often than a backup lasts.

@@ -1,0 +1,43 @@
+# Certificates, tokens and the service unit
+
+These came from using a real cluster with only the manual.
+
+## Replacing certificates
+
+A leaked node key could not be revoked, although every authenticated node is fully trusted.
+
+| Option | Outcome |
+|---|---|
+| A revocation list | Reasoned only. Every client would need it too. |
+| Reload on a signal | Reasoned only. Connections that the old authority admitted would have to be closed anyway, and a rolling restart already does so. |
+| **Trust two authorities, reissue, then drop the old one** | Built. It takes three rolling restarts. |
+
+The launcher's readiness probe read only the first authority of `ca.pem`, which would have failed the first of them.
+
+## Viewer and backup tokens
+
+The dashboard and a nightly backup each needed a token that can terminate every component. A role in each request would have changed
+every check in the kernel, the host and the control group. Instead the gateway marks exactly the covered requests as an operator's. A
+request that its list omits is refused, so a new kind of request is closed to these tokens until someone adds it.
+
+A viewer cannot open a session at all: it may resolve any name, and the HTTP handlers import the root of a name that they have resolved.
+
+## Rollback
+
+Repeating an upgrade made the current module the previous one too, so `rollback` reported success and kept the faulty code. Skipping
+such incarnations would be a guess, because an upgrade to the same module can pass new arguments. The command now asks for `--to`.
+
+## The systemd unit
+
+It was started under systemd in an emulated Debian 12 machine, by the steps of the deployment page. The node compiled modules, exchanged
+a replica with a peer, restarted after SIGKILL and SIGHUP, and stopped with code 0. The added sandbox settings lowered the exposure that
+`systemd-analyze security` reports from 8.5 to 1.6.
+
+## Commands at scale 1
+
+On three local nodes, `list` took 0.09 s, `inspect` of the hub 0.03 s and `trace` 0.3 s. In Chromium, during the hub's upgrade, the
+dashboard's overview took 0.8 s, the component list 0.4 s and a search 0.1 s.
+
+A dry run of the hub's upgrade lists 200,000 promises and counts 3 million references. On six 2-core machines under load it took 22 s, and
+raised the bystanders' p99 from 27 to 62 ms. Its pages of references are now a quarter of the size, and those of promises four times.
+That took 2.1 s locally, against 7.2 s before on a busier machine. Its effect on latency was not measured again.
