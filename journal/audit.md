@@ -136,7 +136,7 @@ clock jumps caused no stall. The destroyed machine's replicas were rebuilt withi
 | 9 | Low | `cluster status --timeout 5` printed no status while a machine was silent. | Fixed and rechecked at 23cba45. |
 | 10 | Low | A command failed at once if no node accepted its first connection, despite `--timeout`. Three upgrades failed so, with no effect. | It now retries for 3 s, as documented. Rechecked at 23cba45. |
 | 12 | Low | In run 6, 45 timers of 3 s had not fired when the check ran, so it failed. The 18 that were traced had been set just before a clock that was two days ahead was corrected. | Open, and [documented](../docs/operations.md). After all clocks were advanced by two days, each timer fired once and the unchanged check passed. |
-| 13 | Low | Run 7 had two stalls, of 1.07 and 0.96 s, with no fault at that time. Each began within 0.3 s of a snapshot for a replica move. No witness's shard was affected. | Open; the cause is unknown. |
+| 13 | Low | Run 7 had two stalls, of 1.07 and 0.96 s, with no fault at that time. Each began within 0.3 s of a snapshot for a replica move. No witness's shard was affected. | Since [reproduced and fixed](replica-moves.md): the successor had not compiled its modules. |
 
 ## Changed tests
 
