@@ -22,6 +22,7 @@ Figures are in ms, read from the benchmark's plot. Without a fault, the worst 1 
 | A leader's machine is cut off silently | 1 | 737 | 19 | 894 |
 | The hub's is | 0.2 | 47 | 786 | 803, by the plot |
 | A machine is destroyed; its replicas are rebuilt 23 s later | 0.2 | 1,036; 68 | 11; 27 | 1,291 |
+| Its replacement starts empty and receives four replicas | 0.2 | 31 | 21 | |
 | Every machine loses power | 1 | 2,442 | 1,701 | 2,868 |
 
 The largest node used 278 MB at scale 1. The node with the full disk exited with code 74 after 7 s, at its next flush.

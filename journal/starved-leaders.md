@@ -36,3 +36,6 @@ ends just as it is detected gets worse. We kept the change.
 
 That run had no handover for starvation outside these faults. In another, three real episodes on receivers of snapshots
 caused one set of handovers. Real steal time was not reproduced at will, and the cost of the 5 ms timer was not measured.
+
+Overload caused no flapping. `chain` offered 200,000 messages/s for 25 s to the same nodes, which served 70,000, and none reported
+starvation.
