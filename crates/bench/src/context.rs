@@ -15,7 +15,7 @@ use vatwork_types::ShardId;
 
 use crate::{
     progress::Progress,
-    workload::{Clock, KeyDistribution, LoadOptions, Random, Recorder},
+    workload::{Clock, KeyDistribution, LoadOptions, Partition, Random, Recorder},
 };
 
 const MODULES: &[(&str, &[u8])] = include!(concat!(env!("OUT_DIR"), "/modules.rs"));
@@ -85,6 +85,14 @@ impl Context {
         KeySampler::new(self.options.distribution, key_count)
     }
 
+    /// `weights` are the relative frequencies of the targets, each with its shard.
+    pub fn create_partition(&self, weights: impl IntoIterator<Item = (ShardId, f64)>) -> Partition {
+        match self.options.partition_by_shard {
+            true => Partition::new(weights, self.worker_index, self.worker_count),
+            false => Partition::new(weights, 0, 1),
+        }
+    }
+
     pub fn report_progress(&self, message: impl Into<String>) {
         self.progress.print_line(&message.into());
     }
@@ -114,17 +122,28 @@ impl Context {
 
 /// Chooses keys in constant time. Under Zipf, index 0 is the most frequent.
 #[derive(Clone)]
-pub struct KeySampler(WeightedAliasIndex<f64>);
+pub struct KeySampler {
+    weights: Vec<f64>,
+    indexes: WeightedAliasIndex<f64>,
+}
 
 impl KeySampler {
     fn new(distribution: KeyDistribution, key_count: usize) -> Self {
         let exponent = if distribution == KeyDistribution::Zipf { ZIPF_EXPONENT } else { 0.0 };
-        let weights = (1..=key_count).map(|rank| (rank as f64).powf(-exponent)).collect();
-        Self(WeightedAliasIndex::new(weights).expect("key_count must be at least 1"))
+        let weights: Vec<_> = (1..=key_count).map(|rank| (rank as f64).powf(-exponent)).collect();
+        let indexes =
+            WeightedAliasIndex::new(weights.clone()).expect("key_count must be at least 1");
+        Self { weights, indexes }
+    }
+
+    /// The probability of each key.
+    pub fn iter_probabilities(&self) -> impl Iterator<Item = f64> {
+        let total: f64 = self.weights.iter().sum();
+        self.weights.iter().map(move |weight| weight / total)
     }
 
     pub fn sample_index(&self, random: &mut Random) -> usize {
-        random.sample(&self.0)
+        random.sample(&self.indexes)
     }
 }
 

@@ -77,6 +77,11 @@ pub struct LoadOptions {
     /// Where the streaming client opens its sessions
     #[arg(long, default_value = "target-shard")]
     pub sessions: SessionPlacement,
+    /// Give each thread the calls to a few shards, so that a node has about one client connection
+    // This saves most client packets on a large cluster. It is off because independent clients are
+    // the harder case; use it to model one front end. See `journal/headroom.md`.
+    #[arg(long)]
+    pub partition_by_shard: bool,
     /// The API through which the calls are made
     #[arg(long, default_value = "grpc")]
     pub interface: Interface,

@@ -56,6 +56,7 @@ pub(crate) struct Settings {
     distribution: KeyDistribution,
     sessions: SessionPlacement,
     interface: Interface,
+    partition_by_shard: bool,
 }
 
 impl Settings {
@@ -68,6 +69,7 @@ impl Settings {
             seed,
             scale,
             node_count: context.client.get_topology().nodes.len(),
+            partition_by_shard: context.options.partition_by_shard,
             generator_thread_count: context.worker_count,
             offered_messages_per_second: rate,
             concurrency,

@@ -12,6 +12,7 @@ pub use crate::{
     clock::Clock,
     context::{Context, KeySampler},
     options::{KeyDistribution, LoadOptions, SessionPlacement},
+    partition::Partition,
     recorder::Recorder,
     timeline::{LatencySummary, Timeline},
 };

@@ -20,7 +20,8 @@ use crate::{
     http::HttpClient,
     payload::create_sized_payload,
     workload::{
-        Completion, Context, KeySampler, Random, SessionPlacement, Worker, map_concurrently,
+        Completion, Context, KeySampler, Partition, Random, SessionPlacement, Worker,
+        map_concurrently,
     },
 };
 
@@ -46,6 +47,9 @@ pub struct CounterWorker {
     workload: Counters,
     context: Rc<Context>,
     sampler: KeySampler,
+    partition: Partition,
+    /// The shard of each chain's head.
+    shards: Vec<ShardId>,
     sessions: Vec<Session>,
     /// One for each chain.
     routes: Vec<Route>,
@@ -64,7 +68,11 @@ impl CounterWorker {
             }
         };
         let sampler = context.create_key_sampler(heads.len());
-        Ok(Self { workload, context: Rc::new(context.clone()), sampler, sessions, routes })
+        let shards: Vec<_> = heads.iter().map(|head| head.shard).collect();
+        let partition =
+            context.create_partition(shards.iter().copied().zip(sampler.iter_probabilities()));
+        let context = Rc::new(context.clone());
+        Ok(Self { workload, context, sampler, partition, shards, sessions, routes })
     }
 
     fn start_http_call(
@@ -95,7 +103,12 @@ impl Worker for CounterWorker {
         &mut self,
         random: &mut Random,
     ) -> impl Future<Output = Result<Completion>> + use<> {
-        let index = self.sampler.sample_index(random);
+        let index = loop {
+            let index = self.sampler.sample_index(random);
+            if self.partition.accept_operation(self.shards[index], random) {
+                break index;
+            }
+        };
         let payload = create_sized_payload(random, self.context.options.payload_bytes);
         let arguments = AddArguments { payload };
         match &self.routes[index] {

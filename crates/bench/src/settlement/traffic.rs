@@ -21,7 +21,7 @@ use super::{
 };
 use crate::{
     payload::create_payload,
-    workload::{Completion, Context, KeySampler, Random, Worker, map_concurrently},
+    workload::{Completion, Context, KeySampler, Partition, Random, Worker, map_concurrently},
 };
 
 pub const CLASS_NAMES: [&str; 4] =
@@ -49,6 +49,7 @@ pub struct TrafficWorker {
     account_sampler: KeySampler,
     /// Chooses among the accounts of one market.
     counterparty_sampler: KeySampler,
+    partition: Partition,
     trader: Trader,
     /// The contracts that have rejected one of this worker's trades with `Terminated`.
     terminated_contracts: Rc<RefCell<BTreeSet<MemberId>>>,
@@ -65,11 +66,15 @@ impl TrafficWorker {
         })
         .await?;
         let market_size = layout.accounts.len().div_ceil(layout.registries.len());
+        let account_sampler = context.create_key_sampler(layout.accounts.len());
+        let shards = deployment.components.iter().map(|component| component.shard);
+        let weights = compute_target_weights(&layout, &account_sampler);
         Ok(Self {
+            partition: context.create_partition(shards.zip(weights)),
             context: Rc::new(context.clone()),
             components: deployment.components.clone(),
             streams,
-            account_sampler: context.create_key_sampler(layout.accounts.len()),
+            account_sampler,
             counterparty_sampler: context.create_key_sampler(market_size),
             trader: Trader::new(context),
             terminated_contracts: Rc::default(),
@@ -110,10 +115,9 @@ impl TrafficWorker {
 
     fn start_trade(
         &mut self,
-        account: MemberId,
+        parties: Parties,
         random: &mut Random,
     ) -> impl Future<Output = Result<Completion>> + use<> {
-        let parties = self.choose_parties(account, random);
         let contract_root = &self.streams[parties.contract as usize].root;
         let trade = self.trader.start_trade(&self.layout, parties, contract_root, random);
         let context = self.context.clone();
@@ -159,18 +163,38 @@ impl Worker for TrafficWorker {
         &mut self,
         random: &mut Random,
     ) -> impl Future<Output = Result<Completion>> + use<> {
-        let account =
-            self.layout.accounts.start + self.account_sampler.sample_index(random) as MemberId;
-        let weight = random.random::<f64>() / MESSAGES_PER_OPERATION;
-        if weight < TRADE_WEIGHT {
-            return Either::Left(self.start_trade(account, random));
+        loop {
+            let account =
+                self.layout.accounts.start + self.account_sampler.sample_index(random) as MemberId;
+            let weight = random.random::<f64>() / MESSAGES_PER_OPERATION;
+            let parties = (weight < TRADE_WEIGHT).then(|| self.choose_parties(account, random));
+            let callee = if weight < TRADE_WEIGHT + HUB_CALL_WEIGHT { HUB } else { account };
+            let target = parties.map_or(callee, |parties| parties.contract);
+            if self.partition.accept_operation(self.components[target as usize].shard, random) {
+                return match parties {
+                    Some(parties) => Either::Left(self.start_trade(parties, random)),
+                    None => Either::Right(self.start_single_call(target, account, random)),
+                };
+            }
         }
-        let target = if weight < TRADE_WEIGHT + HUB_CALL_WEIGHT { HUB } else { account };
-        Either::Right(self.start_single_call(target, account, random))
     }
 
     async fn finish(self) -> Result<()> {
         self.streams.iter().for_each(|stream| stream.record_sent_count());
         Ok(self.pool.close_sessions().await?)
     }
+}
+
+/// The relative frequency with which `start_operation` draws each member as its target.
+fn compute_target_weights(layout: &Layout, account_sampler: &KeySampler) -> Vec<f64> {
+    let mut weights = vec![0.0; layout.list_components().len()];
+    weights[HUB as usize] = HUB_CALL_WEIGHT;
+    for (account, probability) in layout.accounts.clone().zip(account_sampler.iter_probabilities())
+    {
+        weights[account as usize] = ESCROW_CALL_WEIGHT * probability;
+        let contracts = layout.list_market_members(account, Role::Contract);
+        let weight = TRADE_WEIGHT * probability / contracts.len() as f64;
+        contracts.for_each(|contract| weights[contract as usize] += weight);
+    }
+    weights
 }
