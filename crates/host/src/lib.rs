@@ -7,6 +7,7 @@
 mod config;
 mod control_client;
 mod delivery_rates;
+mod frame_pacer;
 mod host;
 mod map_cache;
 mod peers;

@@ -15,7 +15,8 @@ use vatwork_types::{DiskSpace, MonotonicTime, NodeId};
 
 use crate::{
     TICK_INTERVAL, count_ticks,
-    wire::{HEADER_BYTES, Header, PeerMessage},
+    frame_pacer::FramePacer,
+    wire::{HEADER_BYTES, Header, LeaderInput, PeerMessage},
 };
 
 /// A peer is probed after 300 to 450 ms of silence, which is longer than a kernel delays an
@@ -67,6 +68,8 @@ struct Peer {
     requests_reply: bool,
     /// Packets of this turn, with space for their headers.
     packets: Vec<Vec<u8>>,
+    /// Whether `packets` holds anything but frames.
+    is_urgent: bool,
 }
 
 impl Peer {
@@ -83,6 +86,7 @@ pub struct Peers {
     events: VecDeque<(NodeId, PeerEvent)>,
     /// Every packet reports it.
     pub own_disk_space: DiskSpace,
+    pacer: FramePacer,
 }
 
 impl Peers {
@@ -138,11 +142,13 @@ impl Peers {
 
     /// Ensures that `node` gets a packet in this turn.
     pub fn send_heartbeat(&mut self, node: NodeId) {
-        self.get_open_packet(node);
+        self.get_open_packet(node, true);
     }
 
     pub fn send_message(&mut self, node: NodeId, message: &PeerMessage) {
-        postcard::to_io(message, self.get_open_packet(node))
+        let is_frame =
+            matches!(message, PeerMessage::Input { input: LeaderInput::Frame { .. }, .. });
+        postcard::to_io(message, self.get_open_packet(node, !is_frame))
             .expect("peer messages are serializable");
     }
 
@@ -192,6 +198,7 @@ impl Peers {
     }
 
     pub fn handle_tick(&mut self, now: MonotonicTime) {
+        self.pacer.handle_tick();
         let active_peers = self
             .peers
             .iter()
@@ -237,8 +244,13 @@ impl Peers {
         map_version: u64,
     ) -> Vec<(NodeId, Bytes)> {
         let mut packets = Vec::with_capacity(self.pending_peers.len());
-        for node in self.pending_peers.drain(..) {
+        self.pending_peers.retain(|&node| {
             let peer = self.peers.get_mut(&node).expect("peers are never removed");
+            if !peer.is_urgent
+                && now < self.pacer.get_send_time(peer.last_send_time, peer.packets[0].len())
+            {
+                return true;
+            }
             let mut header = Header {
                 boot_id,
                 sequence: peer.sent_sequence,
@@ -255,16 +267,27 @@ impl Peers {
             peer.sent_sequence = header.sequence;
             peer.last_send_time = now;
             peer.idle_tick_count = 0;
-        }
+            peer.is_urgent = false;
+            false
+        });
+        self.pacer.count_packets(packets.len());
         packets
+    }
+
+    /// When the first packet that [`Self::take_packets`] has held back is due.
+    pub fn get_next_deadline(&self) -> Option<MonotonicTime> {
+        let peers = self.pending_peers.iter().map(|node| &self.peers[node]);
+        peers.map(|peer| self.pacer.get_send_time(peer.last_send_time, peer.packets[0].len())).min()
     }
 
     fn get_peer(&mut self, node: NodeId) -> &mut Peer {
         self.peers.entry(node).or_default()
     }
 
-    fn get_open_packet(&mut self, node: NodeId) -> &mut Vec<u8> {
-        let packets = &mut self.peers.entry(node).or_default().packets;
+    fn get_open_packet(&mut self, node: NodeId, is_urgent: bool) -> &mut Vec<u8> {
+        let peer = self.peers.entry(node).or_default();
+        peer.is_urgent |= is_urgent;
+        let packets = &mut peer.packets;
         if packets.is_empty() {
             self.pending_peers.push(node);
         }

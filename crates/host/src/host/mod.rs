@@ -220,6 +220,7 @@ impl Host {
             self.workers.get_next_deadline(),
             self.control_client.get_next_deadline(),
             self.starvation.get_next_deadline(),
+            self.peers.get_next_deadline(),
         ];
         deadlines.into_iter().flatten().fold(self.next_tick_time, Ord::min)
     }
