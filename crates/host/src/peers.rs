@@ -94,6 +94,10 @@ impl Peers {
         self.peers.get(&node).map_or(Liveness::Unknown, |peer| peer.liveness)
     }
 
+    pub fn is_saturated(&self) -> bool {
+        self.pacer.is_saturated()
+    }
+
     pub fn is_up(&self, node: NodeId) -> bool {
         matches!(self.get_liveness(node), Liveness::Up { .. })
     }
@@ -268,9 +272,9 @@ impl Peers {
             peer.last_send_time = now;
             peer.idle_tick_count = 0;
             peer.is_urgent = false;
+            self.pacer.count_packet(peer.is_monitored);
             false
         });
-        self.pacer.count_packets(packets.len());
         packets
     }
 

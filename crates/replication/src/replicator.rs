@@ -269,6 +269,10 @@ impl Replicator {
     }
 
     /// The shards for which [`get_status`](Self::get_status) has a result.
+    pub fn set_spare_append_delay(&mut self, delay: std::time::Duration) {
+        self.environment.config.spare_append_delay = delay;
+    }
+
     pub fn list_shards(&self) -> Vec<ShardId> {
         let slots = self.slots.iter().filter(|(_, slot)| {
             matches!(slot.state, SlotState::Active(_) | SlotState::Bootstrapping(_))

@@ -228,12 +228,17 @@ impl Host {
     fn handle_tick(&mut self, now: Now) {
         self.next_tick_time = now.monotonic + TICK_INTERVAL;
         self.routes.handle_tick(&mut self.peers);
+        let was_saturated = self.peers.is_saturated();
         self.peers.handle_tick(now.monotonic);
         self.handle_peer_events(now);
         let own_disk = (self.config.node, self.peers.own_disk_space);
         let disk_spaces =
             Arc::new(BTreeMap::from_iter(self.peers.iter_disk_spaces().chain([own_disk])));
         self.workers.broadcast_command(now, || Command::SetDiskSpaces(disk_spaces.clone()));
+        let is_saturated = self.peers.is_saturated();
+        if is_saturated != was_saturated {
+            self.workers.broadcast_command(now, || Command::SetSaturated(is_saturated));
+        }
         self.workers.broadcast_command(now, || Command::Tick);
         self.handle_membership_tick(now);
         self.has_been_ready = self.has_been_ready || self.is_ready();

@@ -91,12 +91,16 @@ impl Leader {
             term,
             shard,
             machine,
-            pipeline_depth: pipeline_depth.clamp(1, MAX_UNCOMMITTED_ENTRY_COUNT),
+            pipeline_depth,
             uncommitted_entries: VecDeque::new(),
             may_have_batch: true,
             full_slice_count: 0,
             unsealed_input_bytes: 0,
         }
+    }
+
+    pub fn set_pipeline_depth(&mut self, pipeline_depth: usize) {
+        self.pipeline_depth = pipeline_depth;
     }
 
     pub fn get_machine(&self) -> &Machine {
@@ -191,8 +195,11 @@ impl Leader {
 
     fn should_propose(&self, replicator: &Replicator) -> bool {
         let is_full = self.full_slice_count >= FULL_BATCH_SLICE_COUNT;
-        let max_entry_count =
-            if is_full { MAX_UNCOMMITTED_ENTRY_COUNT } else { self.pipeline_depth };
+        let max_entry_count = if is_full {
+            MAX_UNCOMMITTED_ENTRY_COUNT
+        } else {
+            self.pipeline_depth.clamp(1, MAX_UNCOMMITTED_ENTRY_COUNT)
+        };
         self.may_have_batch
             && self.uncommitted_entries.len() < max_entry_count
             && !replicator.is_congested(self.shard)

@@ -22,7 +22,7 @@ impl Worker {
                 shard,
                 term,
                 self.create_machine(now, shard, term),
-                self.config.pipeline_depth,
+                self.get_pipeline_depth(),
                 Cuts::new(shard, self.state.clone()),
             );
             leader.release_maps(&mut self.events);

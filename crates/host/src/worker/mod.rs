@@ -9,6 +9,7 @@ mod leader;
 mod leadership;
 mod module_observer;
 mod protocol;
+mod saturation;
 mod summary;
 
 use std::{
@@ -64,6 +65,7 @@ pub struct Worker {
     last_scheduled_shard: ShardId,
     failback: Failback,
     is_shutting_down: bool,
+    is_saturated: bool,
     events: Vec<Event>,
     /// The last summary that the host was sent.
     sent_summary: WorkerSummary,
@@ -100,6 +102,7 @@ impl Worker {
             last_scheduled_shard: ShardId::default(),
             failback: Failback::default(),
             is_shutting_down: false,
+            is_saturated: false,
             events: Vec::new(),
             sent_summary: WorkerSummary::default(),
             is_summary_stale: false,
@@ -223,6 +226,7 @@ impl Worker {
             Command::ReleaseCaches => {
                 iter_kernels(&mut self.leaders).for_each(Kernel::release_caches)
             }
+            Command::SetSaturated(is_saturated) => self.set_saturated(is_saturated),
             Command::BeginShutdown => {
                 self.is_shutting_down = true;
                 self.transfer_leaderships(now);

@@ -57,6 +57,8 @@ pub enum Command {
         deadline: MonotonicTime,
     },
     YieldLeaderships,
+    /// See [`crate::frame_pacer`].
+    SetSaturated(bool),
     BeginShutdown,
     ReleaseCaches,
     Tick,
