@@ -162,7 +162,11 @@ impl Controller {
     pub fn handle_report(&mut self, now: MonotonicTime, mut report: NodeReport) {
         if !self.map.removed_nodes.contains(&report.node) {
             if !report.delivery_rates.is_empty() {
-                self.collected_rates.extend(mem::take(&mut report.delivery_rates));
+                // A stall lowers a shard's rate, but gives its node no capacity for more replicas.
+                for (shard, rate) in mem::take(&mut report.delivery_rates) {
+                    let highest_rate = self.collected_rates.entry(shard).or_default();
+                    *highest_rate = rate.max(*highest_rate);
+                }
                 self.rate_deadline.get_or_insert(now + RATE_COLLECTION_DURATION);
             }
             self.reports.insert(report.node, report);

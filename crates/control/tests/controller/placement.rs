@@ -170,6 +170,16 @@ fn followers_leave_the_leader_of_a_busy_shard_and_the_placement_settles() {
 }
 
 #[test]
+fn a_busy_shard_that_stalls_still_counts_as_busy() {
+    let mut fixture = Fixture::new(create_bootstrap(1..=3, 6));
+    for rate in [40_000, 600] {
+        fixture.send_report(NodeId(1), |report| report.delivery_rates.extend([(ShardId(1), rate)]));
+        fixture.run_for(Duration::from_secs(16));
+    }
+    assert_eq!(count_leaders(&fixture.map)[0], 1);
+}
+
+#[test]
 fn even_load_that_is_reported_at_different_times_moves_nothing() {
     let mut fixture = Fixture::new(create_bootstrap(1..=3, 6));
     let version = fixture.map.version;
