@@ -69,3 +69,62 @@ impl FramePacer {
             + if packet_bytes < FULL_PACKET_BYTES { self.spacing } else { Duration::ZERO }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+    use vatwork_types::{NodeId, ShardId};
+
+    use super::*;
+    use crate::{
+        peers::Peers,
+        wire::{LeaderInput, PeerMessage, decode_packet},
+    };
+
+    fn send_frame(peers: &mut Peers, node: u32) {
+        let (shard, payload) = (ShardId(1), Bytes::new());
+        let input =
+            LeaderInput::Frame { source: shard, payload, expects_reply: false, cuts: Vec::new() };
+        peers.send_message(NodeId(node), &PeerMessage::Input { shard, input, may_relay: false });
+    }
+
+    /// The number of messages in each packet that leaves.
+    fn take_message_counts(peers: &mut Peers, now: MonotonicTime) -> Vec<usize> {
+        let packets = peers.take_packets(now, 1, 1);
+        packets.iter().map(|(_, packet)| decode_packet(packet).unwrap().1.len()).collect()
+    }
+
+    fn run_ticks(peers: &mut Peers, now: &mut MonotonicTime, tick_count: u32, peer_count: u32) {
+        for _ in 0..tick_count {
+            *now = *now + TICK_INTERVAL;
+            (0..peer_count).for_each(|node| send_frame(peers, node));
+            assert_eq!(take_message_counts(peers, *now).len(), peer_count as usize);
+            peers.handle_tick(*now);
+        }
+    }
+
+    #[test]
+    fn frames_share_packets_only_while_a_high_packet_rate_lasts() {
+        let (peers, mut now) = (&mut Peers::default(), MonotonicTime::default());
+        run_ticks(peers, &mut now, TRANSITION_TICK_COUNT - 1, 300);
+        assert!(!peers.is_saturated());
+        run_ticks(peers, &mut now, 20, 300);
+        for _ in 0..2 {
+            send_frame(peers, 0);
+            assert!(take_message_counts(peers, now).is_empty());
+        }
+        now = now + MAX_SPACING;
+        assert_eq!(peers.get_next_deadline(), Some(now));
+        assert_eq!(take_message_counts(peers, now), [2]);
+
+        // Any other message takes the waiting frames with it.
+        send_frame(peers, 0);
+        peers.send_message(NodeId(0), &PeerMessage::PacketsLost);
+        assert_eq!(take_message_counts(peers, now), [2]);
+
+        run_ticks(peers, &mut now, 20, 1);
+        assert!(!peers.is_saturated());
+        send_frame(peers, 0);
+        assert_eq!(take_message_counts(peers, now), [1]);
+    }
+}

@@ -268,11 +268,11 @@ impl Replicator {
         Some(self.get_replica(shard)?.get_leader()?.node)
     }
 
-    /// The shards for which [`get_status`](Self::get_status) has a result.
     pub fn set_spare_append_delay(&mut self, delay: std::time::Duration) {
         self.environment.config.spare_append_delay = delay;
     }
 
+    /// The shards for which [`get_status`](Self::get_status) has a result.
     pub fn list_shards(&self) -> Vec<ShardId> {
         let slots = self.slots.iter().filter(|(_, slot)| {
             matches!(slot.state, SlotState::Active(_) | SlotState::Bootstrapping(_))
