@@ -57,3 +57,9 @@ entries and restarts before it applies its promotion, and the leader loses those
 
 The test missed a panic that the first real cluster met at its first truncation. Its small limits gave
 every entry a size checkpoint, so no log was ever shorter than one checkpoint interval.
+
+## Snapshots that never end
+
+A simulated learner received one snapshot of 900 KB after another. Clients' retries kept appending entries, and the log
+outgrew its retention during each transfer. A leader now retains at least as much log as it has sent of the snapshot,
+since that log is cheaper than the next snapshot.

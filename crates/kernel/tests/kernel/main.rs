@@ -5,6 +5,7 @@ mod disk_limits;
 mod garbage_collection;
 mod ingress;
 mod load_shedding;
+mod lost_shards;
 mod overload;
 mod promise_cycles;
 mod random_faults;

@@ -135,7 +135,7 @@ fn snapshot_waits_for_a_busy_store_on_either_side_while_writes_continue() {
     }
 }
 
-/// About 4,500 bytes are written during each snapshot of 15,000.
+/// A snapshot takes about 1.5 s, in which 100 entries are appended.
 #[test]
 fn follower_catches_up_although_the_log_outgrows_its_retention_during_a_snapshot() {
     let mut config = create_small_config();
@@ -147,10 +147,13 @@ fn follower_catches_up_although_the_log_outgrows_its_retention_during_a_snapshot
     cluster.wait_until_converged();
     cluster.crash_node(NODE_3);
     cluster.commit_writes(300);
+    cluster.run_for_ms(5000);
     cluster.start_node(NODE_3);
+    cluster.wait_until(|cluster| get_received_bytes(cluster).is_some());
     let has_caught_up = (0..1000).any(|_| {
-        cluster.commit_writes(1);
-        cluster.run_for_ms(30);
+        let leader = cluster.get_status(NODE_1).leader.unwrap();
+        cluster.get_replicator(leader).propose(SHARD, Default::default()).unwrap();
+        cluster.run_for_ms(15);
         cluster.get_status(NODE_3).applied_index == cluster.get_status(NODE_2).applied_index
     });
     assert!(has_caught_up);

@@ -60,10 +60,11 @@ impl Cluster {
     pub fn load_replacement(&mut self, shard: u32, steps: Vec<RestoreStep>) {
         let state = self.get_shard(shard).state.clone();
         let mut is_replaceable = self.get_shard(shard).kernel.needs_replacement();
+        let attempt = vatwork_types::hash_module(&self.now.unix_us.to_le_bytes()).0;
         for step in steps.iter().flat_map(|step| [step, step]) {
             let mut loader = ShardLoader::new(Box::new(StateHandle(state.clone())));
             loader.is_replaceable = std::mem::take(&mut is_replaceable);
-            let response = loader.run_step([1; 32], step.clone()).unwrap();
+            let response = loader.run_step(attempt, step.clone()).unwrap();
             loader.send_response(REPLY_ADDRESS, response);
             apply_writes(
                 &state,

@@ -1,0 +1,115 @@
+//! Shard 3 loses its state and is replaced. `random_faults` does the same under random programs.
+
+use std::time::Duration;
+
+use vatwork_abi::{codec::Slot, services::*, *};
+use vatwork_types::{ComponentId, Epoch, ShardId, request::Response, session::*};
+
+use crate::support::*;
+
+const LOST_SHARD: u32 = 3;
+
+fn lose_shard(client: &mut Client) {
+    client.run_until_idle();
+    client.force_recovery(LOST_SHARD, Default::default());
+    client.run_until(|cluster| !cluster.list_lost_shards().is_empty());
+}
+
+fn replace_shard(client: &mut Client) {
+    client.run_for(Duration::from_millis(200));
+    for (shard, steps) in client.plan_replacement_steps() {
+        client.load_replacement(shard, steps);
+    }
+    client.run_until_idle();
+    client.audit_state();
+}
+
+/// Answers a call with the objects that its argument creates, so that they pass through its shard.
+fn run_relay(guest: &mut Guest, event: Event) -> GuestResult {
+    guest.run_syscall(Syscall::WriteObject { object: guest.root, record: to_record(()) })?;
+    if let Event::Message { arguments, .. } = event {
+        let (target, arguments) = (arguments.slots[0], to_value(("durable", 1, None::<Slot>)));
+        let (method, reply) = ("create".into(), ReplyMode::Promise);
+        let promise = guest.obtain_name(Syscall::Send { target, method, arguments, reply })?;
+        let resolver = guest.obtain_name(Syscall::TakeResolver)?;
+        guest.run_syscall(Syscall::Resolve {
+            resolver,
+            resolution: Resolution::Follow { promise },
+        })?;
+    }
+    Ok(Completion::Return(Value::null()))
+}
+
+#[test]
+fn reference_that_passed_through_a_lost_shard_works_until_it_is_released() {
+    let mut client = Client::new(3);
+    let owner = client.spawn_service(2).root;
+    let module = client.engine.register_module(create_manifest(&["relay"], &[], 1), run_relay);
+    let relay = from_value::<Spawned>(&client.try_spawn(LOST_SHARD, module, ()).unwrap()).root;
+    let [object]: [Slot; 1] = client.call_method(relay, "relay", owner);
+    lose_shard(&mut client);
+    // Shard 1 now keeps a count for the lost shard, which its own count depends on.
+    let request_id = client.submit_command(create_call(relay, "relay", object));
+    replace_shard(&mut client);
+
+    let Response::Settled(Err(rejection)) = client.wait_for_response(request_id) else {
+        panic!("the call to a lost component was not rejected");
+    };
+    assert_eq!(rejection.reason, Reason::ResolverDropped);
+    assert_eq!(client.call_method::<u64>(object, "add", 4), 4);
+    client.discard_all_results();
+    client.run_command(Command::Release { names: vec![object.0] });
+    client.run_until_idle();
+    assert_eq!(client.inspect_owner(owner).tables.durable_object_count, 1);
+}
+
+#[test]
+fn one_way_messages_of_a_lost_shard_are_delivered_and_those_to_it_become_dead_letters() {
+    let mut client = Client::new(3);
+    let [survivor, lost] = [2, LOST_SHARD].map(|shard| client.spawn_service(shard).root);
+    let targets = [2, LOST_SHARD].map(|shard| client.spawn_service(shard));
+    for (sender, target) in [lost, survivor].into_iter().zip(targets) {
+        client.call_method::<()>(target.admin, SUSPEND, ());
+        client.call_method::<()>(sender, "flood", (target.root, 2000));
+    }
+    lose_shard(&mut client);
+    assert!(client.inspect_owner(survivor).storage.queued_bytes > 0);
+    client.call_method::<()>(survivor, "flood", (lost, 3));
+    replace_shard(&mut client);
+    client.call_method::<()>(survivor, "flood", (lost, 2));
+    client.call_method::<()>(targets[0].admin, RESUME, ());
+    client.run_until_idle();
+
+    assert_eq!(client.call_method::<u64>(targets[0].root, "add", 0), 2000);
+    assert_eq!(client.inspect_owner(survivor).storage.queued_bytes, 0);
+    let holder = ComponentId { shard: ShardId(LOST_SHARD), epoch: Epoch(0), counter: 0 };
+    let Response::Imported(holder) =
+        client.run_operation(SessionOperation::Import(Capability::Root(holder)))
+    else {
+        panic!("the holder of the dead letters was not imported");
+    };
+    let letters = client.list_dead_letters(Slot(holder));
+    assert_eq!(letters.iter().filter(|letter| letter.cause.contains("lost its state")).count(), 5);
+    assert_eq!(client.get_statistics(LOST_SHARD).refused_item_count, 0);
+    client.audit_state();
+}
+
+#[test]
+fn replacement_does_not_serve_if_a_frame_of_the_lost_shard_arrived_after_the_cut() {
+    let mut client = Client::new(3);
+    let lost = client.spawn_service(LOST_SHARD).root;
+    client.run_until_idle();
+    client.submit_command(create_call(lost, "create", ("durable", 1, None::<Slot>)));
+    client.run_until(|cluster| cluster.frames.iter().any(|(source, ..)| *source == LOST_SHARD));
+    let late_frames = std::mem::take(&mut client.frames);
+    client.force_recovery(LOST_SHARD, Default::default());
+    client.run_until(|cluster| !cluster.list_lost_shards().is_empty());
+    let (_, outdated_steps) = client.plan_replacement_steps().remove(0);
+    client.frames.extend(late_frames);
+    client.run_for(Duration::from_millis(10));
+    client.load_replacement(LOST_SHARD, outdated_steps);
+    client.run_until(|cluster| !cluster.list_lost_shards().is_empty());
+
+    replace_shard(&mut client);
+    client.spawn_service(LOST_SHARD);
+}

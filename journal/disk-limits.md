@@ -1,0 +1,50 @@
+# Quotas that fit the disk
+
+## Problem
+
+The [storage quota](storage-quota.md) was 16 GiB for each component, whatever the disk, and nothing bounded the sum or the
+number of components. All replicas of a shard fill together, and each stops with its other shards.
+
+## Options
+
+Only the last was built.
+
+| Option | Verdict |
+|---|---|
+| A budget for each shard | When a runaway has used it, its neighbours trap too. Shards also share disks in changing combinations. |
+| A quota for a spawner and its descendants | A hub's 6,000 components would share one, across shards. |
+| Stop all growth at a fixed amount of free space | Protects the node, but not the neighbours. |
+| A quota of twice the space that remains | The largest component stops first. *n* runaways leave 1/(2*n*+1) of the space. Needs no sum. |
+
+Switches share packet buffers by the last rule. Free space is measured, so it covers the log, compactions and other
+programs. It travels in 6 bytes of each packet's header.
+
+Three cases needed more:
+
+- **Spawns** create new quotas, so they stop earlier than growth, and each is charged to its spawner.
+- **A sender on a large disk** can fill a small one with queued messages. The receiving shard signals its own quota.
+- **One disk that another program fills** would have trapped every component of its shards, although the loss of that node is
+  tolerated. A minority therefore cannot lower the quota below 512 MiB.
+
+## What a real disk showed
+
+The kernel tests count rows, and passed at once. Debug builds of real nodes on a tmpfs, with two components that
+double incompressible messages of 120 KB, did not. One run each:
+
+| Set-up | Result |
+|---|---|
+| Three nodes sharing 1.2 GB | Full within 7 s. Each node had about 190 MB of log and 200 MB of state files. **Disks this small are not protected.** |
+| One node, 1,687 MB free | Both trapped after 39 s, with 172 MB queued by the first. The neighbour answered all 17 calls. |
+
+The second run showed two faults, both fixed. A quota of 0 that the other shard had signalled outlasted the shortage; the
+sender now asks whether it still applies. And the runaways' dead letters held the space after their termination, and could
+only be discarded one at a time.
+
+RocksDB frees deleted rows only when new writes cause a compaction, so a node with little space compacts by itself. With
+2.4 GB of rows of 100 KB, that took 128 MB of further space, and returned 1.2 GB within 10 s of a range deletion.
+
+## What remains
+
+Writing those rows at up to 140 MB/s left a backlog whose ordinary compaction needed 1.8 GB for a moment, which is more than
+the reserve. A single runaway stops with a third of the available space left besides; many at once leave less. The log that
+is kept for a lagging follower is not limited by the free space either.

@@ -1,0 +1,57 @@
+# Replacing a lost shard
+
+## Problem
+
+After `force-recover` from a replica that lacked one exchange, the shard [refused to serve](audit.md), rightly. But a backup
+needs every shard, so the only way on was to take the whole cluster back to its last backup. The loss of two machines
+then cost the recent data of all the others.
+
+## What to do with the stale state
+
+Serving it keeps the most data, and we could not make it safe. A component that terminated in the lost commits would
+live again after its proof was issued. Queued messages, watchers and timers would run a second time, so an escrow
+could pay twice. Resolvers that had moved would exist twice. None of this can be detected in general, because other
+shards do not keep what they have consumed. So the shard's components are declared lost, which is not termination: no
+proof is issued, and every rejection means that the outcome is unknown.
+
+We reused `ResolverDropped`, which every client already treats that way. `Failed` would have read as a definite failure.
+
+## Repairing the others
+
+The survivors hold counts for the lost shard, references that they got through it, and promises whose resolver was there.
+The last is the hard part: a resolver travels, so a promise's record does not know where it is.
+
+| Option | Verdict |
+|---|---|
+| Reject every promise that is pending anywhere | Discards the results of healthy components. Not built. |
+| A census of resolvers inside the kernels | Needs a barrier on every move of a resolver, on the hot path. Not built. |
+| Repair a backup of the survivors, and restore it into a new cluster | Stops the whole cluster, and ends all sessions. Not built. |
+| From a cut of the survivors, compute the rows of a shard that has dropped everything | Built. |
+
+The last works because nothing that it reads can change while the shard is silent. The survivors only see a peer that
+was slow, and then sends ordinary decrements and rejections. The cut, the auditor's count of resolvers, the restore's loader
+and the comparison of channels all existed. The comparison also catches a frame of the old shard that arrives after the cut.
+
+Segments that the lost shard had not acknowledged are skipped, not delivered again. It may have passed their references
+on, and a second delivery would end the counts that those depend on.
+
+## Tests
+
+Random programs lose one or two of three shards while the others keep working, with failovers and a lossy network. The
+recount must be exact from the moment of the replacement. 400 seeds passed.
+
+Of six planted bugs, that test caught two: not rejecting orphaned promises, and not answering subscriptions. Its
+programs rarely keep a reference that passed through the lost shard. Directed tests catch the other four: no parent for
+such a reference, a parent that depends on it, unbalanced charges, and missing dead letters.
+
+A test with real processes found what the kernel tests could not. The host started the kernel after a loader with term 0,
+so the replacement did not know that it was forced, skipped the comparison and kept its generation of names.
+
+## What remains
+
+- A shard without any surviving replica cannot be forced, so it cannot be replaced.
+- The lost components' state cannot be taken from the stale replica or from a backup.
+- One-way messages that the lost shard had acknowledged are gone without a report: their senders keep no copy.
+- A forced shard whose lost commits were seen only by clients, or only by another shard that lost them too, passes the
+  comparison and serves its stale state, as before.
+- The command holds an entry for each reference between shards in memory. It was not run at full scale.
