@@ -26,6 +26,9 @@ Three cases needed more:
 - **One disk that another program fills** would have trapped every component of its shards, although the loss of that node is
   tolerated. A minority therefore cannot lower the quota below 512 MiB.
 
+A retrier that answers each rejection with two calls still gains a watcher a second: about 17 MB a day, at 200 bytes each.
+Slowing it further would also delay a correct caller's rejections. It traps at the same quota, so we left it.
+
 ## What a real disk showed
 
 The kernel tests count rows, and passed at once. Debug builds of real nodes on a tmpfs, with two components that

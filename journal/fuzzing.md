@@ -12,6 +12,8 @@ stateful ones read their input as a script instead.
 | `replication`: three replicas, with messages corrupted in transit, restarts and wipes | | 8 min | 68,000 | |
 | `peer_packet`: one packet to a running host | | 8 min | 246,000 | |
 | `kernel_frame` | | 1 min | 25,000 | 1 |
+| `kernel_frame`, once it delivered items too | | 1 min | 47,000 | |
+| `channel_items`: false items among true ones | | 10 min | 21,000 | |
 | `log_record`: a replica opens a corrupted log and joins its group | | 1 min | 57,000 | 1 |
 | `backup` | | 1 min | 1.7 M | 1 |
 | `manifest`, then an upgrade to it | the reference auditor | 1 min | 457,000 | |
