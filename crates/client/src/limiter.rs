@@ -33,8 +33,10 @@ const MIN_REDUCTION_INTERVAL: Duration = Duration::from_millis(100);
 const LIMIT_DOUBLING_TIME: Duration = Duration::from_secs(1);
 /// A message counts for one to two generations. Subscriptions stay unanswered far longer.
 const GENERATION_DURATION: Duration = Duration::from_secs(2);
-/// A longer wait for room in the session's window is excessive.
-const MAX_SEND_DELAY: Duration = Duration::from_millis(100);
+/// An ack is excessively delayed if it takes this much longer than the session's fastest.
+const MAX_ACK_DELAY: Duration = Duration::from_millis(150);
+/// A session with a smaller backlog does not cause such a delay.
+const MIN_BACKLOG_BYTES: usize = 1 << 20;
 /// Excessive delays are a sign of overload once they have lasted this long.
 const MAX_BURST_DURATION: Duration = Duration::from_secs(1);
 /// They have ended after this long without one, during a burst and during an overload.
@@ -55,6 +57,7 @@ struct LimiterState {
     generation_number: usize,
     generation_start: Instant,
     unacknowledged_bytes: usize,
+    min_ack_latency: Duration,
     /// When the limit was last cut, and to what.
     reduction: Option<(Instant, f64)>,
     /// The first and the latest excessive delay of the latest series.
@@ -99,6 +102,7 @@ impl Limiter {
             generation_number: 0,
             generation_start: now,
             unacknowledged_bytes: 0,
+            min_ack_latency: Duration::MAX,
             reduction: None,
             delay_period: None,
         };
@@ -169,12 +173,15 @@ impl Permit {
         }
     }
 
-    /// The message is sent for the first time. If the window or the connection is the bottleneck,
+    /// The message is acknowledged. If the window, the network or the gateway is the bottleneck,
     /// the shard sees no queue, and this delay is the only sign of overload.
-    pub fn report_first_send(&self, now: Instant) {
+    pub fn report_ack(&self, now: Instant) {
         let is_overload = |period: &Range<Instant>| period.end - period.start >= MAX_BURST_DURATION;
         let mut state = self.limiter.state.lock();
-        if now <= self.issued_at + MAX_SEND_DELAY {
+        let latency = now - self.issued_at;
+        state.min_ack_latency = state.min_ack_latency.min(latency);
+        let target_latency = state.min_ack_latency + MAX_ACK_DELAY;
+        if latency <= target_latency || state.unacknowledged_bytes < MIN_BACKLOG_BYTES {
             state.delay_period.take_if(|period| !is_overload(period));
             return;
         }
@@ -183,8 +190,8 @@ impl Permit {
         });
         let period = current_period.map_or(now, |period| period.start)..now;
         if is_overload(state.delay_period.insert(period)) {
-            // Delay is proportional to the backlog, so this limit would have given the target delay.
-            let factor = MAX_SEND_DELAY.div_duration_f64(now - self.issued_at);
+            // Latency is proportional to the backlog, so this limit would have met the target.
+            let factor = target_latency.div_duration_f64(latency);
             let limit = (self.weighted_count as f64 * factor).max(MIN_LIMIT);
             if limit < state.get_limit(now) {
                 state.reduction = Some((now, limit));

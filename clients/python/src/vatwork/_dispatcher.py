@@ -159,8 +159,6 @@ class Dispatcher:
     def _start_attempt(self, queue: RequestQueue, now: float) -> Request:
         submission = queue.unsent.popleft()
         submission.attempt_count += 1
-        if (permit := submission.permit) and submission.attempt_count == 1:
-            permit.limiter.report_first_send(permit, now)
         submission.request.request_id = request_id = next(self._request_ids)
         self._queues_by_request_id[request_id] = queue
         queue.unacknowledged[request_id] = submission
@@ -198,6 +196,8 @@ class Dispatcher:
             return
         del attempts[request_id]
         if permit:
+            if not submission.is_acknowledged:
+                permit.limiter.report_ack(permit, now)
             permit.limiter.release_permit(permit, is_answered=response_kind != "accepted")
         queue.ack_timeout_s = MIN_ACK_TIMEOUT_S
         queue.restart_ack_timeout(now)

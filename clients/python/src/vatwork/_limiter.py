@@ -19,7 +19,8 @@ MIN_REDUCTION_INTERVAL_S = 0.1
 LIMIT_DOUBLING_TIME_S = 1.0
 MAX_DOUBLING_COUNT = 64
 GENERATION_DURATION_S = 2.0
-MAX_SEND_DELAY_S = 0.1
+MAX_ACK_DELAY_S = 0.15
+MIN_BACKLOG_BYTES = 1 << 20
 MAX_BURST_DURATION_S = 1.0
 BURST_EXPIRY_S = 0.2
 OVERLOAD_EXPIRY_S = 3.0
@@ -51,6 +52,7 @@ class Limiter:
         self._reduced_limit, self._reduction_time = math.inf, -math.inf
         self._delay_start_time = self._delay_expiry_time = -math.inf
         self._is_overloaded = False
+        self._min_ack_latency_s = math.inf
 
     def check_capacity(self, now: float, target: Hashable) -> None:
         """Raises `OverloadedError` if a message to `target` would exceed a limit."""
@@ -97,9 +99,11 @@ class Limiter:
                     now,
                 )
 
-    def report_first_send(self, permit: "Permit", now: float) -> None:
-        delay_s = now - permit.issue_time
-        if delay_s <= MAX_SEND_DELAY_S:
+    def report_ack(self, permit: "Permit", now: float) -> None:
+        latency_s = now - permit.issue_time
+        self._min_ack_latency_s = min(self._min_ack_latency_s, latency_s)
+        target_latency_s = self._min_ack_latency_s + MAX_ACK_DELAY_S
+        if latency_s <= target_latency_s or self._unacknowledged_bytes < MIN_BACKLOG_BYTES:
             if not self._is_overloaded:
                 self._delay_expiry_time = -math.inf
             return
@@ -107,8 +111,8 @@ class Limiter:
             self._delay_start_time = now
         self._is_overloaded = is_overload = now - self._delay_start_time >= MAX_BURST_DURATION_S
         self._delay_expiry_time = now + (OVERLOAD_EXPIRY_S if is_overload else BURST_EXPIRY_S)
-        # Delay is proportional to the backlog, so this limit would have given the target delay.
-        limit = max(permit.weighted_count * MAX_SEND_DELAY_S / delay_s, MIN_LIMIT)
+        # Latency is proportional to the backlog, so this limit would have met the target.
+        limit = max(permit.weighted_count * target_latency_s / latency_s, MIN_LIMIT)
         with self._budget.lock:
             if is_overload and limit < self._get_limit(now):
                 self._reduced_limit, self._reduction_time = limit, now

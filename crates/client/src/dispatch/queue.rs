@@ -164,9 +164,6 @@ impl RequestQueue {
             if self.in_flight.is_empty() {
                 self.progress_at = now;
             }
-            if let (0, Some(permit)) = (entry.send_count, &entry.permit) {
-                permit.report_first_send(now);
-            }
             statistics.resend_count += u64::from(entry.send_count > 0);
             (entry.phase, entry.send_count) = (Phase::InFlight, entry.send_count.wrapping_add(1));
             self.in_flight.insert(serial_number);
@@ -258,6 +255,9 @@ impl RequestQueue {
             Phase::Accepted { refetch_at } => {
                 self.refetch_schedule.remove(&(refetch_at, serial_number));
             }
+        }
+        if let (1.., Some(permit)) = (entry.size, &entry.permit) {
+            permit.report_ack(now);
         }
         statistics.unacknowledged_bytes -= entry.size;
         entry

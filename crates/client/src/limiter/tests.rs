@@ -60,13 +60,21 @@ fn old_subscriptions_do_not_count_toward_the_limit() {
 }
 
 #[test]
-fn send_delays_cut_the_limit_only_if_they_persist() {
-    for (interval_ms, is_overload) in [(10, false), (100, true), (900, false)] {
+fn ack_delays_cut_the_limit_only_if_they_persist_and_the_session_causes_them() {
+    // The interval between acks, the latency of the first, the backlog, and the verdict.
+    let cases = [
+        (100, 1, MIN_BACKLOG_BYTES, true),
+        (10, 1, MIN_BACKLOG_BYTES, false),
+        (900, 1, MIN_BACKLOG_BYTES, false),
+        (100, 250, MIN_BACKLOG_BYTES, false),
+        (100, 1, 0, false),
+    ];
+    for (interval_ms, first_latency_ms, byte_count, is_overload) in cases {
         let mut now = Instant::now();
         let limiter = Limiter::new(now, Arc::default());
-        for _ in 0..20 {
-            let permit = limiter.acquire_permit(now, create_target(1), 0).unwrap();
-            permit.report_first_send(now + 2 * MAX_SEND_DELAY);
+        for latency_ms in [first_latency_ms].into_iter().chain([300; 20]) {
+            let permit = limiter.acquire_permit(now, create_target(1), byte_count).unwrap();
+            permit.report_ack(now + Duration::from_millis(latency_ms));
             now += Duration::from_millis(interval_ms);
         }
         assert_eq!(limiter.state.lock().get_limit(now).is_finite(), is_overload);
