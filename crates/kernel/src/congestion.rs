@@ -19,7 +19,11 @@ use crate::{
 /// Above 1, because a refused call is sent again, and an admitted one can cause a single mark.
 const REFUSALS_PER_MARK: u32 = 4;
 /// A session gets its marks without the lag of further hops, so more refusals cost no throughput.
+/// Weighting them too would leave the target idle.
 const REFUSALS_PER_SESSION_MARK: u32 = 16;
+/// A mark counts as up to this many. A popular component of a busy shard is offered far more than
+/// its share of the turns, so a fixed number of refusals would not keep its queue short.
+const MAX_MARK_WEIGHT: u8 = 32;
 /// A holder's marks expire together, this long after the latest.
 const MARK_LIFETIME: Duration = Duration::from_millis(100);
 /// A shard with fewer queued events is not congested, however they are distributed.
@@ -27,8 +31,8 @@ const MIN_CONGESTED_QUEUE_LENGTH: u64 = 1024;
 
 #[derive(Default)]
 pub struct CongestionMarks {
-    /// The remaining refusals of each marked holder, and when they expire.
-    refusals: FxHashMap<HolderId, (u32, MonotonicTime)>,
+    /// The remaining refusals of each marked holder, their expiry, and its latest mark's weight.
+    refusals: FxHashMap<HolderId, (u32, MonotonicTime, u8)>,
 }
 
 impl CongestionMarks {
@@ -37,8 +41,17 @@ impl CongestionMarks {
         self.take_refusals(holder, 1, now)
     }
 
+    /// Returns the weight of the mark that `holder` passes on, or 0.
+    fn take_mark(&mut self, holder: HolderId, now: MonotonicTime) -> u8 {
+        let Some(&(_, _, weight)) = self.refusals.get(&holder) else { return 0 };
+        let count = REFUSALS_PER_MARK * u32::from(weight);
+        if self.take_refusals(holder, count, now) { weight } else { 0 }
+    }
+
     fn take_refusals(&mut self, holder: HolderId, count: u32, now: MonotonicTime) -> bool {
-        let Some((remaining_count, expiry)) = self.refusals.get_mut(&holder) else { return false };
+        let Some((remaining_count, expiry, _)) = self.refusals.get_mut(&holder) else {
+            return false;
+        };
         let is_available = *remaining_count >= count && *expiry > now;
         match is_available {
             true => *remaining_count -= count,
@@ -73,16 +86,18 @@ impl Kernel {
         if is_local && sender.holder.is_session {
             return;
         }
-        if self.is_congested(component)
-            || self.check_lane_delay(component, lane)
-            || self.congestion_marks.take_refusals(component, REFUSALS_PER_MARK, now)
-        {
-            match is_local {
-                true => self.add_congestion_mark(sender.holder),
-                false => {
-                    self.channels.get_signals_mut(sender.shard).marked_senders.push(sender.holder)
-                }
-            }
+        let weight = match self.measure_lane_overload(component, lane) {
+            0 if self.is_congested(component) => 1,
+            0 => self.congestion_marks.take_mark(component, now),
+            delay_ratio => delay_ratio.saturating_mul(delay_ratio).min(MAX_MARK_WEIGHT),
+        };
+        if weight > 0 && is_local {
+            self.add_congestion_mark(sender.holder, weight);
+        } else if weight > 0 {
+            self.channels
+                .get_signals_mut(sender.shard)
+                .marked_senders
+                .push((sender.holder, weight));
         }
     }
 
@@ -91,12 +106,17 @@ impl Kernel {
             && self.scheduler.estimate_turn_count(component) > self.config.congestion_turn_count
     }
 
-    pub(crate) fn add_congestion_mark(&mut self, holder: HolderId) {
+    pub(crate) fn add_congestion_mark(&mut self, holder: HolderId, weight: u8) {
         if self.store.get_live_incarnation(holder).is_some() {
             let now = self.now.monotonic;
-            let (count, expiry) = self.congestion_marks.refusals.entry(holder).or_default();
-            let added_count =
-                if holder.is_session { REFUSALS_PER_SESSION_MARK } else { REFUSALS_PER_MARK };
+            let (count, expiry, last_weight) =
+                self.congestion_marks.refusals.entry(holder).or_default();
+            let added_count = if holder.is_session {
+                REFUSALS_PER_SESSION_MARK
+            } else {
+                REFUSALS_PER_MARK * u32::from(weight)
+            };
+            *last_weight = weight;
             *count = added_count.saturating_add(if *expiry > now { *count } else { 0 });
             *expiry = now + MARK_LIFETIME;
         }

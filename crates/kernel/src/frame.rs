@@ -101,8 +101,8 @@ pub struct Signals {
     pub quota_queries: Vec<HolderId>,
     /// The sender and weight of each message that arrived above its quota.
     pub throttled_senders: Vec<(HolderId, u32)>,
-    /// One element for each mark of [`crate::congestion`].
-    pub marked_senders: Vec<HolderId>,
+    /// The holder and weight of each mark of [`crate::congestion`].
+    pub marked_senders: Vec<(HolderId, u8)>,
 }
 
 impl Frame<Bytes> {

@@ -29,6 +29,8 @@ const SHORT_QUEUE_LENGTH: usize = 8;
 /// Shedding a cheap call costs nearly as much as delivering it, so it cannot shorten the queue. It
 /// only tells the client to send less, and more of it in a slice would displace deliveries.
 const MAX_OVERDUE_REQUEST_COUNT: usize = 24;
+/// After a slice that admitted more requests than this, the calls are cheap, and one is shed.
+const CHEAP_SLICE_REQUEST_COUNT: usize = 2 * MAX_OVERDUE_REQUEST_COUNT;
 
 /// The token keeps others from filling a session's queue with requests that it will refuse.
 type QueueKey = (TokenId, Option<SessionId>);
@@ -72,8 +74,9 @@ pub struct Ingress {
     byte_count: usize,
     /// What is left of [`GUARANTEED_REQUEST_COUNT`].
     credit: usize,
-    /// The requests of this slice that were treated as overdue.
-    overdue_count: usize,
+    /// The requests admitted in this slice, and how many more may be treated as overdue.
+    admitted_count: usize,
+    overdue_allowance: usize,
     /// The last admitted request joined an inbox that already had events, or was large. Large
     /// requests are admitted one at a time, because one left over from a slice goes into the log.
     is_paused: bool,
@@ -88,7 +91,8 @@ impl Ingress {
 
     pub fn begin_slice(&mut self) {
         self.credit = GUARANTEED_REQUEST_COUNT;
-        self.overdue_count = 0;
+        let is_cheap = std::mem::take(&mut self.admitted_count) > CHEAP_SLICE_REQUEST_COUNT;
+        self.overdue_allowance = if is_cheap { 1 } else { MAX_OVERDUE_REQUEST_COUNT };
     }
 
     fn has_room(&self, key: QueueKey) -> bool {
@@ -144,8 +148,9 @@ impl Kernel {
             && let Some((request, arrival_time)) = self.ingress.pop_request()
         {
             let is_overdue = arrival_time.is_some_and(|time| self.check_queue_delay(time))
-                && self.ingress.overdue_count < MAX_OVERDUE_REQUEST_COUNT;
-            self.ingress.overdue_count += usize::from(is_overdue);
+                && self.ingress.overdue_allowance > 0;
+            self.ingress.overdue_allowance -= usize::from(is_overdue);
+            self.ingress.admitted_count += 1;
             self.admit_request(request, is_overdue);
         }
     }

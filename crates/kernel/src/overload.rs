@@ -85,13 +85,15 @@ impl Kernel {
         is_overloaded
     }
 
-    /// Like [`Self::check_queue_delay`], for a lane. A blocked component is not overloaded: its
-    /// messages are saved up to the limit on their number.
-    pub(crate) fn check_lane_delay(&mut self, component: HolderId, lane: Lane) -> bool {
-        let Some(&(sample, _)) = self.overload.samples.get(&(component, lane)) else {
-            return false;
-        };
-        self.scheduler.is_runnable(component) && self.check_queue_delay(sample.arrival_time)
+    /// Like [`Self::check_queue_delay`], for a lane. Returns its delay in multiples of the limit, or
+    /// 0 without overload. A blocked component's messages are limited only by their number.
+    pub(crate) fn measure_lane_overload(&mut self, component: HolderId, lane: Lane) -> u8 {
+        let Some(&(sample, _)) = self.overload.samples.get(&(component, lane)) else { return 0 };
+        if !(self.scheduler.is_runnable(component) && self.check_queue_delay(sample.arrival_time)) {
+            return 0;
+        }
+        let delay = self.overload.busy_time - sample.arrival_time;
+        delay.div_duration_f32(self.config.max_queue_delay) as u8
     }
 
     /// A message has joined `lane` at `index`.

@@ -26,8 +26,8 @@ impl Kernel {
         if frame.signals.needs_prompt_ack {
             self.channels.urgent_peers.insert(peer);
         }
-        for sender in frame.signals.marked_senders {
-            self.add_congestion_mark(sender);
+        for (sender, weight) in frame.signals.marked_senders {
+            self.add_congestion_mark(sender, weight);
         }
         for (sender, weight) in frame.signals.throttled_senders {
             self.add_throttle_delay(sender, weight);

@@ -146,7 +146,8 @@ impl Kernel {
         let Identity::Object(object) = message.target else { return false };
         self.ingress.is_request_overdue
             || (object.owner.shard == self.shard
-                && self.check_lane_delay(object.owner.into(), Lane::Messages(message.sender)))
+                && self.measure_lane_overload(object.owner.into(), Lane::Messages(message.sender))
+                    > 0)
     }
 
     fn get_identity_of_kind(
