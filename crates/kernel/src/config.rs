@@ -55,7 +55,8 @@ pub struct KernelConfig {
     /// Floor and ceiling of the sweeper's rejections per second.
     pub min_rejection_rate: u64,
     pub max_rejection_rate: u64,
-    /// The queue delay of an upgraded component at which its rejections slow to the floor.
+    /// The queue delay of an upgraded component at which its rejections slow to the floor. The rate
+    /// oscillates unless this is well above the time from a rejection to its retry.
     pub max_retry_queue_delay: Duration,
     /// The unacknowledged items to one shard at which rejections to it slow to the floor.
     pub max_unacknowledged_rejection_count: u64,
@@ -92,8 +93,8 @@ impl Default for KernelConfig {
             deprioritizes_retries: true,
             max_rejection_backoff: Duration::from_secs(1),
             min_rejection_rate: 300,
-            max_rejection_rate: 100_000,
-            max_retry_queue_delay: Duration::from_millis(20),
+            max_rejection_rate: 150_000,
+            max_retry_queue_delay: Duration::from_millis(50),
             max_unacknowledged_rejection_count: 384,
             min_range_deletion_resolver_count: 4096,
             min_cleanup_rate: 50_000,

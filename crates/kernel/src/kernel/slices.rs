@@ -9,9 +9,10 @@ use vatwork_types::{
 use super::{DELIVERY_BUDGET_NS, Kernel, TASK_BUDGET_NS};
 use crate::{forced_recovery::ForcedRecovery, names::NameAllocator};
 
-/// Unless foreground work is backlogged, deferred segments and the sweeper get more time, which
-/// amortizes the packets of a turn. See `journal/storm-profile.md`.
-const STORM_DELIVERY_BUDGET_NS: u64 = 2_500_000;
+/// A shard that is sending rejections serves all of their retries, so its rate decides the recovery
+/// time. Unless foreground work is backlogged, it and the sweeper get longer slices, which amortize
+/// the packets of a turn. See `journal/row-pipeline.md`.
+const RETRY_DELIVERY_BUDGET_NS: u64 = 3_500_000;
 const SWEEP_BUDGET_NS: u64 = 800_000;
 /// Writes that no output depends on are committed at once above this size.
 const MAX_LAZY_BYTES: usize = 64 << 10;
@@ -92,8 +93,9 @@ impl LeaderStateMachine for Kernel {
         self.run_sweeper(if is_backlogged { TASK_BUDGET_NS } else { SWEEP_BUDGET_NS });
         self.apply_overdue_segments();
         self.run_settlements(TASK_BUDGET_NS);
-        let is_storm = !is_backlogged && self.deferred.get_item_count() > 0;
-        self.run_deliveries(if is_storm { STORM_DELIVERY_BUDGET_NS } else { DELIVERY_BUDGET_NS });
+        let is_storm =
+            !is_backlogged && self.deferred.get_item_count() > 0 && self.sweeper.is_rejecting();
+        self.run_deliveries(if is_storm { RETRY_DELIVERY_BUDGET_NS } else { DELIVERY_BUDGET_NS });
         self.is_foreground_backlogged =
             self.scheduler.has_foreground_work() || !self.ingress.is_empty();
         if self.ingress.is_empty() && !self.scheduler.has_runnable_components() {

@@ -59,6 +59,7 @@ impl Sweep {
 }
 
 /// Resolvers between a job's durable cursor and `unread`. A new leader reads the rest again.
+#[derive(Default)]
 pub struct RejectionWindow {
     unread: KeyRange,
     read_count: usize,
@@ -66,6 +67,9 @@ pub struct RejectionWindow {
     /// Part of the window is already rejected, so it has to end where it did then.
     is_resumed: bool,
     resolvers: BTreeMap<ShardId, VecDeque<(LocalName, HeldResolver)>>,
+    released_count: usize,
+    /// Read while this one is released, so that the rejections do not pause between the two.
+    next: Option<Box<Self>>,
 }
 
 impl RejectionWindow {
@@ -76,8 +80,19 @@ impl RejectionWindow {
         if let Some(cursor) = cursor {
             unread.end.clone_from(&cursor.window_end);
         }
-        let is_resumed = cursor.is_some();
-        Self { unread, read_count: 0, is_full: false, is_resumed, resolvers: BTreeMap::new() }
+        Self { unread, is_resumed: cursor.is_some(), ..Self::default() }
+    }
+
+    /// Reads a page of the next window, unless as many rows of it are read as of this one released.
+    fn prefetch_page(&mut self, store: &mut Store, job: &Sweep, incarnation: Incarnation) {
+        let next = self.next.get_or_insert_with(|| {
+            let unread =
+                KeyRange { start: self.unread.start.clone(), end: job.remaining.end.clone() };
+            Box::new(Self { unread, ..Self::default() })
+        });
+        if !next.is_full && next.read_count < self.released_count {
+            next.read_page(store, job, incarnation);
+        }
     }
 
     fn read_page(&mut self, store: &mut Store, job: &Sweep, incarnation: Incarnation) {
@@ -99,6 +114,7 @@ impl RejectionWindow {
 
     fn pop_resolver(&mut self) -> Option<(LocalName, HeldResolver)> {
         let mut destination = self.resolvers.first_entry().filter(|_| self.is_full)?;
+        self.released_count += 1;
         let resolver = destination.get_mut().pop_front();
         if destination.get().is_empty() {
             destination.remove();
@@ -141,8 +157,9 @@ impl Kernel {
         let mut window = window.unwrap_or_else(|| RejectionWindow::new(job));
         // The rate depends on the destination, which is unknown until the window is full.
         let limit = if window.is_full { limit } else { 0 };
-        if !window.is_full {
-            window.read_page(&mut self.store, job, incarnation);
+        match window.is_full {
+            true => window.prefetch_page(&mut self.store, job, incarnation),
+            false => window.read_page(&mut self.store, job, incarnation),
         }
         let mut rejected_count = 0;
         while rejected_count < limit
@@ -160,7 +177,9 @@ impl Kernel {
         }
         if window.resolvers.is_empty() {
             job.remaining.start = window.unread.start;
-            if job.remaining.is_empty() && job.rejection_cursor.is_some() {
+            if !job.remaining.is_empty() {
+                self.sweeper.windows.extend(window.next.map(|next| (component, *next)));
+            } else if job.rejection_cursor.is_some() {
                 self.store.delete_range(&job.first_key, &job.remaining.end);
             }
         } else {

@@ -53,6 +53,10 @@ impl Sweeper {
         (!self.active_holders.members.is_empty()).then_some(self.next_tick)
     }
 
+    pub fn is_rejecting(&self) -> bool {
+        !self.windows.is_empty()
+    }
+
     pub fn get_job_count(&self) -> u64 {
         self.jobs.values().map(|jobs| jobs.len() as u64).sum()
     }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use vatwork_abi::services::*;
+use vatwork_kernel::KernelConfig;
 use vatwork_types::inspect::{Query, Report};
 
 use crate::support::*;
@@ -12,7 +13,10 @@ const PROMISE_COUNT: u64 = 9600;
 
 /// Returns once the hub, in shard 2, has switched. Its resolvers alternate between the other shards.
 fn upgrade_hub() -> (Client, Spawned) {
-    let mut client = Client::new(2 + WAITER_SHARD_COUNT);
+    let mut client = Client::with_config(
+        2 + WAITER_SHARD_COUNT,
+        KernelConfig { max_rejection_rate: 100_000, ..KernelConfig::default() },
+    );
     let (hub, module) = (client.spawn_service(2), client.service_module);
     let waiters =
         Vec::from_iter((3..3 + WAITER_SHARD_COUNT).map(|shard| client.spawn_service(shard).root));

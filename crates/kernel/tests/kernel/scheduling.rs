@@ -53,7 +53,10 @@ fn ordinary_call_overtakes_a_retry_flood_from_many_senders() {
     let (hub, module) = (client.spawn_service(1), client.service_module);
     subscribe_waiters(&mut client, hub.root, 2000, 10);
     client.call_method::<UpgradeReport>(hub.admin, UPGRADE, create_upgrade(module, ()));
+    // Otherwise the hub serves the retries too fast for a flood to form.
+    client.get_shard(1).kernel.set_thread_backlogged(true);
     client.run_until(|cluster| cluster.get_statistics(1).queued_event_count > 5000);
+    client.get_shard(1).kernel.set_thread_backlogged(false);
     assert_eq!(count_call_rounds(&mut client, hub.root), 1);
 }
 
