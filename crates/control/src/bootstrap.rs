@@ -100,9 +100,6 @@ impl BootstrapConfig {
     fn create_copysets(&self) -> Vec<ShardPlacement> {
         let nodes = self.interleave_failure_domains();
         let copyset_size = nodes.len().min(self.replica_count as usize);
-        if let Some(copysets) = create_wide_copysets(&nodes).filter(|_| copyset_size == 3) {
-            return copysets;
-        }
         let last_start = (nodes.len() / copyset_size - 1) * copyset_size;
         let partitions = nodes[..last_start].chunks(copyset_size).chain([&nodes[last_start..]]);
         let mut copysets = Vec::new();
@@ -128,13 +125,4 @@ impl BootstrapConfig {
         ranked_nodes.sort_unstable();
         ranked_nodes.into_iter().map(|(_, _, node)| node).collect()
     }
-}
-
-/// Gives each node of an 80-node cluster six peers, for comparison with narrow copysets.
-fn create_wide_copysets(nodes: &[NodeId]) -> Option<Vec<ShardPlacement>> {
-    let create_copyset = |index: usize| {
-        let replicas = [0, 7, 23].map(|offset| nodes[(index + offset) % nodes.len()]);
-        ShardPlacement::new(replicas.into(), nodes[index])
-    };
-    (nodes.len() == 80).then(|| (0..nodes.len()).map(create_copyset).collect())
 }
