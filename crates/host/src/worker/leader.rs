@@ -169,15 +169,10 @@ impl Leader {
         self.machine.as_dyn().get_next_deadline()
     }
 
-    /// Whether the previous slice left foreground deliveries waiting.
-    pub fn has_foreground_work(&self) -> bool {
-        matches!(&self.machine, Machine::Kernel(kernel) if kernel.is_foreground_backlogged())
-    }
-
     /// Whether foreground deliveries wait for this thread, and not for a commit.
     /// A kernel that waits for replication does not compete for the thread, whatever its queues hold.
     pub fn is_foreground_backlogged(&self, now: Now) -> bool {
-        self.has_foreground_work()
+        matches!(&self.machine, Machine::Kernel(kernel) if kernel.is_foreground_backlogged())
             && self.get_slice_deadline().is_some_and(|deadline| deadline <= now.monotonic)
             && self.get_slice_deadline().is_some()
     }

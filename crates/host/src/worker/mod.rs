@@ -63,8 +63,6 @@ pub struct Worker {
     pending_terms: BTreeMap<ShardId, u64>,
     /// The next turn starts with the leader after this one.
     last_scheduled_shard: ShardId,
-    /// The previous turn ended with background work remaining.
-    has_background_backlog: bool,
     failback: Failback,
     is_shutting_down: bool,
     is_saturated: bool,
@@ -102,7 +100,6 @@ impl Worker {
             disk_spaces: Arc::default(),
             pending_terms: BTreeMap::new(),
             last_scheduled_shard: ShardId::default(),
-            has_background_backlog: false,
             failback: Failback::default(),
             is_shutting_down: false,
             is_saturated: false,
@@ -125,18 +122,15 @@ impl Worker {
     /// Call this after inputs, when the log's durable sequence has advanced, and at the deadline.
     pub fn run_turn(&mut self, read_clock: impl Fn() -> Now) -> Vec<WorkerOutput> {
         self.run_replication_step(read_clock());
-        self.collect_messages();
-        // Outputs leave when a turn ends. Results and acknowledgements do not wait behind a slice of
-        // background work: that runs in the next turn. See `journal/upgrade-tail-latency.md`.
-        if !mem::take(&mut self.has_background_backlog) || self.events.is_empty() {
-            // A kernel measures an upgrade's pause between the readings before and after its slice.
-            self.run_slices(read_clock());
-        }
+        // A kernel measures an upgrade's pause between the readings before and after its slice.
+        self.run_slices(read_clock());
         let now = read_clock();
         if self.propose_batches(now) {
             self.run_replication_step(now);
         }
-        self.collect_messages();
+        while let Some((to, message)) = self.replicator.poll_message() {
+            self.events.push(Event::Replicate { to, message });
+        }
         for (module, wasm) in self.written_modules.try_iter() {
             self.engine.prepare_module(module, wasm);
             if is_compiling(&*self.engine, module) {
@@ -297,14 +291,7 @@ impl Worker {
         self.replicator.set_peer_liveness(now.monotonic, peer, boot_id);
     }
 
-    fn collect_messages(&mut self) {
-        while let Some((to, message)) = self.replicator.poll_message() {
-            self.events.push(Event::Replicate { to, message });
-        }
-    }
-
-    /// Runs at most one slice of each leader, round-robin across turns. A full slice of background
-    /// work ends the turn, because a call waits for several turns on its way to a commit.
+    /// Runs at most one slice of each leader, round-robin across turns.
     fn run_slices(&mut self, now: Now) {
         let is_backlogged =
             self.leaders.values().any(|leader| leader.is_foreground_backlogged(now));
@@ -316,9 +303,7 @@ impl Worker {
         ] {
             for (&shard, leader) in self.leaders.range_mut(range) {
                 full_slice_count += u32::from(leader.run_slice(now, is_backlogged));
-                self.has_background_backlog =
-                    full_slice_count > 0 && !is_backlogged && !leader.has_foreground_work();
-                if self.has_background_backlog || full_slice_count == MAX_FULL_SLICES_PER_TURN {
+                if full_slice_count == MAX_FULL_SLICES_PER_TURN {
                     self.last_scheduled_shard = shard;
                     return;
                 }
