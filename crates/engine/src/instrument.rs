@@ -38,7 +38,7 @@ pub(crate) fn instrument_module(wasm: &[u8]) -> Result<InstrumentedModule> {
             Payload::CodeSectionEntry(body) => {
                 check_function(&body)?;
                 let signature = types[types.core_function_at(function_index)].unwrap_func();
-                code.function(&insert_barriers(&body, signature.params().len() as u32)?);
+                code.function(&insert_barriers(&body, signature.params().len() as u32, types)?);
                 function_index += 1;
                 if function_index == types.function_count() {
                     output.section(&code);

@@ -10,7 +10,7 @@
 use std::ops::Range;
 
 use wasm_encoder::{BlockType, Function, InstructionSink, MemArg, MemoryType, ValType};
-use wasmparser::{FunctionBody, Operator, WasmFeatures};
+use wasmparser::{FunctionBody, Operator, WasmFeatures, types::TypesRef};
 use wasmtime::Result;
 
 use crate::redundant_marks::MarkTracker;
@@ -75,8 +75,18 @@ fn classify_write(operator: &Operator<'_>) -> Option<MemoryWrite> {
     Some(MemoryWrite::Store { value_type, offset })
 }
 
+/// Whether `operator` sets a global that can hold an address.
+fn sets_address_global(operator: &Operator<'_>, types: TypesRef<'_>) -> bool {
+    let Operator::GlobalSet { global_index } = operator else { return false };
+    types.global_at(*global_index).content_type == wasmparser::ValType::I32
+}
+
 /// Returns the valid function `body` with a barrier before each write that needs one.
-pub(crate) fn insert_barriers(body: &FunctionBody<'_>, parameter_count: u32) -> Result<Function> {
+pub(crate) fn insert_barriers(
+    body: &FunctionBody<'_>,
+    parameter_count: u32,
+    types: TypesRef<'_>,
+) -> Result<Function> {
     let mut locals = Vec::new();
     for declaration in body.get_locals_reader()? {
         let (count, value_type) = declaration?;
@@ -95,7 +105,7 @@ pub(crate) fn insert_barriers(body: &FunctionBody<'_>, parameter_count: u32) -> 
             Some(write) => emit_barrier(&mut code, write, first_added_local),
             // Compilers open a stack frame like this, so one mark here covers most stores to the frame.
             None if follows_tee
-                && matches!(operator, Operator::GlobalSet { .. })
+                && sets_address_global(&operator, types)
                 && marks.claim_mark(0, 0) =>
             {
                 emit_card_mark(code.local_tee(first_added_local).local_get(first_added_local));

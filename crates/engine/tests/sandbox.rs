@@ -216,6 +216,27 @@ fn stores_that_share_a_barrier_are_undone_on_every_path() {
 }
 
 #[test]
+fn global_of_any_type_can_be_set_like_a_stack_pointer() {
+    for (value_type, value) in [
+        ("i32", "i32.const 1"),
+        ("i64", "i64.const 1"),
+        ("f32", "f32.const 1"),
+        ("f64", "f64.const 1"),
+        ("v128", "v128.const i64x2 1 1"),
+        ("funcref", "ref.null func"),
+    ] {
+        let module = load_module(
+            &format!("(global $global (mut {value_type}) ({value}))"),
+            &format!(
+                "(local $copy {value_type}) (global.set $global (local.tee $copy ({value})))
+                 (call $write_output (i32.const 0) (i32.const 1))"
+            ),
+        );
+        assert_eq!(run_delivery(&*module, b""), Ok(vec![0]), "value_type={value_type}");
+    }
+}
+
+#[test]
 fn endless_loops_yield_and_then_run_out_of_fuel() {
     for iteration in [
         "",
