@@ -35,6 +35,7 @@ const FIRST_CLIENT_ID: u32 = 4_000_000_000;
 #[derive(Default)]
 struct Session {
     shard: ShardId,
+    sheds_load: bool,
     /// `None` until it is open, and again once it is being closed or has expired.
     id: Option<SessionId>,
     /// When the latest request that the kernel has served was first sent.
@@ -270,8 +271,8 @@ impl Workload {
             None => ShardId(self.cluster.random.random_range(1..=self.scenario.shard_count)),
         };
         let actor = self.allocate_id();
-        self.sessions.insert(actor, Session { shard, ..Session::default() });
         let sheds_load = self.cluster.random.random();
+        self.sessions.insert(actor, Session { shard, sheds_load, ..Session::default() });
         let opening = create_opening(shard, actor, self.scenario.idle_timeout_s, sheds_load);
         self.submit_request(opening, Some(actor), Expectation::SessionOpened);
     }

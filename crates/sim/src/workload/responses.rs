@@ -70,6 +70,8 @@ impl Workload {
 
     fn check_response(&mut self, request: PendingRequest, response: Response) {
         let PendingRequest { expectation, session, submission, is_accepted, .. } = request;
+        let is_keyed =
+            matches!(submission, Some(SessionOperation::Submit { id: CommandId::Key(_), .. }));
         match (expectation, session, &response) {
             (Expectation::Any, ..)
             | (Expectation::Repeated(_), _, Response::Refused(RequestError::NoStoredResult)) => {}
@@ -83,9 +85,9 @@ impl Workload {
             }
             (
                 Expectation::Equal(_) | Expectation::Outcome(_),
-                _,
+                Some(actor),
                 Response::Refused(RequestError::LoadShed { .. }),
-            ) => {
+            ) if self.sessions[&actor].sheds_load && !is_keyed => {
                 self.handle_refusal(submission.as_ref(), is_accepted, None);
             }
             (Expectation::Equal(expected) | Expectation::Repeated(expected), ..) => {
@@ -118,8 +120,6 @@ impl Workload {
             }
             (expectation, ..) => panic!("expected {expectation:?}, but got response={response:?}"),
         }
-        let is_keyed =
-            matches!(submission, Some(SessionOperation::Submit { id: CommandId::Key(_), .. }));
         if let Some((session, operation)) = session.zip(submission)
             && !(is_keyed && self.scenario.has_expiry())
         {
