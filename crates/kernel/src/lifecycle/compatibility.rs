@@ -4,6 +4,11 @@ use std::collections::BTreeMap;
 
 use vatwork_abi::{Durability, FieldSpec, KindSpec, Manifest, Schema, SchemaOwner};
 
+use crate::dead_letters::truncate_text;
+
+/// Keeps an upgrade's answer within `MAX_BODY_BYTES`, above which another shard refuses it.
+const MAX_SENTENCE_COUNT: usize = 200;
+
 /// The differences between two manifests, one sentence each.
 #[derive(Debug, Default, PartialEq, Eq)]
 pub struct Comparison {
@@ -62,7 +67,16 @@ pub fn compare_manifests(
             problem.push_str(" (--allow-removed-methods permits this)");
         }
     }
-    comparison
+    Comparison {
+        problems: truncate_sentences(comparison.problems),
+        changes: truncate_sentences(comparison.changes),
+    }
+}
+
+fn truncate_sentences(sentences: Vec<String>) -> Vec<String> {
+    let omitted_count = sentences.len().saturating_sub(MAX_SENTENCE_COUNT);
+    let summary = (omitted_count > 0).then(|| format!("and {omitted_count} more"));
+    sentences.into_iter().take(MAX_SENTENCE_COUNT).map(truncate_text).chain(summary).collect()
 }
 
 fn iter_schemas(manifest: &Manifest) -> impl Iterator<Item = (SchemaOwner, &Schema)> {

@@ -23,6 +23,7 @@ use vatwork_types::{
 use super::module_rows::join_chunks;
 use crate::{
     Kernel,
+    dead_letters::truncate_text,
     delivery::Purpose,
     identity::HolderId,
     storage::{
@@ -154,6 +155,7 @@ impl Kernel {
         match self.engine.get_module_status(hash) {
             ModuleStatus::Ready(module) => return self.store_module(hash, wasm.clone(), module),
             ModuleStatus::Invalid { message } => {
+                let message = truncate_text(message);
                 return self.fail_module(hash, ServiceError::InvalidModule { message });
             }
             ModuleStatus::Unknown => self.engine.prepare_module(hash, wasm.clone()),

@@ -109,6 +109,24 @@ fn refused_spawns_and_upgrades_name_the_cause_and_leave_no_rows() {
 }
 
 #[test]
+fn caller_in_another_shard_is_answered_however_much_the_manifests_differ() {
+    for (field_count, name_bytes) in [(1, limits::MAX_BODY_BYTES), (20_000, 1)] {
+        for is_optional in [true, false] {
+            let mut client = Client::new(2);
+            let (admin, mut manifest) = (client.spawn_service(2).admin, create_service_manifest(1));
+            manifest.kinds[0].methods[0].parameters.extend((0..field_count).map(|index| {
+                let name = format!("{}{index}", "x".repeat(name_bytes));
+                FieldSpec { name, type_name: "u64".into(), is_optional }
+            }));
+            let module = client.engine.register_module(manifest, run_service);
+            let outcome = client.try_call(admin, UPGRADE, create_upgrade(module, ()));
+            assert_eq!(outcome.is_ok(), is_optional);
+            assert_eq!(client.get_statistics(1).refused_item_count, 0);
+        }
+    }
+}
+
+#[test]
 fn module_of_a_dry_run_is_kept_for_the_next_one_and_then_deleted() {
     let mut client = Client::new(1);
     let component = client.spawn_service(1);
