@@ -80,3 +80,43 @@ items. Its effect on latency under overload was not measured.
 | 6e083da, 7b6b53b, 8b9c837, 91e3803, 111ce5d, 907dad6 | | Stricter. |
 
 The other such commits up to 579003f only added tests, moved code or followed an interface.
+
+## Second review: the kernel, engine, storage and simulator after 9cbdc53
+
+Again by reading, by a model that wrote none of the changes. Each defect was reproduced by a test before it was fixed.
+
+| Defect | Fix |
+|---|---|
+| Item validation (163c1af) refused a true item. The answer to an upgrade lists the manifests' differences, and could exceed the 1 MiB of a body. The caller's shard dropped it, so the call never settled. | The answer has at most 200 sentences of 4,096 bytes. The error for an invalid module is truncated too; that part has no test. |
+| The mark of a stack frame (415a4b7) took any `local.tee; global.set` for an address. A valid module with, for example, an `i64` global was refused as invalid. | The mark requires an `i32` global. |
+
+| Read without finding a defect | Why it holds |
+|---|---|
+| Allocator cache | A layout always maps to one class, whose layout mimalloc sees in every call. An exiting thread bypasses its cache. |
+| Omitted write barriers | The earlier mark is in a scope that is still open, so it dominates the store. Assignments between the two, or further on in a later loop, invalidate it. An offset's remainder plus 16 bytes fits in the margin. |
+| Syscalls on the fiber | Wasm can use only half of the 1 MiB stack. The handler's borrow ends before a yield. An instance that a syscall trapped is reset like any other. |
+| Arenas, slabs, reused transaction tables | A deletion cancels an insertion only in a buffer of which nothing is applied. Stale slab indexes are checked, and only clean rows leave early. Recycling destructures every field. |
+| Key filters, empty ranges | One function stores every element and updates both. A filter starts only at length 0. |
+| Rejections without a write | The cursor commits with its rejections and survives termination. A resumed window ends where it did. A second upgrade has its own key range and runs later. No stale cached resolver is modified, so none is written back. |
+| XXH3 fingerprints | They are compared only within one session and command ID. |
+| Machine code from peers | The checksum detects only damage, so any authenticated node can run code on those that fetch from it. A server compiles only a module that matches the key. |
+| Promise cycles | A resolver stops waiting only when the awaited promise settles, and a probe stops at a settled promise. So a stale edge closes no cycle. |
+| Service time, disk quotas | A new leader continues from a lower bound, so a timer can only be late. A lower quota refuses only growth. |
+| Replaced shards | Only a shard with a proven conflict accepts a replacement, which compares its channels again before it sends. |
+| Snapshot chunks in the background | The installation ends when its index is flushed, which is queued after the last chunk. |
+
+| Changed test or check | Verdict |
+|---|---|
+| b9be2da accepted `LoadShed` for any message | Weaker. **Restored**: only for a session that sheds load, and never for an idempotency key. |
+| The `restore` table is permanent; no recount during a restore | Only a restore writes that row. No earlier kind of run is affected. |
+| An expired session's unacknowledged messages may be lost | Justified. An expiry before the timeout still fails the run. |
+| With a quota, any delivery that ran to its end may trap | Wider than the kernel's rule, because the model does not know the usage. It affects about a sixth of the runs. Left so. |
+| A founder destroyed during a restore skips the liveness checks | It counts toward the existing limit of 1% of the seeds. |
+| The simulator's range deletion starts at 2 resolvers | It now rarely deletes many resolvers singly. The kernel's random test does. Left so. |
+| Required paths in `seeds.rs`, the leak check of promise cycles, the checker's G3, the frame fuzzer | Stricter. New scenario parameters changed what each seed means, but there are still 600. |
+| 2cfe1b2 and 470c5ce changed the workload and rate of the new crash test of rejections | Same crashes and assertions. Both keep its precondition that the sweep outlasts the crashes. Twice the promises, interleaved across shards, is harder. |
+| 470c5ce holds the hub back while a retry flood forms | Same queue length and assertion. |
+| The buffered store's comparison waits for a snapshot chunk | It follows the new contract, and compares the same rows. |
+| `run_until_idle` ignores checkpoints of the service time; the recount skips an ended incarnation's transient resolvers | Both follow the design. Each pending promise must still have one resolver. |
+| 96 initial memory pages instead of 64; `LoadShed` has a field; the code cache's tests | They follow a limit or an interface. |
+| b20f19c | It changes the log, and no test. |
