@@ -90,7 +90,7 @@ pub struct ReplicaSummary {
 #[serde(rename_all = "snake_case")]
 pub enum ShardHealth {
     Healthy,
-    /// The shard serves, but a replica is unreachable, recovering or moving.
+    /// The shard serves, but a replica is unreachable, recovering, catching up or moving.
     Degraded,
     Unavailable,
 }
@@ -149,6 +149,10 @@ fn summarize_shard(
         .filter(|(_, replica)| replica.role == ReplicaRole::Leader)
         .max_by_key(|(_, replica)| replica.term)
         .map(|(&node, _)| node);
+    if let Some(leader) = leader.filter(|_| waiting_for.is_empty()) {
+        let non_voters = placement.replicas.difference(&replicas[&leader].voters);
+        waiting_for.extend(non_voters.map(|node| format!("node={node} is not a voter yet")));
+    }
     let health = match leader {
         Some(_) if waiting_for.is_empty() => ShardHealth::Healthy,
         Some(leader) if replicas[&leader].waiting_for.is_some() => ShardHealth::Unavailable,
@@ -165,4 +169,25 @@ fn summarize_shard(
         .collect();
     let replicas = placement.replicas.clone();
     ShardSummary { shard, health, leader, replicas, lag_entry_counts, waiting_for }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn shard_is_healthy_only_once_every_replica_votes() {
+        let (shard, nodes) = (ShardId(1), [1, 2, 3].map(NodeId));
+        let placement = ShardPlacement::new(nodes.into(), nodes[0]);
+        for (voter_count, expected) in [(2, ShardHealth::Degraded), (3, ShardHealth::Healthy)] {
+            let statuses = nodes.map(|node| {
+                let role =
+                    if node == nodes[0] { ReplicaRole::Leader } else { ReplicaRole::Follower };
+                let voters = nodes.into_iter().take(voter_count).collect();
+                let replicas = vec![ReplicaSummary { shard, role, voters, ..Default::default() }];
+                (node, NodeStatus { node, replicas, ..Default::default() })
+            });
+            assert_eq!(summarize_shard(shard, &placement, &statuses.into()).health, expected);
+        }
+    }
 }
