@@ -6,7 +6,6 @@ use vatwork_api::ClientRequest;
 use vatwork_client::{Client, Operator};
 use vatwork_types::{
     SessionId,
-    cluster_map::Grant,
     control::ControlRequest,
     request::{RequestBody, RequestError, ShardRequest},
     session::{Capability, SessionOperation},
@@ -48,7 +47,7 @@ pub(crate) fn admit_request(
         }
     };
     match &body {
-        _ if matches!(caller.grant, Grant::Viewer | Grant::Backup) => {
+        _ if !caller.can_use_sessions() => {
             if !caller.get_principal_for(&body).is_operator {
                 let message = "the token's grant does not cover this request".into();
                 return Err(RequestError::PermissionDenied { message });

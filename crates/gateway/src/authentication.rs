@@ -23,7 +23,7 @@ pub struct Inspector(pub TokenId);
 /// The holder of one valid token.
 pub(crate) struct Caller {
     pub principal: Principal,
-    pub grant: Grant,
+    grant: Grant,
     /// In bytes.
     pub body_budget: tokio::sync::Semaphore,
     /// Makes requests on the token's behalf. Created on first use.
@@ -40,6 +40,15 @@ impl Caller {
     pub fn find_inspector(&self) -> Option<Inspector> {
         matches!(self.grant, Grant::Operator | Grant::Viewer)
             .then_some(Inspector(self.principal.token))
+    }
+
+    /// A grant without roots is that of a monitoring token.
+    pub fn can_use_sessions(&self) -> bool {
+        match &self.grant {
+            Grant::Operator => true,
+            Grant::Roots(names) => !names.is_empty(),
+            Grant::Viewer | Grant::Backup => false,
+        }
     }
 
     /// A viewer or backup token acts as an operator in exactly the requests that its grant covers.

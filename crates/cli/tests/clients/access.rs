@@ -86,6 +86,17 @@ fn viewer_and_backup_tokens_run_only_their_own_commands() {
     }
 }
 
+#[tokio::test]
+async fn monitoring_token_opens_no_session() {
+    let mut cluster = TestCluster::start(1);
+    let config_path = cluster.get_path("monitoring.toml");
+    cluster.run(&format!("token create prometheus --monitoring --write-config {config_path}"));
+    cluster.config_path = config_path.into();
+    let result = cluster.connect().await.open_session(SessionOptions::default()).await;
+    assert!(matches!(result, Err(Error::Refused(RequestError::PermissionDenied { .. }))));
+    assert_eq!(HttpClient::new(&cluster, 1).send_request("POST", "sessions", &[]).0, 403);
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn revoked_token_loses_its_open_session() {
     let mut cluster = TestCluster::start(3);
