@@ -56,11 +56,14 @@ pub struct Cuts {
     cuts: BTreeMap<CutId, Cut>,
     held_responses: Vec<Output>,
     held_bytes: usize,
+    /// It never moves while a response is held, so overlapping cuts cannot extend that wait.
+    latest_hold_deadline: MonotonicTime,
 }
 
 impl Cuts {
     pub fn new(shard: ShardId, state: Arc<dyn StateStore>) -> Self {
-        Self { shard, state, cuts: BTreeMap::new(), held_responses: Vec::new(), held_bytes: 0 }
+        let (cuts, held_responses, held_bytes, latest_hold_deadline) = Default::default();
+        Self { shard, state, cuts, held_responses, held_bytes, latest_hold_deadline }
     }
 
     /// The cuts that precede a frame released now.
@@ -72,8 +75,11 @@ impl Cuts {
     pub fn capture_state(&mut self, now: MonotonicTime, id: CutId) {
         if let Some(cut) = self.cuts.get_mut(&id).filter(|cut| cut.snapshot.is_none()) {
             cut.snapshot = Some(self.state.open_snapshot(self.shard));
+            if self.held_responses.is_empty() {
+                self.latest_hold_deadline = now + MAX_HOLD_DURATION;
+            }
             if self.shard != ShardId::CONTROL {
-                cut.hold = Hold::Until(now + MAX_HOLD_DURATION);
+                cut.hold = Hold::Until(self.latest_hold_deadline);
             }
         }
     }

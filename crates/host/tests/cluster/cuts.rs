@@ -11,8 +11,8 @@ use vatwork_types::{
 
 use crate::{client::Counter, setup::start_cluster};
 
-fn run_cut_step(cluster: &mut Cluster, step: CutStep) -> Response {
-    let body = RequestBody::Backup(ShardId(1), BackupRequest::Cut(CutId(1), step));
+fn run_cut_step(cluster: &mut Cluster, id: CutId, step: CutStep) -> Response {
+    let body = RequestBody::Backup(ShardId(1), BackupRequest::Cut(id, step));
     let request_id = cluster.submit_request(NodeId(1), OPERATOR, body);
     cluster.wait_for_response(request_id).0
 }
@@ -22,7 +22,7 @@ fn call_captured_shard() -> (Cluster, Counter, u64) {
     let mut cluster = start_cluster(3);
     let mut counter = Counter::deploy(&mut cluster, NodeId(1), ShardId(1), ShardId(1));
     for step in [CutStep::Prepare, CutStep::Capture] {
-        assert_eq!(run_cut_step(&mut cluster, step), Response::Done);
+        assert_eq!(run_cut_step(&mut cluster, CutId(1), step), Response::Done);
     }
     let request_id = counter.submit_increment(&mut cluster);
     cluster.run_for(Duration::from_millis(100));
@@ -34,7 +34,7 @@ fn call_captured_shard() -> (Cluster, Counter, u64) {
 fn no_client_sees_an_effect_after_the_capture_until_the_shard_resumes() {
     let (mut cluster, mut counter, request_id) = call_captured_shard();
     for _ in 0..2 {
-        assert_eq!(run_cut_step(&mut cluster, CutStep::Resume), Response::Done);
+        assert_eq!(run_cut_step(&mut cluster, CutId(1), CutStep::Resume), Response::Done);
         assert!(cluster.has_response(request_id));
     }
     counter.verify_increments(&mut cluster);
@@ -45,7 +45,19 @@ fn shard_resumes_without_its_backup_client_and_then_refuses_the_cut() {
     let (mut cluster, mut counter, request_id) = call_captured_shard();
     cluster.run_for(Duration::from_millis(450));
     assert!(cluster.has_response(request_id));
-    let response = run_cut_step(&mut cluster, CutStep::Resume);
+    let response = run_cut_step(&mut cluster, CutId(1), CutStep::Resume);
     assert!(matches!(response, Response::Refused(RequestError::NotFound { .. })), "{response:?}");
+    counter.verify_increments(&mut cluster);
+}
+
+#[test]
+fn overlapping_cuts_do_not_extend_the_hold_of_a_response() {
+    let (mut cluster, mut counter, request_id) = call_captured_shard();
+    let prepare = BackupRequest::Cut(CutId(2), CutStep::Prepare);
+    cluster.submit_request(NodeId(1), OPERATOR, RequestBody::Backup(ShardId(1), prepare));
+    cluster.run_for(Duration::from_millis(300));
+    assert_eq!(run_cut_step(&mut cluster, CutId(2), CutStep::Capture), Response::Done);
+    cluster.run_for(Duration::from_millis(150));
+    assert!(cluster.has_response(request_id));
     counter.verify_increments(&mut cluster);
 }
