@@ -42,7 +42,9 @@ const CHANGING_MEMBERSHIP: RecoveryModel =
 /// Prints the number of states explored, and any counterexample to one of `properties`.
 fn has_counterexample(model: RecoveryModel, properties: &[&'static str]) -> bool {
     let mut builder = model.checker().threads(THREAD_COUNT);
-    if model.max_membership_changes == 0 && model.voter_count == model.replica_count {
+    // The reduction merges followers' commit indexes, and so can miss a log that is truncated
+    // below one. Only the models that are too large without it use it.
+    if model.max_membership_changes == 0 && model.voter_count == FIVE_VOTERS.replica_count {
         builder = builder.symmetry_fn(find_representative);
     }
     let end_condition = HasDiscoveries::AnyOf(properties.iter().copied().collect());
