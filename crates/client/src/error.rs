@@ -19,7 +19,8 @@ pub enum Error {
     /// flight is unknown.
     #[error(transparent)]
     Refused(RequestError),
-    /// The message was not saved and will never be delivered. It can be submitted again.
+    /// This submission was not saved and will never be delivered. An earlier one with the same
+    /// idempotency key may have been, so a retry keeps its key.
     #[error("overloaded, so the message was not sent: retry_after={retry_after:?}")]
     Overloaded { retry_after: Duration },
     /// The kernel refused an [`Operator`](crate::Operator) request. Nothing changed.

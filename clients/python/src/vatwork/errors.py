@@ -50,7 +50,10 @@ class RefusedError(VatworkError):
 
 
 class OverloadedError(RefusedError):
-    """The message was not saved and will never be delivered. It can be submitted again."""
+    """This submission was not saved and will never be delivered.
+
+    An earlier one with the same idempotency key may have been, so a retry keeps its key.
+    """
 
     def __init__(self, retry_after_s: float) -> None:
         super().__init__(f"overloaded, so the message was not sent: retry_after_s={retry_after_s}")
