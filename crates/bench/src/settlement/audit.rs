@@ -81,6 +81,7 @@ pub async fn audit_run(controller: &Controller, timeline: &Timeline) -> Result<F
     let mut figures = upgrade.times.compute_figures(timeline);
     let entries = [
         ("hub_references", json!(options.hub_references)),
+        ("upload_early", json!(options.upload_early)),
         ("retry", json!(options.retry)),
         ("component_count", json!(layout.list_components().len())),
         ("hub_reference_count", json!(layout.permit_count)),
