@@ -130,7 +130,8 @@ With backup, rollouts, expiry and quotas, seeds 0 to 19,999 passed on `097d3dd`,
 - In 29,420, a deposed leader that had missed a restore's `Begin` refused its next step as "the shard is in use". That answer now
   waits for a commit.
 - In 34,062, a learner received snapshots without end. Each took 1.6 s, and the entries written meanwhile exceeded the seed's
-  retention of 4 KiB. This is not fixed. With the default limits it needs 1 GiB of writes during each snapshot.
+  retention of 4 KiB. With the default limits it needed 1 GiB of writes during each snapshot. Since `fba3ae0`, a leader retains
+  as much log as the snapshot is large.
 
 ## Cost
 
