@@ -46,6 +46,17 @@ only be discarded one at a time.
 RocksDB frees deleted rows only when new writes cause a compaction, so a node with little space compacts by itself. With
 2.4 GB of rows of 100 KB, that took 128 MB of further space, and returned 1.2 GB within 10 s of a range deletion.
 
+## Waiting instead of trapping
+
+The first version trapped at the lowered quota, as at the configured one. That was wrong, because the lowered quota also depends on other
+programs. In [the audit](audit.md), 8 s with 900 MB free on three machines gave 688 dead letters in components of 160 KB, and promises whose
+timer or notification had trapped never settled. Before disk-aware quotas, the same fault cost nothing.
+
+A floor of some MiB for the quota was considered. It would spare small components but not a hub. Now only the configured quota, which does not
+depend on the machine, can trap a delivery. One that exceeds only the lowered quota is discarded, and its component pauses for a second. Polling was chosen
+over a wake-up because three things end the wait: free space here, free space in another shard, and the delivery of the component's queued messages.
+The cost is that a runaway resumes whenever space returns, until it is suspended, upgraded or terminated.
+
 ## What remains
 
 Writing those rows at up to 140 MB/s left a backlog whose ordinary compaction needed 1.8 GB for a moment, which is more than

@@ -60,6 +60,11 @@ impl Backpressure {
         None
     }
 
+    pub fn pause_component(&mut self, component: HolderId, end: MonotonicTime) {
+        let throttle = self.throttles.entry(component).or_default();
+        throttle.pause_end = throttle.pause_end.max(end);
+    }
+
     pub fn forget_holder(&mut self, component: HolderId) {
         self.throttles.remove(&component);
     }

@@ -185,6 +185,8 @@ impl Kernel {
 
     fn resume_delivery(&mut self, component: HolderId, mut delivery: ActiveDelivery) {
         let quota_bytes = self.get_storage_quota(component);
+        let configured_quota_bytes = self.config.storage_quota_bytes;
+        let mut is_disk_limited = false;
         let mut scope = self.open_scope(&mut delivery.transaction);
         let (result, fuel_used) = match delivery.execution.resume(&mut scope) {
             ExecutionStatus::Yielded => {
@@ -196,7 +198,12 @@ impl Kernel {
                 let (lane, purpose) = (delivery.lane, &delivery.purpose);
                 let result = match scope.stage_completion(&output, purpose) {
                     Ok(None) => {
-                        scope.check_storage_quota(quota_bytes, lane, purpose).map(|()| None)
+                        let result = scope.check_storage_quota(quota_bytes, lane, purpose);
+                        is_disk_limited = result.is_err()
+                            && scope
+                                .check_storage_quota(configured_quota_bytes, lane, purpose)
+                                .is_ok();
+                        result.map(|()| None)
                     }
                     result => result,
                 };
@@ -212,6 +219,7 @@ impl Kernel {
             Err(message) => Err(Reason::Trapped { message: truncate_text(message) }.into()),
         };
         match purpose {
+            Purpose::Event if is_disk_limited => self.wait_for_disk_space(component, quota_bytes),
             Purpose::Event => self.finish_event(component, lane, trap_policy, result),
             Purpose::Start(plan) => self.finish_start(component, *plan, result),
             Purpose::Migration(_) => self.finish_migration_step(component, result),

@@ -2,7 +2,8 @@
 //!
 //! The quota is proportional to the space that remains. So the largest components stop growing
 //! first, and however many do, they leave space for the smaller ones. No sum over components or
-//! shards is needed. See `journal/disk-limits.md`.
+//! shards is needed. A delivery that exceeds only this lowered quota waits instead of trapping, so
+//! a shortage of space changes no outcome. See `journal/disk-limits.md`.
 
 use std::time::Duration;
 
@@ -19,6 +20,8 @@ use crate::{
 /// A single component can thus fill two thirds of the available space.
 const QUOTA_PER_AVAILABLE_BYTE: u64 = 2;
 const QUERY_INTERVAL: Duration = Duration::from_secs(1);
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
 struct RemoteQuota {
     shard: ShardId,
@@ -35,6 +38,7 @@ pub struct DiskLimits {
     /// For each component whose queued rows in another shard exceed the quota there. That shard
     /// repeats its quota whenever they grow, so a new leader soon learns it again.
     remote_quotas: FxHashMap<HolderId, RemoteQuota>,
+    next_warning_time: MonotonicTime,
 }
 
 impl Kernel {
@@ -69,6 +73,17 @@ impl Kernel {
             self.channels.get_signals_mut(remote.shard).quota_queries.push(component);
         }
         shard_quota.min(remote.quota_bytes)
+    }
+
+    /// Pauses `component`, whose discarded delivery stays at the head of its lane and runs again.
+    pub(crate) fn wait_for_disk_space(&mut self, component: HolderId, quota_bytes: u64) {
+        let now = self.now.monotonic;
+        self.backpressure.pause_component(component, now + RETRY_INTERVAL);
+        if self.disk_limits.next_warning_time <= now {
+            self.disk_limits.next_warning_time = now + WARNING_INTERVAL;
+            let component = component.to_component(self.shard);
+            tracing::warn!(%component, quota_bytes, "a delivery waits for disk space");
+        }
     }
 
     /// Tells the shard of `sender` if its rows in this shard exceed the quota here.

@@ -1,5 +1,7 @@
 //! With default settings, runaway components stop before a small disk is full.
 
+use std::time::Duration;
+
 use vatwork_abi::{codec::Slot, services::*, *};
 use vatwork_types::{
     DiskSpace,
@@ -13,6 +15,7 @@ const CAPACITY_BYTES: u64 = 32 << 20;
 const RESERVE_BYTES: u64 = CAPACITY_BYTES / 4;
 /// The shard whose replicas have small disks.
 const SMALL_SHARD: u32 = 2;
+const GROWTH_ARGUMENTS: (&str, u32, Option<Slot>) = ("durable", 100, None);
 
 fn get_free_bytes(cluster: &mut Cluster) -> u64 {
     let rows = cluster.get_shard(SMALL_SHARD).state.rows.borrow();
@@ -73,7 +76,13 @@ fn store_payload(_: LocalName) -> Syscall {
 }
 
 fn try_to_grow(client: &mut Client, root: Slot) -> Outcome {
-    client.try_call(root, "create", ("durable", 100, None::<Slot>))
+    client.try_call(root, "create", GROWTH_ARGUMENTS)
+}
+
+fn assert_waits_for_space(client: &mut Client, root: Slot) {
+    let summary = client.inspect_owner(root).summary;
+    assert!(summary.queued_event_count > 0, "{summary:?}");
+    assert_eq!((summary.trap_count, summary.dead_letter_count), (0, 0));
 }
 
 fn terminate_component(client: &mut Client, component: Spawned) {
@@ -93,8 +102,7 @@ fn runaway_components_leave_space_for_their_neighbour_and_can_be_terminated() {
         try_to_grow(&mut client, neighbour).unwrap();
 
         for runaway in runaways {
-            let letters = client.list_dead_letters(runaway.root);
-            assert!(letters[0].cause.contains("exceeds storage_quota_bytes"), "{letters:?}");
+            assert_waits_for_space(&mut client, runaway.root);
             terminate_component(&mut client, runaway);
         }
         assert!(run_until_growth_ends(&mut client) > CAPACITY_BYTES - (1 << 20));
@@ -113,8 +121,10 @@ fn sender_on_a_large_disk_stops_before_its_messages_fill_a_small_one() {
     assert!(run_until_growth_ends(&mut client) > RESERVE_BYTES);
     assert!(client.inspect_owner(sender.root).storage.quota_bytes < CAPACITY_BYTES);
 
+    // Otherwise the sender would resume its endless chain as soon as there is space.
+    client.call_method::<()>(sender.admin, SUSPEND, ());
     set_free_bytes(&mut client, SMALL_SHARD, [10 * CAPACITY_BYTES; 3]);
-    client.run_for(std::time::Duration::from_secs(1));
+    client.run_for(Duration::from_secs(1));
     client.inspect_owner(sender.root);
     client.run_until_idle();
     assert!(client.inspect_owner(sender.root).storage.quota_bytes > CAPACITY_BYTES);
@@ -146,10 +156,9 @@ fn runaway_spawner_leaves_space_for_its_neighbour_and_for_an_operator() {
         Syscall::Send { target, method: SPAWN.into(), arguments, reply: ReplyMode::Promise }
     });
     assert!(run_until_growth_ends(&mut client) > RESERVE_BYTES);
-    client.run_until_idle();
-    assert!(
-        client.list_dead_letters(runaway.root)[0].cause.contains("exceeds storage_quota_bytes")
-    );
+    // Refused spawns store nothing, but their charges still lead to the quota.
+    client.run_for(Duration::from_secs(20));
+    assert_waits_for_space(&mut client, runaway.root);
     try_to_grow(&mut client, neighbour).unwrap();
     client.spawn_service(SMALL_SHARD);
 }
@@ -163,8 +172,12 @@ fn only_a_majority_of_full_disks_stops_a_small_component_and_only_until_there_is
     try_to_grow(&mut client, root).unwrap();
 
     set_free_bytes(&mut client, 1, [RESERVE_BYTES, CAPACITY_BYTES, RESERVE_BYTES]);
-    assert!(matches!(try_to_grow(&mut client, root).unwrap_err().reason, Reason::Trapped { .. }));
     assert_eq!(client.call_method::<u64>(root, "add", 1), 1);
+    let growth = client.submit_command(create_call(root, "create", GROWTH_ARGUMENTS));
+    let addition = client.submit_command(create_call(root, "add", 1));
+    client.run_for(Duration::from_secs(8));
+    assert!([growth, addition].iter().all(|&id| client.find_final_response(id).is_none()));
+    assert_waits_for_space(&mut client, root);
 
     set_free_bytes(&mut client, 1, [0, CAPACITY_BYTES, 0]);
     terminate_component(&mut client, other);
@@ -173,5 +186,27 @@ fn only_a_majority_of_full_disks_stops_a_small_component_and_only_until_there_is
     client.next_sequence -= 1;
 
     set_free_bytes(&mut client, 1, [CAPACITY_BYTES; 3]);
+    assert!(matches!(client.wait_for_response(growth), Response::Settled(Ok(_))));
+    assert_eq!(client.wait_for_response(addition), Response::Settled(Ok(to_value(2))));
     try_to_grow(&mut client, root).unwrap();
+}
+
+#[test]
+fn chain_of_timers_continues_after_a_shortage_of_space() {
+    let mut client = Client::new(2);
+    let target = client.spawn_service(1).root;
+    let sender = spawn_runaway(&mut client, SMALL_SHARD, target, |target| {
+        let (method, arguments) = ("add".into(), to_value(1));
+        Syscall::Send { target, method, arguments, reply: ReplyMode::OneWay }
+    });
+    let mut count_messages_after = |free_bytes| {
+        set_free_bytes(&mut client, SMALL_SHARD, [free_bytes; 3]);
+        client.run_for(Duration::from_secs(2));
+        client.call_method::<u64>(target, "add", 0)
+    };
+    assert!(count_messages_after(CAPACITY_BYTES) > 0);
+    let paused_count = count_messages_after(RESERVE_BYTES);
+    assert_eq!(count_messages_after(RESERVE_BYTES), paused_count);
+    assert!(count_messages_after(CAPACITY_BYTES) > paused_count);
+    assert!(client.list_dead_letters(sender.root).is_empty());
 }
