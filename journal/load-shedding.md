@@ -56,3 +56,9 @@ One run each, on the same machines.
 An HTTP client has no limiter, so each of its refusals costs the gateway a request. Under overload the streaming generator used at most 218 MB after
 attempt 1. A node's peak was 200 MB after the first round, and 409 MB after 26 consecutive runs on one cluster,
 the last with 12,000 connections. We do not know why `chain`'s peak halved in one round.
+
+## Bursts across failovers
+
+[The audit](audit.md) offered 12,000 calls/s to a component that serves 1,000, and changed the leader every 5 s. Accepted calls took 19 s at the median,
+because each new leader allowed a second of burst on top of the queue that it inherited. Starting the whole shard as overloaded was considered, but a suspended
+component's queue would then make every failover refuse its neighbours' calls. So only the inherited lane loses its allowance.

@@ -52,6 +52,7 @@ impl Kernel {
         for LaneKey(component, lane) in self.store.load_table() {
             let bounds = self.store.get(LaneKey(component, lane)).expect("lane was just loaded");
             let length = (bounds.events.end - bounds.events.start) as i64;
+            self.overload.inherit_lane(component, lane, &bounds.events);
             self.scheduler.update_lane(
                 component,
                 lane,

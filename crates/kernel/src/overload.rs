@@ -3,7 +3,7 @@
 //! Delays are measured in busy time, which a pause of the process or a slow commit barely advances.
 //! So a fault alone refuses no call. All of this state is volatile. See `journal/load-shedding.md`.
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 use rustc_hash::FxHashMap;
 use vatwork_types::MonotonicTime;
@@ -18,12 +18,16 @@ const BURST_EXPIRY: Duration = Duration::from_millis(500);
 const OVERLOAD_EXPIRY: Duration = Duration::from_secs(3);
 /// A shard with fewer queued events samples none of them.
 const MIN_SAMPLED_QUEUE_LENGTH: u64 = 16;
+/// A lane this long from an earlier leader has already had its burst.
+const MIN_INHERITED_LANE_LENGTH: u64 = 256;
 
 /// One queued message whose delay stands for that of its lane.
 #[derive(Clone, Copy)]
 struct Sample {
     index: u64,
     arrival_time: Duration,
+    /// The message arrived under an earlier leader.
+    is_inherited: bool,
 }
 
 #[derive(Default)]
@@ -52,6 +56,15 @@ impl OverloadDetector {
     pub fn handle_idle_shard(&mut self) {
         if !self.is_overloaded {
             self.episode_expiry = MonotonicTime::default();
+        }
+    }
+
+    /// Keeps each new leader from adding another burst to a lane that is already long.
+    pub fn inherit_lane(&mut self, component: HolderId, lane: Lane, events: &Range<u64>) {
+        if events.end - events.start >= MIN_INHERITED_LANE_LENGTH {
+            let sample =
+                Sample { index: events.end - 1, arrival_time: self.busy_time, is_inherited: true };
+            self.samples.insert((component, lane), (sample, sample));
         }
     }
 
@@ -89,17 +102,21 @@ impl Kernel {
     /// 0 without overload. A blocked component's messages are limited only by their number.
     pub(crate) fn measure_lane_overload(&mut self, component: HolderId, lane: Lane) -> u8 {
         let Some(&(sample, _)) = self.overload.samples.get(&(component, lane)) else { return 0 };
-        if !(self.scheduler.is_runnable(component) && self.check_queue_delay(sample.arrival_time)) {
+        let delay = self.overload.busy_time - sample.arrival_time;
+        let is_overloaded = self.scheduler.is_runnable(component)
+            && (self.check_queue_delay(sample.arrival_time)
+                || (sample.is_inherited && delay > self.config.max_queue_delay));
+        if !is_overloaded {
             return 0;
         }
-        let delay = self.overload.busy_time - sample.arrival_time;
         delay.div_duration_f32(self.config.max_queue_delay) as u8
     }
 
     /// A message has joined `lane` at `index`.
     pub(crate) fn start_sample(&mut self, component: HolderId, lane: Lane, index: u64) {
         if self.scheduler.get_total_queue_length() >= MIN_SAMPLED_QUEUE_LENGTH {
-            let sample = Sample { index, arrival_time: self.overload.busy_time };
+            let sample =
+                Sample { index, arrival_time: self.overload.busy_time, is_inherited: false };
             self.overload.samples.entry((component, lane)).or_insert((sample, sample)).1 = sample;
         }
     }

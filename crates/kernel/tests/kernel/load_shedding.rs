@@ -116,6 +116,23 @@ fn threefold_overload_keeps_throughput_and_bounds_latency() {
 }
 
 #[test]
+fn new_leaders_do_not_lengthen_the_queue_of_an_overloaded_component() {
+    let mut client = create_client(2);
+    let counter = client.spawn_service(1).root;
+    let mut flood = Caller::open(&mut client, "flood", counter);
+    let queue_lengths = [(); 6].map(|()| {
+        for _ in 0..400 {
+            flood.exchange_calls(&mut client, 8);
+            client.run_round();
+        }
+        let queue_length = client.inspect_owner(counter).summary.queued_event_count;
+        client.restart_leader(1);
+        queue_length
+    });
+    assert!(queue_lengths.iter().all(|&length| length <= queue_lengths[0]), "{queue_lengths:?}");
+}
+
+#[test]
 fn neither_repeated_bursts_nor_a_pause_shed_a_call() {
     let mut client = create_client(12);
     let counter = client.spawn_service(1).root;
