@@ -82,9 +82,46 @@ The module is fetched, logged and applied in one piece, which is the likely caus
 - **A deadline for each deferred segment.** 150 ms admitted 2,500 rejections/s to a saturated shard, which is more than its share, so its
   backpressure never took effect. It now takes one segment in 50 ms.
 
-## What limits the targets now
+## What limited the targets then
 
 - The hub's thread serves about 15,000 retries/s on these machines, and half that if its node also leads a waiters' shard. 5 s needs 40,000.
   No function has more than a tenth of the profile. Durable resolvers remove the storm.
 - Compilation alone more than doubles the p99 on the hub's node, and takes 2-3 s of the recovery time. Compiling on another node was not tried.
 - One delivery's commit, of up to 131,072 operations, is one step. It was not measured.
+
+[Shared compilation](shared-compilation.md) has the later work on the last two.
+
+## What the slowest calls wait for
+
+A temporary build recorded every call's start, latency and leader. Those were matched with each node's [slow steps](../docs/monitoring.md#slow-steps)
+above 5 ms, its threads' CPU time and its steal time. 12 VMs, scale 0.4, 6,000 messages/s.
+
+| When | The bystanders' slowest 1% |
+|---|---|
+| The storm | Calls to nodes that lead two waiters' shards. Their turns took 6 to 7 ms: two full slices of rejections. |
+| Before and after | One VM at a time. In one run, a node lost 70 to 120% of a core to steal time for several seconds, and another's thread stood still for 102 ms without using CPU time. |
+| One run of the first four | Each node answered nothing for 50 to 100 ms, every 5.15 s, without any slow step. That is also the period of the load reports, but the nodes' phases did not match theirs and the same binary did not repeat it. It is probably the VMs' network. |
+
+In the storm, a call waits for about five turns. It arrives during one and is proposed at the end of the next. The follower receives it during a turn, and
+acknowledges at the end of a later one. The result again leaves at the end of a turn. Three changes were tried, and **none was kept**:
+
+1. After a slice of background work, a turn that has results or acknowledgements sends them and runs no slice.
+2. One full slice of background work ends a turn, instead of two.
+3. Only the upgraded component's shard uses [the longer slices](storm-profile.md).
+
+| Changes, one binary | Bystanders' worst p99, ms | Hub's callers', ms | Recovery, s |
+|---|---|---|---|
+| None | 40.0; 53.4 | 26.9; 38.8 | 3.3; 3.5 |
+| 1 | 35.8; 33.6 | 29.4; 31.1 | 3.5; 3.4 |
+| 1 and 2 | 32.8 | 22.0 | 3.5 |
+| 1, 2 and 3 | 25.3 | 22.1 | 3.4 |
+| A later build: none | 39.5; 51.6; 45.1 | 29.6; 25.1; 19.6 | 3.4; 3.0; 3.3 |
+| The same: 1, 2 and 3 | 30.7; 34.5; 41.2; 39.0; 55.4 | 23.4; 32.3; 30.0; 16.8; 23.2 | 4.3; 5.2; 5.8; 5.1; 5.1 |
+| 3, with [other pacing](row-pipeline.md) | 37.9; 41.8; 31.0 | 29.4; 24.9; 23.0 | 5.1; 4.3; 5.0 |
+
+The single run of 25.3 ms misled us: we took it to show that the waiters' shards do not limit the recovery. Repeated, the changes lengthened it by 1 to 2 s, and the
+latencies overlap. The third is the likely cause, although neither the hub's thread nor the sampled waiter's was saturated. The first two, restricted to turns without a
+foreground backlog, are `478091b`. They were removed because that form was never measured without the third, so they deserve another trial.
+
+These waiters' nodes carry several times the storm of one in 80, where the calls were not traced. Dropping the gateway thread changed nothing (36.5 against 37.0 ms).
+Moving leaderships away from a VM with steal time, and pacing memtable flushes, were not tried.
