@@ -55,7 +55,7 @@ lost in the noise: `hub` gave 44,100, 31,800 and 28,700 calls/s before, and 40,2
 A looping delivery must not hold its shard's thread for its whole fuel allowance. Each delivery runs on a
 Wasmtime fiber and yields after a slice of fuel. A syscall suspends the fiber too, and the kernel answers on
 its own stack. The alternative, a raw pointer to the kernel inside the store, saves two fiber switches per
-syscall and needs `unsafe`; it was not built.
+syscall and needs `unsafe`; it was not built at first. The kernel [now answers on the fiber](row-pipeline.md).
 
 Syscalls are metered apart from instructions because `Store::set_fuel` restarts the yield interval: charging
 the store would let a loop of syscalls run without ever yielding. We also feared that `memory.fill` costs one

@@ -58,7 +58,19 @@ runs followed others on the same cluster, and runs at 100 calls/s between them c
 found the likely cause: after a run terminates its 6,000 components, their clean-up commits for about 12 s, with some 4,700 fsyncs a node. Over 60
 consecutive runs on one 3-node cluster, each node's anonymous memory rose to about 270 MB in the first 44 and then stayed there.
 
+## The leader's thread alone
+
+[Later changes](row-pipeline.md) were measured without replication, TLS or sockets, as medians over ten 2-core VMs.
+
+| CPU µs per message | `hub` | `call` | `chain` |
+|---|---|---|---|
+| `8ef7643` | 8.6 | 10.9 | 28.8 |
+| `1bbb217` | 6.0 | 7.3 | 23.5 |
+| The sandbox's 2.4 µs for each delivery | 2.4 | 2.4 | 4.0 |
+
 ## What is left
+
+These observations precede those changes.
 
 - The profile of `hub` is flat: the operating system 30%, the kernel's own functions 9%, the allocator 8% (nearly all a cache miss on its free
   list), guest code 7%, the write buffer 6% and `memmove` 5%. Storing results in chunks would remove part of the last three.

@@ -77,6 +77,7 @@ Another durable run recovered in 18.1 s, and was stopped before the checker. An 
 ## What limits it now
 
 - **The storm.** The hub's thread serves 13,000 to 21,500 retries/s. Reaching 5 s needs a core at least three times as fast, or durable resolvers.
+  [A later entry](row-pipeline.md) halves the cost instead.
 - **Bystanders.** Their worst seconds often fall after the storm, when only the hub's nodes have work left, and coincide with steal time. In the
   first new run, one VM lost 86% of a core, against a median of 6%. At the 135 ms peak, three lost up to 71, 83 and 96%, one of them during a
   compaction. Moving leadership away from such a node was not tried.
