@@ -52,9 +52,23 @@ shard present, peak `chain` throughput was 42,000 to 44,000 messages/s on 10 nod
 scales linearly. `call` stops scaling at 10 nodes. From 20 on, the nodes' processes use about half a core each and their
 batches shrink, while the generators' CPU per call rises from 11 to 47 µs. That points at the generators or their connections.
 
+It was their connections. With every generator thread connected to every node, a thread has only a few calls in flight to each, so
+each call takes its own packets through the generator's tunnel. On 79 nodes the median was 5 ms at the nodes and 106 ms at the clients.
+With `--partition-by-shard`, the same threads make the same calls over one or two connections for each node, and `call` scales almost linearly.
+
+| Messages/s, four generator machines | 5 nodes | 10 | 20 | 40 | 79 |
+|---|---|---|---|---|---|
+| `call`, partitioned | 109,000 | 201,000 | 470,000 | 993,000 | 1,742,000 |
+| `call` | 89,000 | 81,000 | 133,000 | 221,000 | 270,000 |
+| `chain` | 39,000 | 25,000 | 55,000 | 180,000 | 316,000 |
+
+These runs used the build of [the headroom runs](headroom.md), while another cluster's audit loaded some of the machines, probably saturating one. One slow
+node holds up every thread of an unpartitioned closed loop, but only one thread of a partitioned one, so the ratio overstates the cost of the connections. That
+may also be why `chain` is slower than above on 10 and 20 nodes, but a regression has not been ruled out.
+
 ## Ten times the load
 
-Scale 10 was not run. Its rate of 250,000 messages/s was, on the state of scale 1, with durable references and resolvers, so
+Scale 10 was [run later](headroom.md). Its rate of 250,000 messages/s was first run on the state of scale 1, with durable references and resolvers, so
 without a storm. The 80 nodes completed 235,000 messages/s at 230 µs, 0.72 packets and 0.22 syncs each. The median was 52 ms, but
 p99 was 15 s: the hub's callers (median 3.5 s) and some bystanders fell behind. The bystanders are probably those of the most
 active accounts, since Zipf gives one account about a tenth of the calls.
