@@ -12,6 +12,7 @@ use vatwork_types::{ComponentId, MonotonicTime};
 use crate::{
     Kernel,
     identity::{HolderId, Identity, Message, RetryChain, Sender},
+    pruning::Pruner,
     storage::{rows::Lane, schema::LaneKey},
 };
 
@@ -23,7 +24,6 @@ const QUOTA_UNIT_BYTES: usize = 4096;
 /// A call and this many retries of it are rejected without delay.
 const UNDELAYED_RETRY_COUNT: u8 = 1;
 const INITIAL_BACKOFF: Duration = Duration::from_millis(1);
-const MIN_PRUNED_BACKOFF_COUNT: usize = 1024;
 
 #[derive(Default)]
 struct Throttle {
@@ -35,10 +35,10 @@ struct Throttle {
 #[derive(Default)]
 pub struct Backpressure {
     throttles: FxHashMap<HolderId, Throttle>,
+    throttle_pruner: Pruner,
     /// When the last delayed rejection of each caller and callee is due.
     backoff_ends: FxHashMap<(HolderId, Option<ComponentId>), MonotonicTime>,
-    /// The size of `backoff_ends` after it was last pruned.
-    pruned_backoff_count: usize,
+    backoff_pruner: Pruner,
 }
 
 impl Backpressure {
@@ -60,9 +60,18 @@ impl Backpressure {
         None
     }
 
+    /// `component` has a queued event, so [`Self::check_pause`] frees the entry.
     pub fn pause_component(&mut self, component: HolderId, end: MonotonicTime) {
         let throttle = self.throttles.entry(component).or_default();
         throttle.pause_end = throttle.pause_end.max(end);
+    }
+
+    fn extend_pause(&mut self, holder: HolderId, delay: Duration, now: MonotonicTime) {
+        let is_expired =
+            |throttle: &Throttle| throttle.pause_end.max(throttle.next_pause_end) <= now;
+        self.throttle_pruner.prune_map(&mut self.throttles, is_expired);
+        let end = &mut self.throttles.entry(holder).or_default().next_pause_end;
+        *end = (now.max(*end) + delay).min(now + MAX_THROTTLE_PAUSE);
     }
 
     pub fn forget_holder(&mut self, component: HolderId) {
@@ -154,10 +163,8 @@ impl Kernel {
 
     pub(crate) fn add_throttle_delay(&mut self, holder: HolderId, weight: u32) {
         if self.store.get_live_incarnation(holder).is_some() {
-            let now = self.now.monotonic;
-            let end = &mut self.backpressure.throttles.entry(holder).or_default().next_pause_end;
-            *end =
-                (now.max(*end) + self.config.throttle_delay * weight).min(now + MAX_THROTTLE_PAUSE);
+            let delay = self.config.throttle_delay * weight;
+            self.backpressure.extend_pause(holder, delay, self.now.monotonic);
         }
     }
 
@@ -179,13 +186,30 @@ impl Kernel {
         }
         self.statistics.delayed_rejection_count += 1;
         let (state, now) = (&mut self.backpressure, self.now.monotonic);
-        if state.backoff_ends.len() > (2 * state.pruned_backoff_count).max(MIN_PRUNED_BACKOFF_COUNT)
-        {
-            state.backoff_ends.retain(|_, end| *end > now);
-            state.pruned_backoff_count = state.backoff_ends.len();
-        }
+        state.backoff_pruner.prune_map(&mut state.backoff_ends, |end| *end <= now);
         let end = state.backoff_ends.entry((caller, callee)).or_default();
         *end = now.max(*end) + delay;
         Some(end.duration_since(now))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_expired_throttles_of_idle_components_are_freed() {
+        let (mut backpressure, delay) = (Backpressure::default(), Duration::from_millis(10));
+        let get_holder = |counter| HolderId { counter, ..HolderId::KERNEL };
+        let pause_end = MonotonicTime::default() + Duration::from_secs(60);
+        backpressure.pause_component(get_holder(u64::MAX), pause_end);
+        for counter in 0..10_000 {
+            let now = MonotonicTime::default() + Duration::from_millis(counter);
+            backpressure.extend_pause(get_holder(counter), delay, now);
+            assert_eq!(backpressure.check_pause(get_holder(counter), now), None);
+            assert!(backpressure.check_pause(get_holder(counter.saturating_sub(9)), now).is_some());
+        }
+        assert!(backpressure.throttles.len() < 2000);
+        assert_eq!(backpressure.throttles[&get_holder(u64::MAX)].pause_end, pause_end);
     }
 }

@@ -13,6 +13,7 @@ use vatwork_types::MonotonicTime;
 use crate::{
     Kernel,
     identity::{HolderId, Message},
+    pruning::Pruner,
     storage::rows::Lane,
 };
 
@@ -33,9 +34,23 @@ const MIN_CONGESTED_QUEUE_LENGTH: u64 = 1024;
 pub struct CongestionMarks {
     /// The remaining refusals of each marked holder, their expiry, and its latest mark's weight.
     refusals: FxHashMap<HolderId, (u32, MonotonicTime, u8)>,
+    pruner: Pruner,
 }
 
 impl CongestionMarks {
+    fn add_mark(&mut self, holder: HolderId, weight: u8, now: MonotonicTime) {
+        self.pruner.prune_map(&mut self.refusals, |(_, expiry, _)| *expiry <= now);
+        let (count, expiry, last_weight) = self.refusals.entry(holder).or_default();
+        let added_count = if holder.is_session {
+            REFUSALS_PER_SESSION_MARK
+        } else {
+            REFUSALS_PER_MARK * u32::from(weight)
+        };
+        *last_weight = weight;
+        *count = added_count.saturating_add(if *expiry > now { *count } else { 0 });
+        *expiry = now + MARK_LIFETIME;
+    }
+
     /// Returns whether a client's call to or from `holder` is to be refused.
     pub fn take_refusal(&mut self, holder: HolderId, now: MonotonicTime) -> bool {
         self.take_refusals(holder, 1, now)
@@ -108,17 +123,24 @@ impl Kernel {
 
     pub(crate) fn add_congestion_mark(&mut self, holder: HolderId, weight: u8) {
         if self.store.get_live_incarnation(holder).is_some() {
-            let now = self.now.monotonic;
-            let (count, expiry, last_weight) =
-                self.congestion_marks.refusals.entry(holder).or_default();
-            let added_count = if holder.is_session {
-                REFUSALS_PER_SESSION_MARK
-            } else {
-                REFUSALS_PER_MARK * u32::from(weight)
-            };
-            *last_weight = weight;
-            *count = added_count.saturating_add(if *expiry > now { *count } else { 0 });
-            *expiry = now + MARK_LIFETIME;
+            self.congestion_marks.add_mark(holder, weight, self.now.monotonic);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_expired_marks_of_idle_components_are_freed() {
+        let mut marks = CongestionMarks::default();
+        let get_holder = |counter| HolderId { counter, ..HolderId::KERNEL };
+        for counter in 0..10_000 {
+            let now = MonotonicTime::default() + Duration::from_millis(counter);
+            marks.add_mark(get_holder(counter), MAX_MARK_WEIGHT, now);
+            assert!(marks.take_refusal(get_holder(counter.saturating_sub(99)), now));
+        }
+        assert!(marks.refusals.len() < 2000);
     }
 }

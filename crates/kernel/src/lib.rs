@@ -46,6 +46,7 @@ mod names;
 mod overload;
 mod promise_cycles;
 mod promises;
+mod pruning;
 mod quota;
 mod reference_table;
 mod references;

@@ -1,7 +1,7 @@
 //! Allocation and layout of names.
 //!
 //! Invariant: every name contains an epoch that was committed before the name was issued, and a
-//! counter that only rises within that epoch. Counters are never stored, evicted or rolled back, so
+//! counter that only rises within that epoch. Counters are never stored or rolled back, so
 //! neither a crash nor a failed transaction can make a name appear twice.
 //!
 //! A local name's `counter` is `lifetime << 44 | serial`. The lifetime is the incarnation that a
@@ -17,6 +17,8 @@ use crate::identity::{HolderId, PromiseId};
 const SERIAL_BITS: u32 = 44;
 /// A new epoch starts here, which leaves 2^43 names for the time that it takes to commit.
 const RENEWAL_SERIAL: u64 = 1 << (SERIAL_BITS - 1);
+/// Bounds the table of serials at about 2 MiB. See `journal/repeated-runs.md`.
+const MAX_TRACKED_HOLDER_COUNT: usize = 25_000;
 
 /// The lifetime of whatever outlives incarnations.
 pub const DURABLE: Incarnation = 0;
@@ -55,6 +57,8 @@ pub struct NameAllocator {
     holder_counter: u64,
     promise_counter: u64,
     serials: FxHashMap<HolderId, u64>,
+    /// At least the last serial of every live holder that is not in `serials`.
+    max_evicted_serial: u64,
     needs_new_epoch: bool,
 }
 
@@ -89,7 +93,11 @@ impl NameAllocator {
         kind: NameKind,
         lifetime: Incarnation,
     ) -> LocalName {
-        let serial = self.serials.entry(holder).or_default();
+        if self.serials.len() >= MAX_TRACKED_HOLDER_COUNT {
+            let serials = self.serials.drain().map(|(_, serial)| serial);
+            self.max_evicted_serial = serials.fold(self.max_evicted_serial, u64::max);
+        }
+        let serial = self.serials.entry(holder).or_insert(self.max_evicted_serial);
         *serial += 1;
         assert!(self.epoch != 0 && *serial < 1 << SERIAL_BITS, "no committed epoch has names left");
         self.needs_new_epoch |= *serial >= RENEWAL_SERIAL;
@@ -99,7 +107,7 @@ impl NameAllocator {
     /// False for a name that is certainly forged.
     pub fn could_have_issued(&self, holder: HolderId, name: LocalName) -> bool {
         if name.epoch == self.epoch {
-            return (1..=self.serials.get(&holder).copied().unwrap_or(0))
+            return (1..=self.serials.get(&holder).copied().unwrap_or(self.max_evicted_serial))
                 .contains(&get_serial(name));
         }
         (holder.epoch as u32..self.epoch as u32).contains(&(name.epoch as u32))
@@ -114,6 +122,28 @@ impl NameAllocator {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn serial_table_is_bounded_and_evicted_holders_never_repeat_a_name() {
+        let mut allocator = NameAllocator::new(1);
+        let holders = (0..3 * MAX_TRACKED_HOLDER_COUNT).map(|_| allocator.allocate_holder(false));
+        let mut last_names: Vec<_> =
+            holders.map(|holder| (holder, get_root_name(holder))).collect();
+        for round in 0..3 {
+            for (holder, last_name) in &mut last_names {
+                for _ in 0..=(holder.counter + round) % 5 {
+                    let name = allocator.allocate_name(*holder, NameKind::Object, DURABLE);
+                    assert!(name.counter > last_name.counter);
+                    *last_name = name;
+                }
+                assert!(allocator.serials.len() <= MAX_TRACKED_HOLDER_COUNT);
+            }
+            for &(holder, name) in &last_names {
+                assert!(allocator.could_have_issued(holder, name));
+                assert!(!allocator.could_have_issued(holder, LocalName { counter: 1000, ..name }));
+            }
+        }
+    }
 
     #[test]
     fn new_epoch_is_requested_long_before_serials_run_out() {
