@@ -40,3 +40,53 @@ In such short runs, about half or more of the HTTP calls are a node's first to t
 
 An earlier single round, at `a0ecef1`, gave Restate 9,068 and 2,082 calls/s, and Vatwork 27, 14.8 and 10.6 times that on `call`. Its one
 `http` latency run, at 3,000 calls/s, had a p99 of 97 ms while the hypervisor was withholding the VM's cores.
+
+## Repeated at `5146915`
+
+The same comparison ran again for three rounds on a fresh VM of the same kind, with the commands above. Each round ran `baseline`, then
+`5146915` through gRPC, then Restate, then the remaining cases of `5146915`. Every Vatwork run had a `violation_count` of 0, and Restate's
+counters had the expected sum.
+
+| Peak calls/s | Restate | `grpc` | `http` | `http-keyed` | `baseline`, `grpc` |
+|---|---|---|---|---|---|
+| `call`, 3,072 clients | 5,168; 5,718; 6,626 | 240,644; 175,729; 257,040 | 89,843; 100,431; 135,429 | 68,469; 76,831; 105,130 | 107,510; 99,024; 94,852 |
+| `call`, 1,024 | 5,895; 6,101; 7,662 | | | | |
+| `chain`, 3,072 | 1,139; 1,253; 1,538 | 36,165; 26,682; 24,868 | 26,315; 30,469; 32,014 | 25,193; 43,216; 30,242 | 18,138; 15,851; 16,134 |
+| `chain`, 1,024 | 1,279; 1,366; 1,625 | | | | |
+| `hub`, 3,072 | | 129,360; 104,136; 114,156 | | | 39,461; 32,307; 39,920 |
+
+| p99 in ms, at half of Restate's peak | Restate | `grpc` | `http` | `http-keyed` |
+|---|---|---|---|---|
+| `call` at 2,948; 3,051; 3,831 calls/s | 93.9; 84.5; 74.7 | 8.5; 3.9; 3.3 | 8.2; 8.4; 7.9 | 15.4; 13.2; 12.3 |
+| `chain` at 640; 683; 813 calls/s | 353; 295; 278 | 10.4; 7.9; 9.1 | 13.2; 11.7; 13.1 | 17.2; 16.9; 17.1 |
+
+Against Restate's better client count in the same round, the worst round is 28.8, 15.2 and 11.6 times on `call`, and 15.3, 19.7 and 18.6 times
+on `chain`. The worst p99 is 1/11, 1/9.4 and 1/6 of Restate's on `call`, and 1/30, 1/21 and 1/16 on `chain`. The medians are 2.4, 1.7 and
+2.9 times `baseline`'s on `call`, `chain` and `hub`.
+
+The rounds differ more than before. From the first to the third, Restate's `call` peak rose by 30% and `http`'s by 51%. The worst
+`http-keyed` run of `call` is 8.9 times Restate's best run of any round. `5714c58` did not run here, so these figures do not show whether
+the higher p99 of `call` through `grpc` (2.4 to 2.6 ms before) comes from the code or from the VM.
+
+### The hub upgrade in the same rounds
+
+Each commit began its turn with `vatwork bench settlement --scale 1`, on all 32 cores. The first round ended with one run with `--nodes 80`,
+whose processes shared those cores and one disk. Every run had 200,000 retries. Latencies are in ms.
+
+| | `5146915`, 3 nodes | `baseline`, 3 nodes | `5146915`, 80 nodes |
+|---|---|---|---|
+| Messages/s, of 25,000 offered | 24,985; 25,074; 25,042 | 25,010; 25,032; 24,998 | 24,982 |
+| p50 | 2.6; 2.7; 3.0 | 4.8; 5.6; 5.1 | 13.8 |
+| p99 | 38.2; 38.5; 46.5 | 131; 170; 163 | 150 |
+| Worst 1 s p99 in the upgrade, bystanders | 20.1; 20.1; 29.5 | 154; 173; 221 | 252 |
+| The same before the upgrade | 7.3; 15.6; 12.2 | 22.1; 51.5; 21.0 | 68.2 |
+| Worst 1 s p99 in the upgrade, hub callers | 25.1; 25.4; 39.8 | 160; 511; 217 | 170 |
+| Hub pause | 2.5; 1.7; 1.4 | 1.6; 1.5; 3.7 | 3.1 |
+| Upgrade answered, s | 0.19; 0.20; 0.19 | 0.69; 0.72; 0.65 | 0.82 |
+| Waiters resubscribed, s | 5.23; 5.57; 5.45 | 12.4; 13.7; 13.1 | 8.0 |
+| Entries cleaned, s | 21.2; 21.5; 21.4 | 28.5; 29.8; 29.0 | 24.6 |
+| CPU per message, µs | 424; 422; 432 | 420; 416; 415 | 734 |
+| Largest node, MB | 573; 579; 553 | 530; 549; 519 | 202 |
+
+On three nodes, resubscription misses its 5 s target in every run. Bystanders miss 25 ms in one run, and twice their earlier p99 in two.
+CPU per message and memory are slightly above `baseline`'s. The run with 80 nodes misses the latency and resubscription targets.
