@@ -1,6 +1,6 @@
 # Independent audit
 
-Two audits asked whether what clients see under faults matches what the documents promise. Each was made by a model that
+Three audits asked whether what clients see under faults matches what the documents promise. Each was made by a model that
 wrote none of the code and fixed none of it. The project's checker was written with the product, so it was not accepted as
 the only evidence.
 
@@ -8,10 +8,12 @@ the only evidence.
 |---|---|---|---|---|
 | First | 1 to 5 | 6e083da to d172551 | 5 | 3,000 |
 | Second, after the fixes | 6 to 9 | 23cba45, afd6110 and finally 6dfad3f | 24 | 25,000, and overload |
+| Third, after further features | 10 to 15 | c2f70d4, d8dee3f and finally **1bbc895** | 9 | 10,000 |
 
-Within the documented tolerance, no run lost, repeated or reordered a message, reused a name or showed a false
+Within the documented tolerance, no run lost or repeated a message, reused a name or showed a false
 termination. The first audit found one loss of messages beyond that tolerance, and ten other [defects](#findings). The
-second found two more, which only cause delays.
+second found two more, which only cause delays. The third found eight. In the worst, since fixed, a temporary shortage of disk
+space turned acknowledged messages into dead letters, which later messages overtook.
 
 ## Promises
 
@@ -31,6 +33,15 @@ second found two more, which only cause delays.
 | Serving in 1.5 s and normal p99 in 10 s after losing a leader's machine | project target | [Times](#times). |
 | Tokens grant only their names; bad input gets a clear error and stops no node | access-control, http-api, cli | About 120 requests and commands. |
 | A runaway component is throttled | limits | Components that loop, recurse, allocate, and multiply messages or timers. |
+| A refused call never takes effect, and the others keep their order | client, python, http-api | Every outcome of three overloading clients, against the callee's log. |
+| Each waiter gets exactly one rejection | upgrades | A count of handler runs for each of 180,000 promises. |
+| Promises that wait in a cycle are rejected, and no others | sdk | Cycles of 2 to 5 promises, and chains of 8 that stay open for 3 s, across shards. |
+| A timer is never early, whatever the clocks do | operations | The client's monotonic time for calls that a timer of 3 s answers. |
+| An upgrade depends on no compiling node and no file of machine code | upgrades | [Local scenarios](#third-audit). |
+| A backup is a consistent cut with everything that was acknowledged | backup | The witness check on the restored cluster. |
+| Replacing lost shards gives no proof, and keeps the others' data | operations | The surviving witnesses' logs, and a recount. |
+| A shortage of disk space changes no message's outcome | limits | The witness check while another program fills the disks. |
+| A node can be stopped while every shard is healthy | operations | Stopping one as soon as the status allows. |
 
 ## Method
 
@@ -81,10 +92,56 @@ Two further runs used local processes and the witnesses alone. Both passed.
   two also during a restart of all nodes. A shard answered with two nodes down, and waited with three.
 - At 6dfad3f, with 6,785 calls, the first audit's disk faults were repeated, followed by a backup, a recount and a restore.
 
+### Third audit
+
+It added cycles, chains and timed calls to the witnesses, beside `vatwork bench settlement --scale 1 --rate 10000 --threads 2`.
+Each run was made once. Of two more corrupted records the check missed one, because it ignored the timers of the new calls.
+After the correction, the records of runs 10, 12 and 14 passed again.
+
+| Run | Commit | Faults | Witness calls | Witness check | Project's checker |
+|---|---|---|---|---|---|
+| 10 | c2f70d4 | Power loss of the hub's leader during its clean-up, then of all nodes; a partition; a rolled-back and a wiped disk; 20 IOPS; clocks off by ±2 days; a rolling restart | 31,749 | Passed | Passed |
+| 11 | c2f70d4 | One full disk; 900 MB free on three more for 8 s, then none | 8,551 | **Failed:** finding 19 | Not run |
+| 12 | c2f70d4 | Power loss of the compiling node as the hub upgrade began, then of the hub's leader; a backup; rolling restarts | 16,620 | Passed | Passed |
+| 13 | d8dee3f | During the hub's rejections, 900 MB free on all machines for 22 s, and none on three | 9,135 | Failed: finding 21 only | Passed |
+| 14 | 1bbc895 | Those of run 10, with the hub's leader lost during its rejections; a silent loss; a backup | 33,176 | Passed | Passed |
+| 15 | 1bbc895 | Silent loss of the hub's leader as its upgrade began; then the disk faults of run 13 | 14,028 | Failed: finding 21 only | Passed |
+
+Each hub upgrade caused exactly 200,000 rejections and 200,000 retries. A recount of the 11.7 million rows of run 14's backup found no mismatch.
+
+These scenarios used local processes. The figures are for 1bbc895.
+
+| Scenario | Result |
+|---|---|
+| Five Rust sessions offer 12,000 slow calls/s; leaders are killed or paused seven times | 49,293 were delivered once and in order. None of the 430,710 refused ones was. |
+| The same with 80 HTTP connections and the Python client, and six faults | 11,846 answered calls ran once. None of the 13,535 refused ones ran. |
+| Two upgrades and a termination reject 60,000 promises each; leaders are killed ten times meanwhile | One rejection each, of the right kind and incarnation. The same after restoring a backup taken during the second sweep. |
+| Each node is killed or paused during an upgrade to a module of over 2 MiB; every file of machine code is damaged; certificates are renewed; a node is starved, one wiped and one rolled back | The witness check passed, and again after a restore during which a node was killed. |
+| Two of five nodes are lost; four shards are forced to recover, and the two stale ones replaced | No proof, no reused name and no recount mismatch. All 221 watched promises settled once. Naming a serving shard was refused. |
+| 55,000 sessions open in a witness's shard, enough to evict its name counter twice | The witness check passed. |
+| 30 commands and requests with each of four kinds of token | Only what the documents grant succeeded. |
+
 ## Times
 
 Each figure is the longest wait of a call that was due within 0.5 s of the stall's start, as the benchmark reports it.
 A normal p99 is at most twice the run's median one, which is lenient in a run with many faults.
+
+### At 10,000 messages/s, on 1bbc895
+
+| Fault | Run | Time to serve, s | To normal p99, s | Slowest witness call, s |
+|---|---|---|---|---|
+| A leader's machine is lost silently | 14 | 1.19 | 1.19 | 0.92 |
+| The hub's leader is lost silently as its upgrade begins | 15 | 0.80 | 0.80 | 0.31 |
+| The hub's leader loses power during its rejections | 14 | no stall | no stall | 0.28 |
+| A partition of 3 nodes from 6, for about 5 s | 14 | 1.03 | 1.20 | 1.07 |
+| Every node loses power for about 1 s | 14 | 3.75 | 3.75 | 2.87 |
+| The hub's leader restarts with an empty disk; another leader with a disk 37 s old | 14 | no stall | no stall | 0.08; 0.10 |
+| 20 IOPS on a leader; clock skew; a rolling restart | 14 | no stall | no stall | 0.05; 0.15; 0.22 |
+| Every disk is short of space for 22 s | 15 | 24.5 | 27.4 | 23.3 |
+
+The benchmark reports a stall only above both 200 ms and ten times the median p99. The hub's callers had a worst 1-second p99
+of 0.48 s during the upgrade in which its leader lost power. Trades had one of 0.36 s in the period with the rolling restart.
+Run 10's partition left one shard's majority out of the clients' reach, so its callers waited 5.65 s.
 
 ### At 25,000 messages/s
 
@@ -131,12 +188,18 @@ clock jumps caused no stall. The destroyed machine's replicas were rebuilt withi
 | 7 | Medium | Each leader change restarted the retention of every idempotency key. Found by reading. | Fixed. At 23cba45, a key with a retention of 30 s expired after 51 s, with its leader killed at 18 and 36 s. |
 | 11 | Medium | A resent session close failed with `UnknownSession`: 26 of 12,542 across three leader crashes. It is the likely cause of run 3's incomplete history. | Fixed. At 23cba45, none of 14,076 HTTP closes failed across three crashes. A partial fix had left only 7 in 52,078, so that sample is small. Runs 6 to 9 completed. |
 | 2 | Low | A waiting call did not keep a session with a short idle timeout open. | Fixed and rechecked. |
-| 3 | Low | A panic message could forge a line of the CLI's output. Promises that follow each other in a cycle never settle. | The first is fixed and rechecked. The second is open. |
+| 3 | Low | A panic message could forge a line of the CLI's output. Promises that follow each other in a cycle never settled. | Both are fixed and rechecked. Run 14 rejected all 2,353 [cycles](promise-cycles.md) and none of 2,394 chains. |
 | 6 | Low | No workload gives the checker evidence of order between components, or samples of durable state. It accepts an unexplained rejection, and the fulfilment of an orphaned promise. | Since these runs, `chain` supplies the first and `settlement` the second. |
 | 9 | Low | `cluster status --timeout 5` printed no status while a machine was silent. | Fixed and rechecked at 23cba45. |
 | 10 | Low | A command failed at once if no node accepted its first connection, despite `--timeout`. Three upgrades failed so, with no effect. | It now retries for 3 s, as documented. Rechecked at 23cba45. |
-| 12 | Low | In run 6, 45 timers of 3 s had not fired when the check ran, so it failed. The 18 that were traced had been set just before a clock that was two days ahead was corrected. | Open, and [documented](../docs/operations.md). After all clocks were advanced by two days, each timer fired once and the unchanged check passed. |
+| 12 | Low | In run 6, 45 timers of 3 s had not fired when the check ran, so it failed. The 18 that were traced had been set just before a clock that was two days ahead was corrected. | After all clocks were advanced by two days, each timer fired once and the unchanged check passed. Since fixed by [service time](timers.md): in run 14, the 848 timed calls took 3.006 to 8.05 s. |
 | 13 | Low | Run 7 had two stalls, of 1.07 and 0.96 s, with no fault at that time. Each began within 0.3 s of a snapshot for a replica move. No witness's shard was affected. | Since [reproduced and fixed](replica-moves.md): the successor had not compiled its modules. |
+| 19 | High | With under 1 GiB free on a majority, the quota was 0, and every delivery that grew its component trapped. Run 11 had 688 dead letters, 26 gaps in numbered messages, and promises that never settled. | Fixed in 32999a5: the delivery [waits](disk-limits.md). Runs 13 and 15 had no dead letter. |
+| 17 | Medium | `cluster status` reported a shard as healthy while a wiped replica was still a learner. Stopping another node then, as the manual allowed, stopped the shard in 4 of 4 tries. | Fixed in 58afc81. It served in 4 of 4. |
+| 16 | Low | A monitoring token could open sessions, which count toward no quota. | Fixed in 82561da and rechecked. |
+| 18 | Low | Each new leader queued another second of an overload. With a fault about every 5 s, accepted calls took 19 s at the median. | Fixed in 3fbc417: 0.09 to 0.12 s. The first second's calls still waited up to 10.5 s, as documented. |
+| 21 | Low | One nearly full follower fails components' spawns into its shards, and by reading also pauses a growing component of over 512 MiB. The witness check counts a failed spawn as a violation: one in run 13, and two in run 15. | Open, and [documented](../docs/limits.md#disk-space). |
+| 14, 15, 20 | Low | An outdated statement on limits, a missing section on compilation, and references to four missing journal pages. | Fixed in the manual and the journal. |
 
 ## Changed tests
 
@@ -151,6 +214,9 @@ covers the others. Four permit something new:
 | ea6bf20 | The operator may add a node during the last wait | Only while there are fewer eligible nodes than replicas. |
 | 877f868 | The final checks wait until no delivery occurs between two idle checks | The old condition could hold before a commit. The checks, seeds and timeout are the same. |
 
+The third audit accepted the four tests that 32999a5 changed. They expected the trap of finding 19. They keep their bounds on
+free space, and now require that nothing traps.
+
 ## Wrong guesses and limits
 
 - An HTTP call that returns another component's root looked able to release that root in the shared session. It does not.
@@ -161,5 +227,11 @@ covers the others. Four permit something new:
 - Run 6's failed check looked like lost timers. They were only late: finding 12.
 - Run 8 looked stuck for a minute after its load had ended. It was still answering the generator's backlog.
 - The slow disk, clock skew, rolling restart, overload and five replicas were not repeated on 6dfad3f.
-- Not tried: rollouts, the Python client, forged names from inside a component, names from uncommitted transactions,
-  and torn sectors.
+- A local cluster that stayed unavailable after a restart looked like a recovery bug. The audit had started a node before
+  its previous process had released the data directory.
+- Three stalls at c2f70d4 are unexplained: 0.58 s in run 10's rolling restart, and 0.98 and 0.92 s during run 12's rejections
+  and its wave of upgrades. Run 14 had none like them.
+- Not repeated on 1bbc895: more than 9 machines or 10,000 messages/s, five replicas, one-way partitions, damaged store files and the
+  bad-input requests. Overload, restore and shard replacement ran only on local processes.
+- Not tried: rollouts, expired certificates, a component that fills a real disk by itself, forged names from inside a component,
+  names from uncommitted transactions, and torn sectors.
