@@ -133,6 +133,10 @@ With backup, rollouts, expiry and quotas, seeds 0 to 19,999 passed on `097d3dd`,
   retention of 4 KiB. With the default limits it needed 1 GiB of writes during each snapshot. Since `fba3ae0`, a leader retains
   as much log as the snapshot is large.
 
+On `1bbc895`, one of seeds 0 to 99,999 failed. In 93,736, an idle shard refused a keyed call for ever. The seed treats any delay as overload, and each
+refusal made the client resend the call with the large requests that followed it, which made its session's queue long enough to shed from. A request that
+finds its session's queue empty is now never shed at the ingress.
+
 ## Cost
 
 The aim was 50 ms of CPU time for a seed. The first version took 69 to 87 ms, and 100 ms once it had long promise queues and slow

@@ -60,8 +60,9 @@ impl WaitingRequest {
 
 #[derive(Default)]
 struct SessionQueue {
-    /// Each with the busy time of its arrival.
-    requests: VecDeque<(WaitingRequest, Duration)>,
+    /// Each with the busy time of its arrival, unless it found the queue empty. Such a request is
+    /// never overdue, so a batch that is resent after each refusal makes progress.
+    requests: VecDeque<(WaitingRequest, Option<Duration>)>,
     byte_count: usize,
 }
 
@@ -104,10 +105,11 @@ impl Ingress {
     fn push_request(&mut self, request: WaitingRequest, arrival_time: Duration) {
         let (key, size) = (request.get_queue_key(), request.estimate_size());
         let queue = self.queues.entry(key).or_default();
-        if queue.requests.is_empty() {
+        let is_first = queue.requests.is_empty();
+        if is_first {
             self.turns.push_back(key);
         }
-        queue.requests.push_back((request, arrival_time));
+        queue.requests.push_back((request, (!is_first).then_some(arrival_time)));
         queue.byte_count += size;
         self.byte_count += size;
     }
@@ -125,7 +127,7 @@ impl Ingress {
             true => drop(self.queues.remove(&key)),
             false => self.turns.push_back(key),
         }
-        Some((request, is_long.then_some(arrival_time)))
+        Some((request, arrival_time.filter(|_| is_long)))
     }
 }
 
