@@ -1,4 +1,4 @@
-//! Shares machine code, so that a cluster compiles each module once, away from its hubs. See
+//! Shares machine code, so that a cluster compiles each module once, away from its callers. See
 //! `journal/shared-compilation.md`.
 //!
 //! Each request has its own mutually authenticated connection to a peer port, and its own threads

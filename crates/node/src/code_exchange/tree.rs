@@ -6,7 +6,8 @@ use vatwork_types::{NodeId, cluster_map::ClusterMap};
 
 const MAX_CHILD_COUNT: usize = 16;
 
-/// Nodes in level order: those without a dedicated shard, then followers of one, then leaders.
+/// Nodes in level order. Compiling delays a node's callers, so those that lead no shard come first
+/// and the leaders of dedicated shards last. Among equals, followers of dedicated shards come later.
 pub(super) struct SourceTree {
     nodes: Vec<NodeId>,
     dedicated_nodes: BTreeSet<NodeId>,
@@ -20,7 +21,11 @@ impl SourceTree {
             placements().flat_map(|placement| placement.iter_nodes()).collect();
         let mut nodes: Vec<_> =
             map.nodes.keys().copied().filter(|node| !map.down_nodes.contains(node)).collect();
-        nodes.sort_by_key(|node| (leaders.contains(node), dedicated_nodes.contains(node)));
+        let all_leaders: BTreeSet<_> =
+            map.shards.values().map(|placement| placement.preferred_leader).collect();
+        nodes.sort_by_key(|node| {
+            (leaders.contains(node), all_leaders.contains(node), dedicated_nodes.contains(node))
+        });
         Self { nodes, dedicated_nodes }
     }
 
@@ -65,6 +70,17 @@ mod tests {
             let path = std::iter::successors(Some(node), |&node| tree.find_parent(node));
             assert_eq!(path.take(4).last(), Some(NodeId(5)));
         }
+    }
+
+    #[test]
+    fn follower_compiles_if_every_other_node_leads_a_shard() {
+        let mut map = create_map(6);
+        for id in 4..=6 {
+            let placement = ShardPlacement::new([4, 5, 6].map(NodeId).into(), NodeId(id));
+            map.shards.insert(ShardId(id), placement);
+        }
+        let tree = SourceTree::from_map(&map);
+        assert_eq!([1, 3, 4].map(|id| tree.find_parent(NodeId(id))), [Some(NodeId(2)); 3]);
     }
 
     #[test]
