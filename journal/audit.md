@@ -235,3 +235,15 @@ free space, and now require that nothing traps.
   bad-input requests. Overload, restore and shard replacement ran only on local processes.
 - Not tried: rollouts, expired certificates, a component that fills a real disk by itself, forged names from inside a component,
   names from uncommitted transactions, and torn sectors.
+
+## The last two fixes
+
+Another model that wrote none of the code read 8ce7ca3 and 2d8c3eb, and repeated the affected checks on local processes. It found no violation.
+
+| Check | Record |
+|---|---|
+| `settlement` with all five kinds of fault | 283,126 events |
+| Overload across 21 leader faults | 125,112 calls delivered once and in order. None of 1,314,649 refused calls was delivered. |
+| The same by HTTP, across six faults | 11,622 delivered once, and none of 12,671 refused. None of 46 with an unknown outcome was repeated. |
+| Rejections across 11 leader kills | 180,000 for 180,000 waiters |
+| Failures of the compiling node | Ten upgrades |

@@ -50,6 +50,8 @@ The benchmark used to upload version 2 during its set-up. That would now hide th
 A transfer of finished code took 19 to 42 ms on one machine. Sharing and parallelism were not measured apart. What remains is the compiler's
 time on two busy cores. The root is not chosen by its load or core count, and a slow root that still answers is awaited for up to 120 s.
 
+The root was later changed to [a node that leads no shard](headline-runs.md).
+
 ## Large modules
 
 An upgrade to a 7 MB module raised other components' worst p99 from 20 to 66 ms. The module was one log entry in the registry, one response,

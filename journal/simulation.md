@@ -135,7 +135,7 @@ With backup, rollouts, expiry and quotas, seeds 0 to 19,999 passed on `097d3dd`,
 
 On `1bbc895`, one of seeds 0 to 99,999 failed. In 93,736, an idle shard refused a keyed call for ever. The seed treats any delay as overload, and each
 refusal made the client resend the call with the large requests that followed it, which made its session's queue long enough to shed from. A request that
-finds its session's queue empty is now never shed at the ingress.
+finds its session's queue empty is now never shed at the ingress. With that fix all 100,000 pass, 169 of them for safety only.
 
 ## Cost
 

@@ -103,6 +103,8 @@ Again by reading, by a model that wrote none of the changes. Each defect was rep
 | Promise cycles | A resolver stops waiting only when the awaited promise settles, and a probe stops at a settled promise. So a stale edge closes no cycle. |
 | Service time, disk quotas | A new leader continues from a lower bound, so a timer can only be late. A lower quota refuses only growth. |
 | Replaced shards | Only a shard with a proven conflict accepts a replacement, which compares its channels again before it sends. |
+| Waiting for disk space (32999a5) | The transaction is discarded as at a failover, and its event stays at the head of its lane. The admin lane is not paused. |
+| Evicted serials (1bbc895) | A holder continues above every evicted serial, so no name repeats. Above 25,000 holders, a name shows the shard's highest serial. |
 | Snapshot chunks in the background | The installation ends when its index is flushed, which is queued after the last chunk. |
 
 | Changed test or check | Verdict |
@@ -119,4 +121,5 @@ Again by reading, by a model that wrote none of the changes. Each defect was rep
 | The buffered store's comparison waits for a snapshot chunk | It follows the new contract, and compares the same rows. |
 | `run_until_idle` ignores checkpoints of the service time; the recount skips an ended incarnation's transient resolvers | Both follow the design. Each pending promise must still have one resolver. |
 | 96 initial memory pages instead of 64; `LoadShed` has a field; the code cache's tests | They follow a limit or an interface. |
+| 32999a5: four disk tests expect a wait instead of a trap | Same bounds on free space. They now also require no trap, no dead letter and completion in order. |
 | b20f19c | It changes the log, and no test. |
