@@ -186,7 +186,6 @@ impl Kernel {
     fn resume_delivery(&mut self, component: HolderId, mut delivery: ActiveDelivery) {
         let quota_bytes = self.get_storage_quota(component);
         let configured_quota_bytes = self.config.storage_quota_bytes;
-        let mut is_disk_limited = false;
         let mut scope = self.open_scope(&mut delivery.transaction);
         let (result, fuel_used) = match delivery.execution.resume(&mut scope) {
             ExecutionStatus::Yielded => {
@@ -195,20 +194,17 @@ impl Kernel {
             }
             ExecutionStatus::Trapped { message } => (Err(message), 0),
             ExecutionStatus::Finished { output, fuel_used } => {
-                let (lane, purpose) = (delivery.lane, &delivery.purpose);
-                let result = match scope.stage_completion(&output, purpose) {
-                    Ok(None) => {
-                        let result = scope.check_storage_quota(quota_bytes, lane, purpose);
-                        is_disk_limited = result.is_err()
-                            && scope
-                                .check_storage_quota(configured_quota_bytes, lane, purpose)
-                                .is_ok();
-                        result.map(|()| None)
-                    }
-                    result => result,
-                };
-                (result, fuel_used)
+                (scope.stage_completion(&output, &delivery.purpose), fuel_used)
             }
+        };
+        let mut check_quota =
+            |bytes| scope.check_storage_quota(bytes, delivery.lane, &delivery.purpose);
+        let (result, is_disk_limited) = if let Ok(None) = result
+            && let Err(message) = check_quota(quota_bytes)
+        {
+            (Err(message), check_quota(configured_quota_bytes).is_ok())
+        } else {
+            (result, false)
         };
         self.store.add_cost(fuel_used.min(self.config.execution_limits.slice_fuel) / FUEL_PER_NS);
         let ActiveDelivery { transaction, lane, purpose, .. } = delivery;
