@@ -6,10 +6,15 @@ use vatwork_storage::segmented_log::LogStatistics;
 
 use crate::clock::read_thread_cpu_time;
 
+/// Reading the CPU clock is a system call, so it happens at most this often per threshold. A record's
+/// `cpu_us` can therefore include that fraction of the threshold from earlier steps.
+const CPU_READINGS_PER_THRESHOLD: u32 = 16;
+
 /// Each record takes at least the threshold to cause, which bounds their rate.
 pub(crate) struct SlowStepLog {
     threshold: Duration,
     cpu_time: Duration,
+    cpu_reading_time: Instant,
     log_statistics: LogStatistics,
 }
 
@@ -27,17 +32,23 @@ impl SlowStepLog {
         Self {
             threshold,
             cpu_time: read_thread_cpu_time(),
+            cpu_reading_time: Instant::now(),
             log_statistics: LogStatistics::default(),
         }
     }
 
     pub(crate) fn finish_step(&mut self, times: StepTimes) {
+        let end = Instant::now();
+        if end - self.cpu_reading_time < self.threshold / CPU_READINGS_PER_THRESHOLD {
+            return;
+        }
+        self.cpu_reading_time = end;
         let previous_cpu_time = std::mem::replace(&mut self.cpu_time, read_thread_cpu_time());
-        if times.due.elapsed() >= self.threshold {
+        if end - times.due >= self.threshold {
             tracing::warn!(
                 start_delay_us = times.start.duration_since(times.due).as_micros() as u64,
                 inputs_us = times.inputs_end.duration_since(times.start).as_micros() as u64,
-                turn_us = times.inputs_end.elapsed().as_micros() as u64,
+                turn_us = end.duration_since(times.inputs_end).as_micros() as u64,
                 cpu_us = (self.cpu_time - previous_cpu_time).as_micros() as u64,
                 thread = std::thread::current().name(),
                 "slow step"

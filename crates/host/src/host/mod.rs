@@ -61,6 +61,8 @@ pub struct Host {
     control_client: ControlClient,
     rate_meter: RateMeter,
     starvation: StarvationDetector,
+    /// The last value that the workers were sent.
+    disk_spaces: Arc<[(NodeId, DiskSpace)]>,
     /// The leader and term of each local replica that knows a leader.
     replica_leaders: BTreeMap<ShardId, (NodeId, u64)>,
     /// For each node that has sent a request through a relay, the latest such relay.
@@ -113,6 +115,7 @@ impl Host {
             control_client: ControlClient::new(config.node, config.boot_id),
             rate_meter: RateMeter::default(),
             starvation: StarvationDetector::default(),
+            disk_spaces: Arc::default(),
             replica_leaders: BTreeMap::new(),
             response_relays: BTreeMap::new(),
             misrouted_inputs: BTreeSet::new(),
@@ -231,10 +234,7 @@ impl Host {
         let was_saturated = self.peers.is_saturated();
         self.peers.handle_tick(now.monotonic);
         self.handle_peer_events(now);
-        let own_disk = (self.config.node, self.peers.own_disk_space);
-        let disk_spaces =
-            Arc::new(BTreeMap::from_iter(self.peers.iter_disk_spaces().chain([own_disk])));
-        self.workers.broadcast_command(now, || Command::SetDiskSpaces(disk_spaces.clone()));
+        self.broadcast_changed_disk_spaces(now);
         let is_saturated = self.peers.is_saturated();
         if is_saturated != was_saturated {
             self.workers.broadcast_command(now, || Command::SetSaturated(is_saturated));
@@ -245,6 +245,16 @@ impl Host {
         self.check_starvation(now);
         self.announce_ineligibility();
         self.tick_count = self.tick_count.wrapping_add(1);
+    }
+
+    fn broadcast_changed_disk_spaces(&mut self, now: Now) {
+        let own_disk = (self.config.node, self.peers.own_disk_space);
+        let iter_disk_spaces = || self.peers.iter_disk_spaces().chain([own_disk]);
+        if iter_disk_spaces().ne(self.disk_spaces.iter().copied()) {
+            self.disk_spaces = iter_disk_spaces().collect();
+            self.workers
+                .broadcast_command(now, || Command::SetDiskSpaces(self.disk_spaces.clone()));
+        }
     }
 
     fn handle_peer_message(&mut self, now: Now, from: NodeId, message: PeerMessage) {

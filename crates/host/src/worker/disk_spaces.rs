@@ -1,16 +1,13 @@
 //! Tells each kernel how much space the disks of its replicas have.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::sync::Arc;
 
 use vatwork_types::{DiskSpace, NodeId, ShardId};
 
 use super::{Machine, Worker};
 
 impl Worker {
-    pub(super) fn set_disk_spaces(&mut self, disk_spaces: Arc<BTreeMap<NodeId, DiskSpace>>) {
-        if disk_spaces == self.disk_spaces {
-            return;
-        }
+    pub(super) fn set_disk_spaces(&mut self, disk_spaces: Arc<[(NodeId, DiskSpace)]>) {
         self.disk_spaces = disk_spaces;
         for shard in Vec::from_iter(self.leaders.keys().copied()) {
             let spaces = self.list_disk_spaces(shard);
@@ -22,8 +19,8 @@ impl Worker {
 
     /// The disks that `shard` is placed on. That of a node that is being drained no longer counts.
     pub(super) fn list_disk_spaces(&self, shard: ShardId) -> Vec<DiskSpace> {
-        let replicas =
-            self.map.shards.get(&shard).into_iter().flat_map(|placement| &placement.replicas);
-        replicas.filter_map(|node| self.disk_spaces.get(node)).copied().collect()
+        let Some(placement) = self.map.shards.get(&shard) else { return Vec::new() };
+        let disks = self.disk_spaces.iter().filter(|(node, _)| placement.replicas.contains(node));
+        disks.map(|&(_, disk_space)| disk_space).collect()
     }
 }

@@ -55,7 +55,7 @@ pub struct Worker {
     /// The modules of the replicas that are not compiled yet.
     uncompiled_modules: Vec<ModuleHash>,
     map: Arc<ClusterMap>,
-    disk_spaces: Arc<BTreeMap<NodeId, DiskSpace>>,
+    disk_spaces: Arc<[(NodeId, DiskSpace)]>,
     /// The boot ID of each peer that is up.
     live_peers: BTreeMap<NodeId, u64>,
     leaders: BTreeMap<ShardId, Leader>,

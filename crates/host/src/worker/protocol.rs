@@ -1,9 +1,6 @@
 //! What the host and a worker tell each other. Both directions are reliable and ordered.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
+use std::{collections::BTreeSet, sync::Arc};
 
 use vatwork_replication::Message;
 use vatwork_types::{
@@ -27,7 +24,7 @@ pub enum Command {
         backlog: Arc<Backlog>,
     },
     SetMap(Arc<ClusterMap>),
-    SetDiskSpaces(Arc<BTreeMap<NodeId, DiskSpace>>),
+    SetDiskSpaces(Arc<[(NodeId, DiskSpace)]>),
     OpenReplica(ShardId),
     BootstrapGroup(ShardId),
     /// `boot_id` is `None` unless the peer is up.
