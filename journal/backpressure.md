@@ -20,7 +20,7 @@ The backlog was in both places:
 | Limit a session's pending calls | Reasoned only. Subscriptions stay pending for hours, and sessions are not limited. |
 | Lower the quota | Reasoned only. A pause also delays the notifications that finish admitted work. |
 | Close a component's ingress for a fixed time after it sends to a long queue | Reasoned only. One slow component could then close the hub. |
-| Marks that each buy four refusals, and that move upstream without multiplying | Built: `kernel/src/congestion.rs`. |
+| Marks that each buy four refusals, and that move upstream without multiplying | Built: `kernel/src/flow_control/congestion.rs`. |
 
 A queue is long if its length times the shard's runnable components exceeds 4,096, which bounds the wait under round
 robin. We did not tune that number or the four refusals.

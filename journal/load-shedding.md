@@ -11,7 +11,7 @@ refusal, because a numbered command cannot be withdrawn without leaving a gap.
 |---|---|
 | Refuse after a timeout in the client | Reasoned only. A failover or a slow disk would look like overload, and a sent command's outcome is unknown. |
 | The shard refuses all of the excess | Happened by accident, below. A refusal crosses the same network, gateway and log as a cheap call. |
-| The shard refuses a little, and each client turns that into a limit that it applies before numbering a call | Built: `kernel/src/overload.rs` and `client/src/limiter.rs`. |
+| The shard refuses a little, and each client turns that into a limit that it applies before numbering a call | Built: `kernel/src/flow_control/overload.rs` and `client/src/limiter.rs`. |
 
 The limit counts unanswered calls, not unacknowledged ones, because `chain` acknowledges at once and queues further in.
 

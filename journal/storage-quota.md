@@ -16,7 +16,7 @@ Only the last was built; the others were reasoned about.
 | Limit state and self-sends only | Two components that multiply messages to each other escape, and so does a sender of dead letters. |
 | Charge each send, and refund it on delivery | Exact, but adds a usage write and a channel item to every message. |
 | A volatile "over quota" hint from the receiver | A failover forgets it, and the auditor cannot check it. |
-| Count exactly where the rows are stored, and report whole units of 64 KiB | Built: `kernel/src/quota.rs`. |
+| Count exactly where the rows are stored, and report whole units of 64 KiB | Built: `kernel/src/quota/mod.rs`. |
 
 A message that is delivered in the batch that queued it creates and removes its sender's total in the cache, so it
 causes no write. Reports are channel items, so they apply exactly once, and the auditor checks an equality. The cost is

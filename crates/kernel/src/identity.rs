@@ -110,7 +110,7 @@ pub struct Resolver {
     /// The promise's creator, in `promise.shard`.
     pub creator: HolderId,
     pub role: ResolverRole,
-    /// How many promises it has waited for; see [`crate::promise_cycles`].
+    /// How many promises it has waited for; see [`crate::promises::cycles`].
     pub wait_count: u32,
 }
 

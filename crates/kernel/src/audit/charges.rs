@@ -6,7 +6,7 @@ use vatwork_types::{ShardId, state::StateReader};
 
 use super::recount::{Readers, visit_rows};
 use crate::{
-    frame::{Item, decode_items},
+    channels::frame::{Item, decode_items},
     identity::Sender,
     quota::*,
     storage::{Key, decode, rows::*, schema::*},

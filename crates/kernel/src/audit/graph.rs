@@ -13,8 +13,7 @@ use vatwork_types::ShardId;
 use super::Sorter;
 use crate::{
     identity::{Identity, ObjectId, PromiseId, Sender},
-    reference_table::is_name_counted,
-    references::is_counted,
+    references::{is_counted, table::is_name_counted},
     storage::{KeyPart, encode_into},
 };
 

@@ -14,7 +14,7 @@ use super::{
     graph::{Fact, Node, ReferenceGraph},
 };
 use crate::{
-    frame::{Item, decode_items},
+    channels::frame::{Item, decode_items},
     identity::{HolderId, Identity, Message, PromiseId, Sender, iter_outcome_slots},
     names::{DURABLE, get_lifetime, has_ended, is_root},
     storage::{Key, KeyRange, decode, encode, rows::*, schema::*},

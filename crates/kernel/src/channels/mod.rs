@@ -4,6 +4,8 @@
 //! produced it. The receiver's cursor commits with the segment's effects. Acknowledgements are
 //! cumulative, and lost frames are repaired by go-back-N retransmission.
 
+pub mod deferral;
+pub mod frame;
 mod receiver;
 mod validation;
 
@@ -14,8 +16,10 @@ use vatwork_types::{MonotonicTime, ShardId, state_machine::Output};
 
 use crate::{
     Kernel,
-    deferral::{MAX_DEFERRABLE_SEGMENT_LENGTH, is_deferrable},
-    frame::{Frame, Item, Signals},
+    channels::{
+        deferral::{MAX_DEFERRABLE_SEGMENT_LENGTH, is_deferrable},
+        frame::{Frame, Item, Signals},
+    },
     identity::{HolderId, Message},
     quota::get_message_charge,
     references::is_counted,

@@ -8,7 +8,7 @@ use vatwork_types::ShardId;
 use super::{SEGMENT_OVERHEAD_BYTES, WINDOW_BYTES};
 use crate::{
     Kernel,
-    frame::{Frame, Item, decode_items},
+    channels::frame::{Frame, Item, decode_items},
     identity::Sender,
 };
 

@@ -13,13 +13,13 @@ use vatwork_types::{ComponentId, ShardId};
 
 use crate::{
     Kernel,
-    frame::Item,
+    channels::frame::Item,
+    delivery::routing::create_failure,
     identity::{HolderId, Identity, Message, ObjectId, PromiseId, Sender, iter_outcome_slots},
     names::{get_root_name, has_ended, is_root},
     quota::get_reported_bytes,
     references::is_counted,
     replacement::create_loss_rejection,
-    routing::create_failure,
     storage::{
         rows::{Event, Referent, Status},
         schema::{ChargeKey, EntryKey, PromiseKey},

@@ -10,9 +10,8 @@ use vatwork_abi::{
 
 use crate::{
     Kernel,
-    dead_letters::truncate_text,
+    delivery::{dead_letters::truncate_text, routing::create_failure},
     identity::{HolderId, Identity, Message, map_value},
-    routing::create_failure,
     storage::rows::{Lane, Status},
 };
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use vatwork_abi::{Durability, FieldSpec, KindSpec, Manifest, Schema, SchemaOwner};
 
-use crate::dead_letters::truncate_text;
+use crate::delivery::dead_letters::truncate_text;
 
 /// Keeps an upgrade's answer within `MAX_BODY_BYTES`, above which another shard refuses it.
 const MAX_SENTENCE_COUNT: usize = 200;

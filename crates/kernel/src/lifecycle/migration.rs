@@ -10,11 +10,13 @@ use vatwork_types::engine::GuestModule;
 
 use crate::{
     Kernel,
-    dead_letters::describe_reason,
-    delivery::Purpose,
+    delivery::{
+        Purpose,
+        dead_letters::describe_reason,
+        routing::{create_failure, create_plain_value},
+    },
     identity::{HolderId, Identity, Resolver},
     names::DURABLE,
-    routing::{create_failure, create_plain_value},
     storage::{
         Key, KeyRange, Store,
         rows::{Event, Lane, Migration, Referent, SchemaIndex},

@@ -23,8 +23,7 @@ use vatwork_types::{
 use super::module_rows::join_chunks;
 use crate::{
     Kernel,
-    dead_letters::truncate_text,
-    delivery::Purpose,
+    delivery::{Purpose, dead_letters::truncate_text},
     identity::HolderId,
     storage::{
         rows::adjust_count,

@@ -12,8 +12,8 @@ use vatwork_types::ShardId;
 use super::admin::{create_no_such_method, decode_arguments};
 use crate::{
     Kernel,
+    delivery::routing::create_failure,
     identity::{HolderId, Identity, Message},
-    routing::create_failure,
     storage::{
         rows::{Component, Event, Lane, Status},
         schema::ComponentKey,

@@ -17,8 +17,8 @@ use super::{
 use crate::{
     Kernel,
     channels::AcknowledgementStatus,
+    delivery::scheduler::RoundRobin,
     identity::HolderId,
-    scheduler::RoundRobin,
     storage::{
         Key, KeyRange,
         rows::{Object, Referent, Sweep, SweepPhase},

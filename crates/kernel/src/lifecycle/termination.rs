@@ -9,9 +9,9 @@ use vatwork_abi::{Rejection, Value};
 use crate::{
     Kernel,
     channels::AcknowledgementStatus,
+    delivery::routing::create_failure,
     identity::{HolderId, Identity, PromiseId, Sender},
     lifecycle::sweeper::WHOLE_HOLDER,
-    routing::create_failure,
     storage::{
         rows::{Status, Sweep, SweepPhase},
         schema::SweepKey,

@@ -19,11 +19,13 @@ use super::{
 };
 use crate::{
     Kernel,
-    dead_letters::{describe_reason, truncate_text},
-    delivery::Purpose,
+    delivery::{
+        Purpose,
+        dead_letters::{describe_reason, truncate_text},
+        routing::{create_failure, create_plain_value},
+    },
     identity::{HolderId, Identity},
     names::MAX_INCARNATION,
-    routing::{create_failure, create_plain_value},
     storage::{
         rows::{Lane, Status},
         schema::{ComponentKey, HistoryKey, ManifestKey},

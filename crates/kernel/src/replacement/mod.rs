@@ -24,8 +24,8 @@ use vatwork_types::{
 use crate::{
     Kernel, Sorter,
     audit::list_orphaned_promises,
+    delivery::routing::create_failure,
     identity::Identity,
-    routing::create_failure,
     storage::{rows::ShardOrigin, schema::HeaderKey},
 };
 

@@ -13,8 +13,7 @@ use super::{
     survey::{Holding, Survey},
 };
 use crate::{
-    channels::MAX_SEGMENT_ITEM_COUNT,
-    frame::Item,
+    channels::{MAX_SEGMENT_ITEM_COUNT, frame::Item},
     identity::{HolderId, Identity, Message, Sender},
     storage::{Key, MAX_PAGE_BYTES, encode, rows::*, schema::*},
 };

@@ -6,7 +6,7 @@ use vatwork_types::{ShardId, state::StateReader};
 
 use crate::{
     audit::{Readers, visit_rows},
-    frame::{Item, decode_items},
+    channels::frame::{Item, decode_items},
     identity::{Identity, Message, ObjectId, PromiseId, Sender},
     quota::get_reported_bytes,
     references::is_counted,

@@ -13,10 +13,10 @@ use vatwork_types::{
 use super::{OVERLOADED, create_invalid_error};
 use crate::{
     Kernel,
+    delivery::routing::create_plain_value,
     identity::{
         HolderId, Identity, Message, PromiseId, Resolver, ResolverRole, RetryChain, Sender,
     },
-    routing::create_plain_value,
     storage::{
         encode,
         rows::{CommandResult, CommandState, Lane, Subscriber},

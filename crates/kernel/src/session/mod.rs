@@ -1,5 +1,6 @@
 //! Durable client sessions: opening, expiry and their reference tables.
 
+mod admin_records;
 mod commands;
 mod results;
 

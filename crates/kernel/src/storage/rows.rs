@@ -15,7 +15,7 @@ pub use super::counts::{LiveCounts, RecordRole, Usage, adjust_count};
 use crate::{
     identity::{HolderId, Identity, Message, PromiseId, Resolver, RetryChain, Sender},
     lifecycle::rejections::RejectionCursor,
-    promise_cycles::{Probe, WaitState},
+    promises::cycles::{Probe, WaitState},
     quota::{Charge, get_outcome_charge},
 };
 
@@ -42,7 +42,7 @@ pub struct ShardHeader {
     pub epoch: u64,
     /// The forced recoveries that have been verified.
     pub forced_recovery_count: u64,
-    /// A lower bound of how long the shard has had leaders; see [`crate::service_clock`].
+    /// A lower bound of how long the shard has had leaders; see [`crate::time::service_clock`].
     pub service_time_us: u64,
     pub settlements: QueueBounds,
     pub garbage: QueueBounds,
@@ -336,7 +336,7 @@ pub struct Channel {
 /// Consecutive channel items that are sent, received and acknowledged as a unit.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Segment {
-    /// Each [`Item`](crate::frame::Item) in postcard.
+    /// Each [`Item`](crate::channels::frame::Item) in postcard.
     pub payload: Bytes,
     pub summary: SegmentSummary,
 }

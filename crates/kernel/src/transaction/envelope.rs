@@ -6,16 +6,14 @@ use vatwork_abi::{
 
 use super::{Effect, Reply, Scope, Staged, Transaction, Trap, check_limit, get_schema_name};
 use crate::{
-    dead_letters::truncate_text,
-    delivery::Purpose,
+    delivery::{Purpose, dead_letters::truncate_text},
     identity::{Identity, map_outcome, map_value},
     names::{get_lifetime, get_root_name},
-    promises::get_outcome_bytes,
+    promises::{get_outcome_bytes, watchers::extend_retry_chain},
     storage::{
         rows::{Lane, Object, SchemaIndex},
         schema::WatcherKey,
     },
-    watchers::extend_retry_chain,
 };
 
 /// The record that a migration delivery's result replaces.

@@ -12,14 +12,14 @@ use super::{
     Effect, Reply, Scope, Trap, check_limit, check_method_name, check_name_kind, check_value_size,
 };
 use crate::{
-    dead_letters::truncate_text,
+    delivery::dead_letters::truncate_text,
     identity::{Identity, Message, Resolver, ResolverRole},
     names::DURABLE,
+    promises::watchers::Trigger,
     storage::{
         rows::HeldResolver,
         schema::{PromiseKey, WatcherKey},
     },
-    watchers::Trigger,
 };
 
 impl Scope<'_> {

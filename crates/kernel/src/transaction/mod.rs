@@ -33,14 +33,14 @@ use vatwork_types::{
 };
 
 use crate::{
-    dead_letters::truncate_text,
+    delivery::dead_letters::truncate_text,
     identity::{HolderId, Identity, Message, PromiseId, Resolver, RetryChain},
     names::NameAllocator,
+    promises::watchers::Trigger,
     storage::{
         Store, encode_into,
         rows::{Collection, HeldResolver, Object, SchemaIndex},
     },
-    watchers::Trigger,
 };
 
 /// Most writes, sends and other staged operations of one delivery.

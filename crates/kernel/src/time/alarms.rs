@@ -1,4 +1,4 @@
-//! Durable deadlines, in [service time](crate::service_clock). Only the earliest ones are in memory.
+//! Durable deadlines, in [service time](crate::time::service_clock). Only the earliest ones are in memory.
 
 use std::{collections::BTreeSet, time::Duration};
 

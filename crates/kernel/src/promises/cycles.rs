@@ -14,9 +14,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Kernel,
-    frame::Item,
+    channels::frame::Item,
+    delivery::routing::create_failure,
     identity::{Identity, Message, PromiseId, Resolver},
-    routing::create_failure,
     storage::{rows::Garbage, schema::PromiseKey},
 };
 

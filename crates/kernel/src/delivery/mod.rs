@@ -1,5 +1,11 @@
 //! Runs the event at the head of a lane as one transaction, and acts on how it ends.
 
+pub mod dead_letters;
+pub mod executions;
+mod inbox;
+pub mod routing;
+pub mod scheduler;
+
 use std::{rc::Rc, task::Poll};
 
 use vatwork_abi::{self as abi, LocalName, Reason, Rejection, TrapPolicy};
@@ -7,7 +13,7 @@ use vatwork_types::engine::{Execution, ExecutionStatus, GuestModule};
 
 use crate::{
     Kernel,
-    dead_letters::{describe_reason, truncate_text},
+    delivery::dead_letters::{describe_reason, truncate_text},
     identity::{HolderId, Identity},
     lifecycle::upgrade::StartPlan,
     storage::{

@@ -12,8 +12,8 @@ use vatwork_types::MonotonicTime;
 
 use crate::{
     Kernel,
+    flow_control::pruning::Pruner,
     identity::{HolderId, Message},
-    pruning::Pruner,
     storage::rows::Lane,
 };
 

@@ -11,7 +11,7 @@ use rustc_hash::FxHashMap;
 use vatwork_abi::{Reason, Rejection};
 use vatwork_types::{MonotonicTime, ShardId};
 
-use crate::{Kernel, frame::Item};
+use crate::{Kernel, channels::frame::Item};
 
 /// A deferrable segment ends at this length, so that one slice can deliver all of its events.
 pub const MAX_DEFERRABLE_SEGMENT_LENGTH: u64 = 16;

@@ -11,8 +11,8 @@ use vatwork_types::{ComponentId, MonotonicTime};
 
 use crate::{
     Kernel,
+    flow_control::pruning::Pruner,
     identity::{HolderId, Identity, Message, RetryChain, Sender},
-    pruning::Pruner,
     storage::{rows::Lane, schema::LaneKey},
 };
 

@@ -18,26 +18,25 @@ use vatwork_types::{
 
 use crate::{
     KernelConfig,
-    alarms::Alarms,
-    backpressure::Backpressure,
-    channels::Channels,
-    congestion::CongestionMarks,
-    deferral::DeferredSegments,
-    disk_limits::DiskLimits,
-    executions::Executions,
+    channels::{Channels, deferral::DeferredSegments},
+    delivery::{executions::Executions, scheduler::Scheduler},
+    flow_control::{
+        backpressure::Backpressure,
+        congestion::CongestionMarks,
+        ingress::{Ingress, WaitingRequest},
+        overload::OverloadDetector,
+    },
     forced_recovery::ForcedRecovery,
     identity::HolderId,
-    ingress::{Ingress, WaitingRequest},
     lifecycle::{modules::Modules, spawn::ShardDirectory, sweeper::Sweeper},
     names::NameAllocator,
-    overload::OverloadDetector,
-    scheduler::Scheduler,
-    service_clock::ServiceClock,
+    quota::disk_limits::DiskLimits,
     session::SessionActivity,
     storage::{
         Store,
         schema::{ChargeKey, HeaderKey, SCHEMA_VERSION},
     },
+    time::{alarms::Alarms, service_clock::ServiceClock},
 };
 
 /// The time for one slice's deliveries, and for each other kind of work in it.

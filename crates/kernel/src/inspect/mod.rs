@@ -1,5 +1,7 @@
 //! Answers operators' queries. Each answer reads one bounded page.
 
+mod trace;
+
 use std::collections::BTreeMap;
 
 use vatwork_abi::{Incarnation, LocalName, NameKind};

@@ -5,7 +5,7 @@ use vatwork_types::ShardId;
 
 use crate::{
     Kernel,
-    backpressure::get_message_weight,
+    flow_control::backpressure::get_message_weight,
     identity::{HolderId, Identity, Message},
     storage::{
         rows::{Event, Lane},

@@ -8,7 +8,7 @@ use vatwork_abi::Outcome;
 
 use crate::{
     identity::{HolderId, Identity, Message, PromiseId, iter_outcome_slots},
-    promise_cycles::{Probe, WaitEdge},
+    promises::cycles::{Probe, WaitEdge},
     storage::encode,
 };
 
@@ -101,7 +101,7 @@ pub struct Signals {
     pub quota_queries: Vec<HolderId>,
     /// The sender and weight of each message that arrived above its quota.
     pub throttled_senders: Vec<(HolderId, u32)>,
-    /// The holder and weight of each mark of [`crate::congestion`].
+    /// The holder and weight of each mark of [`crate::flow_control::congestion`].
     pub marked_senders: Vec<(HolderId, u8)>,
 }
 

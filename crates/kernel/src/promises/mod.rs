@@ -4,20 +4,23 @@
 //! which subscribes once, when something there first waits for it. A settled promise forwards the
 //! messages that were sent to it before it notifies any subscriber.
 
+pub mod cycles;
+pub mod watchers;
+
 use vatwork_abi::{Outcome, Reason, Rejection, Value};
 use vatwork_types::{ComponentId, ShardId};
 
 use crate::{
     Kernel,
-    backpressure::get_message_weight,
-    frame::Item,
+    channels::frame::Item,
+    delivery::routing::{create_failure, wrap_rejection},
+    flow_control::backpressure::get_message_weight,
     identity::{
         HolderId, Identity, Message, PromiseId, Resolver, ResolverRole, RetryChain,
         iter_outcome_slots,
     },
     quota::{get_follower_charge, get_message_charge},
     references::is_counted,
-    routing::{create_failure, wrap_rejection},
     storage::{
         KeyRange,
         rows::{

@@ -5,11 +5,13 @@
 //! that total are added to the component's usage, through the channel if it is in another shard, so
 //! a short queue causes no write and no traffic. See `journal/storage-quota.md`.
 
+pub mod disk_limits;
+
 use vatwork_abi::{Outcome, Value};
 
 use crate::{
     Kernel,
-    frame::Item,
+    channels::frame::Item,
     identity::{HolderId, Identity, Message, Resolver, Sender, iter_outcome_slots},
     promises::get_outcome_bytes,
     storage::{

@@ -5,15 +5,18 @@
 //! decrement when its own count reaches 0; if it already counts the identity, it returns the
 //! decrement at once. Only decrements travel, so nothing can race with an increment.
 
+mod garbage;
+pub mod table;
+
 use vatwork_abi::Outcome;
 use vatwork_types::ShardId;
 
 use crate::{
     Kernel,
-    frame::Item,
+    channels::frame::Item,
     identity::{Identity, ObjectId, iter_outcome_slots},
     names::is_root,
-    reference_table::is_name_counted,
+    references::table::is_name_counted,
     storage::{
         rows::{Promise, RemoteObject, adjust_count},
         schema::{EntryKey, PromiseKey, RemoteObjectKey},
