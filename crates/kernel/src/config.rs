@@ -1,8 +1,10 @@
 //! The settings of one kernel. No limit among them affects a guarantee.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use vatwork_types::engine::ExecutionLimits;
+
+use crate::CacheUsage;
 
 #[derive(Clone, Debug)]
 pub struct KernelConfig {
@@ -20,6 +22,10 @@ pub struct KernelConfig {
     pub max_yielded_execution_count: usize,
     /// Approximate bound of each table's cache.
     pub table_cache_bytes: usize,
+    /// Approximate bound of all caches of the kernels that share `cache_usage`, as clones of one
+    /// configuration do.
+    pub node_cache_bytes: usize,
+    pub cache_usage: Arc<CacheUsage>,
     /// Deliveries and ingress pause while more than this waits for replication.
     pub max_unapplied_bytes: usize,
     /// A delivery traps if it would grow its component's state and queued rows past this.
@@ -78,6 +84,8 @@ impl Default for KernelConfig {
             max_slice_event_count: usize::MAX,
             max_yielded_execution_count: 8,
             table_cache_bytes: 4 << 20,
+            node_cache_bytes: 32 << 20,
+            cache_usage: Arc::default(),
             max_unapplied_bytes: 32 << 20,
             storage_quota_bytes: 16 << 30,
             lazy_commit_delay: Duration::from_millis(50),

@@ -150,7 +150,11 @@ impl Scenario {
     pub fn configure_host(&self, config: &mut HostConfig) {
         config.worker_count = (1 + config.boot_id % self.max_worker_count) as usize;
         config.pipeline_depth = self.pipeline_depth;
-        config.kernel = self.kernel.clone();
+        config.kernel = KernelConfig {
+            node_cache_bytes: 4 * self.kernel.table_cache_bytes,
+            cache_usage: Default::default(),
+            ..self.kernel.clone()
+        };
         if let Some(quota_bytes) = self.program.storage_quota_bytes {
             config.kernel.storage_quota_bytes = quota_bytes;
         }

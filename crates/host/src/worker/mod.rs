@@ -237,6 +237,7 @@ impl Worker {
             }
             Command::YieldLeaderships => self.replicator.yield_leaderships(now.monotonic),
             Command::Tick => {
+                iter_kernels(&mut self.leaders).for_each(Kernel::evict_rows);
                 self.uncompiled_modules.retain(|&module| is_compiling(&*self.engine, module));
                 self.leaders.values_mut().for_each(|leader| leader.cuts.expire_cuts(now.monotonic));
                 self.transfer_leaderships(now);

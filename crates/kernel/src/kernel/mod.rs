@@ -33,7 +33,7 @@ use crate::{
     quota::disk_limits::DiskLimits,
     session::SessionActivity,
     storage::{
-        Store,
+        CacheAccount, Store,
         schema::{ChargeKey, HeaderKey, SCHEMA_VERSION},
     },
     time::{alarms::Alarms, service_clock::ServiceClock},
@@ -52,6 +52,7 @@ pub struct Kernel {
     pub(crate) now: Now,
     pub(crate) clock: ServiceClock,
     pub(crate) store: Store,
+    cache_account: CacheAccount,
     pub(crate) names: NameAllocator,
 
     pub(crate) alarms: Alarms,
@@ -128,6 +129,7 @@ impl Kernel {
             clock: ServiceClock::new(header.service_time_us, now.monotonic),
             garbage_count: header.garbage.end - header.garbage.start,
             settlement_count: header.settlements.end - header.settlements.start,
+            cache_account: CacheAccount::new(config.cache_usage.clone()),
             shard,
             config,
             engine,
@@ -244,6 +246,12 @@ impl Kernel {
 
     pub fn release_caches(&mut self) {
         self.store.release_caches();
+        self.cache_account.set_used_bytes(0);
+    }
+
+    /// Each slice does this. Call it periodically too, so that an idle kernel makes room for others.
+    pub fn evict_rows(&mut self) {
+        self.store.evict_rows(&self.config, &mut self.cache_account);
     }
 
     pub fn get_statistics(&self) -> ShardStatistics {

@@ -108,7 +108,7 @@ impl LeaderStateMachine for Kernel {
         }
         let is_behind = self.is_garbage_backlogged();
         self.collect_garbage(if is_behind { DELIVERY_BUDGET_NS } else { TASK_BUDGET_NS });
-        self.store.evict_rows(self.config.table_cache_bytes);
+        self.evict_rows();
     }
 
     fn get_next_deadline(&self) -> Option<MonotonicTime> {
@@ -129,7 +129,7 @@ impl LeaderStateMachine for Kernel {
         (self.is_commit_due, self.commit_deadline) = (false, None);
         self.schedule_remaining_frames();
         let write_set = self.store.seal_batch(number);
-        self.store.evict_rows(self.config.table_cache_bytes);
+        self.evict_rows();
         Some(Batch { number, write_set, outputs: self.outputs.drain(..).flatten().collect() })
     }
 

@@ -280,9 +280,14 @@ impl<K: Key> TableCache<K> {
         }
     }
 
+    pub fn get_evictable_bytes(&self) -> usize {
+        if K::IS_RESIDENT { 0 } else { self.estimated_bytes }
+    }
+
     /// Frees as much as was added since the previous call, so the caller's slices bound its work.
     pub fn evict(&mut self, backend: &mut Backend, limit_bytes: usize) {
-        while !K::IS_RESIDENT && self.estimated_bytes > limit_bytes {
+        let is_full = self.get_evictable_bytes() > limit_bytes;
+        while self.get_evictable_bytes() > limit_bytes {
             let index = self.eviction_index;
             self.eviction_index = if index + 1 < self.rows.capacity() { index + 1 } else { 0 };
             let Some(cached) = self.rows.get_mut(index) else { continue };
@@ -293,7 +298,9 @@ impl<K: Key> TableCache<K> {
                 }
             }
         }
-        if self.rows.capacity() > MAX_SPARSE_SLOT_COUNT.max(8 * self.rows.len()) {
+        // Vacant slots serve the next burst, which a full cache has no room for.
+        let max_slot_count = MAX_SPARSE_SLOT_COUNT.max(8 * self.rows.len());
+        if self.rows.capacity() > if is_full { max_slot_count / 3 } else { max_slot_count } {
             self.compact_rows(backend);
         }
     }

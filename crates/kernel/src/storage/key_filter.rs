@@ -65,6 +65,10 @@ pub struct KeyFilters {
 }
 
 impl KeyFilters {
+    pub fn get_total_bytes(&self) -> usize {
+        self.total_bytes
+    }
+
     pub fn may_contain(&self, collection: CollectionId, key: &[u8]) -> bool {
         self.filters.get(&collection).is_none_or(|filter| filter.may_contain(key.into()))
     }

@@ -3,6 +3,7 @@
 //! Reads and writes pass through three layers: the decoded caches, the overlay of encoded writes
 //! that are not yet applied, and the replicated state store.
 
+mod budget;
 mod cache;
 mod counts;
 mod empty_ranges;
@@ -14,6 +15,8 @@ pub mod schema;
 
 use std::{fmt::Debug, hash::Hash, ops::ControlFlow};
 
+use budget::compute_table_limit;
+pub use budget::{CacheAccount, CacheUsage};
 use cache::{Access, Backend, TableCache};
 pub use key::{KeyPart, KeyRange};
 use key_filter::KeyFilters;
@@ -24,7 +27,10 @@ use serde::{Serialize, de::DeserializeOwned};
 use vatwork_abi::Incarnation;
 use vatwork_types::state::{StateReader, WriteSet};
 
-use crate::identity::{HolderId, PromiseId};
+use crate::{
+    KernelConfig,
+    identity::{HolderId, PromiseId},
+};
 
 const SEEK_COST_NS: u64 = 10_000;
 const SCANNED_ROW_COST_NS: u64 = 400;
@@ -199,8 +205,25 @@ impl Store {
         self.backend.cost_ns += cost_ns;
     }
 
-    pub fn evict_rows(&mut self, table_cache_bytes: usize) {
-        self.caches.evict_all(&mut self.backend, table_cache_bytes);
+    /// Applies the limit of each table, and then the budget that `account` shares.
+    pub fn evict_rows(&mut self, config: &KernelConfig, account: &mut CacheAccount) {
+        self.caches.evict_all(&mut self.backend, config.table_cache_bytes);
+        let used_bytes = self.estimate_cache_bytes();
+        if let Some(target_bytes) = account.find_target_bytes(used_bytes, config.node_cache_bytes) {
+            if self.key_filters.get_total_bytes() > target_bytes / 2 {
+                self.key_filters = KeyFilters::default();
+            }
+            let row_bytes = target_bytes - self.key_filters.get_total_bytes();
+            let limit_bytes =
+                compute_table_limit(&mut self.caches.list_evictable_bytes(), row_bytes);
+            self.caches.evict_all(&mut self.backend, limit_bytes);
+        }
+        account.set_used_bytes(self.estimate_cache_bytes());
+    }
+
+    fn estimate_cache_bytes(&self) -> usize {
+        self.caches.list_evictable_bytes().iter().sum::<usize>()
+            + self.key_filters.get_total_bytes()
     }
 
     /// Encodes every change, and returns the approximate size of the next write set.

@@ -94,6 +94,10 @@ macro_rules! define_tables {
                 })+
             }
 
+            pub(super) fn list_evictable_bytes(&self) -> [usize; [$($tag),+].len()] {
+                [$(self.$field.get_evictable_bytes()),+]
+            }
+
             pub(super) fn evict_all(&mut self, backend: &mut Backend, limit_bytes: usize) {
                 $(self.$field.evict(backend, limit_bytes);)+
             }

@@ -1,5 +1,6 @@
 //! Tests of several kernels connected in memory, running native guests.
 
+mod cache_budget;
 mod channels;
 mod disk_limits;
 mod garbage_collection;
