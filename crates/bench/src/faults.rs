@@ -8,10 +8,7 @@ use rand::seq::IteratorRandom;
 use tokio::time::sleep;
 use vatwork_client::Operator;
 use vatwork_launcher::LocalCluster;
-use vatwork_types::{
-    NodeId,
-    status::{NodeStatus, ReplicaRole},
-};
+use vatwork_types::{NodeId, status::ReplicaRole};
 
 use crate::{
     options::parse_seconds,
@@ -90,8 +87,8 @@ async fn choose_leader(context: &Context, random: &mut Random) -> Result<NodeId>
         let Ok(status) = Operator::new(&context.client).get_node_status(node).await else {
             continue;
         };
-        let NodeStatus { replicas, .. } = serde_json::from_value(status)?;
-        if replicas
+        if status
+            .replicas
             .iter()
             .any(|replica| (replica.shard, replica.role) == (shard, ReplicaRole::Leader))
         {

@@ -8,9 +8,9 @@ use std::{
 };
 
 use futures::{StreamExt, future::join_all, stream};
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 use tokio::time::{sleep, timeout};
-use vatwork_client::Operator;
+use vatwork_client::{Error, Operator};
 use vatwork_types::{NodeId, ShardId, inspect::ShardStatistics, status::NodeStatus};
 
 use crate::{
@@ -23,28 +23,6 @@ const CONNECT_CONCURRENCY: usize = 64;
 const MIN_SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 /// Keeps the status requests to a large cluster at 50 a second.
 const SAMPLE_INTERVAL_PER_NODE: Duration = Duration::from_millis(20);
-
-#[derive(Clone, Default, Deserialize)]
-struct ProcessCounters {
-    cpu_us: u64,
-    peak_rss_bytes: u64,
-    fsync_count: u64,
-    log_bytes: u64,
-}
-
-#[derive(Clone, Default)]
-struct NodeSample {
-    status: NodeStatus,
-    process: ProcessCounters,
-}
-
-impl NodeSample {
-    /// `serde(flatten)` cannot read the integer keys of `NodeStatus::peers`.
-    fn from_json(json: &serde_json::Value) -> serde_json::Result<Self> {
-        let process = ProcessCounters::deserialize(&json["process"])?;
-        Ok(Self { status: NodeStatus::deserialize(json)?, process })
-    }
-}
 
 /// The first and the latest reading of each set of counters that never restarts from zero.
 struct Readings<K, T>(BTreeMap<K, (T, T)>);
@@ -66,7 +44,7 @@ impl<K: Ord, T: Clone + Default> Readings<K, T> {
 pub(crate) struct ResourceUsage {
     start: Instant,
     /// Keyed by node and boot ID.
-    processes: Readings<(NodeId, u64), NodeSample>,
+    processes: Readings<(NodeId, u64), NodeStatus>,
     /// Keyed by shard and epoch.
     kernels: Readings<(ShardId, u64), ShardStatistics>,
 }
@@ -136,13 +114,11 @@ impl ResourceUsage {
         let operator = Operator::new(&context.client);
         let topology = context.client.get_topology();
         let requests = topology.nodes.keys().map(async |node| {
-            let status = timeout(STATUS_TIMEOUT, operator.get_node_status(*node)).await;
-            let sample = NodeSample::from_json(&status.ok()?.ok()?);
-            sample
-                .map_err(|error| {
-                    context.report_progress(format!("node={node} sent an invalid status: {error}"))
-                })
-                .ok()
+            let result = timeout(STATUS_TIMEOUT, operator.get_node_status(*node)).await.ok()?;
+            if let Err(Error::Protocol(error)) = &result {
+                context.report_progress(format!("node={node} sent an invalid status: {error}"));
+            }
+            result.ok()
         });
         let elapsed = self.start.elapsed();
         for sample in join_all(requests).await.into_iter().flatten() {
@@ -150,8 +126,8 @@ impl ResourceUsage {
         }
     }
 
-    fn add_sample(&mut self, sample: NodeSample, elapsed: Duration) {
-        let NodeStatus { node, boot_id, uptime_ms, ref replicas, .. } = sample.status;
+    fn add_sample(&mut self, sample: NodeStatus, elapsed: Duration) {
+        let NodeStatus { node, boot_id, uptime_ms, ref replicas, .. } = sample;
         let is_baseline = Duration::from_millis(uptime_ms) > elapsed
             && !self.processes.0.contains_key(&(node, boot_id));
         for replica in replicas {
@@ -168,13 +144,13 @@ impl ResourceUsage {
             Some(round_figure(total as f64 / message_count as f64))
         };
         let peak_rss_bytes =
-            self.processes.0.values().map(|(_, last)| last.process.peak_rss_bytes).max();
+            self.processes.0.values().map(|(_, last)| last.process.gauges.peak_rss_bytes).max();
         ResourceFigures {
-            cpu_us_per_message: compute_ratio(|sample| sample.process.cpu_us),
-            packets_per_message: compute_ratio(|sample| sample.status.counters.sent_packet_count),
-            network_bytes_per_message: compute_ratio(|sample| sample.status.counters.sent_bytes),
-            fsyncs_per_message: compute_ratio(|sample| sample.process.fsync_count),
-            log_bytes_per_message: compute_ratio(|sample| sample.process.log_bytes),
+            cpu_us_per_message: compute_ratio(|sample| sample.process.counters.cpu_us),
+            packets_per_message: compute_ratio(|sample| sample.counters.sent_packet_count),
+            network_bytes_per_message: compute_ratio(|sample| sample.counters.sent_bytes),
+            fsyncs_per_message: compute_ratio(|sample| sample.process.counters.fsync_count),
+            log_bytes_per_message: compute_ratio(|sample| sample.process.counters.log_bytes),
             peak_rss_mb: peak_rss_bytes.map(|bytes| round_figure(bytes as f64 / 1e6)),
             kernel_message_count: self.kernels.sum_increases(|statistics| statistics.message_count),
             notification_count: self
@@ -220,11 +196,14 @@ mod tests {
             (1, 2, 7, 10_000, 900),
             (3, 2, 7, 12_000, 940),
         ] {
-            let mut sample = NodeSample::default();
-            sample.process.cpu_us = cpu_us;
-            sample.status = NodeStatus { node: NodeId(node), boot_id, uptime_ms, ..sample.status };
+            let mut sample =
+                NodeStatus { node: NodeId(node), boot_id, uptime_ms, ..Default::default() };
+            sample.process.counters.cpu_us = cpu_us;
             usage.add_sample(sample, Duration::from_secs(elapsed_s));
         }
-        assert_eq!(usage.processes.sum_increases(|sample| sample.process.cpu_us), Some(70));
+        assert_eq!(
+            usage.processes.sum_increases(|sample| sample.process.counters.cpu_us),
+            Some(70)
+        );
     }
 }

@@ -10,6 +10,7 @@ use vatwork_types::{
     control::{ControlRequest, ControlResponse},
     request::{RequestBody, Response, ShardRequest},
     session::SessionOperation,
+    status::NodeStatus,
 };
 
 use crate::{
@@ -119,7 +120,7 @@ impl Client {
         }
     }
 
-    pub(crate) async fn get_node_status(&self, node: NodeId) -> Result<serde_json::Value> {
+    pub(crate) async fn get_node_status(&self, node: NodeId) -> Result<NodeStatus> {
         self.shared.discovery.get_node_status(node).await
     }
 

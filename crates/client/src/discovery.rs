@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use rand::seq::{IteratorRandom, SliceRandom};
 use tokio::{sync::watch, time::timeout};
 use vatwork_api::Topology;
-use vatwork_types::{NodeId, request::RequestError};
+use vatwork_types::{NodeId, request::RequestError, status::NodeStatus};
 
 use crate::{Error, Result, transport::Transport};
 
@@ -46,7 +46,7 @@ impl Discovery {
         })
     }
 
-    pub async fn get_node_status(&self, node: NodeId) -> Result<serde_json::Value> {
+    pub async fn get_node_status(&self, node: NodeId) -> Result<NodeStatus> {
         let address = self.get_address(node)?;
         apply_connect_timeout(&address, self.transport.get_node_status(&address)).await
     }

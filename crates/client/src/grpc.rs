@@ -12,7 +12,7 @@ use vatwork_api::{
     ClientConfig, ClientFrame, ServerFrame, TLS_SERVER_NAME, Topology,
     proto::{self, gateway_client::GatewayClient},
 };
-use vatwork_types::request::RequestError;
+use vatwork_types::{request::RequestError, status::NodeStatus};
 
 use crate::{
     Error, Result,
@@ -83,7 +83,7 @@ impl Transport for GrpcTransport {
         })
     }
 
-    fn get_node_status<'a>(&'a self, address: &'a str) -> BoxFuture<'a, Result<serde_json::Value>> {
+    fn get_node_status<'a>(&'a self, address: &'a str) -> BoxFuture<'a, Result<NodeStatus>> {
         Box::pin(async move {
             let request = self.authorize_request(proto::Empty {});
             let open_channel = self.status_channels.lock().remove(address);

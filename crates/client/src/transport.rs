@@ -2,6 +2,7 @@
 
 use futures::{future::BoxFuture, stream::BoxStream};
 use vatwork_api::{ClientFrame, ServerFrame, Topology};
+use vatwork_types::status::NodeStatus;
 
 use crate::Result;
 
@@ -18,5 +19,5 @@ pub trait Transport: Send + Sync + 'static {
 
     fn get_topology<'a>(&'a self, address: &'a str) -> BoxFuture<'a, Result<Topology>>;
 
-    fn get_node_status<'a>(&'a self, address: &'a str) -> BoxFuture<'a, Result<serde_json::Value>>;
+    fn get_node_status<'a>(&'a self, address: &'a str) -> BoxFuture<'a, Result<NodeStatus>>;
 }

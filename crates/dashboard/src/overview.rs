@@ -7,7 +7,7 @@ use std::{
 };
 
 use futures::future::join_all;
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 use serde_json::{Value, json};
 use tokio::time::timeout;
 use vatwork_client::{Operator, Result};
@@ -28,44 +28,22 @@ const MAX_SAMPLE_COUNT: usize = 180;
 /// Each of these many nodes adds a second to the interval between samples.
 const NODES_PER_SECOND: usize = 100;
 
-#[derive(Deserialize)]
-struct NodeReport {
-    #[serde(skip)]
-    status: NodeStatus,
-    process: ProcessReport,
-    call_latency: LatencyHistogram,
-}
-
-#[derive(Deserialize)]
-struct ProcessReport {
-    cpu_us: u64,
-    rss_bytes: u64,
-}
-
-impl NodeReport {
-    async fn fetch(operator: &Operator, node: NodeId) -> Option<(NodeId, Self)> {
-        let json = operator.get_node_status(node).await.ok()?;
-        let status = NodeStatus::deserialize(&json).ok()?;
-        Some((node, Self { status, ..Self::deserialize(&json).ok()? }))
-    }
-
-    fn find_statistics(&self, shard: ShardId) -> Option<&ShardStatistics> {
-        self.status.replicas.iter().find(|replica| replica.shard == shard)?.statistics.as_ref()
-    }
+fn find_statistics(report: &NodeStatus, shard: ShardId) -> Option<&ShardStatistics> {
+    report.replicas.iter().find(|replica| replica.shard == shard)?.statistics.as_ref()
 }
 
 /// Two consecutive reports of one process.
 #[derive(Clone, Copy)]
 struct Interval<'a> {
-    earlier: &'a NodeReport,
-    later: &'a NodeReport,
+    earlier: &'a NodeStatus,
+    later: &'a NodeStatus,
 }
 
 impl Interval<'_> {
     /// The increase of a counter per second, by the node's own clock.
-    fn compute_rate(self, get_counter: impl Fn(&NodeReport) -> Option<u64>) -> Option<f64> {
+    fn compute_rate(self, get_counter: impl Fn(&NodeStatus) -> Option<u64>) -> Option<f64> {
         let increase = get_counter(self.later)?.checked_sub(get_counter(self.earlier)?)?;
-        let duration_ms = self.later.status.uptime_ms.checked_sub(self.earlier.status.uptime_ms)?;
+        let duration_ms = self.later.uptime_ms.checked_sub(self.earlier.uptime_ms)?;
         Some(increase as f64 * 1000.0 / duration_ms.max(1) as f64)
     }
 
@@ -88,8 +66,8 @@ struct Sample {
 pub struct Sampler {
     map: ClusterMap,
     /// Of the nodes that answered.
-    reports: BTreeMap<NodeId, NodeReport>,
-    earlier_reports: BTreeMap<NodeId, NodeReport>,
+    reports: BTreeMap<NodeId, NodeStatus>,
+    earlier_reports: BTreeMap<NodeId, NodeStatus>,
     samples: VecDeque<Sample>,
     upgrades: UpgradeTracker,
 }
@@ -104,8 +82,7 @@ impl Sampler {
         apply_timeout(self.update_map(&observer.operator)).await?;
         let unix_time_us = UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
         self.fetch_reports(&observer.operator).await;
-        let statuses = self.reports.iter().map(|(&node, report)| (node, report.status.clone()));
-        let shards = summarize_shards(&self.map, &statuses.collect());
+        let shards = summarize_shards(&self.map, &self.reports);
         if !self.earlier_reports.is_empty() {
             self.append_sample(unix_time_us, &shards);
         }
@@ -120,7 +97,7 @@ impl Sampler {
     }
 
     async fn update_map(&mut self, operator: &Operator) -> Result<()> {
-        let newest_version = self.reports.values().map(|report| report.status.map_version).max();
+        let newest_version = self.reports.values().map(|report| report.map_version).max();
         if newest_version.is_none_or(|version| version > self.map.version) {
             operator.get_client().refresh_topology().await?;
             self.map = operator.get_cluster_map().await?;
@@ -130,11 +107,13 @@ impl Sampler {
 
     async fn fetch_reports(&mut self, operator: &Operator) {
         let fetch_timeout = 2 * self.get_interval();
-        let fetch_report = |&node| timeout(fetch_timeout, NodeReport::fetch(operator, node));
+        let fetch_report = |&node| async move {
+            Some((node, timeout(fetch_timeout, operator.get_node_status(node)).await.ok()?.ok()?))
+        };
         let reports = join_all(self.map.nodes.keys().map(fetch_report)).await;
         // A node that did not answer keeps its last report, so that its calls are counted later.
         self.earlier_reports.append(&mut self.reports);
-        self.reports = reports.into_iter().flatten().flatten().collect();
+        self.reports = reports.into_iter().flatten().collect();
     }
 
     async fn update_upgrades(
@@ -158,11 +137,11 @@ impl Sampler {
 
     fn find_interval(&self, node: NodeId) -> Option<Interval<'_>> {
         let (earlier, later) = (self.earlier_reports.get(&node)?, self.reports.get(&node)?);
-        (earlier.status.boot_id == later.status.boot_id).then_some(Interval { earlier, later })
+        (earlier.boot_id == later.boot_id).then_some(Interval { earlier, later })
     }
 
     fn find_statistics(&self, summary: &ShardSummary) -> Option<&ShardStatistics> {
-        self.reports.get(&summary.leader?)?.find_statistics(summary.shard)
+        find_statistics(self.reports.get(&summary.leader?)?, summary.shard)
     }
 
     fn compute_shard_rate(
@@ -172,7 +151,7 @@ impl Sampler {
     ) -> Option<f64> {
         let epoch = self.find_statistics(summary)?.epoch;
         self.find_interval(summary.leader?)?.compute_rate(|report| {
-            let statistics = report.find_statistics(summary.shard);
+            let statistics = find_statistics(report, summary.shard);
             Some(statistics.filter(|statistics| statistics.epoch == epoch).map_or(0, get_counter))
         })
     }
@@ -205,19 +184,19 @@ impl Sampler {
         let state = match report {
             None => "unreachable",
             Some(_) if self.map.draining_nodes.contains(&node) => "draining",
-            Some(report) if report.status.is_ready => "ready",
+            Some(report) if report.is_ready => "ready",
             Some(_) => "not ready",
         };
-        let replicas = report.iter().flat_map(|report| &report.status.replicas);
-        let get_cpu_us = |report: &NodeReport| Some(report.process.cpu_us);
+        let replicas = report.iter().flat_map(|report| &report.replicas);
+        let get_cpu_us = |report: &NodeStatus| Some(report.process.counters.cpu_us);
         json!({
             "node": node,
             "descriptor": self.map.nodes[&node],
             "state": state,
             "replica_count": self.map.iter_node_shards(node).count(),
             "leader_count": replicas.filter(|replica| replica.role == ReplicaRole::Leader).count(),
-            "uptime_ms": report.map(|report| report.status.uptime_ms),
-            "rss_bytes": report.map(|report| report.process.rss_bytes),
+            "uptime_ms": report.map(|report| report.uptime_ms),
+            "rss_bytes": report.map(|report| report.process.gauges.rss_bytes),
             "cpu_us_per_s": interval.and_then(|interval| interval.compute_rate(get_cpu_us)),
             "call_rate": interval.and_then(Interval::compute_call_rate),
         })

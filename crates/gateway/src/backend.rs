@@ -2,15 +2,14 @@
 
 use futures::future::BoxFuture;
 use tokio::sync::OwnedSemaphorePermit;
-use vatwork_types::request::Request;
+use vatwork_types::{request::Request, status::NodeStatus};
 
 /// Responses return through [`Gateway::deliver_responses`](crate::Gateway::deliver_responses).
 pub trait Backend: Send + Sync + 'static {
     /// Takes the requests of one client frame. Must not block.
     fn submit_requests(&self, batch: RequestBatch);
 
-    /// Returns the JSON form of the node's `NodeStatus`.
-    fn get_node_status(&self) -> BoxFuture<'static, serde_json::Value>;
+    fn get_node_status(&self) -> BoxFuture<'static, NodeStatus>;
 }
 
 #[derive(Debug)]

@@ -56,7 +56,8 @@ impl gateway_server::Gateway for GrpcService {
             ));
         }
         let status = self.0.0.backend.get_node_status().await;
-        Ok(Response::new(proto::NodeStatus { json: status.to_string() }))
+        let json = serde_json::to_string(&status).expect("a status has text or integer map keys");
+        Ok(Response::new(proto::NodeStatus { json }))
     }
 }
 

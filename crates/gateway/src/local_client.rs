@@ -9,6 +9,7 @@ use vatwork_client::{
     Client, Error, Result,
     transport::{ServerFrames, Transport},
 };
+use vatwork_types::status::NodeStatus;
 
 use crate::{
     Gateway,
@@ -90,7 +91,7 @@ impl Transport for LocalTransport {
         })
     }
 
-    fn get_node_status<'a>(&'a self, _: &'a str) -> BoxFuture<'a, Result<serde_json::Value>> {
+    fn get_node_status<'a>(&'a self, _: &'a str) -> BoxFuture<'a, Result<NodeStatus>> {
         Box::pin(async move { Ok(self.get_gateway()?.0.backend.get_node_status().await) })
     }
 }

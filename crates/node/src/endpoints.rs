@@ -10,6 +10,7 @@ use axum::{
     routing::get,
 };
 use vatwork_gateway::{Backend, RequestBatch};
+use vatwork_types::status::NodeStatus;
 
 use crate::{
     event::{Event, EventSender},
@@ -21,11 +22,9 @@ impl Backend for EventSender {
         self.send(Event::Requests(batch));
     }
 
-    fn get_node_status(&self) -> Pin<Box<dyn Future<Output = serde_json::Value> + Send>> {
+    fn get_node_status(&self) -> Pin<Box<dyn Future<Output = NodeStatus> + Send>> {
         let events = self.clone();
-        Box::pin(async move {
-            serde_json::to_value(events.fetch_status().await).expect("a status is valid JSON")
-        })
+        Box::pin(async move { events.fetch_status().await })
     }
 }
 
@@ -45,7 +44,7 @@ async fn report_health(State(events): State<EventSender>) -> &'static str {
 }
 
 async fn report_readiness(State(events): State<EventSender>) -> impl IntoResponse {
-    let status = events.fetch_status().await.node;
+    let status = events.fetch_status().await;
     if status.is_ready && !status.is_shutting_down {
         (StatusCode::OK, "ready\n")
     } else {

@@ -8,12 +8,9 @@ use std::time::Instant;
 use tokio::sync::{mpsc, oneshot};
 use vatwork_gateway::RequestBatch;
 use vatwork_host::WorkerOutput;
-use vatwork_types::NodeId;
+use vatwork_types::{NodeId, status::NodeStatus};
 
-use crate::{
-    peer::{LinkEvent, QueuedPacket},
-    status::StatusReport,
-};
+use crate::peer::{LinkEvent, QueuedPacket};
 
 pub(crate) enum Event {
     Packet { peer: NodeId, packet: QueuedPacket },
@@ -21,7 +18,7 @@ pub(crate) enum Event {
     Requests(RequestBatch),
     WorkerOutputs(Vec<WorkerOutput>),
     LogSynced,
-    StatusRequested(oneshot::Sender<StatusReport>),
+    StatusRequested(oneshot::Sender<NodeStatus>),
     DiskMeasured(vatwork_types::DiskSpace),
     ShutdownRequested,
 }
@@ -44,7 +41,7 @@ impl EventSender {
     }
 
     /// Never completes once the event loop has ended; the connection that asked closes with it.
-    pub(crate) async fn fetch_status(&self) -> StatusReport {
+    pub(crate) async fn fetch_status(&self) -> NodeStatus {
         let (sender, receiver) = oneshot::channel();
         self.send(Event::StatusRequested(sender));
         match receiver.await {

@@ -11,7 +11,10 @@ use std::{
 use tokio::{sync::mpsc::UnboundedReceiver, task::yield_now, time};
 use vatwork_gateway::Gateway;
 use vatwork_host::{Host, Outputs};
-use vatwork_types::{NodeId, Now, status::Installation};
+use vatwork_types::{
+    NodeId, Now,
+    status::{Installation, NodeStatus},
+};
 
 use crate::{
     clock::Clock,
@@ -22,7 +25,7 @@ use crate::{
     idle_memory::IdleDetector,
     peer::PeerLinks,
     slow_steps::{SlowStepLog, StepTimes},
-    status::{ProcessStatus, StatusReport},
+    status::collect_process_status,
     store::Store,
     worker_thread::WorkerThread,
 };
@@ -124,12 +127,14 @@ impl EventLoop {
             Event::LogSynced => {}
             Event::DiskMeasured(disk_space) => self.host.set_disk_space(disk_space),
             Event::StatusRequested(sender) => {
-                let process = ProcessStatus::collect(self.store.log.get_statistics(), &self.links);
-                let (mut node, call_latency) =
-                    (self.host.get_status(now), self.gateway.get_call_latency());
-                node.installation = self.installation.clone();
+                let status = NodeStatus {
+                    installation: self.installation.clone(),
+                    process: collect_process_status(self.store.log.get_statistics(), &self.links),
+                    call_latency: self.gateway.get_call_latency(),
+                    ..self.host.get_status(now)
+                };
                 // This fails only if the client has disconnected.
-                let _ = sender.send(StatusReport { node, process, call_latency });
+                let _ = sender.send(status);
             }
             Event::ShutdownRequested => {
                 tracing::info!("handing leadership over before the exit");

@@ -9,10 +9,8 @@ use serde::Serialize;
 use serde_json::{Value, json};
 use vatwork_types::{
     latency::{BUCKET_BOUNDS_US, LatencyHistogram},
-    status::ReplicaRole,
+    status::{NodeStatus, ReplicaRole},
 };
-
-use crate::status::StatusReport;
 
 #[derive(Clone, Copy)]
 enum MetricKind {
@@ -47,8 +45,7 @@ impl MetricFamilies {
     }
 }
 
-pub(crate) fn render_metrics(report: &StatusReport) -> String {
-    let StatusReport { node, process, call_latency } = report;
+pub(crate) fn render_metrics(node: &NodeStatus) -> String {
     let mut families = MetricFamilies::default();
     let node_gauges = json!({
         "is_ready": node.is_ready,
@@ -61,8 +58,8 @@ pub(crate) fn render_metrics(report: &StatusReport) -> String {
     let version_label = format!("{{version=\"{}\"}}", node.installation.version);
     families.add_fields(MetricKind::Gauge, "build_", &version_label, json!({"info": 1}));
     families.add_fields(MetricKind::Counter, "node_", "", &node.counters);
-    families.add_fields(MetricKind::Gauge, "process_", "", &process.gauges);
-    families.add_fields(MetricKind::Counter, "process_", "", &process.counters);
+    families.add_fields(MetricKind::Gauge, "process_", "", &node.process.gauges);
+    families.add_fields(MetricKind::Counter, "process_", "", &node.process.counters);
     for replica in &node.replicas {
         let labels = format!("{{shard=\"{}\"}}", replica.shard);
         let replica_gauges = json!({
@@ -77,7 +74,7 @@ pub(crate) fn render_metrics(report: &StatusReport) -> String {
         families.add_fields(MetricKind::Gauge, "replica_", &labels, replica_gauges);
         families.add_fields(MetricKind::Gauge, "shard_", &labels, &replica.statistics);
     }
-    families.0.into_values().chain([render_call_latency(call_latency)]).collect()
+    families.0.into_values().chain([render_call_latency(&node.call_latency)]).collect()
 }
 
 fn render_call_latency(histogram: &LatencyHistogram) -> String {
@@ -100,7 +97,7 @@ mod tests {
 
     #[test]
     fn latency_buckets_are_cumulative_and_in_seconds() {
-        let mut report = StatusReport::default();
+        let mut report = NodeStatus::default();
         for latency_us in [150, 151, 100_000_000] {
             report.call_latency.record_latency(std::time::Duration::from_micros(latency_us));
         }
@@ -118,11 +115,11 @@ mod tests {
 
     #[test]
     fn samples_of_one_metric_follow_a_single_type_line() {
-        let mut report = StatusReport::default();
-        report.node.counters.turn_count = 9;
+        let mut report = NodeStatus::default();
+        report.counters.turn_count = 9;
         for (shard, role) in [(ShardId(1), ReplicaRole::Leader), (ShardId(2), ReplicaRole::Learner)]
         {
-            report.node.replicas.push(ReplicaSummary { shard, role, ..Default::default() });
+            report.replicas.push(ReplicaSummary { shard, role, ..Default::default() });
         }
         let text = render_metrics(&report);
         let expected = "# TYPE vatwork_replica_is_leader gauge\n\

@@ -9,6 +9,7 @@ use crate::{
     NodeId, ShardId,
     cluster_map::{ClusterMap, ShardPlacement},
     inspect::ShardStatistics,
+    latency::LatencyHistogram,
 };
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,7 +25,36 @@ pub struct NodeStatus {
     /// Peers with recent traffic, and whether packets pass in both directions.
     pub peers: BTreeMap<NodeId, bool>,
     pub counters: NodeCounters,
+    /// The sans-IO host leaves this and the later fields to its process.
     pub installation: Installation,
+    pub process: ProcessStatus,
+    pub call_latency: LatencyHistogram,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProcessStatus {
+    #[serde(flatten)]
+    pub counters: ProcessCounters,
+    #[serde(flatten)]
+    pub gauges: ProcessGauges,
+}
+
+/// Totals since the process started.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProcessCounters {
+    pub cpu_us: u64,
+    pub fsync_count: u64,
+    pub log_bytes: u64,
+    pub log_write_us: u64,
+    pub dropped_packet_count: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProcessGauges {
+    /// 0 on a system without `/proc`.
+    pub rss_bytes: u64,
+    pub peak_rss_bytes: u64,
+    pub peer_connection_count: usize,
 }
 
 /// What a node's process was started with.

@@ -2,7 +2,7 @@
 
 use serde_json::json;
 use vatwork_client::{NoArguments, Operator};
-use vatwork_types::{NodeId, latency::LatencyHistogram};
+use vatwork_types::NodeId;
 
 use crate::{
     http::HttpClient,
@@ -51,10 +51,8 @@ async fn latency_histogram_counts_answered_calls_only() {
     let cluster = TestCluster::start(1);
     cluster.run("deploy counter counter_v1.wasm");
     let operator = Operator::new(&cluster.connect().await);
-    let count_calls = async || {
-        let json = operator.get_node_status(NodeId(1)).await.unwrap()["call_latency"].take();
-        serde_json::from_value::<LatencyHistogram>(json).unwrap().get_total_count()
-    };
+    let count_calls =
+        async || operator.get_node_status(NodeId(1)).await.unwrap().call_latency.get_total_count();
     let initial_count = count_calls().await;
     let counter = operator.get_pool().get_named_root("counter").await.unwrap();
     for _ in 0..20 {

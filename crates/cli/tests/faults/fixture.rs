@@ -166,7 +166,7 @@ impl Fixture {
     pub fn fetch_status(&self, node: NodeId) -> Option<NodeStatus> {
         self.cluster.get_pid(node)?;
         let request = async { timeout(STATUS_TIMEOUT, self.operator.get_node_status(node)).await };
-        Some(serde_json::from_value(self.runtime.block_on(request).ok()?.ok()?).unwrap())
+        self.runtime.block_on(request).ok()?.ok()
     }
 
     fn summarize_shards(&self) -> Vec<ShardSummary> {

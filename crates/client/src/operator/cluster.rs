@@ -10,6 +10,7 @@ use vatwork_types::{
     cluster_map::{ClusterMap, Grant},
     control::{AuditRecord, ControlRequest, ControlResponse},
     hash_module,
+    status::NodeStatus,
 };
 
 use super::{Operator, PAGE_LIMIT};
@@ -79,8 +80,8 @@ impl Operator {
         }
     }
 
-    /// Returns the JSON form of the node's `NodeStatus`, or [`Error::Unreachable`].
-    pub async fn get_node_status(&self, node: NodeId) -> Result<serde_json::Value> {
+    /// Asks `node` directly, and fails with [`Error::Unreachable`] instead of retrying.
+    pub async fn get_node_status(&self, node: NodeId) -> Result<NodeStatus> {
         self.client.get_node_status(node).await
     }
 }

@@ -66,7 +66,7 @@ impl Operator {
     /// Returns once `node` has `version` of the cluster map, or is unreachable.
     async fn wait_for_map_version(&self, node: NodeId, version: u64) {
         while let Ok(status) = self.get_node_status(node).await
-            && status["map_version"].as_u64() < Some(version)
+            && status.map_version < version
         {
             tokio::time::sleep(MAP_POLL_INTERVAL).await;
         }

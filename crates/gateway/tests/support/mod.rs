@@ -10,6 +10,7 @@ use vatwork_gateway::{Backend, Gateway, RequestBatch};
 use vatwork_types::{
     NodeId, ShardId,
     cluster_map::{ClusterMap, Grant, NodeDescriptor, ShardPlacement},
+    status::NodeStatus,
 };
 
 pub const NODE: NodeId = NodeId(1);
@@ -29,8 +30,8 @@ impl Backend for ChannelBackend {
         let _ = self.0.send(batch);
     }
 
-    fn get_node_status(&self) -> BoxFuture<'static, serde_json::Value> {
-        Box::pin(async { serde_json::Value::Null })
+    fn get_node_status(&self) -> BoxFuture<'static, NodeStatus> {
+        Box::pin(async { NodeStatus::default() })
     }
 }
 

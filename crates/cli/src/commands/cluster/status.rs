@@ -83,10 +83,10 @@ pub fn run(Arguments { data_directory, output, mut connection }: Arguments) -> R
 }
 
 pub async fn fetch_node_status(operator: &Operator, node: NodeId) -> Result<NodeStatus> {
-    let status = timeout(NODE_STATUS_TIMEOUT, operator.get_node_status(node))
+    timeout(NODE_STATUS_TIMEOUT, operator.get_node_status(node))
         .await
-        .with_context(|| format!("node={node} does not respond"))??;
-    Ok(serde_json::from_value(status)?)
+        .with_context(|| format!("node={node} does not respond"))?
+        .map_err(Into::into)
 }
 
 fn build_report(map: &ClusterMap, mut statuses: BTreeMap<NodeId, NodeStatus>) -> ClusterReport {
