@@ -23,8 +23,7 @@
 use std::ops::ControlFlow;
 
 use serde::{Serialize, de::DeserializeOwned};
-use vatwork_kernel::Overlay;
-use vatwork_types::cluster_map::ClusterMap;
+use vatwork_types::{cluster_map::ClusterMap, state::Overlay};
 
 use crate::map_delta::{MapChange, MapDelta};
 

@@ -14,13 +14,12 @@ use std::{
     time::Duration,
 };
 
-use vatwork_kernel::Overlay;
 use vatwork_types::{
     MonotonicTime, NodeId, Now, ShardId,
     cluster_map::ClusterMap,
     control::{ControlRequest, ControlResponse},
     request::{Principal, ReplyAddress, RequestError, Response},
-    state::StateReader,
+    state::{Overlay, StateReader},
     state_machine::{Batch, LeaderStateMachine, Output},
 };
 

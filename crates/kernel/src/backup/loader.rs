@@ -7,12 +7,11 @@ use vatwork_types::{
     MonotonicTime, Now,
     backup::{ArchiveId, BackupResponse, RestoreProgress, RestoreStep, decode_chunk},
     request::{ReplyAddress, RequestError, Response},
-    state::StateReader,
+    state::{Overlay, StateReader},
     state_machine::{Batch, LeaderStateMachine, Output},
 };
 
 use crate::{
-    Overlay,
     identity::HolderId,
     storage::{
         Key, KeyRange, decode, encode,

@@ -8,9 +8,9 @@ use std::{collections::VecDeque, hash::BuildHasher};
 use hashbrown::HashTable;
 use slab::Slab;
 use smallvec::SmallVec;
-use vatwork_types::hashing::ProcessSeed;
+use vatwork_types::{hashing::ProcessSeed, state::Overlay};
 
-use super::{Key, decode, encode_into, overlay::Overlay};
+use super::{Key, decode, encode_into};
 
 /// Estimated cost of a read that misses the cache.
 const READ_COST_NS: u64 = 4000;

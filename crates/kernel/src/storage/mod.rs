@@ -9,7 +9,6 @@ mod counts;
 mod empty_ranges;
 mod key;
 mod key_filter;
-mod overlay;
 pub mod rows;
 pub mod schema;
 
@@ -20,12 +19,11 @@ pub use budget::{CacheAccount, CacheUsage};
 use cache::{Access, Backend, TableCache};
 pub use key::{KeyPart, KeyRange};
 use key_filter::KeyFilters;
-pub use overlay::Overlay;
 use rows::{Component, Promise, ShardHeader, Status, Usage};
 use schema::{Caches, ComponentKey, HeaderKey, PromiseKey, SessionKey, UsageKey};
 use serde::{Serialize, de::DeserializeOwned};
 use vatwork_abi::Incarnation;
-use vatwork_types::state::{StateReader, WriteSet};
+use vatwork_types::state::{Overlay, StateReader, WriteSet};
 
 use crate::{
     KernelConfig,

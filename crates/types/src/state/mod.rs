@@ -1,5 +1,6 @@
 //! A shard's replicated key-value state. Keys are relative to the shard.
 
+mod overlay;
 mod range_index;
 mod row_map;
 mod write_buffer;
@@ -7,6 +8,7 @@ mod write_buffer;
 use std::ops::ControlFlow;
 
 use bytes::Bytes;
+pub use overlay::Overlay;
 use serde::{Deserialize, Serialize};
 pub use write_buffer::WriteBuffer;
 

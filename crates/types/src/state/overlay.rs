@@ -2,13 +2,13 @@
 
 use std::{borrow::Cow, collections::VecDeque};
 
-use vatwork_types::state::{RowVisitor, StateReader, Write, WriteBuffer, WriteSet};
+use super::{RowVisitor, StateReader, Write, WriteBuffer, WriteSet};
 
 /// Further batches join the newest layer, which bounds the cost of a read.
 const MAX_SEALED_LAYER_COUNT: usize = 6;
 
 /// Buffers writes, coalesces them into one write set per batch, and serves reads that see them.
-/// Each batch is a layer of its own, so forgetting an applied batch visits no row.
+/// Each batch is a layer of its own, so dropping an applied batch visits no row.
 pub struct Overlay {
     store: Box<dyn StateReader>,
     unsealed: WriteBuffer,
@@ -97,7 +97,7 @@ impl Overlay {
         write_set
     }
 
-    /// Forgets the batches up to `applied_number`, which the store now shows.
+    /// Drops the batches up to `applied_number`, which the store now shows.
     pub fn handle_applied(&mut self, applied_number: u64) {
         while let Some((_, layer)) =
             self.sealed.pop_back_if(|(number, _)| *number <= applied_number)
