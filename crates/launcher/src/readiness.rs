@@ -8,12 +8,9 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
-use rustls::{
-    ClientConnection, RootCertStore, StreamOwned,
-    pki_types::{CertificateDer, pem::PemObject},
-};
+use rustls::{ClientConnection, StreamOwned};
 use vatwork_api::{ClientConfig, TLS_SERVER_NAME};
-use vatwork_node::create_crypto_provider;
+use vatwork_node::create_client_tls_config;
 
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -24,19 +21,11 @@ pub(crate) struct ReadinessProbe {
 
 impl ReadinessProbe {
     pub(crate) fn new(config: &ClientConfig) -> Result<Self> {
-        let mut roots = RootCertStore::empty();
-        for certificate in CertificateDer::pem_slice_iter(config.ca_certificate.as_bytes()) {
-            roots.add(certificate?)?;
-        }
-        let tls_config = rustls::ClientConfig::builder_with_provider(create_crypto_provider())
-            .with_safe_default_protocol_versions()?
-            .with_root_certificates(roots)
-            .with_no_client_auth();
         let request = format!(
             "GET /readyz HTTP/1.1\r\nHost: {TLS_SERVER_NAME}\r\nAuthorization: Bearer {}\r\n\r\n",
             config.token
         );
-        Ok(Self { tls_config: Arc::new(tls_config), request })
+        Ok(Self { tls_config: create_client_tls_config(&config.ca_certificate)?, request })
     }
 
     /// An error says why the node at `client_address` is not ready.

@@ -33,4 +33,6 @@ pub use peer::handshake::{Handshake, HandshakeError};
 pub use process::{find_directory_owner, raise_file_limit};
 pub use startup::{exit_with_supervisor, run_node};
 pub use store::STORE_DIRECTORY_NAME;
-pub use tls::{create_crypto_provider, format_node_tls_name, verify_node_certificate};
+pub use tls::{
+    create_client_tls_config, create_crypto_provider, format_node_tls_name, verify_node_certificate,
+};

@@ -90,12 +90,25 @@ pub fn verify_node_certificate(
     certificate_pem: &str,
     authorities_pem: &str,
 ) -> Result<()> {
+    let certificate = CertificateDer::from_pem_slice(certificate_pem.as_bytes())?;
+    verify_chain(node, &[certificate], parse_roots(authorities_pem)?.into()).map(drop)
+}
+
+/// A configuration for a node's client port that trusts every certificate in `authorities_pem`.
+pub fn create_client_tls_config(authorities_pem: &str) -> Result<Arc<ClientConfig>> {
+    let config = ClientConfig::builder_with_provider(create_crypto_provider())
+        .with_protocol_versions(&[&TLS13])?
+        .with_root_certificates(parse_roots(authorities_pem)?)
+        .with_no_client_auth();
+    Ok(config.into())
+}
+
+fn parse_roots(authorities_pem: &str) -> Result<RootCertStore> {
     let mut roots = RootCertStore::empty();
     for certificate in CertificateDer::pem_slice_iter(authorities_pem.as_bytes()) {
         roots.add(certificate?)?;
     }
-    let certificate = CertificateDer::from_pem_slice(certificate_pem.as_bytes())?;
-    verify_chain(node, &[certificate], roots.into()).map(drop)
+    Ok(roots)
 }
 
 /// Returns the last time at which `chain` is valid.

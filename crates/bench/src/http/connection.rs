@@ -1,15 +1,13 @@
 //! One HTTP/1.1 connection. It is minimal because the generator may share cores with the cluster.
 
-use std::{mem::MaybeUninit, ops::Range, sync::Arc};
+use std::{mem::MaybeUninit, ops::Range};
 
 use anyhow::{Context as _, Result, ensure};
-use rustls::pki_types::{CertificateDer, pem::PemObject};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
 };
 use tokio_rustls::{TlsConnector, client::TlsStream};
-use vatwork_node::create_crypto_provider;
 
 const MAX_HEADER_COUNT: usize = 16;
 
@@ -58,14 +56,4 @@ fn parse_head(response: &[u8]) -> Result<Option<(u16, Range<usize>)>> {
     let body_length: usize =
         str::from_utf8(header.context("the response has no Content-Length")?.value)?.parse()?;
     Ok(head.code.map(|status| (status, head_length..head_length + body_length)))
-}
-
-pub(super) fn create_connector(ca_certificate: &str) -> Result<TlsConnector> {
-    let mut roots = rustls::RootCertStore::empty();
-    roots.add(CertificateDer::from_pem_slice(ca_certificate.as_bytes())?)?;
-    let tls_config = rustls::ClientConfig::builder_with_provider(create_crypto_provider())
-        .with_safe_default_protocol_versions()?
-        .with_root_certificates(roots)
-        .with_no_client_auth();
-    Ok(Arc::new(tls_config).into())
 }

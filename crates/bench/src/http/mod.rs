@@ -17,9 +17,9 @@ use anyhow::{Result, bail};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio_rustls::TlsConnector;
-use vatwork_node::raise_file_limit;
+use vatwork_node::{create_client_tls_config, raise_file_limit};
 
-use self::connection::{Connection, create_connector};
+use self::connection::Connection;
 use crate::{
     options::{Interface, RefusalPolicy},
     workload::{Context, map_concurrently},
@@ -67,7 +67,7 @@ impl HttpClient {
             .unwrap_or(DEFAULT_CONNECTION_COUNT);
         let connection_count = total_count.div_ceil(context.worker_count) as usize;
         let client = Self {
-            connector: create_connector(&context.config.ca_certificate)?,
+            connector: create_client_tls_config(&context.config.ca_certificate)?.into(),
             addresses: context.client.get_topology().nodes.values().cloned().collect(),
             address_index: Cell::new(context.worker_index as usize),
             common_headers: format!(
