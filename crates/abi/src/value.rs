@@ -29,6 +29,11 @@ impl<N> Value<N> {
         self.slots.first().filter(|_| self.body == SINGLE_SLOT_BODY)
     }
 
+    /// The approximate memory in bytes, for bounding frames and queues.
+    pub fn estimate_size(&self) -> usize {
+        self.body.len() + size_of_val(&self.slots[..])
+    }
+
     /// Translates every slot, stopping at the first error.
     pub fn try_map_slots<M, E>(
         self,

@@ -1,10 +1,10 @@
 //! The frames of a client's stream, in the types of the cores.
 
-use vatwork_abi::{Value, limits::MAX_MODULE_BYTES};
+use vatwork_abi::limits::MAX_MODULE_BYTES;
 use vatwork_types::{
     NodeId, SessionId, ShardId,
     backup::BackupResponse,
-    control::{ControlRequest, ControlResponse},
+    control::ControlResponse,
     request::{RequestBody, Response, ShardRequest},
     session::SessionOperation,
 };
@@ -72,11 +72,8 @@ impl ClientRequest {
     /// An approximate size in bytes, for bounding frames and queues.
     pub fn estimate_size(&self) -> usize {
         let payload_bytes = match self {
-            Self::Routed(RequestBody::Shard(_, request)) => request.get_payload_size(),
-            Self::Routed(RequestBody::Control(ControlRequest::PutModule { wasm })) => wasm.len(),
-            Self::Routed(RequestBody::Backup(_, request)) => request.get_payload_size(),
+            Self::Routed(body) => body.get_payload_size(),
             Self::ImportName { name, .. } => name.len(),
-            Self::Routed(_) => 0,
         };
         ENVELOPE_BYTES + payload_bytes
     }
@@ -85,11 +82,11 @@ impl ClientRequest {
 /// An approximate size in bytes, for bounding frames and queues.
 pub fn estimate_response_size(response: &Response) -> usize {
     let payload_bytes = match response {
-        Response::Settled(Ok(value)) => estimate_value_size(value),
+        Response::Settled(Ok(value)) => value.estimate_size(),
         Response::Settled(Err(rejection)) => std::iter::once(&rejection.reason)
             .chain(&rejection.causes)
             .map(|reason| match reason {
-                vatwork_abi::Reason::Failed { error } => estimate_value_size(error),
+                vatwork_abi::Reason::Failed { error } => error.estimate_size(),
                 _ => ENVELOPE_BYTES,
             })
             .sum(),
@@ -103,8 +100,4 @@ pub fn estimate_response_size(response: &Response) -> usize {
         _ => 0,
     };
     ENVELOPE_BYTES + payload_bytes
-}
-
-fn estimate_value_size(value: &Value) -> usize {
-    value.body.len() + size_of_val(value.slots.as_slice())
 }

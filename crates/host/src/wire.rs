@@ -130,20 +130,11 @@ impl LeaderInput {
     /// Approximates the memory that the input occupies.
     pub fn get_size_hint(&self) -> usize {
         let payload_bytes = match self {
-            Self::Request(request) => get_payload_size(&request.body),
+            Self::Request(request) => request.body.get_payload_size(),
             Self::Frame { payload, .. } => payload.len(),
             Self::Report(_) | Self::UnknownShard { .. } => 0,
         };
         size_of::<Self>() + payload_bytes
-    }
-}
-
-fn get_payload_size(body: &RequestBody) -> usize {
-    match body {
-        RequestBody::Control(ControlRequest::PutModule { wasm }) => wasm.len(),
-        RequestBody::Backup(_, request) => request.get_payload_size(),
-        RequestBody::Shard(_, request) => request.get_payload_size(),
-        _ => 0,
     }
 }
 

@@ -53,6 +53,16 @@ impl RequestBody {
             Self::Control(_) => ShardId::CONTROL,
         }
     }
+
+    /// The approximate size of the request's variable-length parts, for bounding queues.
+    pub fn get_payload_size(&self) -> usize {
+        match self {
+            Self::Shard(_, request) => request.get_payload_size(),
+            Self::Backup(_, request) => request.get_payload_size(),
+            Self::Control(ControlRequest::PutModule { wasm }) => wasm.len(),
+            Self::Control(_) => 0,
+        }
+    }
 }
 
 /// A request to one shard's kernel.

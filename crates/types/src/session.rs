@@ -85,7 +85,7 @@ impl Command {
     pub fn get_payload_size(&self) -> usize {
         match self {
             Self::Call { method, arguments, .. } | Self::Send { method, arguments, .. } => {
-                method.len() + arguments.body.len() + size_of_val(&arguments.slots[..])
+                method.len() + arguments.estimate_size()
             }
             Self::Release { names } => size_of_val(&names[..]),
             _ => 0,

@@ -6,7 +6,6 @@
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use vatwork_abi::Value;
 use vatwork_types::{ComponentId, MonotonicTime};
 
 use crate::{
@@ -81,8 +80,7 @@ impl Backpressure {
 
 /// How much of its sender's quota `message` takes.
 pub fn get_message_weight(message: &Message) -> u32 {
-    let Value { body, slots } = &message.arguments;
-    1 + ((body.len() + size_of_val(&slots[..])) / QUOTA_UNIT_BYTES) as u32
+    1 + (message.arguments.estimate_size() / QUOTA_UNIT_BYTES) as u32
 }
 
 impl Kernel {

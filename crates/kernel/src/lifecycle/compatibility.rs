@@ -79,7 +79,7 @@ fn truncate_sentences(sentences: Vec<String>) -> Vec<String> {
     sentences.into_iter().take(MAX_SENTENCE_COUNT).map(truncate_text).chain(summary).collect()
 }
 
-fn iter_schemas(manifest: &Manifest) -> impl Iterator<Item = (SchemaOwner, &Schema)> {
+pub fn iter_schemas(manifest: &Manifest) -> impl Iterator<Item = (SchemaOwner, &Schema)> {
     type CreateOwner = fn(String) -> SchemaOwner;
     let kinds = manifest.kinds.iter().map(|kind| (SchemaOwner::Kind as CreateOwner, &kind.schema));
     let handlers = manifest.handlers.iter().map(|schema| (SchemaOwner::Handler as _, schema));

@@ -15,7 +15,7 @@ use vatwork_types::{MonotonicTime, engine::GuestModule, inspect::UpgradeRecord};
 
 use super::{
     admin::{create_index_slot, decode_arguments, encode_result, get_slot_indexes},
-    compatibility::compare_manifests,
+    compatibility::{compare_manifests, iter_schemas},
 };
 use crate::{
     Kernel,
@@ -46,11 +46,8 @@ pub struct StartPlan {
 
 /// Appends the schemas of `manifest` that `known` lacks.
 fn extend_schemas(known: &[SchemaOwner], manifest: &Manifest) -> Rc<[SchemaOwner]> {
-    let kinds = manifest.kinds.iter().map(|kind| SchemaOwner::Kind(kind.schema.name.clone()));
-    let handlers = manifest.handlers.iter().map(|schema| SchemaOwner::Handler(schema.name.clone()));
-    let entries =
-        manifest.entry_schemas.iter().map(|schema| SchemaOwner::Entry(schema.name.clone()));
-    let added = kinds.chain(handlers).chain(entries).filter(|owner| !known.contains(owner));
+    let added =
+        iter_schemas(manifest).map(|(owner, _)| owner).filter(|owner| !known.contains(owner));
     known.iter().cloned().chain(added).collect()
 }
 

@@ -329,15 +329,13 @@ fn find_forwarding_target(
 
 /// The approximate memory that a copy of `outcome` takes.
 pub fn get_outcome_bytes(outcome: &Outcome<Identity>) -> usize {
-    let get_value_bytes =
-        |value: &Value<Identity>| value.body.len() + size_of_val(&value.slots[..]);
     let get_reason_bytes = |reason: &Reason<Identity>| match reason {
-        Reason::Failed { error } => get_value_bytes(error),
+        Reason::Failed { error } => error.estimate_size(),
         Reason::Trapped { message } | Reason::InvalidArguments { message } => message.len(),
         _ => 0,
     };
     match outcome {
-        Ok(value) => get_value_bytes(value),
+        Ok(value) => value.estimate_size(),
         Err(Rejection { reason, causes }) => {
             causes.iter().chain([reason]).map(get_reason_bytes).sum()
         }
