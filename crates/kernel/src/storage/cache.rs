@@ -109,7 +109,7 @@ impl<K: Key> CachedRow<K> {
 /// cache. Eviction is by the clock algorithm. Most created rows of a bulk table are not read for a
 /// long time, so they leave early and displace nothing.
 pub struct TableCache<K: Key> {
-    rows: Slab<CachedRow<K>>,
+    rows: Slab<Box<CachedRow<K>>>,
     /// The indexes of `rows`.
     table: HashTable<u32>,
     /// The latest row accessed. Most accesses repeat it, and so need no hash.
@@ -162,13 +162,13 @@ impl<K: Key> TableCache<K> {
         let row = stored.as_deref().map(decode);
         let cached = CachedRow { key, hash, row, stored, is_dirty: false, is_referenced: false };
         self.estimated_bytes += cached.estimate_bytes();
-        self.latest_index = self.rows.insert(cached);
+        self.latest_index = self.rows.insert(Box::new(cached));
         let index = self.latest_index.try_into().expect("a cache has fewer than 2^32 rows");
         self.table.insert_unique(hash, index, |index| self.rows[*index as usize].hash);
         self.latest_index
     }
 
-    fn take_row(&mut self, index: usize) -> CachedRow<K> {
+    fn take_row(&mut self, index: usize) -> Box<CachedRow<K>> {
         let cached = &self.rows[index];
         self.estimated_bytes -= cached.estimate_bytes();
         let entry = self.table.find_entry(cached.hash, |other| *other as usize == index);
