@@ -11,9 +11,11 @@ use vatwork_storage::rocks::StateOptions;
 use crate::{
     ClusterFile, NodeConfig,
     clock::{Clock, read_slice_clock, read_thread_cpu_time},
-    event::{Event, EventSender},
     store::Store,
-    worker_thread::WorkerThread,
+    threads::{
+        event::{Event, EventSender},
+        worker::WorkerThread,
+    },
 };
 
 pub(crate) fn start_host(

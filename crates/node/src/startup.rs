@@ -16,18 +16,20 @@ use crate::{
     Address, ClusterFile, Handshake, NodeConfig,
     clock::Clock,
     code_exchange::{CodeClient, CodeServer},
-    disk_monitor::start_disk_monitor,
-    endpoints::build_monitoring_routes,
-    event::{Event, EventSender, create_event_queue},
-    event_loop::EventLoop,
-    gateway_thread::GatewayThread,
     heap::start_heap_purger,
     host_setup::start_host,
     idle_memory::IdleDetector,
-    logging::install_logger,
+    monitoring::{
+        endpoints::build_monitoring_routes, logging::install_logger, slow_steps::SlowStepLog,
+    },
     peer::{Authenticator, PeerLinks},
     process::{DirectoryLock, raise_file_limit},
-    slow_steps::SlowStepLog,
+    threads::{
+        disk_monitor::start_disk_monitor,
+        event::{Event, EventSender, create_event_queue},
+        event_loop::EventLoop,
+        gateway::GatewayThread,
+    },
     tls::TlsConfigs,
 };
 

@@ -22,7 +22,7 @@ use super::{
 };
 use crate::{
     code_exchange::CodeServer,
-    event::{Event, EventSender},
+    threads::event::{Event, EventSender},
 };
 
 /// Per peer. Packets beyond it are dropped.

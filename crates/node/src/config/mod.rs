@@ -1,6 +1,9 @@
 //! A node's settings. Each one is a key of the TOML file and a flag of `vatwork node run`; a flag
 //! overrides the file.
 
+pub mod address;
+pub mod cluster_file;
+
 use std::{
     fs, io,
     num::{NonZeroU8, NonZeroU16, NonZeroU32},
@@ -231,7 +234,7 @@ mod tests {
 
     #[test]
     fn packaged_example_is_valid() {
-        let text = include_str!("../../../packaging/node.example.toml");
+        let text = include_str!("../../../../packaging/node.example.toml");
         assert_eq!(load_text(text, NodeSettings::default()).1.unwrap().failure_domain, "rack-1");
     }
 

@@ -13,10 +13,10 @@ use vatwork_host::{HostConfig, Worker, WorkerInput};
 
 use crate::{
     clock::Clock,
-    event::{Event, EventSender},
     heap::trim_thread_heap,
-    slow_steps::{SlowStepLog, StepTimes},
+    monitoring::slow_steps::{SlowStepLog, StepTimes},
     store::Store,
+    threads::event::{Event, EventSender},
 };
 
 /// The same as the main thread's usual limit, so that shards behave alike on every thread.

@@ -19,15 +19,19 @@ use vatwork_types::{
 use crate::{
     clock::Clock,
     code_exchange::CodeClient,
-    event::{Event, QueuedEvent},
-    gateway_thread::GatewayThread,
     heap::trim_thread_heap,
     idle_memory::IdleDetector,
+    monitoring::{
+        process_status::collect_process_status,
+        slow_steps::{SlowStepLog, StepTimes},
+    },
     peer::PeerLinks,
-    slow_steps::{SlowStepLog, StepTimes},
-    status::collect_process_status,
     store::Store,
-    worker_thread::WorkerThread,
+    threads::{
+        event::{Event, QueuedEvent},
+        gateway::GatewayThread,
+        worker::WorkerThread,
+    },
 };
 
 /// How long the last packets and responses may take to leave before the process exits.

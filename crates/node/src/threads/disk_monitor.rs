@@ -4,7 +4,7 @@ use std::{io, path::PathBuf, thread, time::Duration};
 
 use vatwork_storage::rocks::measure_disk_space;
 
-use crate::event::{Event, EventSender};
+use crate::threads::event::{Event, EventSender};
 
 const MEASUREMENT_INTERVAL: Duration = Duration::from_millis(250);
 

@@ -13,8 +13,8 @@ use vatwork_gateway::{Backend, RequestBatch};
 use vatwork_types::status::NodeStatus;
 
 use crate::{
-    event::{Event, EventSender},
-    metrics::render_metrics,
+    monitoring::metrics::render_metrics,
+    threads::event::{Event, EventSender},
 };
 
 impl Backend for EventSender {

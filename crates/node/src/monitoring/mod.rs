@@ -1,0 +1,7 @@
+//! What a node reports about itself.
+
+pub mod endpoints;
+pub mod logging;
+mod metrics;
+pub mod process_status;
+pub mod slow_steps;

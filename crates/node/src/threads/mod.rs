@@ -1,0 +1,7 @@
+//! The event loop, and the threads that send it events.
+
+pub mod disk_monitor;
+pub mod event;
+pub mod event_loop;
+pub mod gateway;
+pub mod worker;
