@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, rc::Rc, time::Duration};
 
 use bytes::Bytes;
 use vatwork_abi::{
-    Completion, Event, LocalName, Manifest, ModuleHash, Syscall, Value,
+    Completion, Event, LocalName, Manifest, ModuleHash, Value,
     services::{
         MIGRATE, Placement, SPAWN, SpawnArguments, Spawned, TERMINATE, TerminateArguments, UPGRADE,
         UpgradeArguments, UpgradeOptions,
@@ -12,7 +12,7 @@ use vatwork_abi::{
 };
 use vatwork_kernel::{Kernel, KernelConfig, audit_shards};
 use vatwork_native_engine::{
-    Guest, GuestResult, NativeEngine, create_manifest, from_value, to_record, to_value,
+    Guest, GuestResult, NativeEngine, create_manifest, from_value, to_value,
 };
 use vatwork_sim::cluster::OPERATOR;
 use vatwork_storage::{AppliedState, MemoryState, StateStore};
@@ -59,7 +59,7 @@ pub fn encode_spawn(module: ModuleHash, shard: u32) -> Value {
 }
 
 pub fn run_idle_guest(guest: &mut Guest, _: Event) -> GuestResult {
-    guest.run_syscall(Syscall::WriteObject { object: guest.root, record: to_record(()) })?;
+    guest.write_root(())?;
     Ok(Completion::Return(Value::null()))
 }
 

@@ -59,6 +59,11 @@ impl Guest<'_> {
         }
     }
 
+    pub fn write_root(&mut self, data: impl Serialize) -> GuestResult<()> {
+        self.run_syscall(Syscall::WriteObject { object: self.root, record: to_record(data) })
+            .map(drop)
+    }
+
     pub fn yield_thread(&mut self) -> GuestResult<()> {
         if self.is_replaying() {
             self.position += 1;

@@ -89,9 +89,7 @@ fn viewer_and_backup_tokens_run_only_their_own_commands() {
 #[tokio::test]
 async fn monitoring_token_opens_no_session() {
     let mut cluster = TestCluster::start(1);
-    let config_path = cluster.get_path("monitoring.toml");
-    cluster.run(&format!("token create prometheus --monitoring --write-config {config_path}"));
-    cluster.config_path = config_path.into();
+    cluster.switch_to_new_token("prometheus", "--monitoring");
     let result = cluster.connect().await.open_session(SessionOptions::default()).await;
     assert!(matches!(result, Err(Error::Refused(RequestError::PermissionDenied { .. }))));
     assert_eq!(HttpClient::new(&cluster, 1).send_request("POST", "sessions", &[]).0, 403);
@@ -123,9 +121,7 @@ fn audit_log_records_who_upgraded_and_terminated() {
     let mut cluster = TestCluster::start(1);
     let deployment = cluster.run_json("deploy counter counter_v1.wasm");
     let component = deployment["component"].as_str().unwrap();
-    let config_path = cluster.get_path("alice.toml");
-    let token = cluster.run(&format!("token create alice --operator --write-config {config_path}"));
-    cluster.config_path = config_path.into();
+    let token = cluster.switch_to_new_token("alice", "--operator");
     let module = cluster.run("upload counter_v2.wasm");
     cluster.run("upgrade counter counter_v2.wasm");
     cluster.run("terminate counter --reason retired");

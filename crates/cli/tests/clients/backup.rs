@@ -252,9 +252,7 @@ async fn bad_archives_used_clusters_and_client_tokens_are_refused() {
     target.run(&format!("restore {path}"));
     target.assert_failure(&format!("restore {path}"), "the cluster is in use");
 
-    let config_path = source.get_path("application.toml");
-    source.run(&format!("token create application --root counter --write-config {config_path}"));
-    source.config_path = config_path.into();
+    source.switch_to_new_token("application", "--root counter");
     source.assert_failure(&format!("backup {path}.2"), "permission denied");
     source.assert_failure(&format!("restore {path}"), "permission denied");
     let result = run_cut_step(&source.connect().await, ShardId(1), CutStep::Prepare).await;

@@ -2,6 +2,7 @@
 
 mod access;
 mod backup;
+mod bench;
 mod certificates;
 mod cluster_commands;
 mod component_commands;
@@ -9,6 +10,7 @@ mod http;
 mod library;
 #[cfg(target_os = "linux")]
 mod limits;
+mod local_cluster;
 mod monitoring;
 mod projects;
 mod resource_bounds;

@@ -72,9 +72,7 @@ fn dead_letter_appears_in_the_problem_list_and_in_the_metrics_of_the_alerts() {
     wait_until(|| cluster.run_json("list --problems")[0]["dead_letter_count"] == 1);
     assert!(!cluster.run("list --problems").contains("healthy"));
 
-    let config_path = cluster.get_path("monitoring.toml");
-    cluster.run(&format!("token create prometheus --monitoring --write-config {config_path}"));
-    cluster.config_path = config_path.into();
+    cluster.switch_to_new_token("prometheus", "--monitoring");
     cluster.assert_failure("call healthy run", "permission denied");
     let fetch_metrics = || HttpClient::new(&cluster, 1).send_request("GET", "../metrics", &[]).1;
     wait_until(|| fetch_metrics().contains(r#"vatwork_shard_dead_letter_count{shard="1"} 1"#));

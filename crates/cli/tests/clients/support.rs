@@ -69,13 +69,7 @@ impl TestCluster {
     /// Returns the standard output of a command that succeeds.
     #[track_caller]
     pub fn run(&self, arguments: &str) -> String {
-        let output = self.execute(arguments);
-        assert!(
-            output.status.success(),
-            "{arguments}: {}",
-            String::from_utf8_lossy(&output.stderr)
-        );
-        String::from_utf8(output.stdout).unwrap().trim_end().to_owned()
+        expect_success(self.execute(arguments))
     }
 
     #[track_caller]
@@ -85,10 +79,31 @@ impl TestCluster {
 
     #[track_caller]
     pub fn assert_failure(&self, arguments: &str, expected_cause: &str) {
-        let output = self.execute(arguments);
-        assert!(!output.status.success(), "{arguments} succeeded");
-        assert_contains(&String::from_utf8_lossy(&output.stderr), expected_cause);
+        expect_failure(self.execute(arguments), expected_cause);
     }
+
+    /// Makes later commands and clients use a new token, and returns its text.
+    #[track_caller]
+    pub fn switch_to_new_token(&mut self, label: &str, grant_flags: &str) -> String {
+        let path = self.get_path(&format!("{label}.toml"));
+        let token = self.run(&format!("token create {label} {grant_flags} --write-config {path}"));
+        self.config_path = path.into();
+        token
+    }
+}
+
+/// Returns the standard output.
+#[track_caller]
+pub fn expect_success(output: Output) -> String {
+    let stdout = String::from_utf8(output.stdout).unwrap();
+    assert!(output.status.success(), "{stdout}\n{}", String::from_utf8_lossy(&output.stderr));
+    stdout.trim_end().to_owned()
+}
+
+#[track_caller]
+pub fn expect_failure(output: Output, expected_cause: &str) {
+    assert!(!output.status.success(), "expected a failure with cause={expected_cause:?}");
+    assert_contains(&String::from_utf8_lossy(&output.stderr), expected_cause);
 }
 
 #[track_caller]

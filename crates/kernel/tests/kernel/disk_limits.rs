@@ -60,7 +60,7 @@ fn spawn_runaway(
             event => panic!("unexpected event={event:?}"),
         };
         let (handler, context) = ("run".into(), to_record(Slot(held)));
-        guest.run_syscall(Syscall::WriteObject { object: guest.root, record: to_record(()) })?;
+        guest.write_root(())?;
         guest.run_syscall(Syscall::SetTimer { delay_us, handler, context })?;
         guest.run_syscall(create_syscall(held)).map(|_| Completion::Return(Value::null()))
     });

@@ -26,7 +26,7 @@ fn replace_shard(client: &mut Client) {
 
 /// Answers a call with the objects that its argument creates, so that they pass through its shard.
 fn run_relay(guest: &mut Guest, event: Event) -> GuestResult {
-    guest.run_syscall(Syscall::WriteObject { object: guest.root, record: to_record(()) })?;
+    guest.write_root(())?;
     if let Event::Message { arguments, .. } = event {
         let (target, arguments) = (arguments.slots[0], to_value(("durable", 1, None::<Slot>)));
         let (method, reply) = ("create".into(), ReplyMode::Promise);

@@ -18,8 +18,7 @@ fn measure_runaway_growth(create_syscall: fn(LocalName) -> Syscall) -> u64 {
     let mut client = Client::new(1);
     let module =
         client.engine.register_module(create_manifest(&["run"], &["run"], 1), move |guest, _| {
-            guest
-                .run_syscall(Syscall::WriteObject { object: guest.root, record: to_record(()) })?;
+            guest.write_root(())?;
             (0..2).try_for_each(|_| guest.run_syscall(create_syscall(guest.root)).map(drop))?;
             Ok(Completion::Return(Value::null()))
         });
@@ -63,8 +62,7 @@ fn overload_inner_component(congestion_turn_count: u64) -> (u64, u64) {
     let mut client = Client::with_config(5, config);
     let module =
         client.engine.register_module(create_manifest(&["add"], &[], 1), |guest, event| {
-            guest
-                .run_syscall(Syscall::WriteObject { object: guest.root, record: to_record(()) })?;
+            guest.write_root(())?;
             if let Event::Message { arguments, .. } = event
                 && let [target, path @ ..] = &from_value::<Vec<Slot>>(&arguments)[..]
             {

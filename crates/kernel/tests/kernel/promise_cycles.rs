@@ -36,7 +36,7 @@ fn create_link(link: Link, resolver: LocalName, promise: LocalName) -> Syscall {
 
 fn run_linker(guest: &mut Guest, event: Event) -> GuestResult {
     let Event::Message { record, method, arguments, .. } = event else {
-        guest.run_syscall(Syscall::WriteObject { object: guest.root, record: to_record(()) })?;
+        guest.write_root(())?;
         return Ok(Completion::Return(Value::null()));
     };
     let result = match method.as_str() {

@@ -47,8 +47,7 @@ fn assert_runaway_stops(run_step: fn(&mut Guest) -> GuestResult<()>) {
     let mut client = create_client();
     let module =
         client.engine.register_module(create_manifest(&["run"], &["run"], 1), move |guest, _| {
-            guest
-                .run_syscall(Syscall::WriteObject { object: guest.root, record: to_record(()) })?;
+            guest.write_root(())?;
             run_step(guest).map(|()| Completion::Return(Value::null()))
         });
     let root = from_value::<Spawned>(&client.try_spawn(1, module, ()).unwrap()).root;
@@ -170,9 +169,7 @@ fn component_at_its_quota_migrates_the_contexts_of_its_timers() {
         let manifest = create_manifest(&["run"], &["run"], schema_version);
         client.engine.register_module(manifest, |guest, event| match event {
             Event::Migration { record, .. } => Ok(Completion::Return(record.value)),
-            Event::Start { .. } => guest
-                .run_syscall(Syscall::WriteObject { object: guest.root, record: to_record(()) })
-                .map(|_| Completion::Return(Value::null())),
+            Event::Start { .. } => guest.write_root(()).map(|_| Completion::Return(Value::null())),
             _ => set_timer(guest, 3_600_000_000, to_record("x".repeat(10_000)))
                 .map(|()| Completion::Return(Value::null())),
         })

@@ -12,7 +12,8 @@ use tempfile::tempdir;
 use vatwork_checker::{Event, EventBlock, HistoryWriter, read_history};
 use vatwork_launcher::{ClusterOptions, LocalCluster};
 
-const BINARY: &str = env!("CARGO_BIN_EXE_vatwork");
+use crate::support::{BINARY, expect_failure, expect_success};
+
 const SMALL_RUN: &str = "--scale 0.005 --duration 2 --warmup 0 --seed 1 --json";
 
 fn start_command(directory: &Path, arguments: &str) -> Child {
@@ -23,13 +24,6 @@ fn start_command(directory: &Path, arguments: &str) -> Child {
 
 fn run_command(directory: &Path, arguments: &str) -> Output {
     start_command(directory, arguments).wait_with_output().unwrap()
-}
-
-#[track_caller]
-fn expect_success(output: Output) -> String {
-    let stdout = String::from_utf8(output.stdout).unwrap();
-    assert!(output.status.success(), "{stdout}\n{}", String::from_utf8_lossy(&output.stderr));
-    stdout
 }
 
 #[track_caller]
@@ -110,7 +104,8 @@ fn existing_cluster_serves_repeated_runs_from_several_generators_and_interfaces(
     // The hub's final count matches only if the history of the second generator was merged.
     let report = parse_report(coordinator.wait_with_output().unwrap());
     assert_eq!(report["generator_thread_count"], 2);
-    assert_eq!(expect_success(joined), "");
+    assert_eq!(joined.stdout, b"");
+    expect_success(joined);
     assert!(String::from_utf8_lossy(&mismatched.stderr).contains("expected workload=hub"));
 }
 
@@ -165,9 +160,7 @@ fn invalid_input_is_refused_with_its_cause() {
         ("bench call --report missing/plot.svg", "report=\"missing/plot.svg\""),
         ("bench call --config missing.toml", "missing.toml"),
     ] {
-        let output = run_command(directory.path(), arguments);
-        let stderr = String::from_utf8_lossy(&output.stderr);
-        assert!(!output.status.success() && stderr.contains(expected), "{arguments}: {stderr}");
+        expect_failure(run_command(directory.path(), arguments), expected);
     }
     assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 1);
 }

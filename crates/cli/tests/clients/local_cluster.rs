@@ -7,7 +7,7 @@ use std::{
     path::{Path, PathBuf},
     process::{Command, Output},
     sync::Arc,
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use rustls::{
@@ -20,7 +20,7 @@ use vatwork_launcher::{ClusterDirectory, ClusterOptions, LocalCluster};
 use vatwork_node::{Address, Handshake, create_crypto_provider};
 use vatwork_types::NodeId;
 
-const BINARY: &str = env!("CARGO_BIN_EXE_vatwork");
+use crate::support::{BINARY, expect_failure, expect_success, wait_until};
 
 const TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -57,16 +57,14 @@ impl Workspace {
         command.args(arguments.split(' ')).output().unwrap()
     }
 
+    #[track_caller]
     fn expect_success(&self, arguments: &str) -> String {
-        let output = self.run_command(arguments);
-        assert!(output.status.success(), "{arguments}: {output:?}");
-        String::from_utf8(output.stdout).unwrap().trim().to_owned()
+        expect_success(self.run_command(arguments))
     }
 
+    #[track_caller]
     fn expect_error(&self, arguments: &str, expected: &str) {
-        let output = self.run_command(arguments);
-        assert!(!output.status.success(), "{arguments}: {output:?}");
-        assert!(String::from_utf8_lossy(&output.stderr).contains(expected), "{output:?}");
+        expect_failure(self.run_command(arguments), expected);
     }
 }
 
@@ -95,21 +93,13 @@ fn cluster_up_restarts_only_stopped_nodes_and_keeps_their_data() {
     assert!(cluster.get_pid(NodeId(4)).is_some());
 }
 
-fn wait_for_exit(cluster: &LocalCluster, node: NodeId) {
-    let start_time = Instant::now();
-    while cluster.get_pid(node).is_some() {
-        assert!(start_time.elapsed() < TIMEOUT, "node={node} is still running");
-        std::thread::sleep(Duration::from_millis(20));
-    }
-}
-
 #[test]
 fn removed_node_exits_and_does_not_block_cluster_up() {
     let workspace = Workspace::new();
     let (cluster, _) = workspace.start_cluster(4);
     workspace.expect_success("cluster drain 1");
     workspace.expect_success("cluster remove 1");
-    wait_for_exit(&cluster, NodeId(1));
+    wait_until(|| cluster.get_pid(NodeId(1)).is_none());
     let report = workspace.expect_success("cluster up --data-dir data");
     assert!(report.contains("3-node cluster is ready"), "{report}");
 }
