@@ -25,7 +25,7 @@ A simulation that passes proves little until it is known to fail. Each bug below
 | Lose an increment on receiving a known identity | 0 | The kernel's own assertion: a held promise has no row |
 | Lose the decrement of a remote object | 0 | The auditor's recount |
 | Do not resume sweeps at a change of leader | 2 | Leaked rows |
-| Vote while recovering | 300 | Replicas diverge. In CI: replication's `rolled_back_replica_waits_for_the_voter_that_remembers_its_acknowledgements` |
+| Vote while recovering | 300 | Replicas diverge. In CI: replication's `rolled_back_replica_waits_for_the_voter_that_received_its_acknowledgements` |
 | Vote after recovery without having caught up | 300 | Replicas diverge. In CI: replication's `recovered_replica_does_not_vote_for_a_log_older_than_the_best_reported` |
 | Acknowledge appends while recovering | 6 | The cluster never becomes healthy |
 | Acknowledge appends before their fsync | 292 | Replicas diverge |

@@ -106,7 +106,7 @@ fn integers_are_exact_at_every_width_boundary() {
 }
 
 #[test]
-fn user_key_that_spells_a_marker_is_not_a_reference() {
+fn user_key_that_equals_a_marker_is_not_a_reference() {
     let json = render_value(&encode_value(&BTreeMap::from([("$ref", "object:3.1")])).unwrap());
     assert_eq!(json, r#"{"$$ref":"object:3.1"}"#);
     assert!(parse_json(json.as_bytes()).unwrap().slots.is_empty());

@@ -52,7 +52,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn workers_have_equal_parts_and_share_only_the_shards_at_their_borders() {
+    fn workers_have_equal_parts_and_share_only_the_shards_at_their_boundaries() {
         let weights =
             [(1, 1.0), (2, 2.0), (3, 2.0), (2, 3.0)].map(|(id, weight)| (ShardId(id), weight));
         let fractions = [0, 1, 2, 3].map(|worker_index| {

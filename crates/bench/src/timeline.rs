@@ -255,7 +255,7 @@ pub(crate) mod tests {
     }
 
     #[test]
-    fn worst_window_finds_a_spike_that_straddles_a_second() {
+    fn worst_window_finds_a_spike_that_spans_two_seconds() {
         let timeline = create_spike(1000, 4_992_000..5_008_000);
         assert_eq!(timeline.summarize(&[0], 0..u64::MAX).unwrap().p99_ms, 1.0);
         assert_eq!(timeline.get_worst_p99_ms(&[0], 0..u64::MAX), Some(50.0));

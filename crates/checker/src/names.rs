@@ -1,4 +1,4 @@
-//! G2: a name designates one referent for ever. G7: a name that was never given is refused.
+//! G2: a name never changes its referent. G7: a name that was never given is refused.
 
 use rustc_hash::FxHashMap;
 

@@ -51,7 +51,7 @@ impl ClusterOutline {
 /// Returns the `rows` of the later capture to back up.
 pub fn select_late_rows(rows: &[Row<'_>]) -> WriteSet {
     select_rows(rows, |(key, _)| {
-        // The action keys stop a restored shard from repeating a record that it has yet to forget.
+        // The action keys stop a restored shard from repeating a record that it has yet to delete.
         [Table::AuditRecords, Table::ActionKeys, Table::ModuleBytes]
             .iter()
             .any(|table| table.contains_key(key))

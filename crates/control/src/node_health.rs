@@ -38,7 +38,7 @@ impl NodeHealth {
         self.probe_deadlines.keys().copied()
     }
 
-    /// Discards every suspicion of `node`.
+    /// Cancels the probe and the replacement of `node`.
     pub fn reset_node(&mut self, node: NodeId) {
         self.probe_deadlines.remove(&node);
         self.replacement_deadlines.remove(&node);

@@ -1,4 +1,4 @@
-//! Follows upgrades. A query costs its shard a commit, so only shards with news are asked.
+//! Follows upgrades. A query costs its shard a commit, so only changed shards are queried.
 
 use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
 
@@ -57,9 +57,9 @@ impl UpgradeTracker {
             return;
         }
         let counts = (statistics.epoch, statistics.upgrade_count);
-        let has_news = self.queried_counts.insert(shard, counts) != Some(counts)
+        let has_changed = self.queried_counts.insert(shard, counts) != Some(counts)
             && statistics.upgrade_count + statistics.pending_sweep_count > 0;
-        if has_news || self.iter_shard_upgrades(shard).any(|upgrade| upgrade.is_active()) {
+        if has_changed || self.iter_shard_upgrades(shard).any(|upgrade| upgrade.is_active()) {
             let operator = operator.clone();
             self.queries
                 .insert(shard, tokio::spawn(async move { operator.list_upgrades(shard).await }));
@@ -67,7 +67,7 @@ impl UpgradeTracker {
     }
 
     /// Upgrades that were seen running since `window_start_us` are kept in preference to quick
-    /// ones, so that a wave of those does not displace the upgrade of a hub.
+    /// ones, so that many of those do not displace the upgrade of a hub.
     pub async fn collect_answers(&mut self, unix_time_us: u64, window_start_us: u64) {
         let answers = self
             .queries
@@ -82,8 +82,8 @@ impl UpgradeTracker {
             }
         }
         self.upgrades.sort_by_key(|upgrade| {
-            let is_prominent = upgrade.last_active_unix_us >= Some(window_start_us);
-            Reverse((upgrade.is_active(), is_prominent, upgrade.progress.record.unix_time_us))
+            let is_in_window = upgrade.last_active_unix_us >= Some(window_start_us);
+            Reverse((upgrade.is_active(), is_in_window, upgrade.progress.record.unix_time_us))
         });
         self.upgrades.truncate(MAX_UPGRADE_COUNT);
     }
@@ -144,7 +144,7 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn long_upgrade_keeps_its_total_and_outlasts_a_wave_of_quick_ones() {
+    async fn long_upgrade_keeps_its_total_and_is_not_evicted_by_short_ones() {
         let mut tracker = UpgradeTracker::default();
         tracker.merge_reports(ShardId(1), vec![create_report(10, 900)], 11);
         tracker.merge_reports(ShardId(1), vec![create_report(10, 400)], 12);

@@ -126,7 +126,7 @@ fn memory_and_globals_carry_nothing_after_a_return_a_trap_or_growth() {
 }
 
 #[test]
-fn every_kind_of_write_is_undone_wherever_it_lands() {
+fn every_kind_of_write_is_undone_at_any_address() {
     let (integer, vector) = ("(i64.const -1)", "(v128.const i64x2 -1 -1)");
     let stores = [
         ("i32.store i32.store8 i32.store16", "", "(i32.const -1)"),

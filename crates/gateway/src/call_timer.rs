@@ -10,7 +10,7 @@ use vatwork_types::{
     session::{Command, SessionOperation},
 };
 
-/// A lost request is never answered, so a call is forgotten once this many later ones are pending.
+/// A lost request is never answered, so a call is evicted once this many later ones are pending.
 const GENERATION_CAPACITY: usize = 16_384;
 
 /// Start times by request ID, in two generations.

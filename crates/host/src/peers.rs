@@ -1,7 +1,7 @@
 //! Liveness of peers, and the coalescing of messages into packets.
 //!
 //! Only *monitored* peers, which share a group with this node, get periodic heartbeats. Any other
-//! peer is probed only while it owes a reply, so the cost follows the traffic and not the size of
+//! peer is probed only while a reply is due, so the cost follows the traffic and not the size of
 //! the cluster. Every packet counts as a heartbeat.
 
 use std::{
@@ -57,8 +57,8 @@ struct Peer {
     last_boot_id: Option<u64>,
     disk_space: DiskSpace,
     is_monitored: bool,
-    owes_reply: bool,
-    /// Ticks since the last packet from the peer, while it is monitored or owes a reply.
+    is_reply_pending: bool,
+    /// Ticks since the last packet from the peer, while it is monitored or a reply is pending.
     silent_tick_count: u32,
     /// Ticks since the last packet in either direction.
     idle_tick_count: u32,
@@ -135,7 +135,7 @@ impl Peers {
 
     /// Makes `node` time out unless it sends a packet, spontaneously or after a probe.
     pub fn expect_reply(&mut self, node: NodeId) {
-        self.get_peer(node).owes_reply = true;
+        self.get_peer(node).is_reply_pending = true;
     }
 
     pub fn send_probe(&mut self, node: NodeId) {
@@ -175,7 +175,7 @@ impl Peers {
         let has_gap = header.sequence.saturating_sub(peer.received_sequence) > 1;
         peer.received_sequence = peer.received_sequence.max(header.sequence);
         peer.disk_space = header.disk_space;
-        peer.owes_reply = false;
+        peer.is_reply_pending = false;
         peer.silent_tick_count = 0;
         peer.idle_tick_count = 0;
 
@@ -197,7 +197,7 @@ impl Peers {
     pub fn expire_timeout(&mut self, node: NodeId) {
         let peer = self.get_peer(node);
         peer.silent_tick_count = TIMEOUT_TICK_COUNT;
-        peer.owes_reply = false;
+        peer.is_reply_pending = false;
         self.set_liveness(node, Liveness::Down);
     }
 
@@ -206,7 +206,7 @@ impl Peers {
         let active_peers = self
             .peers
             .iter()
-            .filter(|(_, peer)| peer.idle_tick_count < IDLE_TICK_COUNT || peer.owes_reply);
+            .filter(|(_, peer)| peer.idle_tick_count < IDLE_TICK_COUNT || peer.is_reply_pending);
         for node in active_peers.map(|(&node, _)| node).collect::<Vec<_>>() {
             self.advance_timers(now, node);
         }
@@ -214,7 +214,7 @@ impl Peers {
 
     fn advance_timers(&mut self, now: MonotonicTime, node: NodeId) {
         let peer = self.get_peer(node);
-        if !peer.is_monitored && !peer.owes_reply {
+        if !peer.is_monitored && !peer.is_reply_pending {
             peer.idle_tick_count += 1;
             if peer.idle_tick_count == IDLE_TICK_COUNT {
                 peer.silent_tick_count = 0;

@@ -14,7 +14,7 @@ use vatwork_types::{NodeId, ShardId};
 
 use crate::{count_ticks, peers::Peers};
 
-/// An unused route is forgotten, because the preferred leader is then the better guess.
+/// An unused route is evicted, because the preferred leader is then the better guess.
 const IDLE_TICK_COUNT: u32 = count_ticks(Duration::from_secs(30));
 /// This long after forwarding the first client request, and the last, the node resets the clients'
 /// route. Clients thus learn the leader, and those that still wait for a response resend and

@@ -128,7 +128,7 @@ impl LeaderInput {
     }
 
     /// Approximates the memory that the input occupies.
-    pub fn get_size_hint(&self) -> usize {
+    pub fn estimate_size(&self) -> usize {
         let payload_bytes = match self {
             Self::Request(request) => request.body.get_payload_size(),
             Self::Frame { payload, .. } => payload.len(),

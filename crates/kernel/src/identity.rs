@@ -266,7 +266,7 @@ impl Message {
         self.arguments.slots.iter().filter_map(Identity::as_resolver).chain(self.reply)
     }
 
-    /// Returns a copy for the dead letters of `shard` that holds no count and is charged to nobody.
+    /// Returns a copy for the dead letters of `shard` that holds no count and counts toward no quota.
     pub fn remove_references(self, shard: ShardId) -> Box<Self> {
         let sender = Sender { shard, holder: HolderId { is_session: true, ..HolderId::KERNEL } };
         let target = Identity::from_root(HolderId::KERNEL.to_component(shard));

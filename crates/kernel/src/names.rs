@@ -114,7 +114,7 @@ impl NameAllocator {
     }
 
     /// `holder` has ended, so it is never issued another name.
-    pub fn forget_holder(&mut self, holder: HolderId) {
+    pub fn remove_holder(&mut self, holder: HolderId) {
         self.serials.remove(&holder);
     }
 }

@@ -1,8 +1,8 @@
 //! Decides whether a node with no record of a group may create one of its initial voters.
 //!
-//! The node cannot tell a new group from one that it has forgotten with its disk. So it asks every
+//! The node cannot tell a new group from one that it has lost with its disk. So it asks every
 //! other initial node, with a fresh nonce, to confirm that no election has begun. Any vote or
-//! acknowledgement that it has forgotten went to a node that would refuse.
+//! acknowledgement that it has lost went to a node that would refuse.
 
 use std::collections::BTreeSet;
 

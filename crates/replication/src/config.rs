@@ -8,7 +8,7 @@ const MIB: u64 = 1 << 20;
 pub struct ReplicationConfig {
     /// A replica without a leader campaigns again after a random delay of one to two times this.
     pub election_jitter: Duration,
-    /// How long a message from a leader counts as proof of life while its node is reported down.
+    /// How long a message from a leader proves its liveness while its node is reported down.
     pub leader_contact_timeout: Duration,
     /// A leader steps down after this long without a healthy majority.
     pub quorum_timeout: Duration,

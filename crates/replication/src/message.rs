@@ -32,7 +32,7 @@ impl Message {
     }
 
     /// The approximate encoded size in bytes.
-    pub fn get_size_hint(&self) -> usize {
+    pub fn estimate_size(&self) -> usize {
         let payload_size = match &self.body {
             Body::Raft(RaftMessage { body: RaftBody::Append { entries, .. }, .. }) => {
                 entries.iter().map(|entry| ENTRY_HEADER_SIZE_HINT + entry.payload.len()).sum()

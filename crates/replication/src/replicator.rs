@@ -166,7 +166,7 @@ impl Replicator {
             .is_some_and(|(replica, environment)| replica.vouch_for_disk(environment))
     }
 
-    /// Makes the local replica the only member of a group that has lost its majority for good. It
+    /// Makes the local replica the only member of a group that has permanently lost its majority. It
     /// then grows back to its target nodes, and any other replica that returns deletes its data.
     ///
     /// Committed entries that the local replica lacks are lost, so choose the one with the most

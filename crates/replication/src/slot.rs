@@ -214,7 +214,7 @@ impl Slot {
     }
 
     /// Creates a learner at most once: the boot ID restricts it to this process, within which the
-    /// serial only rises. So it has nothing to have forgotten, and needs no recovery.
+    /// serial only rises. So it cannot have lost any state, and needs no recovery.
     fn handle_invitation(
         &mut self,
         environment: &mut Environment,

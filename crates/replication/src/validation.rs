@@ -1,6 +1,6 @@
 //! Checks that a correct node could have written a message or record, whatever the state of the group.
 //!
-//! Peers are trusted, and a lie that passes these checks can corrupt a group. The checks only keep
+//! Peers are trusted, and false data that passes these checks can corrupt a group. The checks only keep
 //! a faulty peer from failing an assertion here or in raft-rs, which would stop the receiving node.
 
 use vatwork_storage::{EntryKind, LogEntry};

@@ -159,7 +159,7 @@ fn check_unique(functions: &[Function], role: Role, attribute: &str) -> Result<(
     })
 }
 
-/// Spells out `Self`, because signatures are copied outside the author's block.
+/// Expands `Self`, because signatures are copied outside the author's block.
 struct SelfReplacer<'a>(&'a Ident);
 
 impl VisitMut for SelfReplacer<'_> {

@@ -123,7 +123,7 @@ impl Simulation {
             && map.shards.values().any(|placement| !placement.founders.is_disjoint(retired_nodes))
     }
 
-    /// A replica that restarted waits for every other voter, so for ever if one was destroyed.
+    /// A replica that restarted waits for every other voter, so indefinitely if one was destroyed.
     fn vouch_for_disks(&mut self) {
         if self.faults.damaged_nodes.is_disjoint(&self.faults.retired_nodes) {
             return;

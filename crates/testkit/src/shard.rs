@@ -44,7 +44,7 @@ impl Shard {
     }
 
     /// Runs a slice if one is due, and seals a batch. Returns whether anything happened other than
-    /// an expired deadline or a retransmission, which go on for ever while a link is held.
+    /// an expired deadline or a retransmission, which go on indefinitely while a link is held.
     pub fn run_slice(&mut self, now: Now) -> bool {
         let old_delivery_count = self.get_delivery_count();
         if self.is_due(now) {

@@ -42,7 +42,7 @@ impl Churner {
     }
 
     /// Makes `call_count` calls that fail, and answers each rejection with as many more.
-    pub fn retry_for_ever(&self, target: ChurnerRef, call_count: u32) {
+    pub fn retry_indefinitely(&self, target: ChurnerRef, call_count: u32) {
         for _ in 0..call_count {
             target.refuse_call().watch(Self::handlers().repeat_calls(target, call_count));
         }
@@ -50,7 +50,7 @@ impl Churner {
 
     #[handler]
     fn repeat_calls(&self, target: ChurnerRef, call_count: u32, _outcome: Outcome<()>) {
-        self.retry_for_ever(target, call_count);
+        self.retry_indefinitely(target, call_count);
     }
 
     /// Each delivery sends two more messages to `peer`, which does the same in return.

@@ -45,7 +45,7 @@ pub async fn audit_run(controller: &Controller, timeline: &Timeline) -> Result<F
     controller.wait_until_idle().await?;
     verify_promise_tables(controller, layout.list_surviving_contracts()).await?;
     let hub_pause_us = record_summaries(controller).await?;
-    // These are read before any further exit is requested, so a false death cannot pass as real.
+    // These are read before any further exit is requested, so a false termination is detected.
     let evidence = collect_observations(controller, Evidence::default()).await?;
     evidence.subscriptions.record_missing_proofs(controller);
     record_balances(controller).await?;

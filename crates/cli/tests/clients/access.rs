@@ -106,8 +106,8 @@ async fn revoked_token_loses_its_open_session() {
     let operator_config = std::mem::replace(&mut cluster.config_path, config_path.into());
     let session = cluster.connect().await.open_session(SessionOptions::default()).await.unwrap();
     let counter = session.import_name("counter").await.unwrap();
-    let theft = operator_client.resume_session(session.get_id()).await;
-    assert!(matches!(theft, Err(Error::Refused(RequestError::PermissionDenied { .. }))));
+    let foreign_resume = operator_client.resume_session(session.get_id()).await;
+    assert!(matches!(foreign_resume, Err(Error::Refused(RequestError::PermissionDenied { .. }))));
 
     let termination = counter.monitor();
     cluster.run(&format!("token revoke {} --config {}", token["id"], operator_config.display()));

@@ -221,7 +221,7 @@ async fn call_to_an_unresolved_promise_reaches_its_result() {
 }
 
 #[tokio::test]
-async fn upgrade_and_termination_are_told_apart() {
+async fn upgrade_is_distinguishable_from_termination() {
     let cluster = TestCluster::start(1);
     let (client, probe) = deploy_component(&cluster, "test_probe").await;
     let termination = probe.monitor();

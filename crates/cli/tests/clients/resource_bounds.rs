@@ -27,8 +27,8 @@ fn endless_and_multiplying_retries_add_a_few_rows_a_second_at_most() {
     let cluster = start_cluster();
     cluster.run("deploy neighbor counter_v1.wasm --shard 1");
     let (initial_row_count, start_time) = (count_rows(&cluster), Instant::now());
-    cluster.run(r#"call peer retry_for_ever {"target":{"$ref":"root:owner"},"call_count":1}"#);
-    cluster.run(r#"call owner retry_for_ever {"target":{"$ref":"root:peer"},"call_count":2}"#);
+    cluster.run(r#"call peer retry_indefinitely {"target":{"$ref":"root:owner"},"call_count":1}"#);
+    cluster.run(r#"call owner retry_indefinitely {"target":{"$ref":"root:peer"},"call_count":2}"#);
     wait_until(|| count_rows(&cluster) > initial_row_count + 300);
     for expected_total in 1..=20 {
         assert_eq!(cluster.run_json(r#"call neighbor increment {"amount":1}"#), expected_total);

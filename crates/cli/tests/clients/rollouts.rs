@@ -75,7 +75,7 @@ fn rollout_upgrades_300_components_once_despite_killed_commands_and_nodes() {
         &cluster,
         "rollout start counter_v2.wasm --from counter_v1.wasm --soak 0s --concurrency 2",
     );
-    // Every node dies in turn, so the leaders of the control group and of each shard do.
+    // Every node is killed in turn, which covers the leader of each group.
     for (node, upgraded_count) in cluster.nodes.get_node_ids().into_iter().zip([10, 80, 150]) {
         wait_for_upgrades(&cluster, upgraded_count);
         cluster.nodes.kill_node(node).unwrap();

@@ -66,7 +66,7 @@ pub struct Controller {
     uploads: registry::Uploads,
 }
 
-/// The circumstances of the request being handled.
+/// The time, reply address and caller of the request being handled.
 #[derive(Clone, Copy)]
 struct RequestContext {
     now: Now,

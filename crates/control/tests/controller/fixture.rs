@@ -1,4 +1,4 @@
-//! Plays the part of the hosts.
+//! Drives a controller as the hosts do.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 

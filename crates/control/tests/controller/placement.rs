@@ -134,7 +134,7 @@ fn a_shard_without_a_quorum_keeps_its_placement() {
 }
 
 #[test]
-fn a_move_to_a_node_that_dies_is_redirected() {
+fn a_move_to_a_node_that_fails_is_redirected() {
     let mut fixture = Fixture::new(create_bootstrap(1..=3, 6));
     fixture.send_report(NodeId(4), |_| {});
     fixture.run_for(Duration::from_secs(1));

@@ -1,4 +1,4 @@
-//! The part of a node that faces peers and clients, and the turn that drives everything else.
+//! The part of a node that serves peers and clients, and the turn that drives everything else.
 
 mod eligibility;
 mod founding;

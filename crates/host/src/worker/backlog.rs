@@ -23,14 +23,14 @@ impl Backlog {
     pub fn add_command(&self, command: &Command) {
         match command {
             Command::Tick => _ = self.tick_count.fetch_add(1, Relaxed),
-            _ => _ = self.byte_count.fetch_add(command.get_size_hint(), Relaxed),
+            _ => _ = self.byte_count.fetch_add(command.estimate_size(), Relaxed),
         }
     }
 
     pub fn remove_command(&self, command: &Command) {
         match command {
             Command::Tick => _ = self.tick_count.fetch_sub(1, Relaxed),
-            _ => _ = self.byte_count.fetch_sub(command.get_size_hint(), Relaxed),
+            _ => _ = self.byte_count.fetch_sub(command.estimate_size(), Relaxed),
         }
     }
 

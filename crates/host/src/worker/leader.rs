@@ -123,7 +123,7 @@ impl Leader {
         {
             return refuse_overload(input);
         }
-        self.unsealed_input_bytes += input.get_size_hint();
+        self.unsealed_input_bytes += input.estimate_size();
         if let LeaderInput::Frame { cuts, .. } = &input {
             cuts.iter().for_each(|&cut| self.cuts.capture_state(now.monotonic, cut));
         }

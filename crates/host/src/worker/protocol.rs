@@ -63,10 +63,10 @@ pub enum Command {
 
 impl Command {
     /// What the command counts toward the limit of a worker thread's queue.
-    pub fn get_size_hint(&self) -> usize {
+    pub fn estimate_size(&self) -> usize {
         match self {
-            Self::Replicate { message, .. } => size_of::<Self>() + message.get_size_hint(),
-            Self::Deliver { input, .. } => input.get_size_hint(),
+            Self::Replicate { message, .. } => size_of::<Self>() + message.estimate_size(),
+            Self::Deliver { input, .. } => input.estimate_size(),
             _ => 0,
         }
     }

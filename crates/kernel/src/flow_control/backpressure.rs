@@ -1,4 +1,4 @@
-//! Slows whoever causes too much work: refusal at ingress, sender quotas and rejection back-off.
+//! Throttles the senders of excess work: refusal at ingress, sender quotas and rejection back-off.
 //!
 //! A throttled component's own inbox grows, which throttles its senders in turn, until clients are
 //! refused. Every delay is capped, so a cycle of components cannot deadlock.
@@ -73,7 +73,7 @@ impl Backpressure {
         *end = (now.max(*end) + delay).min(now + MAX_THROTTLE_PAUSE);
     }
 
-    pub fn forget_holder(&mut self, component: HolderId) {
+    pub fn remove_holder(&mut self, component: HolderId) {
         self.throttles.remove(&component);
     }
 }

@@ -70,12 +70,12 @@ impl CongestionMarks {
         let is_available = *remaining_count >= count && *expiry > now;
         match is_available {
             true => *remaining_count -= count,
-            false => self.forget_holder(holder),
+            false => self.remove_holder(holder),
         }
         is_available
     }
 
-    pub fn forget_holder(&mut self, holder: HolderId) {
+    pub fn remove_holder(&mut self, holder: HolderId) {
         self.refusals.remove(&holder);
     }
 }

@@ -20,7 +20,7 @@ pub struct Comparison {
 
 /// Compares the running module with its replacement. `live_counts` gives, for each schema and
 /// version, the number of records that outlive the upgrade. `allow_removed_methods` permits every
-/// change that breaks only callers; nothing permits one that strands stored state.
+/// change that breaks only callers; nothing permits one that makes stored state unreadable.
 pub fn compare_manifests(
     old: &Manifest,
     new: &Manifest,
@@ -247,7 +247,7 @@ mod tests {
     }
 
     #[test]
-    fn change_that_strands_stored_state_is_always_refused() {
+    fn change_that_makes_stored_state_unreadable_is_always_refused() {
         let cases: [(Edit, &str); 10] = [
             (|new| new.kinds[0].schema.fields[0].is_optional = false, "loses its default"),
             (|new| new.handlers[0].fields[0].type_name = "bool".into(), "changes type"),

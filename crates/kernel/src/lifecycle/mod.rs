@@ -1,4 +1,4 @@
-//! The life of a component: its modules, spawn, upgrades, migrations, termination and clean-up.
+//! The lifecycle of a component: its modules, spawn, upgrades, migrations, termination and clean-up.
 
 pub mod admin;
 mod compatibility;

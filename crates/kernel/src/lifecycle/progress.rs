@@ -25,7 +25,7 @@ type AttemptId = (HolderId, u64);
 pub struct RecentUpgrades(VecDeque<(AttemptId, SweepCounts)>);
 
 impl Kernel {
-    pub(super) fn note_upgrade(&mut self, component: HolderId, record: &UpgradeRecord) {
+    pub(super) fn track_upgrade(&mut self, component: HolderId, record: &UpgradeRecord) {
         if record.incarnation == 1 && record.failure.is_none() {
             return;
         }

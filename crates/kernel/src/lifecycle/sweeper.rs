@@ -144,10 +144,10 @@ impl Kernel {
 
     /// Hands all tables of an ended component or session to the sweeper.
     pub(crate) fn sweep_holder(&mut self, holder: HolderId) {
-        self.names.forget_holder(holder);
-        self.disk_limits.forget_holder(holder);
-        self.backpressure.forget_holder(holder);
-        self.congestion_marks.forget_holder(holder);
+        self.names.remove_holder(holder);
+        self.disk_limits.remove_holder(holder);
+        self.backpressure.remove_holder(holder);
+        self.congestion_marks.remove_holder(holder);
         // The new jobs cover the ranges of the unfinished ones, except where only a job's cursor
         // tells which resolvers are rejected.
         let (rejection_count, cleanup_count) = self.count_unswept_rows(holder);

@@ -205,8 +205,8 @@ impl Kernel {
             row.status = Status::Running;
         }
         if ended_incarnation > 0 {
-            if let Some(forgotten_module) = row.previous_module.replace(old_module) {
-                self.adjust_module_use(forgotten_module, -1);
+            if let Some(displaced_module) = row.previous_module.replace(old_module) {
+                self.adjust_module_use(displaced_module, -1);
             }
             self.store.get_usage_mut(component).incarnation_trap_count = 0;
             self.sweep_incarnation(component, ended_incarnation);
@@ -225,7 +225,7 @@ impl Kernel {
         self.answer_admin_request(component, Err(create_failure(&error)));
         if self.store.find_component(component).is_none() {
             self.store.delete(ComponentKey(component));
-            self.names.forget_holder(component);
+            self.names.remove_holder(component);
         } else if !is_dry_run {
             self.append_history(component, module, Some(truncate_text(error.to_string())));
         }
@@ -236,7 +236,7 @@ impl Kernel {
         let incarnation = self.store.get_component(component).incarnation;
         let unix_time_us = self.now.unix_us;
         let record = UpgradeRecord { unix_time_us, module, incarnation, failure, pause_us: None };
-        self.note_upgrade(component, &record);
+        self.track_upgrade(component, &record);
         let history = self.store.get_slot(HistoryKey(component)).get_or_insert_default();
         if history.len() == HISTORY_CAPACITY {
             history.remove(1);

@@ -111,7 +111,7 @@ impl Kernel {
         }
     }
 
-    /// Stores `outcome` in this shard's record or proxy, or releases it if nobody holds `promise`.
+    /// Stores `outcome` in this shard's record or proxy, or releases it if `promise` has no holder.
     pub(crate) fn settle_promise(&mut self, promise: PromiseId, outcome: Outcome<Identity>) {
         let row = self.store.get_mut(PromiseKey(promise)).filter(|row| row.outcome.is_none());
         let Some(row) = row else { return self.release_outcome(&outcome) };

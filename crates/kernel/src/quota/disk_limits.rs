@@ -65,7 +65,7 @@ impl Kernel {
             return shard_quota;
         };
         if self.store.get_usage(component).queued_bytes <= remote.quota_bytes {
-            self.disk_limits.forget_holder(component);
+            self.disk_limits.remove_holder(component);
             return shard_quota;
         }
         if remote.query_time <= now {
@@ -143,7 +143,7 @@ impl Kernel {
 }
 
 impl DiskLimits {
-    pub fn forget_holder(&mut self, holder: HolderId) {
+    pub fn remove_holder(&mut self, holder: HolderId) {
         self.remote_quotas.remove(&holder);
     }
 }

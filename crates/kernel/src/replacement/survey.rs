@@ -75,7 +75,7 @@ impl Survey {
         exported_count: u64,
         parent: Option<ShardId>,
     ) {
-        // A row that has exported nothing is nobody's parent.
+        // A row that has exported nothing is not the parent of any other.
         if exported_count > 0 {
             let holding = self.holdings.entry((identity, shard)).or_default();
             *holding = Holding { balance: holding.balance + exported_count as i64, parent };

@@ -100,7 +100,7 @@ impl KeyFilters {
             filter.free_key_count = word_count * KEYS_PER_WORD;
         }
         let (probe, words) =
-            (Probe::from(key), filter.levels.last_mut().expect("a level has room"));
+            (Probe::from(key), filter.levels.last_mut().expect("a level has capacity"));
         words[probe.word_selector & (words.len() - 1)] |= probe.mask;
         filter.free_key_count -= 1;
     }

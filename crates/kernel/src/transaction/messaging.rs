@@ -78,7 +78,7 @@ impl Scope<'_> {
         Ok(())
     }
 
-    /// The promise gets no record, so nobody can watch it.
+    /// The promise gets no record, so it cannot be watched.
     fn allocate_resolver(&mut self, role: ResolverRole) -> Resolver {
         let promise = self.names.allocate_promise(self.transaction.component.shard);
         Resolver::new(promise, self.holder, role)

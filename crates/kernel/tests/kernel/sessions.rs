@@ -165,18 +165,18 @@ fn full_queue_refuses_its_callers_but_not_others_or_its_admin() {
         1,
         KernelConfig { max_component_queue_length: 10, ..Default::default() },
     );
-    let (stuck, bystander) = (client.spawn_service(1), client.spawn_service(1).root);
-    client.call_method::<()>(stuck.admin, SUSPEND, ());
+    let (suspended, bystander) = (client.spawn_service(1), client.spawn_service(1).root);
+    client.call_method::<()>(suspended.admin, SUSPEND, ());
     for _ in 0..10 {
-        client.submit_command(create_call(stuck.root, "add", 1));
+        client.submit_command(create_call(suspended.root, "add", 1));
     }
-    let response = client.run_command(create_call(stuck.root, "add", 1));
+    let response = client.run_command(create_call(suspended.root, "add", 1));
     assert!(matches!(response, Response::Refused(RequestError::Overloaded { .. })), "{response:?}");
     client.next_sequence -= 1;
 
     assert_eq!(client.call_method::<u64>(bystander, "add", 1), 1);
-    client.call_method::<()>(stuck.admin, RESUME, ());
-    assert_eq!(client.call_method::<u64>(stuck.root, "add", 0), 10);
+    client.call_method::<()>(suspended.admin, RESUME, ());
+    assert_eq!(client.call_method::<u64>(suspended.root, "add", 0), 10);
 }
 
 #[test]

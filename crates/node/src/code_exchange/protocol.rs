@@ -26,7 +26,7 @@ pub(super) const ARTIFACT_TAG: u8 = 2;
 
 pub(super) const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(200);
 const MAX_BLOB_BYTES: u32 = 128 << 20;
-/// A pause after each chunk limits a transfer to 128 MB/s, so it leaves room for other packets.
+/// A pause after each chunk limits a transfer to 128 MB/s, leaving bandwidth for other packets.
 const CHUNK_BYTES: usize = 64 << 10;
 const CHUNK_INTERVAL: Duration = Duration::from_micros(500);
 

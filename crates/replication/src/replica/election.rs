@@ -21,7 +21,7 @@ use crate::{
 /// The election timeout doubles with each term that elects no leader, up to this many times, so
 /// that an election can complete on slow disks.
 const MAX_BACKOFF_EXPONENT: u64 = 5;
-/// The lead of a new group's preferred leader, in multiples of `election_jitter`.
+/// How much earlier a new group's preferred leader campaigns, in multiples of `election_jitter`.
 const FIRST_ELECTION_DELAY_FACTOR: u32 = 6;
 /// Shortens the timeout in term 0, where a pre-vote fails only because a voter does not exist yet.
 const FIRST_ELECTION_RETRY_DIVISOR: u32 = 4;
@@ -33,7 +33,7 @@ const REMOVAL_CHECK_INTERVAL_FACTOR: u32 = 10;
 #[derive(Default)]
 pub(super) struct Election {
     leader_boot_id: u64,
-    /// Until then, a message from the leader outweighs a report that its node is down.
+    /// Until then, a message from the leader overrides a report that its node is down.
     leader_contact_deadline: MonotonicTime,
     /// When to campaign or look for the leader. `None` while a leader is known.
     deadline: Option<MonotonicTime>,
@@ -133,7 +133,7 @@ impl Replica {
         self.wake_follower(environment, peer);
     }
 
-    /// Ignores a candidate while the leader is alive, so that one replica cannot unseat it.
+    /// Ignores a candidate while the leader is alive, so that one replica cannot depose it.
     pub(super) fn admit_vote_request(
         &mut self,
         environment: &mut Environment,
@@ -180,7 +180,7 @@ impl Replica {
             && self.recovery.permits_vote(self.get_last_position())
     }
 
-    /// Forgets a leader whose process is not reported alive and has sent nothing recently.
+    /// Clears a leader whose process is not reported alive and has sent nothing recently.
     fn expire_leader(&mut self, environment: &mut Environment) {
         let Some(leader) = self.get_leader().filter(|_| !self.is_leader()) else { return };
         if environment.live_peers.get(&leader.node) == Some(&self.election.leader_boot_id) {
@@ -257,7 +257,7 @@ impl Replica {
     }
 
     /// A replica that the target excludes keeps contacting its peers, which answer with a `Removal`
-    /// once it is removed. Otherwise it would stay for ever if the leader's `Removal` were lost.
+    /// once it is removed. Otherwise it would stay indefinitely if the leader's `Removal` were lost.
     fn check_for_removal(&mut self, environment: &mut Environment) {
         if self.get_target().nodes.contains(&self.address.node) {
             return;
@@ -271,7 +271,7 @@ impl Replica {
         self.schedule_step(self.election.removal_check_deadline);
     }
 
-    /// If no listed member remembers this replica's removal, only the current ones can report it.
+    /// If no listed member stores this replica's removal, only the current ones can report it.
     pub(super) fn query_target_nodes(&self, environment: &mut Environment) {
         let nodes = &self.get_target().nodes;
         if !nodes.contains(&self.address.node) {

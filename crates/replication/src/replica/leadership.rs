@@ -178,7 +178,7 @@ impl Replica {
         }
     }
 
-    /// Forgets what `follower` holds, and probes whether it has the entry at `index`.
+    /// Resets the progress of `follower`, and probes whether it has the entry at `index`.
     pub(super) fn restart_probing(&mut self, follower: Address, index: u64) {
         let progress = self.get_progress_mut(follower);
         progress.snapshot_failure();

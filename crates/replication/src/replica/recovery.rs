@@ -1,7 +1,7 @@
 //! The rule that makes a restart safe although the disk may have been rolled back.
 //!
-//! A restarted replica may have forgotten votes and acknowledgements. Each went to a peer that
-//! remembers it, so the replica neither votes nor acknowledges until every member that could have
+//! A restarted replica may have lost votes and acknowledgements. Each went to a peer that
+//! recorded it, so the replica neither votes nor acknowledges until every member that could have
 //! led has reported its term and last log position. It then treats the highest term as voted in,
 //! and votes only for a log at least as recent as the best reported. `tests/recovery_model` checks
 //! this rule, and has counterexamples for seven weaker ones.
@@ -33,7 +33,7 @@ pub(super) struct Recovery {
     deadline: MonotonicTime,
 }
 
-/// One round of questions.
+/// One round of queries.
 struct Query {
     nonce: u64,
     /// The serial and last position of each responder, including the local replica.
@@ -44,7 +44,7 @@ struct Query {
     /// The latest boot ID of each responder, from this round or an earlier one.
     boot_ids: BTreeMap<NodeId, u64>,
     /// Whether a responder may have restarted during this round. If its disk was rolled back too,
-    /// what it forgot may have reached the others after they answered, so another round follows.
+    /// what it lost may have reached the others after they answered, so another round follows.
     has_new_boot_id: bool,
 }
 
@@ -225,7 +225,7 @@ impl Replica {
         self.query_target_nodes(environment);
     }
 
-    /// Ends the current wait on the operator's word: first for the missing answers, then for a log
+    /// Ends the current wait on an operator's request: first for the missing answers, then for a log
     /// that no electable replica has. Returns false if there is no such wait.
     pub fn vouch_for_disk(&mut self, environment: &mut Environment) -> bool {
         if self.get_leader().is_some() || self.recovery.get_wait_reason().is_none() {

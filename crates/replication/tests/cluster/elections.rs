@@ -32,7 +32,7 @@ fn idle_group_replaces_a_leader_that_restarts_between_two_heartbeats() {
 }
 
 #[test]
-fn partitioned_follower_does_not_unseat_the_leader() {
+fn partitioned_follower_does_not_depose_the_leader() {
     let partitions: [&[_]; 4] = [
         &[(NODE_1, NODE_3)],
         &[(NODE_3, NODE_1)],

@@ -21,7 +21,7 @@ fn lose_acknowledged_writes(get_disk: impl FnOnce(&Disk) -> Disk) -> Cluster {
 }
 
 #[test]
-fn rolled_back_replica_waits_for_the_voter_that_remembers_its_acknowledgements() {
+fn rolled_back_replica_waits_for_the_voter_that_received_its_acknowledgements() {
     let mut cluster = lose_acknowledged_writes(Disk::clone_durable);
     let status = cluster.get_status(NODE_2);
     assert_eq!(
@@ -101,7 +101,7 @@ fn restart_of_one_responder_invalidates_the_answers_of_the_others() {
 }
 
 #[test]
-fn recovery_restores_a_forgotten_term() {
+fn recovery_restores_a_rolled_back_term() {
     let mut cluster = Cluster::start(3, 3);
     let old_disk = cluster.get_node(NODE_2).disk.clone_durable();
     cluster.crash_node(NODE_1);

@@ -82,18 +82,18 @@ impl RecoveryModel {
         {
             return;
         }
-        let nobody = ReplicaSet::default();
+        let empty_set = ReplicaSet::default();
         let mut propose = |voters, demoted| {
             actions.push(Action::Propose(index, Some(Membership { voters, demoted })));
         };
-        if demoted != nobody {
-            propose(voters, nobody);
+        if demoted != empty_set {
+            propose(voters, empty_set);
         }
         for other in (0..self.replica_count).filter(|&other| other != index) {
             if !voters.contains(other) {
-                propose(voters.with(other), nobody);
+                propose(voters.with(other), empty_set);
             } else if voters.len() > 2 {
-                propose(voters.without(other), nobody.with(other));
+                propose(voters.without(other), empty_set.with(other));
             }
         }
     }

@@ -1,4 +1,4 @@
-//! A repeatable stand-in for the processor's clock, by which a real node bounds a kernel's slices.
+//! A deterministic substitute for the processor's clock, by which a real node bounds a kernel's slices.
 //! The kernel takes a plain function, so the state belongs to the thread.
 
 use std::cell::RefCell;

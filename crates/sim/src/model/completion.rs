@@ -97,7 +97,7 @@ impl Model {
                 unacknowledged_count: 0,
             });
         }
-        // `find_outstanding_delivery` has judged whether these were undeliverable.
+        // `find_outstanding_delivery` has checked whether these were undeliverable.
         let undelivered =
             self.messages.iter().filter(|message| message.delivery_incarnation.is_none());
         for message in undelivered.filter_map(|message| message.stream_position) {

@@ -116,7 +116,7 @@ impl Model {
         let wraps_termination = is_followed || (promise.is_call_result && promise.is_forwarded);
         let reason = match (&rejection.reason, &rejection.causes[..]) {
             (Reason::Terminated { .. }, _) if wraps_termination => {
-                panic!("G6: the death of a third party rejected {promise:?} with Terminated")
+                panic!("G6: the exit of a third party rejected {promise:?} with Terminated")
             }
             (Reason::Failed { .. }, [cause @ Reason::Terminated { .. }])
                 if wraps_termination && !has_failed_target =>

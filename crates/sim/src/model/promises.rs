@@ -16,7 +16,7 @@ pub(super) struct Promise {
     pub creator: Actor,
     pub state: PromiseState,
     pub is_call_result: bool,
-    /// The callee handed the resolver on, so a later death is not the callee's.
+    /// The callee handed the resolver on, so a later termination is not the callee's.
     pub is_forwarded: bool,
     /// The kind of the rejection that the kernel has been seen to give it.
     pub kernel_rejection: Option<&'static str>,

@@ -1,4 +1,4 @@
-//! One execution of the random program. It only acts and records; the model judges the record.
+//! One execution of the random program. It only acts and records; the model checks the record.
 
 use rand::{Rng, SeedableRng, seq::IteratorRandom};
 use rand_chacha::ChaCha8Rng;
@@ -142,7 +142,7 @@ impl Program<'_, '_> {
         self.run_syscall(Syscall::WriteObject { object: root, record }).map(drop)
     }
 
-    /// With `may_suspend`, a trap leaves the event queued, so it must not recur for ever.
+    /// With `may_suspend`, a trap leaves the event queued, so it must not recur indefinitely.
     fn choose_completion(
         &mut self,
         step: Step,

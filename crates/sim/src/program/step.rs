@@ -6,7 +6,7 @@ use vatwork_abi::{LocalName, Value};
 
 use super::Marker;
 
-/// The tendencies of the guests and clients of one run.
+/// The action probabilities of the guests and clients of one run.
 #[derive(Clone, Debug)]
 pub struct ProgramConfig {
     /// One weight for each element of the guest's table of actions.

@@ -234,10 +234,10 @@ impl Cluster {
     /// Runs until nothing is due within 5 seconds.
     pub fn run_until_idle(&mut self) {
         self.run_until(|cluster| {
-            let horizon = cluster.now.monotonic + Duration::from_secs(5);
+            let idle_end = cluster.now.monotonic + Duration::from_secs(5);
             let mut deadlines =
                 cluster.shards.values().filter_map(|shard| shard.kernel.get_work_deadline());
-            cluster.frames.is_empty() && deadlines.all(|deadline| deadline > horizon)
+            cluster.frames.is_empty() && deadlines.all(|deadline| deadline > idle_end)
         });
     }
 

@@ -1,4 +1,4 @@
-//! A deterministic cluster that advances in steps of 1 ms and plays the part of the host.
+//! A deterministic cluster that advances in steps of 1 ms and drives replicators as a host does.
 
 mod network;
 mod node;

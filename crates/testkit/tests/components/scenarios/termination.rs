@@ -43,9 +43,11 @@ fn catch_all_error_arm_obtains_no_proof_unless_the_counterparty_terminated() {
     cluster.upgrade_to_same_module(counterparty).unwrap();
 
     cluster.terminate(third_party);
-    let death = cluster.call(third_party.run(vec![])).unwrap_err();
-    let &Reason::Terminated(unrelated_proof) = death.get_reason() else { panic!("{death}") };
-    for action in [Raise(death), TailCall(third_party, vec![]), Panic, Fail] {
+    let rejection = cluster.call(third_party.run(vec![])).unwrap_err();
+    let &Reason::Terminated(unrelated_proof) = rejection.get_reason() else {
+        panic!("{rejection}")
+    };
+    for action in [Raise(rejection), TailCall(third_party, vec![]), Panic, Fail] {
         cluster.send(escrow.call_counterparty(vec![action]));
     }
     let refusal = cluster.call(escrow.refund(unrelated_proof)).unwrap_err();

@@ -1,4 +1,4 @@
-//! Upgrades are atomic, wait for nobody and lose no message.
+//! Upgrades are atomic, wait for no peer and lose no message.
 
 use vatwork_abi::Event;
 
