@@ -41,3 +41,16 @@ Each bug was planted alone, against the 59 tests of `crates/testkit/tests`.
 | No rejection back-off | 1 | `endless_retry_loop_is_slowed_and_bystanders_are_not` |
 
 One crash at every step does not detect the second bug, which needs two leaders in a row to lose their batches.
+
+## Integer overflow
+
+The guest profile inherited `release`, which wraps. In a trial escrow with 95 units, `self.available -= 1000` committed a balance of
+18446744073709550711. Tests could not reveal it, because they run the same module. A trap rolls the delivery back, so checking is safe.
+
+| Overflow checks | Fuel of a call that inserts into a map | Fuel of a call that subtracts |
+|---|---|---|
+| None | 25,263 | 13,674 |
+| In every crate | 25,992 | 14,198 |
+| In every crate but `vatwork-sdk` and `vatwork-abi` (chosen) | 25,263 | 13,679 |
+
+The example and benchmark modules use the same settings as `vatwork build`.

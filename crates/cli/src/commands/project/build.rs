@@ -17,8 +17,17 @@ use super::{sdk::restore_sdk, write_file};
 use crate::{input, output::OutputOptions};
 
 const WASM_TARGET: &str = "wasm32-unknown-unknown";
-const PROFILE_SETTINGS: [&str; 4] =
-    ["inherits='release'", "lto='fat'", "codegen-units=1", "strip='debuginfo'"];
+/// Without `overflow-checks`, `balance -= amount` would commit a wrapped value instead of trapping.
+/// The SDK's codecs are exempt, because checking them costs 3 to 4% of a delivery's fuel.
+const PROFILE_SETTINGS: [&str; 7] = [
+    "inherits='release'",
+    "lto='fat'",
+    "codegen-units=1",
+    "strip='debuginfo'",
+    "overflow-checks=true",
+    "package.vatwork-abi.overflow-checks=false",
+    "package.vatwork-sdk.overflow-checks=false",
+];
 /// A guest's stack is part of its initial memory, which is limited to 6 MiB.
 const STACK_FLAG: &str = "-Clink-arg=-zstack-size=65536";
 /// Below the user's cache directory. `scripts/setup` installs it where it does not use rustup.
