@@ -67,6 +67,11 @@ impl FiberExecution {
             (Err(error), _) if error.downcast_ref() == Some(&Trap::OutOfFuel) => {
                 ExecutionStatus::Trapped { message: describe_fuel_limit(self.limits.total_fuel) }
             }
+            // A guest's own stack has no other guard than the lower bound of its memory.
+            (Err(error), _) if error.downcast_ref() == Some(&Trap::MemoryOutOfBounds) => {
+                let message = format!("{error:#} (in safe Rust, this is a stack overflow)");
+                ExecutionStatus::Trapped { message }
+            }
             (Err(error), _) => ExecutionStatus::Trapped { message: format!("{error:#}") },
         }
     }

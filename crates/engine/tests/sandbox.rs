@@ -265,6 +265,8 @@ fn each_trap_names_its_cause() {
         ("(call $read_input (i32.const 0)) (call $panic (i32.const 0) (i32.const 5))", "input"),
         ("(drop (memory.grow (i32.const 4)))", "memory_bytes=327680 exceeds the limit of 262144"),
         ("(call $deliver (i32.const 0))", "call stack exhausted"),
+        ("(drop (i32.load (i32.const -16)))", "stack overflow"),
+        ("(i32.store (i32.const -16) (i32.const 1))", "stack overflow"),
         ("(call $read_input (i32.const 65535))", "outside guest memory"),
         ("(drop (call $syscall (i32.const -1) (i32.const 2)))", "outside guest memory"),
         ("(call $write_output (i32.const 0) (i32.const -1))", "exceeds the limit"),

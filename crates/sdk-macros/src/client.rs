@@ -1,6 +1,6 @@
 //! Generates a typed client.
 
-use proc_macro2::TokenStream;
+use proc_macro2::{Span, TokenStream};
 use quote::{quote, quote_spanned};
 use syn::{Ident, Visibility, spanned::Spanned};
 
@@ -66,9 +66,11 @@ pub fn generate_client_methods(client: &Ident, functions: &[Function]) -> TokenS
     let methods = functions.iter().filter_map(|function| {
         let Role::Method { is_idempotent } = function.role else { return None };
         let (wire_name, output) = (function.get_wire_name(), generate_output_type(function));
+        // An unsupported result type is then reported at that type, and not at the attribute.
+        let span = function.return_type.span();
         Some(function.generate_builder(
-            quote!(::vatwork_sdk::Call<#output, #is_idempotent>),
-            |arguments| quote!(::vatwork_sdk::Call::new(self.0, #wire_name, &#arguments)),
+            quote_spanned!(span=> ::vatwork_sdk::Call<#output, #is_idempotent>),
+            |arguments| quote_spanned!(span.resolved_at(Span::call_site())=> ::vatwork_sdk::Call::new(self.0, #wire_name, &#arguments)),
         ))
     });
     quote! {

@@ -1,10 +1,10 @@
 //! Parses and checks one function of an `#[object]` or an `#[interface]`.
 
-use proc_macro2::TokenStream;
-use quote::{format_ident, quote};
+use proc_macro2::{Span, TokenStream};
+use quote::{format_ident, quote, quote_spanned};
 use syn::{
     Attribute, Error, FnArg, Ident, Meta, Pat, Result, ReturnType, Signature, Type, ext::IdentExt,
-    parse_quote, parse_quote_spanned,
+    parse_quote, parse_quote_spanned, spanned::Spanned, visit_mut::VisitMut,
 };
 
 use crate::{data::expand_attribute, versioning::SchemaOptions};
@@ -64,7 +64,7 @@ impl Function {
     /// A function without a role attribute is a method.
     pub fn parse(attributes: &[Attribute], signature: &Signature) -> Result<Self> {
         let (role, option_tokens) = parse_role(attributes)?;
-        check_qualifiers(signature)?;
+        check_signature(signature)?;
         let unit_type: Type = parse_quote_spanned!(signature.ident.span()=> ());
         let mut inputs: Vec<_> = signature
             .inputs
@@ -144,7 +144,7 @@ impl Function {
         let parameters = self.map_parameters(|name, value_type| quote!(#name: #value_type));
         let fields = self.map_parameters(|name, _| quote!(#name));
         let body = generate_body(quote!(#struct_name { #fields }));
-        quote! {
+        quote_spanned! {return_type.span().resolved_at(Span::call_site())=>
             #conditions
             #documentation
             #[allow(dead_code, private_interfaces, clippy::all)]
@@ -174,13 +174,16 @@ fn parse_role(attributes: &[Attribute]) -> Result<(Role, TokenStream)> {
     }
 }
 
-fn check_qualifiers(signature: &Signature) -> Result<()> {
+fn check_signature(signature: &Signature) -> Result<()> {
     if let Some(keyword) = signature.asyncness {
         let message = "a delivery cannot await: watch the promise with a #[handler]";
         return Err(Error::new_spanned(keyword, message));
     }
     if !signature.generics.params.is_empty() {
         return Err(Error::new_spanned(&signature.generics, "an entry point cannot be generic"));
+    }
+    if let ReturnType::Type(_, return_type) = &signature.output {
+        check_owned_type(return_type, "result")?;
     }
     Ok(())
 }
@@ -205,13 +208,30 @@ fn parse_parameter(input: &syn::PatType) -> Result<Parameter> {
         let message = "arguments are passed by name, so a parameter must be an identifier";
         return Err(Error::new_spanned(&input.pat, message));
     };
-    if matches!(*input.ty, Type::Reference(_) | Type::ImplTrait(_)) {
-        let message = "a parameter must have an owned, concrete type, such as String or Vec<u64>";
-        return Err(Error::new_spanned(&input.ty, message));
-    }
+    check_owned_type(&input.ty, "parameter")?;
     Ok(Parameter {
         conditions: filter_attributes(&input.attrs, "cfg"),
         name: pattern.ident.clone(),
         value_type: (*input.ty).clone(),
     })
+}
+
+/// Refuses a borrow or an `impl Trait` at any depth, as in `Option<&str>`.
+fn check_owned_type(value_type: &Type, usage: &str) -> Result<()> {
+    struct UnownedTypeFinder(Option<Type>);
+
+    impl VisitMut for UnownedTypeFinder {
+        fn visit_type_mut(&mut self, value_type: &mut Type) {
+            match value_type {
+                Type::Reference(_) | Type::ImplTrait(_) => self.0 = Some(value_type.clone()),
+                _ => syn::visit_mut::visit_type_mut(self, value_type),
+            }
+        }
+    }
+
+    let mut finder = UnownedTypeFinder(None);
+    finder.visit_type_mut(&mut value_type.clone());
+    let message =
+        format!("a {usage} must have an owned, concrete type, such as String or Vec<u64>");
+    finder.0.map_or(Ok(()), |unowned_type| Err(Error::new_spanned(unowned_type, message)))
 }

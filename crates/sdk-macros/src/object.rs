@@ -30,6 +30,9 @@ struct ObjectDefinition {
     kind_name: String,
     durability: TokenStream,
     functions: Vec<Function>,
+    /// The errors of the entry points that `functions` omits. The others are still generated, so
+    /// that their uses do not fail too.
+    function_errors: Vec<Error>,
 }
 
 impl ObjectDefinition {
@@ -45,10 +48,10 @@ impl ObjectDefinition {
             Ok(())
         });
         parser.parse2(options)?;
-        let functions = parse_functions(block, &object_type)?;
+        let (functions, function_errors) = parse_functions(block, &object_type);
         check_unique(&functions, Role::Init, "#[init]")?;
         check_unique(&functions, Role::OnUpgrade, "#[on_upgrade]")?;
-        Ok(Self { object_type, kind_name, durability, functions })
+        Ok(Self { object_type, kind_name, durability, functions, function_errors })
     }
 
     fn iter_handlers(&self) -> impl Iterator<Item = &Function> {
@@ -69,7 +72,9 @@ impl ObjectDefinition {
         let migrations = self.iter_handlers().map(dispatch::generate_context_migration);
         let root_impl = dispatch::generate_root_impl(object_type, functions);
         let kind = self.generate_kind();
+        let errors = self.function_errors.iter().map(Error::to_compile_error);
         quote! {
+            #(#errors)*
             #reference_type
 
             /// Builds this kind's handlers from their contexts.
@@ -102,7 +107,7 @@ impl ObjectDefinition {
     }
 
     fn generate_kind(&self) -> TokenStream {
-        let Self { object_type, kind_name, durability, functions } = self;
+        let Self { object_type, kind_name, durability, functions, .. } = self;
         let methods = functions
             .iter()
             .filter_map(|method| dispatch::generate_method_entry(object_type, method));
@@ -131,9 +136,10 @@ fn parse_object_type(block: &ItemImpl) -> Result<Ident> {
     Err(Error::new_spanned(&block.self_ty, message))
 }
 
-/// The entry points: `pub` methods, and functions with a role attribute.
-fn parse_functions(block: &ItemImpl, object_type: &Ident) -> Result<Vec<Function>> {
-    let mut functions = Vec::new();
+/// The entry points: `pub` methods, and functions with a role attribute. Returns the valid ones,
+/// and an error for each of the others.
+fn parse_functions(block: &ItemImpl, object_type: &Ident) -> (Vec<Function>, Vec<Error>) {
+    let (mut functions, mut errors) = (Vec::new(), Vec::new());
     for item in &block.items {
         let ImplItem::Fn(item) = item else { continue };
         let is_method = matches!(item.vis, Visibility::Public(_)) && item.sig.receiver().is_some();
@@ -141,10 +147,13 @@ fn parse_functions(block: &ItemImpl, object_type: &Ident) -> Result<Vec<Function
         {
             let mut signature = item.sig.clone();
             SelfReplacer(object_type).visit_signature_mut(&mut signature);
-            functions.push(Function::parse(&item.attrs, &signature)?);
+            match Function::parse(&item.attrs, &signature) {
+                Ok(function) => functions.push(function),
+                Err(error) => errors.push(error),
+            }
         }
     }
-    Ok(functions)
+    (functions, errors)
 }
 
 /// Functions under `#[cfg]` are exempt, since they can be alternatives.

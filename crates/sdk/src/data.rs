@@ -15,7 +15,8 @@ use crate::{Error, SchemaCollector, record::Stored};
 /// [`#[data]`](macro@crate::data).
 #[diagnostic::on_unimplemented(
     message = "`{Self}` cannot be sent or stored",
-    note = "add #[data] to its definition"
+    note = "if it is your own type, add #[data] to its definition",
+    note = "use u32 or u64 for usize, BTreeMap or Map for HashMap, and BTreeSet or Set for HashSet"
 )]
 pub trait Data: Serialize + DeserializeOwned {
     /// The schema version that this type writes.

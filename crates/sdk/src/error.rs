@@ -1,6 +1,11 @@
 //! Application errors.
 
-use std::fmt;
+use std::{
+    fmt,
+    num::{ParseFloatError, ParseIntError, TryFromIntError},
+    str::Utf8Error,
+    string::FromUtf8Error,
+};
 
 use vatwork_abi::{Completion, Failure};
 
@@ -32,6 +37,26 @@ impl From<&str> for Error {
     }
 }
 
+/// Lets `?` convert the standard library's conversion errors to their text. A blanket implementation
+/// for `std::error::Error` would overlap the one for [`Data`].
+macro_rules! implement_from_standard_error {
+    ($($error_type:ty),*) => {$(
+        impl From<$error_type> for Error {
+            fn from(error: $error_type) -> Self {
+                error.to_string().into()
+            }
+        }
+    )*};
+}
+
+implement_from_standard_error!(
+    TryFromIntError,
+    ParseIntError,
+    ParseFloatError,
+    Utf8Error,
+    FromUtf8Error
+);
+
 impl From<Error> for Completion {
     fn from(error: Error) -> Self {
         Self::Abort(*error.0)
@@ -41,5 +66,16 @@ impl From<Error> for Completion {
 impl fmt::Display for Error {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         Rejection::from(vatwork_abi::Rejection::from((*self.0).clone())).fmt(formatter)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn conversion_error_becomes_its_text() {
+        let error = u8::try_from(256_u32).unwrap_err();
+        assert_eq!(Error::from(error), Error::from(error.to_string().as_str()));
     }
 }

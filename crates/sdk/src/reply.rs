@@ -38,7 +38,8 @@ pub fn defer_result<T: Data>() -> (Reply<T>, Resolver<T>) {
 /// A method's return type. Callers receive `Output`.
 #[diagnostic::on_unimplemented(
     message = "a method cannot return `{Self}`",
-    note = "return a #[data] type, a Promise, a Reply, or a Result of one of them"
+    note = "return a #[data] type, a Promise, a Reply, or a Result of one of them",
+    note = "use u32 or u64 for usize, and a Vec or a BTreeMap for a collection or a HashMap"
 )]
 pub trait MethodResult {
     type Output: Data;

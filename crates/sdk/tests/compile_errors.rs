@@ -4,12 +4,15 @@
 use std::{fs, path::Path, process::Command};
 
 const SDK_DIRECTORY: &str = env!("CARGO_MANIFEST_DIR");
-const FIXTURES: [(&str, &str); 4] = [
+const FIXTURES: [(&str, &str); 5] = [
     ("data.rs", include_str!("compile_errors/data.rs")),
     ("migration_gap.rs", include_str!("compile_errors/migration_gap.rs")),
+    ("results.rs", include_str!("compile_errors/results.rs")),
     ("signatures.rs", include_str!("compile_errors/signatures.rs")),
     ("types.rs", include_str!("compile_errors/types.rs")),
 ];
+/// In this fixture, an invalid method must cause no diagnostic on any other line.
+const EXACT_FIXTURE: &str = "results.rs";
 
 /// Checks the fixtures as a package that depends on the SDK alone. Returns the diagnostics.
 fn check_fixtures() -> String {
@@ -38,8 +41,14 @@ fn errors_point_at_the_authors_line() {
     let diagnostics = check_fixtures();
     for (file_name, source) in FIXTURES {
         for (line, line_number) in source.lines().zip(1..) {
-            let Some((_, expected)) = line.split_once("// error: ") else { continue };
             let location = format!("src/bin/{file_name}:{line_number}:");
+            let Some((_, expected)) = line.split_once("// error: ") else {
+                assert!(
+                    file_name != EXACT_FIXTURE || !diagnostics.contains(&location),
+                    "unexpected diagnostic at {location}\n{diagnostics}"
+                );
+                continue;
+            };
             assert!(
                 diagnostics
                     .lines()
