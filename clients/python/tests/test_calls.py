@@ -5,7 +5,10 @@ import dataclasses
 import math
 import re
 import time
+import uuid
 from concurrent.futures import ThreadPoolExecutor
+from datetime import timedelta
+from decimal import Decimal
 from pathlib import Path
 
 import pytest
@@ -41,6 +44,8 @@ def test_values_survive_a_round_trip(cluster, session):
     assert catalog.call("echo_value", value=value) == value
     order = dataclasses.make_dataclass("Order", ["owner", "tags"])(catalog, {"urgent"})
     assert catalog.call("echo_value", value=order) == {"owner": catalog, "tags": ["urgent"]}
+    duration = timedelta(days=1, milliseconds=1500)
+    assert catalog.call("echo_value", value=duration) == {"secs": 86_401, "nanos": 500_000_000}
 
 
 def test_invalid_request_is_not_sent_and_leaves_the_session_usable(cluster, client, session):
@@ -50,6 +55,9 @@ def test_invalid_request_is_not_sent_and_leaves_the_session_usable(cluster, clie
     cyclic_list.append(cyclic_list)
     for amount, expected_cause in [
         (object(), "type=object"),
+        (Decimal("1.5"), "type=Decimal"),
+        (uuid.uuid4(), "type=UUID"),
+        (timedelta(seconds=-1), "negative duration"),
         (cyclic_list, "cannot encode"),
         (bytes(2 << 20), "body_bytes="),
         ([counter] * 5000, "slot_count=5000"),

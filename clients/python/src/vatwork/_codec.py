@@ -5,7 +5,11 @@ from __future__ import annotations
 import dataclasses
 import struct
 from collections.abc import Mapping
-from typing import TYPE_CHECKING, Any
+from datetime import date, datetime, timedelta
+from decimal import Decimal
+from fractions import Fraction
+from typing import TYPE_CHECKING, Any, NoReturn
+from uuid import UUID
 
 import cbor2
 
@@ -21,8 +25,23 @@ MAX_BODY_BYTES = 1 << 20
 MAX_SLOT_COUNT = 4096
 MAX_IDENTIFIER_BYTES = 128
 
-# By default cbor2 tags sets and writes non-finite floats in 16 bits, which components refuse.
+
+def refuse_type(_encoder: cbor2.CBOREncoder, item: object) -> NoReturn:
+    raise errors.EncodeError(f"cannot encode type={type(item).__name__}")
+
+
+def encode_duration(encoder: cbor2.CBOREncoder, duration: timedelta) -> None:
+    if duration < timedelta(0):
+        raise errors.EncodeError(f"cannot encode negative duration={duration!r}")
+    seconds = duration // timedelta(seconds=1)
+    encoder.encode({"secs": seconds, "nanos": duration.microseconds * 1000})
+
+
+# By default cbor2 tags most of these types and writes non-finite floats in 16 bits, which
+# components refuse.
 ENCODERS: dict[type, Any] = {
+    **dict.fromkeys([Decimal, Fraction, UUID, complex, date, datetime], refuse_type),
+    timedelta: encode_duration,
     float: lambda encoder, number: encoder.write(b"\xfb" + struct.pack(">d", number)),
     set: lambda encoder, elements: encoder.encode(list(elements)),
     frozenset: lambda encoder, elements: encoder.encode(list(elements)),
@@ -50,7 +69,7 @@ def encode_value(session: Session, value: object, output: Value) -> int:
             fields = dataclasses.fields(item)
             encoder.encode({field.name: getattr(item, field.name) for field in fields})
         else:
-            raise errors.EncodeError(f"cannot encode type={type(item).__name__}")
+            refuse_type(encoder, item)
 
     try:
         body = cbor2.dumps(value, default=encode_object, encoders=ENCODERS)
