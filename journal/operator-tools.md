@@ -41,3 +41,19 @@ dashboard's overview took 0.8 s, the component list 0.4 s and a search 0.1 s.
 A dry run of the hub's upgrade lists 200,000 promises and counts 3 million references. On six 2-core machines under load it took 22 s, and
 raised the bystanders' p99 from 27 to 62 ms. Its pages of references are now a quarter of the size, and those of promises four times.
 That took 2.1 s locally, against 7.2 s before on a busier machine. Its effect on latency was not measured again.
+
+## Bulk actions and the audit log
+
+Discarding 15,000 dead letters took 5 s, but more than two minutes later the audit log was still catching up. A shard copied
+one record to the control group per round trip. The assumption had been that operators act rarely, which rollouts and bulk actions break.
+
+A shard now sends up to 256 records in one request. Each keeps its own idempotency key, so a new leader can divide them differently.
+Several single requests in flight would have been a smaller change, but a resend could reorder the log; that was only reasoned about.
+
+| Time until the log holds 3,000 discards, three alternating runs on three local nodes of a loaded machine | |
+|---|---|
+| One record per request (release build) | 32.6, 30.3, 42.6 s |
+| Batches (development build) | 0.22, 0.09, 0.25 s |
+
+Redelivery took one command for each dead letter. `--redeliver-all` took 0.5 s for 3,000. It lists them before it starts, because a
+letter that fails again is appended, and paging until the end would never finish.

@@ -6,10 +6,9 @@ use bytes::Bytes;
 use vatwork_types::{
     MonotonicTime, NodeId, ShardId, TokenId,
     abi::ModuleHash,
-    control::{ControlRequest, ControlResponse},
+    control::{ActionBatch, ControlRequest, ControlResponse},
     module_chunks::{get_next_chunk_index, is_last_chunk},
     request::{Principal, ReplyAddress, Request, RequestBody, RequestError, Response},
-    state_machine::AdminRecord,
 };
 
 /// The connection ID in the reply address of these requests. No client connection has it.
@@ -54,10 +53,9 @@ impl ControlClient {
         );
     }
 
-    pub fn record_admin_action(&mut self, shard: ShardId, record: AdminRecord) {
-        let AdminRecord { token, key, action } = record;
+    pub fn record_admin_actions(&mut self, shard: ShardId, token: TokenId, batch: ActionBatch) {
         let principal = Principal { token, ..HOST_PRINCIPAL };
-        self.add_request(ControlRequest::RecordAction { key, action }, principal, Some(shard));
+        self.add_request(ControlRequest::RecordActions(batch), principal, Some(shard));
     }
 
     pub fn cancel_requests(&mut self, shard: ShardId) {
@@ -105,7 +103,8 @@ impl ControlClient {
         let shard = pending.shard?;
         let module = match pending.request {
             ControlRequest::GetModule { module, .. } => module,
-            ControlRequest::RecordAction { key, .. } => {
+            ControlRequest::RecordActions(batch) => {
+                let key = batch.get_last_key().to_owned();
                 return Some((shard, ControlAnswer::ActionRecorded { key }));
             }
             _ => return None,

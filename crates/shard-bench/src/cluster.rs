@@ -92,7 +92,7 @@ impl Cluster {
                 Output::Response {
                     response: Response::Accepted { .. } | Response::Done, ..
                 }
-                | Output::RecordAction(_) => {}
+                | Output::RecordActions(..) => {}
                 Output::Response { reply_to, response } => {
                     self.responses.push((reply_to.request_id, response));
                 }

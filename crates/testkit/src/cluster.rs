@@ -216,7 +216,9 @@ impl TestCluster {
                 Output::Frame { destination, payload, .. } => {
                     self.frames.push(Frame { link: (shard.id, destination), payload });
                 }
-                Output::RecordAction(record) => shard.kernel.handle_recorded_action(&record.key),
+                Output::RecordActions(_, batch) => {
+                    shard.kernel.handle_recorded_actions(batch.get_last_key())
+                }
                 Output::FetchModule(module) => {
                     shard.kernel.handle_module(now, module, self.registry.get(&module).cloned());
                 }

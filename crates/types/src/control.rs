@@ -72,6 +72,8 @@ pub enum ControlRequest {
         key: String,
         action: String,
     },
+    /// `RecordAction` for each element, in order and in one commit.
+    RecordActions(ActionBatch),
     /// Returns `AuditRecords`, oldest first.
     ListAuditRecords {
         after: Option<u64>,
@@ -139,4 +141,16 @@ pub struct AuditRecord {
     /// The label of `token` at the time of the action.
     pub token_label: String,
     pub action: String,
+}
+
+/// Pairs of a key and an action for the audit log, oldest first.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ActionBatch(pub Vec<(String, String)>);
+
+impl ActionBatch {
+    pub const MAX_LENGTH: usize = 256;
+
+    pub fn get_last_key(&self) -> &str {
+        self.0.last().map_or("", |(key, _)| key)
+    }
 }

@@ -60,8 +60,8 @@ pub enum Output {
     },
     /// Asks the host to fetch a module from the registry. The host retries until it has an answer.
     FetchModule(ModuleHash),
-    /// Asks the host to add a record to the audit log. The host retries until it has an answer.
-    RecordAction(AdminRecord),
+    /// Asks the host to add records to the audit log. The host retries until it has an answer.
+    RecordActions(TokenId, crate::control::ActionBatch),
 }
 
 /// A session's request to an `Admin`.

@@ -5,21 +5,20 @@ use serde_json::json;
 use vatwork_client::{Operator, collect_pages};
 use vatwork_types::{ComponentId, inspect::DeadLetter};
 
-use crate::{connection::ComponentOptions, output::format_time};
+use crate::{
+    connection::{ComponentOptions, ConnectionOptions, resolve_component},
+    output::format_time,
+};
+
+/// The number of `Admin` calls that `--redeliver-all` and `--discard-all` keep in flight.
+const BATCH_LENGTH: usize = 1024;
 
 #[derive(clap::Args)]
 pub struct Arguments {
     #[command(flatten)]
     component: ComponentOptions,
-    /// Deliver this dead letter as a new message
-    #[arg(long, value_name = "SEQUENCE", conflicts_with_all = ["discard", "after", "limit"])]
-    redeliver: Option<u64>,
-    /// Delete this dead letter
-    #[arg(long, value_name = "SEQUENCE", conflicts_with_all = ["after", "limit"])]
-    discard: Option<u64>,
-    /// Delete every dead letter of the component
-    #[arg(long, conflicts_with_all = ["redeliver", "discard", "after", "limit"])]
-    discard_all: bool,
+    #[command(flatten)]
+    action: ActionArguments,
     /// List the dead letters after this one
     #[arg(long, value_name = "SEQUENCE")]
     after: Option<u64>,
@@ -28,37 +27,81 @@ pub struct Arguments {
     limit: usize,
 }
 
+#[derive(clap::Args)]
+#[group(multiple = false, conflicts_with_all = ["after", "limit"])]
+struct ActionArguments {
+    /// Deliver this dead letter as a new message
+    #[arg(long, value_name = "SEQUENCE")]
+    redeliver: Option<u64>,
+    /// Deliver every current dead letter of the component once, oldest first
+    #[arg(long)]
+    redeliver_all: bool,
+    /// Delete this dead letter
+    #[arg(long, value_name = "SEQUENCE")]
+    discard: Option<u64>,
+    /// Delete every current dead letter of the component
+    #[arg(long)]
+    discard_all: bool,
+}
+
 pub fn run(arguments: Arguments) -> Result<()> {
-    let output = &arguments.component.output;
-    arguments.component.run_command(async |operator, component| {
-        let (action, sequence) = if let Some(sequence) = arguments.redeliver {
-            operator.redeliver_dead_letter(component, sequence).await?;
+    let Arguments { component: target, action, .. } = &arguments;
+    if action.redeliver_all || action.discard_all {
+        return process_all_letters(target, action.redeliver_all);
+    }
+    target.run_command(async |operator, component| {
+        let (action, sequence) = if let Some(sequence) = action.redeliver {
+            operator.redeliver_dead_letters(component, &[sequence]).await?;
             ("redelivered", sequence)
-        } else if let Some(sequence) = arguments.discard {
-            operator.discard_dead_letter(component, sequence).await?;
+        } else if let Some(sequence) = action.discard {
+            operator.discard_dead_letters(component, &[sequence]).await?;
             ("discarded", sequence)
-        } else if arguments.discard_all {
-            let count = discard_all_letters(operator, component).await?;
-            let report = json!({"component": component, "discarded_count": count});
-            return output.print_summary(&report, format_args!("Discarded {count} dead letters"));
         } else {
             return print_dead_letters(&arguments, operator, component).await;
         };
         let report = json!({"component": component, action: sequence});
-        output.print_summary(&report, format_args!("Dead letter {sequence} was {action}"))
+        target.output.print_summary(&report, format_args!("Dead letter {sequence} was {action}"))
     })
 }
 
-/// Returns the number of discarded letters.
-async fn discard_all_letters(operator: &Operator, component: ComponentId) -> Result<usize> {
-    let (mut count, mut last_sequence) = (0, None);
+/// Redelivers or discards all letters. They are listed first, because one that fails again becomes
+/// a new letter. The timeout applies to each request.
+fn process_all_letters(target: &ComponentOptions, is_redelivery: bool) -> Result<()> {
+    let ComponentOptions { name, output, connection } = target;
+    connection.run_without_timeout(async |operator| {
+        let component = connection.apply_timeout(resolve_component(operator, name)).await?;
+        let sequences = list_sequences(connection, operator, component).await?;
+        for batch in sequences.chunks(BATCH_LENGTH) {
+            let request = async {
+                match is_redelivery {
+                    true => operator.redeliver_dead_letters(component, batch).await,
+                    false => operator.discard_dead_letters(component, batch).await,
+                }
+            };
+            connection.apply_timeout(request).await?;
+        }
+        let (action, key) = match is_redelivery {
+            true => ("Redelivered", "redelivered_count"),
+            false => ("Discarded", "discarded_count"),
+        };
+        let report = json!({"component": component, key: sequences.len()});
+        output.print_summary(&report, format_args!("{action} {} dead letters", sequences.len()))
+    })
+}
+
+async fn list_sequences(
+    connection: &ConnectionOptions,
+    operator: &Operator,
+    component: ComponentId,
+) -> Result<Vec<u64>> {
+    let mut sequences = Vec::new();
     loop {
-        let page = operator.list_dead_letters(component, last_sequence).await?;
-        let Some(last) = page.last() else { return Ok(count) };
-        (count, last_sequence) = (count + page.len(), Some(last.sequence));
-        let discards =
-            page.iter().map(|letter| operator.discard_dead_letter(component, letter.sequence));
-        futures::future::try_join_all(discards).await?;
+        let request = operator.list_dead_letters(component, sequences.last().copied());
+        let page = connection.apply_timeout(request).await?;
+        if page.is_empty() {
+            return Ok(sequences);
+        }
+        sequences.extend(page.iter().map(|letter| letter.sequence));
     }
 }
 

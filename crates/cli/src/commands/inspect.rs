@@ -162,7 +162,12 @@ fn describe_watchers(text: &mut Text, watchers: &[WatcherSummary]) {
     }
     for watcher in watchers {
         let promises = watcher.promises.iter().map(format_awaited_promise);
-        let deadline = watcher.due_unix_us.map(|deadline| format_time(deadline).to_string());
+        let deadline = match watcher.due_unix_us {
+            None if watcher.promises.is_empty() => {
+                Some("nothing: the timer is queued or is a dead letter".into())
+            }
+            deadline => deadline.map(|deadline| format_time(deadline).to_string()),
+        };
         text.add_row(&[&watcher.handler, &watcher.trace, &format_list(promises.chain(deadline))]);
     }
 }

@@ -177,6 +177,40 @@ fn dead_letter_can_be_redelivered_or_discarded() {
 }
 
 #[test]
+fn redeliver_all_tries_each_dead_letter_once_in_order() {
+    let cluster = TestCluster::start(1);
+    cluster.run("deploy counter counter_v1.wasm");
+    cluster.run(r#"call counter increment {"amount":5}"#);
+    let mut methods: Vec<_> = (0..40).map(|index| format!("missing_{index}")).collect();
+    methods.push("reset".into());
+    for method in &methods {
+        cluster.run(&format!("call counter {method} --one-way"));
+    }
+    let list_letters = || cluster.run_json("dead-letters counter").as_array().unwrap().clone();
+    wait_until(|| list_letters().len() == 41);
+    cluster.run("upgrade counter counter_v2.wasm");
+    assert_eq!(cluster.run_json("dead-letters counter --redeliver-all")["redelivered_count"], 41);
+    wait_until(|| cluster.run("call counter get") == "0");
+
+    let letters = list_letters();
+    let entry_points: Vec<_> = letters.iter().map(|letter| letter["entry_point"].clone()).collect();
+    assert_eq!(entry_points, methods[..40]);
+    assert_eq!(letters[0]["sequence"], 42);
+    cluster.assert_failure("dead-letters counter --redeliver-all --discard-all", "cannot be used");
+    cluster.assert_failure("dead-letters counter --discard-all --after 50", "cannot be used");
+    assert_eq!(cluster.run_json("dead-letters counter --discard-all")["discarded_count"], 40);
+
+    // The shard copies these requests to the audit log in batches.
+    let list_audited_sequences = || -> Vec<u64> {
+        let audit_log = cluster.run("audit");
+        let values = audit_log.split_whitespace().filter_map(|word| word.strip_prefix("sequence="));
+        values.map(|value| value.parse().unwrap()).collect()
+    };
+    wait_until(|| list_audited_sequences().contains(&81));
+    assert_eq!(list_audited_sequences(), Vec::from_iter(1..=81));
+}
+
+#[test]
 fn line_break_in_a_rejection_cannot_forge_a_line_of_output() {
     let cluster = TestCluster::start(1);
     cluster.run("deploy probe test_probe.wasm");

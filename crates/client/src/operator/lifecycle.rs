@@ -173,14 +173,36 @@ impl Operator {
         self.call_admin(component, services::MIGRATE, &NoArguments {}).await
     }
 
-    pub async fn redeliver_dead_letter(&self, component: ComponentId, sequence: u64) -> Result<()> {
-        let arguments = DeadLetterArguments { sequence };
-        self.call_admin(component, services::REDELIVER_DEAD_LETTER, &arguments).await
+    /// Redelivers the letters in the order of `sequences`. A refusal of one does not stop the others.
+    pub async fn redeliver_dead_letters(
+        &self,
+        component: ComponentId,
+        sequences: &[u64],
+    ) -> Result<()> {
+        self.call_for_dead_letters(component, services::REDELIVER_DEAD_LETTER, sequences).await
     }
 
-    pub async fn discard_dead_letter(&self, component: ComponentId, sequence: u64) -> Result<()> {
-        let arguments = DeadLetterArguments { sequence };
-        self.call_admin(component, services::DISCARD_DEAD_LETTER, &arguments).await
+    pub async fn discard_dead_letters(
+        &self,
+        component: ComponentId,
+        sequences: &[u64],
+    ) -> Result<()> {
+        self.call_for_dead_letters(component, services::DISCARD_DEAD_LETTER, sequences).await
+    }
+
+    async fn call_for_dead_letters(
+        &self,
+        component: ComponentId,
+        method: &str,
+        sequences: &[u64],
+    ) -> Result<()> {
+        let admin = self.pool.get_admin(component).await?;
+        let submit_call = |&sequence| admin.call::<()>(method, &DeadLetterArguments { sequence });
+        let calls: Vec<_> = sequences.iter().map(submit_call).collect();
+        for call in calls {
+            call.await.map_err(|error| decode_service_error(&admin, error))?;
+        }
+        Ok(())
     }
 
     async fn call_admin<R: DeserializeOwned>(
@@ -199,10 +221,14 @@ async fn call_service<R: DeserializeOwned>(
     method: &str,
     arguments: &impl Serialize,
 ) -> Result<R> {
-    service.call(method, arguments).await.map_err(|error| match error.get_reason() {
+    service.call(method, arguments).await.map_err(|error| decode_service_error(service, error))
+}
+
+fn decode_service_error(service: &Reference, error: Error) -> Error {
+    match error.get_reason() {
         Some(Reason::Failed { error: value }) => {
             service.get_session().decode_failure(value).map_or(error, Error::Service)
         }
         _ => error,
-    })
+    }
 }

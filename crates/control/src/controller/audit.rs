@@ -2,7 +2,7 @@
 
 use vatwork_types::{
     abi::limits::MAX_TEXT_BYTES,
-    control::{AuditRecord, ControlResponse},
+    control::{ActionBatch, AuditRecord, ControlResponse},
     request::RequestError,
 };
 
@@ -48,6 +48,22 @@ impl Controller {
             Table::ActionKeys.put_row(&mut self.state, &suffix, &sequence);
         }
         Ok(())
+    }
+
+    pub(super) fn record_actions(
+        &mut self,
+        context: RequestContext,
+        ActionBatch(actions): ActionBatch,
+    ) -> Result<(), RequestError> {
+        if actions.len() > ActionBatch::MAX_LENGTH {
+            let message = format!(
+                "action_count={} exceeds the limit of {}",
+                actions.len(),
+                ActionBatch::MAX_LENGTH
+            );
+            return Err(RequestError::Invalid { message });
+        }
+        actions.into_iter().try_for_each(|(key, action)| self.record_action(context, &key, action))
     }
 
     pub(super) fn list_audit_records(&self, after: Option<u64>, limit: u32) -> ControlResponse {

@@ -231,6 +231,7 @@ impl Controller {
             ControlRequest::RecordAction { key, action } => {
                 self.record_action(context, &key, action)?
             }
+            ControlRequest::RecordActions(batch) => self.record_actions(context, batch)?,
             ControlRequest::ListAuditRecords { after, limit } => {
                 result = Some(self.list_audit_records(after, limit))
             }

@@ -39,8 +39,9 @@ pub(crate) fn build_router(gateway: Gateway) -> Router {
         .route(&format!("{reference_path}/watch"), post(sessions::watch_promise))
         .route(&format!("{reference_path}/monitor"), post(sessions::monitor_object))
         .route(&format!("{reference_path}/check-proof/{{proof}}"), post(sessions::check_proof))
-        .method_not_allowed_fallback(async || {
-            ApiError::new(StatusCode::METHOD_NOT_ALLOWED, "invalid_request", "wrong HTTP method")
+        .method_not_allowed_fallback(async |method: axum::http::Method| {
+            let message = format!("this path does not allow HTTP method={method}; see the Allow header (calls use POST)");
+            ApiError::new(StatusCode::METHOD_NOT_ALLOWED, "invalid_request", message)
         })
         .fallback(async || {
             ApiError::new(StatusCode::NOT_FOUND, "not_found", "no such path; see /v1/openapi.yaml")

@@ -152,7 +152,9 @@ impl Host {
                     LeaderInput::Frame { source, payload, expects_reply, cuts: cuts.to_vec() },
                 );
             }
-            Output::RecordAction(record) => self.control_client.record_admin_action(source, record),
+            Output::RecordActions(token, batch) => {
+                self.control_client.record_admin_actions(source, token, batch)
+            }
             Output::FetchModule(module) => self.control_client.fetch_module(source, module),
         }
     }

@@ -206,7 +206,7 @@ impl Worker {
                             kernel.handle_module(now, module, wasm)
                         }
                         ControlAnswer::ActionRecorded { key } => {
-                            kernel.handle_recorded_action(&key)
+                            kernel.handle_recorded_actions(&key)
                         }
                     }
                 }

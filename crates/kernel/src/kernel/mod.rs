@@ -176,7 +176,7 @@ impl Kernel {
         self.load_channels();
         self.load_sweeps();
         self.load_module_uses();
-        self.report_admin_record();
+        self.report_admin_records();
     }
 
     /// Ends every session, and continues with names that no lost commit can have issued.

@@ -1,11 +1,13 @@
 //! Records each request of a client session to an `Admin` in the cluster's audit log.
 //!
 //! The record commits with the message, so no client can omit it. It stays in a queue in this shard
-//! until the control group has it. Records are reported one at a time, in order.
+//! until the control group has it. Records are reported in order, one batch at a time. Each has its own
+//! key, so a new leader need not form the same batches.
 
 use vatwork_abi::services::{self, DeadLetterArguments, TerminateArguments, UpgradeArguments};
 use vatwork_types::{
     ComponentId, TokenId,
+    control::ActionBatch,
     state_machine::{AdminRecord, Output},
 };
 
@@ -56,28 +58,39 @@ impl Kernel {
         let action = format!("{method} component={component}{arguments} session={sender}");
         self.store.insert(AdminRecordKey(index), AdminRecord { token, key, action });
         if is_first {
-            self.report_admin_record();
+            self.report_admin_records();
         }
     }
 
-    /// The audit log holds the record of the [`Output::RecordAction`] with `key`.
-    pub fn handle_recorded_action(&mut self, key: &str) {
-        if self.find_first_admin_record().is_some_and(|record| record.key == key)
-            && let Some(index) = self.store.get_header_mut().admin_records.next()
-        {
+    /// The audit log holds the records of the [`Output::RecordActions`] that ends with `last_key`.
+    pub fn handle_recorded_actions(&mut self, last_key: &str) {
+        let batch = self.read_first_admin_records();
+        let Some(last_offset) = batch.iter().position(|record| record.key == last_key) else {
+            return;
+        };
+        let bounds = &mut self.store.get_header_mut().admin_records;
+        let indexes: Vec<_> = bounds.take(last_offset + 1).collect();
+        for index in indexes {
             self.store.delete(AdminRecordKey(index));
-            self.report_admin_record();
         }
+        self.report_admin_records();
     }
 
-    pub(crate) fn report_admin_record(&mut self) {
-        if let Some(record) = self.find_first_admin_record().cloned() {
-            self.outputs.push(Some(Output::RecordAction(record)));
-        }
+    pub(crate) fn report_admin_records(&mut self) {
+        let batch = self.read_first_admin_records();
+        let Some(&AdminRecord { token, .. }) = batch.first() else { return };
+        let actions = batch.into_iter().map(|record| (record.key, record.action)).collect();
+        self.outputs.push(Some(Output::RecordActions(token, ActionBatch(actions))));
     }
 
-    fn find_first_admin_record(&mut self) -> Option<&AdminRecord> {
-        let index = self.store.get_header_mut().admin_records.clone().next()?;
-        self.store.get(AdminRecordKey(index))
+    /// The oldest records, as far as they have the same token.
+    fn read_first_admin_records(&mut self) -> Vec<AdminRecord> {
+        let indexes = self.store.get_header_mut().admin_records.clone();
+        let mut first_token = None;
+        indexes
+            .take(ActionBatch::MAX_LENGTH)
+            .map_while(|index| self.store.get(AdminRecordKey(index)).cloned())
+            .take_while(|record| *first_token.get_or_insert(record.token) == record.token)
+            .collect()
     }
 }

@@ -193,7 +193,9 @@ impl Cluster {
                     self.traffic.frame_count += 1;
                     self.frames.push_back((source, destination.0, payload));
                 }
-                Output::RecordAction(record) => shard.kernel.handle_recorded_action(&record.key),
+                Output::RecordActions(_, batch) => {
+                    shard.kernel.handle_recorded_actions(batch.get_last_key())
+                }
                 Output::FetchModule(module) => {
                     shard.kernel.handle_module(self.now, module, self.engine.find_bytes(module));
                 }
