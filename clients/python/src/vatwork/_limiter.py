@@ -1,6 +1,6 @@
 """Refuses a session's excess messages before they are encoded, numbered or sent.
 
-It follows the rules of the Rust client, which docs/client.md states under "Overload".
+It follows the rules of the Rust client, which docs/overload.md states.
 """
 
 import math
