@@ -33,7 +33,8 @@ fn authority_is_replaced_while_the_cluster_serves() {
     cluster.assert_failure(&format_step("remove-old-authorities"), "renew it first");
     // The nodes' certificates now depend on the second authority in the client's configuration.
     let config_path = cluster.config_path.display();
-    cluster.run(&format!("bench hub --interface http --concurrency 1 --duration 0.1 --warmup 0 --config {config_path}"));
+    let bench = "bench hub --interface http --concurrency 1 --duration 0.1 --warmup 0";
+    cluster.run(&format!("{bench} --config {config_path}"));
     restart_nodes_in_turn(&cluster);
 
     let get_expiry_unix_s = || (UNIX_EPOCH.elapsed().unwrap() + Duration::from_hours(48)).as_secs();

@@ -3,13 +3,13 @@
 use std::{
     collections::BTreeMap,
     path::PathBuf,
-    time::{Duration, UNIX_EPOCH},
+    time::{Duration, Instant, UNIX_EPOCH},
 };
 
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, stream};
 use serde::Serialize;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use vatwork_client::Operator;
 use vatwork_types::{
     NodeId, ShardId,
@@ -23,6 +23,9 @@ use crate::{
 };
 
 const NODE_STATUS_TIMEOUT: Duration = Duration::from_secs(5);
+/// A routine handover leaves a shard briefly without a leader, so it is polled for this long.
+const ELECTION_TIMEOUT: Duration = Duration::from_secs(2);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const EXPIRY_WARNING_PERIOD: Duration = Duration::from_hours(30 * 24);
 const MAX_CONCURRENT_REQUEST_COUNT: usize = 128;
 
@@ -63,23 +66,30 @@ pub fn run(Arguments { data_directory, output, mut connection }: Arguments) -> R
     }
     let node_timeout = Duration::from_secs(connection.timeout) / 2;
     connection.run_command(async |operator| {
-        let map = operator.get_cluster_map().await?;
-        let statuses = stream::iter(map.nodes.keys().copied())
-            .map(async |node| {
-                Some((
-                    node,
-                    timeout(node_timeout, fetch_node_status(operator, node)).await.ok()?.ok()?,
-                ))
-            })
-            .buffer_unordered(MAX_CONCURRENT_REQUEST_COUNT)
-            .filter_map(std::future::ready);
-        let report = build_report(&map, statuses.collect().await);
+        let deadline = Instant::now() + ELECTION_TIMEOUT.min(node_timeout / 2);
+        let mut report = fetch_report(operator, node_timeout).await?;
+        while report.health == ShardHealth::Unavailable && Instant::now() < deadline {
+            sleep(POLL_INTERVAL).await;
+            report = fetch_report(operator, node_timeout).await?;
+        }
         output.print_report(&report, |text| describe_cluster(text, &report))?;
         let shards = report.shards.iter().filter(|shard| shard.health == ShardHealth::Unavailable);
         let unavailable_shards = format_list(shards.map(|shard| shard.shard));
         ensure!(unavailable_shards.is_empty(), "unavailable shards: {unavailable_shards}");
         Ok(())
     })
+}
+
+async fn fetch_report(operator: &Operator, node_timeout: Duration) -> Result<ClusterReport> {
+    let map = operator.get_cluster_map().await?;
+    let fetch_status = async |node| {
+        Some((node, timeout(node_timeout, fetch_node_status(operator, node)).await.ok()?.ok()?))
+    };
+    let statuses = stream::iter(map.nodes.keys().copied())
+        .map(fetch_status)
+        .buffer_unordered(MAX_CONCURRENT_REQUEST_COUNT)
+        .filter_map(std::future::ready);
+    Ok(build_report(&map, statuses.collect().await))
 }
 
 pub async fn fetch_node_status(operator: &Operator, node: NodeId) -> Result<NodeStatus> {
