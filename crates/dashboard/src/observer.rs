@@ -1,7 +1,7 @@
 //! A client that watches the cluster for all pages opened with one token.
 
 use std::{
-    collections::HashMap,
+    collections::BTreeMap,
     sync::{Arc, Weak},
     thread,
     time::Duration,
@@ -23,7 +23,7 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(90);
 const QUERY_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub type WeakObserver = Weak<Observer>;
-pub type Names = HashMap<ComponentId, String>;
+pub type Names = BTreeMap<ComponentId, String>;
 
 pub struct Observer {
     pub operator: Operator,
@@ -99,8 +99,7 @@ impl Observer {
 
 /// Finds no names while the control group is unavailable.
 pub async fn scan_names(operator: Operator) -> Names {
-    let names = apply_timeout(operator.list_names()).await.unwrap_or_default();
-    names.into_iter().map(|(name, component)| (component, name)).collect()
+    apply_timeout(operator.list_names_by_component()).await.unwrap_or_default()
 }
 
 pub async fn apply_timeout<T>(query: impl Future<Output = Result<T>>) -> Result<T> {

@@ -1,14 +1,8 @@
 //! `vatwork list`
 
-use std::collections::HashMap;
-
 use anyhow::Result;
 use serde::Serialize;
-use vatwork_client::Operator;
-use vatwork_types::{
-    ComponentId,
-    inspect::{ComponentStatus, ComponentSummary},
-};
+use vatwork_types::inspect::{ComponentStatus, ComponentSummary};
 
 use crate::{
     connection::ConnectionOptions,
@@ -43,7 +37,7 @@ struct ComponentRow {
 pub fn run(arguments: Arguments) -> Result<()> {
     arguments.connection.run_command(async |operator| {
         let (mut names, summaries) =
-            tokio::try_join!(fetch_names_by_component(operator), operator.list_components())?;
+            tokio::try_join!(operator.list_names_by_component(), operator.list_components())?;
         let rows: Vec<_> = summaries
             .into_iter()
             .filter(|summary| arguments.is_selected(summary))
@@ -65,17 +59,6 @@ fn has_problem(summary: &ComponentSummary) -> bool {
     let counts =
         [summary.queued_event_count, summary.dead_letter_count, summary.incarnation_trap_count];
     matches!(summary.status, ComponentStatus::Suspended { .. }) || counts != [0; 3]
-}
-
-pub async fn fetch_names_by_component(
-    operator: &Operator,
-) -> vatwork_client::Result<HashMap<ComponentId, String>> {
-    Ok(operator
-        .list_names()
-        .await?
-        .into_iter()
-        .map(|(name, component)| (component, name))
-        .collect())
 }
 
 fn describe_components(text: &mut Text, rows: &[ComponentRow]) {

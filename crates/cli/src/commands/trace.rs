@@ -4,7 +4,6 @@ use anyhow::Result;
 use serde::Serialize;
 use vatwork_types::{ComponentId, TraceId, inspect::TraceEvent};
 
-use super::list::fetch_names_by_component;
 use crate::{
     connection::ConnectionOptions,
     output::{OutputOptions, Text, format_time},
@@ -32,7 +31,7 @@ struct EventRow<'a> {
 pub fn run(Arguments { trace, output, connection }: Arguments) -> Result<()> {
     connection.run_command(async |operator| {
         let (names, events) = tokio::try_join!(
-            fetch_names_by_component(operator),
+            operator.list_names_by_component(),
             operator.list_trace_events(TraceId(trace))
         )?;
         let rows: Vec<_> = events

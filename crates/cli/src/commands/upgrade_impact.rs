@@ -9,7 +9,6 @@ use vatwork_abi::Incarnation;
 use vatwork_client::{Operator, collect_pages};
 use vatwork_types::{ComponentId, inspect::DecidedPromise};
 
-use super::list::fetch_names_by_component;
 use crate::output::Text;
 
 const DESCRIBED_HOLDER_COUNT: usize = 20;
@@ -42,7 +41,7 @@ impl Impact {
                 operator.list_decided_promises(component, last.map(|promise| promise.resolver))
             }),
             operator.count_transient_references(component, incarnation),
-            fetch_names_by_component(operator),
+            operator.list_names_by_component(),
         )?;
         rejected_promises
             .retain(|promise| !promise.is_durable && promise.incarnation == incarnation);

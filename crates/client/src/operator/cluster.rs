@@ -47,6 +47,10 @@ impl Operator {
         }
     }
 
+    pub async fn list_names_by_component(&self) -> Result<BTreeMap<ComponentId, String>> {
+        Ok(self.list_names().await?.into_iter().map(|(name, id)| (id, name)).collect())
+    }
+
     pub async fn create_token(&self, label: &str, grant: Grant) -> Result<NewToken> {
         let token = generate_token(label, grant);
         self.send_control(ControlRequest::PutToken {

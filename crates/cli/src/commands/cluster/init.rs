@@ -8,6 +8,8 @@ use vatwork_launcher::{ClusterDirectory, ClusterShape, NodeSpecification};
 use vatwork_node::{Address, Member};
 use vatwork_types::NodeId;
 
+use crate::output::OutputOptions;
+
 #[derive(clap::Args)]
 pub struct Arguments {
     /// One DNS name or IP address per node; `@DOMAIN` names its failure domain, such as a rack
@@ -30,9 +32,8 @@ pub struct Arguments {
     listen_host: Option<String>,
     #[command(flatten)]
     shape: ShapeArguments,
-    /// Print the result as JSON
-    #[arg(long)]
-    json: bool,
+    #[command(flatten)]
+    output: OutputOptions,
 }
 
 #[derive(clap::Args)]
@@ -62,8 +63,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         };
         directory.initialize_cluster(shape, &nodes)?;
     }
-    print_result(&directory, &nodes, arguments.json);
-    Ok(())
+    print_result(&directory, &nodes, &arguments.output)
 }
 
 fn specify_node(arguments: &Arguments, id: NodeId, text: &str) -> Result<NodeSpecification> {
@@ -89,23 +89,23 @@ fn join_address(host: &str, port: NonZeroU16) -> Result<Address> {
     Ok(address.try_into()?)
 }
 
-fn print_result(directory: &ClusterDirectory, nodes: &[NodeSpecification], is_json: bool) {
+fn print_result(
+    directory: &ClusterDirectory,
+    nodes: &[NodeSpecification],
+    output: &OutputOptions,
+) -> Result<()> {
     let client_config = directory.get_client_config_path().display().to_string();
     let rows = nodes.iter().map(|NodeSpecification { member, .. }| {
-        (
-            member.id,
-            member.peer_address.get_host(),
-            directory.get_node_directory(member.id).display().to_string(),
-        )
+        let path = directory.get_node_directory(member.id).display().to_string();
+        (member.id, member.peer_address.get_host(), path)
     });
-    if is_json {
-        let nodes =
-            rows.map(|(node, host, path)| json!({ "node": node, "host": host, "directory": path }));
-        println!("{}", json!({ "client_config": client_config, "nodes": Vec::from_iter(nodes) }));
-        return;
-    }
-    println!("Copy each directory to its machine:");
-    rows.for_each(|(_, host, path)| println!("  {path} -> {host}"));
-    println!("Then run `vatwork node run --config DIRECTORY/node.toml` there.");
-    println!("Clients use {client_config}, which holds the operator token.");
+    let nodes =
+        rows.clone().map(|(id, host, path)| json!({"node": id, "host": host, "directory": path}));
+    let report = json!({"client_config": client_config, "nodes": Vec::from_iter(nodes)});
+    output.print_report(&report, |text| {
+        text.add_line("Copy each directory to its machine:");
+        rows.for_each(|(_, host, path)| text.add_line(format_args!("  {path} -> {host}")));
+        text.add_line("Then run `vatwork node run --config DIRECTORY/node.toml` there.");
+        text.add_line(format_args!("Clients use {client_config}, which holds the operator token."));
+    })
 }

@@ -7,6 +7,7 @@ use serde_json::json;
 use vatwork_launcher::{ClusterOptions, LocalCluster};
 
 use super::init::ShapeArguments;
+use crate::output::OutputOptions;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -18,9 +19,8 @@ pub struct Arguments {
     nodes: Option<u32>,
     #[command(flatten)]
     shape: ShapeArguments,
-    /// Print the result as JSON
-    #[arg(long)]
-    json: bool,
+    #[command(flatten)]
+    output: OutputOptions,
     /// Flags of `vatwork node run`, for every node that this command starts
     #[arg(last = true, value_name = "NODE_FLAGS")]
     node_arguments: Vec<String>,
@@ -45,12 +45,11 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let address = cluster.get_client_address(cluster.get_node_ids()[0])?;
     cluster.detach();
     result.context("the cluster is not ready; the nodes that started are left running")?;
-    if arguments.json {
-        println!("{}", json!({ "node_count": node_count, "client_config": client_config }));
-    } else {
-        println!("The {node_count}-node cluster is ready. To use it:");
-        println!("  export VATWORK_CONFIG={}", shlex::try_quote(&client_config)?);
-        println!("Its dashboard is at https://{address}/dashboard");
-    }
-    Ok(())
+    let quoted_path = shlex::try_quote(&client_config)?;
+    let report = json!({ "node_count": node_count, "client_config": client_config });
+    arguments.output.print_report(&report, |text| {
+        text.add_line(format_args!("The {node_count}-node cluster is ready. To use it:"));
+        text.add_line(format_args!("  export VATWORK_CONFIG={quoted_path}"));
+        text.add_line(format_args!("Its dashboard is at https://{address}/dashboard"));
+    })
 }
