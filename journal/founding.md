@@ -17,6 +17,25 @@ about.
 
 The last is probabilistic: two lives with 100 leader changes each overlap once in 1.3 million.
 
+## A founder that never starts
+
+Those rules made one missing machine block a new cluster: all of it if the machine was a witness, and otherwise its own
+shards, into which spawns were still placed. A majority of founders is not enough by itself. Had A and C formed the group, then
+a wiped A and a late B would form it again. That needs a node that has forgotten something, so the question is who can prove
+that it has not. The rejected options were only reasoned about.
+
+| Option | Verdict |
+|---|---|
+| Abandon the shard, as for an added one | Leaves a gap in the IDs, and a restore needs every ID of its archive. |
+| The controller names other founders | The first ones may have elected a leader that it has not heard of. |
+| A marker from `cluster init`, deleted at the first start | Replacing a machine copies the original directory, marker included. |
+| The control group records each node's first boot ID, and no process founds a shard before it has asked | Built. The first process has forgotten nothing, so plain Raft is safe for it. Later ones keep the old rule. |
+| Any 16 of 20 witnesses, if the others are down | Built. It takes as many wiped witnesses as before to form the control group again. |
+| Three quarters of the witnesses | Four wiped nodes of five would form a second cluster. |
+
+Nobody can give that proof to the control group's own founders, so they wait, say for whom, and accept `cluster vouch`.
+With one of 80 machines missing, that is 3 cases in 80.
+
 ## Forced recovery
 
 The audit forced a replica that lacked one exchange with another shard. Both shards then reported that they were

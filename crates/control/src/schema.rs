@@ -19,6 +19,7 @@
 //! | `b` | `RestoreProgress` |
 //! | `d`, shard | a `ShardId` that is dedicated in the restored backup |
 //! | `g`, generation | the generation of a restore that this cluster descends from |
+//! | `f`, node | the boot ID of its first process that founded shards |
 
 use std::ops::ControlFlow;
 
@@ -49,6 +50,7 @@ pub enum Table {
     Restore = b'b',
     DedicatedShards = b'd',
     Generations = b'g',
+    FirstBootIds = b'f',
 }
 
 impl Table {

@@ -33,6 +33,12 @@ pub enum ControlAnswer {
     ActionRecorded { key: String },
 }
 
+pub enum ControlResult {
+    Kernel(ShardId, ControlAnswer),
+    /// The answer to [`ControlClient::register_founder`].
+    FirstBootId(u64),
+}
+
 pub struct ControlClient {
     node: NodeId,
     last_request_id: u64,
@@ -51,6 +57,11 @@ impl ControlClient {
             HOST_PRINCIPAL,
             Some(shard),
         );
+    }
+
+    pub fn register_founder(&mut self, boot_id: u64) {
+        let request = ControlRequest::RegisterFounder { node: self.node, boot_id };
+        self.add_request(request, HOST_PRINCIPAL, None);
     }
 
     pub fn record_admin_actions(&mut self, shard: ShardId, token: TokenId, batch: ActionBatch) {
@@ -93,19 +104,24 @@ impl ControlClient {
         now: MonotonicTime,
         request_id: u64,
         response: Response,
-    ) -> Option<(ShardId, ControlAnswer)> {
+    ) -> Option<ControlResult> {
         if let Response::Refused(RequestError::Overloaded { retry_after_ms }) = response {
             self.requests.get_mut(&request_id)?.send_time =
                 now + Duration::from_millis(retry_after_ms.into());
             return None;
         }
         let mut pending = self.requests.remove(&request_id)?;
+        if let Response::Control(response) = &response
+            && let ControlResponse::FirstBootId(boot_id) = **response
+        {
+            return Some(ControlResult::FirstBootId(boot_id));
+        }
         let shard = pending.shard?;
         let module = match pending.request {
             ControlRequest::GetModule { module, .. } => module,
             ControlRequest::RecordActions(batch) => {
                 let key = batch.get_last_key().to_owned();
-                return Some((shard, ControlAnswer::ActionRecorded { key }));
+                return Some(ControlResult::Kernel(shard, ControlAnswer::ActionRecorded { key }));
             }
             _ => return None,
         };
@@ -123,7 +139,7 @@ impl ControlClient {
         } else {
             None
         };
-        Some((shard, ControlAnswer::Module { module, wasm }))
+        Some(ControlResult::Kernel(shard, ControlAnswer::Module { module, wasm }))
     }
 
     pub fn get_next_deadline(&self) -> Option<MonotonicTime> {

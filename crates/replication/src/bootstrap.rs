@@ -2,9 +2,10 @@
 //!
 //! The node cannot tell a new group from one that it has lost with its disk. So it asks every
 //! other initial node, with a fresh nonce, to confirm that no election has begun. Any vote or
-//! acknowledgement that it has lost went to a node that would refuse.
+//! acknowledgement that it has lost went to a node that would refuse. A node that is known to have
+//! lost nothing needs only enough confirmations for an election.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
 use vatwork_types::{MonotonicTime, NodeId, ShardId};
 
@@ -16,12 +17,18 @@ use crate::{
     replica::Replica,
 };
 
+/// How long a node with a current disk waits for a minority of the initial nodes. One that starts
+/// later has to be added as a learner.
+const MINORITY_TIMEOUT: Duration = Duration::from_secs(10);
+
 pub(crate) struct Bootstrap {
     shard: ShardId,
     pub initial_nodes: BTreeSet<NodeId>,
     preferred_leader: NodeId,
     nonce: u64,
     unconfirmed_nodes: BTreeSet<NodeId>,
+    pub is_disk_current: bool,
+    minority_deadline: MonotonicTime,
     pub deadline: MonotonicTime,
 }
 
@@ -40,7 +47,8 @@ impl Bootstrap {
             preferred_leader,
             nonce: environment.generate_nonce(),
             unconfirmed_nodes,
-
+            is_disk_current: false,
+            minority_deadline: environment.now + MINORITY_TIMEOUT,
             deadline: environment.now,
         }
     }
@@ -60,12 +68,19 @@ impl Bootstrap {
         }
     }
 
-    /// Returns the new voter once every initial node has confirmed.
+    /// Returns the new voter once enough initial nodes have confirmed.
     pub fn run_step(&mut self, environment: &mut Environment) -> Option<Replica> {
-        if self.unconfirmed_nodes.is_empty() {
+        let is_majority_sufficient = self.is_disk_current
+            && self.minority_deadline <= environment.now
+            && 2 * self.unconfirmed_nodes.len() < self.initial_nodes.len();
+        if self.unconfirmed_nodes.is_empty() || is_majority_sufficient {
             let membership = Membership::from_initial_nodes(&self.initial_nodes);
             let mut replica = Replica::create(environment, self.shard, Serial::INITIAL, membership);
-            replica.schedule_first_election(environment, self.preferred_leader);
+            let missing_voters = self
+                .unconfirmed_nodes
+                .iter()
+                .map(|&node| Address { node, serial: Serial::INITIAL });
+            replica.schedule_first_election(environment, self.preferred_leader, missing_voters);
             return Some(replica);
         }
         if self.deadline <= environment.now {

@@ -89,6 +89,16 @@ impl Replicator {
         }
     }
 
+    /// Lets a bootstrap in progress end without a minority of the initial nodes. The caller must know
+    /// that this node has never had a replica of `shard`.
+    pub fn allow_majority_bootstrap(&mut self, shard: ShardId) {
+        if let Some(Slot { state: SlotState::Bootstrapping(bootstrap), .. }) =
+            self.slots.get_mut(&shard)
+        {
+            bootstrap.is_disk_current = true;
+        }
+    }
+
     /// Deletes the local replica of a group that will never be used, or ends its bootstrap.
     pub fn abandon_group(&mut self, now: MonotonicTime, shard: ShardId) {
         self.environment.now = now;

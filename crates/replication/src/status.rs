@@ -47,7 +47,12 @@ impl fmt::Display for WaitReason {
         formatter.write_str("waiting for ")?;
         match self {
             Self::BootstrapAnswers { nodes } => {
-                write!(formatter, "{} to confirm that the shard is new", format_nodes(nodes))
+                write!(
+                    formatter,
+                    "{} to confirm that the shard is new, or for \
+                 `vatwork cluster vouch` if this node has never lost a disk",
+                    format_nodes(nodes)
+                )
             }
             Self::RecoveryAnswers { nodes } => write!(
                 formatter,

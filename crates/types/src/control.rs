@@ -85,8 +85,8 @@ pub enum ControlRequest {
     /// control group.
     GetClusterMap,
     /// Asserts that the process `boot_id` of `node` started from its latest disk, so that its
-    /// replicas stop waiting for recovery answers. A false assertion can lose committed data.
-    /// Performed by `node`, without the control group. Returns `VouchedShards`.
+    /// replicas stop waiting for recovery answers or missing founders. A false assertion can lose
+    /// committed data. Performed by `node`, without the control group. Returns `VouchedShards`.
     VouchForDisk {
         node: NodeId,
         boot_id: u64,
@@ -98,6 +98,11 @@ pub enum ControlRequest {
         node: NodeId,
         boot_id: u64,
         shard: ShardId,
+    },
+    /// The process `boot_id` of `node` is about to found initial shards. Returns `FirstBootId`.
+    RegisterFounder {
+        node: NodeId,
+        boot_id: u64,
     },
 }
 
@@ -123,6 +128,8 @@ pub enum ControlResponse {
     ClusterMap(Box<ClusterMap>),
     /// The shards whose replicas were waiting.
     VouchedShards(Vec<ShardId>),
+    /// The first process that registered for the node.
+    FirstBootId(u64),
 }
 
 impl From<ControlResponse> for Response {

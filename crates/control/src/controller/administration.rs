@@ -87,6 +87,13 @@ impl Controller {
         Ok(shard)
     }
 
+    pub(super) fn register_founder(&mut self, node: NodeId, boot_id: u64) -> ControlResponse {
+        let key = node.0.to_be_bytes();
+        let first_boot_id = Table::FirstBootIds.get_row(&self.state, &key).unwrap_or(boot_id);
+        Table::FirstBootIds.put_row(&mut self.state, &key, &first_boot_id);
+        ControlResponse::FirstBootId(first_boot_id)
+    }
+
     /// Abandons each added shard that cannot form because a founder is down. It holds no state,
     /// because hosts start its kernel only once the map says that it has formed.
     pub(super) fn abandon_blocked_shards(&mut self) {

@@ -235,6 +235,9 @@ impl Controller {
             ControlRequest::ListAuditRecords { after, limit } => {
                 result = Some(self.list_audit_records(after, limit))
             }
+            ControlRequest::RegisterFounder { node, boot_id } => {
+                result = Some(self.register_founder(node, boot_id))
+            }
             ControlRequest::GetClusterMap
             | ControlRequest::VouchForDisk { .. }
             | ControlRequest::ForceSoleVoter { .. } => {

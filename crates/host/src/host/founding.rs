@@ -4,61 +4,141 @@
 //! of them have lost their disks. So a kernel shard is founded only from a committed map, which
 //! lists founders only until the shard has formed. The control group is founded from the computed
 //! map, once a sample of the whole cluster, the witnesses, has shown that it has no committed one.
+//!
+//! A process that cannot have lost a replica needs only a majority of the founders. Each
+//! process registers with the control group before it founds an initial shard, so the first one of
+//! a node knows that. For the control group itself, only an operator can. See `journal/founding.md`.
 
 use std::{collections::BTreeSet, time::Duration};
 
 use vatwork_control::INITIAL_MAP_VERSION;
-use vatwork_types::{NodeId, Now, ShardId, cluster_map::ClusterMap};
+use vatwork_replication::WaitReason;
+use vatwork_types::{NodeId, Now, ShardId, cluster_map::ClusterMap, status::ReplicaSummary};
 
 use super::Host;
 use crate::{HostConfig, count_ticks, worker::Command};
 
-const MAX_WITNESS_COUNT: usize = 16;
+const MAX_WITNESS_COUNT: usize = 20;
+/// With this many confirmations, witnesses that are down are not awaited.
+const SUFFICIENT_CONFIRMATION_COUNT: usize = 16;
 const WARNING_TICK_COUNT: u32 = count_ticks(Duration::from_secs(10));
 
-/// Empty unless the node is to found the control group.
-pub(super) fn select_witnesses(config: &HostConfig, map: &ClusterMap) -> BTreeSet<NodeId> {
-    if map.version != INITIAL_MAP_VERSION
-        || !map.shards[&ShardId::CONTROL].founders.contains(&config.node)
-    {
-        return BTreeSet::new();
+/// What this process knows about the replicas of its node's earlier processes.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+enum Registration {
+    #[default]
+    NotRequested,
+    Requested,
+    LaterProcess,
+    FirstProcess,
+}
+
+#[derive(Default)]
+pub(super) struct Founding {
+    /// The founders that have yet to show that the cluster is new.
+    unconfirmed_witnesses: BTreeSet<NodeId>,
+    confirmation_count: usize,
+    registration: Registration,
+    is_disk_vouched_for: bool,
+}
+
+impl Founding {
+    /// There are no witnesses unless the node is to found the control group.
+    pub(super) fn new(config: &HostConfig, map: &ClusterMap) -> Self {
+        if map.version != INITIAL_MAP_VERSION
+            || !map.shards[&ShardId::CONTROL].founders.contains(&config.node)
+        {
+            return Self::default();
+        }
+        let nodes = Vec::from_iter(map.nodes.keys().copied());
+        let sample =
+            (0..MAX_WITNESS_COUNT).map(|index| nodes[index * nodes.len() / MAX_WITNESS_COUNT]);
+        let unconfirmed_witnesses = sample.filter(|&node| node != config.node).collect();
+        Self { unconfirmed_witnesses, ..Self::default() }
     }
-    let sample = map.nodes.keys().step_by(map.nodes.len().div_ceil(MAX_WITNESS_COUNT));
-    sample.copied().filter(|&node| node != config.node).collect()
 }
 
 impl Host {
     pub(super) fn found_groups(&mut self, now: Now) {
-        let (config, map) = (&self.config, self.map_cache.get_map());
+        let (config, map, founding) = (&self.config, self.map_cache.get_map(), &mut self.founding);
         for (&shard, placement) in &map.shards {
             let is_new = match shard {
                 ShardId::CONTROL => {
-                    map.version == INITIAL_MAP_VERSION && self.unconfirmed_witnesses.is_empty()
+                    map.version == INITIAL_MAP_VERSION && founding.unconfirmed_witnesses.is_empty()
                 }
                 _ => map.version > INITIAL_MAP_VERSION,
             };
-            let may_be_lost = config.has_lost_store && config.bootstrap.is_initial_shard(shard);
-            if is_new && !may_be_lost && placement.founders.contains(&config.node) {
-                self.workers.send_command(now, shard, Command::BootstrapGroup(shard));
+            let is_initial = config.bootstrap.is_initial_shard(shard);
+            let may_be_lost = config.has_lost_store && is_initial;
+            if !is_new || may_be_lost || !placement.founders.contains(&config.node) {
+                continue;
             }
+            let needs_registration = is_initial && shard != ShardId::CONTROL;
+            if !needs_registration || founding.registration > Registration::Requested {
+                let is_disk_current = founding.is_disk_vouched_for
+                    || (needs_registration && founding.registration == Registration::FirstProcess);
+                let command = Command::BootstrapGroup { shard, is_disk_current };
+                self.workers.send_command(now, shard, command);
+            } else if founding.registration == Registration::NotRequested {
+                founding.registration = Registration::Requested;
+                self.control_client.register_founder(config.boot_id);
+            }
+        }
+    }
+
+    pub(super) fn handle_registration(&mut self, now: Now, first_boot_id: u64) {
+        self.founding.registration = match first_boot_id == self.config.boot_id {
+            true => Registration::FirstProcess,
+            false => Registration::LaterProcess,
+        };
+        self.found_groups(now);
+    }
+
+    /// An operator has asserted that this process started from its node's latest disk.
+    pub(super) fn vouch_for_founding(&mut self, now: Now) {
+        self.founding.is_disk_vouched_for = true;
+        self.founding.unconfirmed_witnesses.clear();
+        if self.map_cache.has_stored_map() {
+            self.found_groups(now);
         }
     }
 
     /// `peer` has no committed map.
     pub(super) fn confirm_witness(&mut self, now: Now, peer: NodeId) {
-        if self.unconfirmed_witnesses.remove(&peer) && self.unconfirmed_witnesses.is_empty() {
+        if self.founding.unconfirmed_witnesses.remove(&peer) {
+            self.founding.confirmation_count += 1;
             self.found_groups(now);
         }
     }
 
-    pub(super) fn probe_witnesses(&mut self) {
-        let nodes = &self.unconfirmed_witnesses;
-        if nodes.is_empty() || self.map_cache.get_map().version != INITIAL_MAP_VERSION {
+    fn is_waiting_for_witnesses(&self) -> bool {
+        !self.founding.unconfirmed_witnesses.is_empty()
+            && self.map_cache.get_map().version == INITIAL_MAP_VERSION
+    }
+
+    pub(super) fn probe_witnesses(&mut self, now: Now) {
+        if !self.is_waiting_for_witnesses() {
             return;
+        }
+        let Founding { unconfirmed_witnesses: nodes, confirmation_count, .. } = &mut self.founding;
+        if *confirmation_count >= SUFFICIENT_CONFIRMATION_COUNT
+            && nodes.iter().all(|&node| self.peers.is_down(node))
+        {
+            nodes.clear();
+            return self.found_groups(now);
         }
         nodes.iter().for_each(|&node| self.peers.send_probe(node));
         if self.tick_count > 0 && self.tick_count.is_multiple_of(WARNING_TICK_COUNT) {
-            tracing::warn!(?nodes, "the cluster forms only once these founders have started");
+            tracing::warn!(?nodes, "waiting for founders to start; see `vatwork cluster status`");
         }
+    }
+
+    /// The status of the control group's replica while the witnesses delay its creation.
+    pub(super) fn summarize_witness_wait(&self) -> Option<ReplicaSummary> {
+        (self.map_cache.has_stored_map() && self.is_waiting_for_witnesses()).then(|| {
+            let nodes = self.founding.unconfirmed_witnesses.clone();
+            let waiting_for = Some(WaitReason::BootstrapAnswers { nodes }.to_string());
+            ReplicaSummary { shard: ShardId::CONTROL, waiting_for, ..ReplicaSummary::default() }
+        })
     }
 }

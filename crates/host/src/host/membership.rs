@@ -121,7 +121,7 @@ impl Host {
 
     pub(super) fn handle_membership_tick(&mut self, now: Now) {
         self.send_join();
-        self.probe_witnesses();
+        self.probe_witnesses(now);
         if self.tick_count.is_multiple_of(GOSSIP_TICK_COUNT) {
             self.gossip_neighbours.iter().for_each(|&node| self.peers.expect_reply(node));
             if self.map_cache.has_stored_map() {

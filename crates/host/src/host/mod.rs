@@ -70,8 +70,7 @@ pub struct Host {
     /// Peers whose inputs for a shard were dropped in this turn.
     misrouted_inputs: BTreeSet<(NodeId, ShardId)>,
     gossip_neighbours: BTreeSet<NodeId>,
-    /// The founders that have yet to show that the cluster is new.
-    unconfirmed_witnesses: BTreeSet<NodeId>,
+    founding: founding::Founding,
     /// Lets a removed node that is still running learn of its removal.
     removed_node_addresses: BTreeMap<NodeId, String>,
     /// No other map is requested before this time, unless the requested one arrives.
@@ -110,7 +109,7 @@ impl Host {
             ),
             peers: Peers::default(),
             routes: Routes::default(),
-            unconfirmed_witnesses: founding::select_witnesses(&config, map_cache.get_map()),
+            founding: founding::Founding::new(&config, map_cache.get_map()),
             map_cache,
             control_client: ControlClient::new(config.node, config.boot_id),
             rate_meter: RateMeter::default(),

@@ -12,7 +12,7 @@ use vatwork_types::{
 
 use super::Host;
 use crate::{
-    control_client::HOST_CONNECTION_ID,
+    control_client::{ControlResult, HOST_CONNECTION_ID},
     routes::{ResetScope, Target},
     wire::{LeaderInput, PeerMessage},
     worker::{Command, refuse_overload},
@@ -168,10 +168,15 @@ impl Host {
             self.peers.send_message(next_hop, &PeerMessage::Response { reply_to, response });
         } else if reply_to.connection_id != HOST_CONNECTION_ID {
             self.outputs.responses.push((reply_to, response));
-        } else if let Some((shard, answer)) =
-            self.control_client.handle_response(now.monotonic, reply_to.request_id, response)
-        {
-            self.workers.send_command(now, shard, Command::DeliverAnswer { shard, answer });
+        } else {
+            match self.control_client.handle_response(now.monotonic, reply_to.request_id, response)
+            {
+                Some(ControlResult::Kernel(shard, answer)) => {
+                    self.workers.send_command(now, shard, Command::DeliverAnswer { shard, answer })
+                }
+                Some(ControlResult::FirstBootId(boot_id)) => self.handle_registration(now, boot_id),
+                None => {}
+            }
         }
     }
 

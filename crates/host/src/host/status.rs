@@ -45,7 +45,7 @@ impl Host {
             is_ready: self.is_ready_with(&summary),
             is_shutting_down: self.shutdown.is_some(),
             map_version: self.map_cache.get_map().version,
-            replicas: summary.replicas,
+            replicas: summary.replicas.into_iter().chain(self.summarize_witness_wait()).collect(),
             peers: self.peers.iter_active_peers().collect(),
             counters: NodeCounters {
                 proposed_entry_count: summary.proposed_entry_count,
@@ -163,10 +163,12 @@ impl Host {
         } else {
             let replicas = self.workers.get_summary().replicas.into_iter();
             let shards = replicas
+                .chain(self.summarize_witness_wait())
                 .filter(|replica| replica.waiting_for.is_some())
                 .map(|replica| replica.shard)
                 .collect();
             self.workers.broadcast_command(now, || Command::VouchForDisk);
+            self.vouch_for_founding(now);
             ("vouch for the disk".to_owned(), ControlResponse::VouchedShards(shards).into())
         };
         let action =

@@ -188,7 +188,7 @@ impl Worker {
                     .open_replica(now.monotonic, shard)
                     .expect("the host has checked the replica");
             }
-            Command::BootstrapGroup(shard) => {
+            Command::BootstrapGroup { shard, is_disk_current } => {
                 let placement = &self.map.shards[&shard];
                 self.replicator.bootstrap_group(
                     now.monotonic,
@@ -196,6 +196,9 @@ impl Worker {
                     &placement.founders,
                     placement.preferred_leader,
                 );
+                if is_disk_current {
+                    self.replicator.allow_majority_bootstrap(shard);
+                }
                 self.is_summary_stale = true;
             }
             Command::SetLiveness { peer, boot_id } => self.set_liveness(now, peer, boot_id),

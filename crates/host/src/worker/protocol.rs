@@ -26,7 +26,11 @@ pub enum Command {
     SetMap(Arc<ClusterMap>),
     SetDiskSpaces(Arc<[(NodeId, DiskSpace)]>),
     OpenReplica(ShardId),
-    BootstrapGroup(ShardId),
+    BootstrapGroup {
+        shard: ShardId,
+        /// The node cannot have lost a replica of `shard`.
+        is_disk_current: bool,
+    },
     /// `boot_id` is `None` unless the peer is up.
     SetLiveness {
         peer: NodeId,

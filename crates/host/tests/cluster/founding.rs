@@ -1,14 +1,18 @@
-//! Groups whose founders all return with empty disks. See `failures` for the placement.
+//! Groups whose founders are missing or return with empty disks. See `failures` for the placement.
 
-use std::{ops::RangeInclusive, time::Duration};
+use std::{ops::RangeInclusive, rc::Rc, time::Duration};
 
 use vatwork_sim::cluster::{Cluster, OPERATOR};
 use vatwork_types::{
     NodeId, ShardId,
+    control::ControlRequest,
     request::{RequestBody, Response, ShardRequest},
 };
 
-use crate::setup::start_cluster;
+use crate::{
+    client::Counter,
+    setup::{create_cluster, start_cluster},
+};
 
 fn wipe_nodes(cluster: &mut Cluster, nodes: RangeInclusive<u32>) {
     for node in nodes.map(NodeId) {
@@ -53,4 +57,58 @@ fn cluster_that_is_installed_again_issues_other_names() {
         assert!(matches!(second_response, Response::SessionOpened { .. }));
         assert_ne!(first_response, second_response);
     }
+}
+
+fn create_cluster_without(node_count: u32, missing_nodes: &[u32]) -> Cluster {
+    let mut cluster = create_cluster(node_count, |_| {}, |engine| Rc::new(engine));
+    missing_nodes.iter().for_each(|&node| cluster.crash_node(NodeId(node)));
+    cluster
+}
+
+fn has_all_leaders(cluster: &Cluster) -> bool {
+    let shards = cluster.get_shard_summaries();
+    !shards.is_empty() && shards.iter().all(|shard| shard.leader.is_some())
+}
+
+#[test]
+fn large_cluster_forms_and_repairs_itself_without_two_of_its_founders() {
+    let mut cluster = create_cluster_without(21, &[4, 11]);
+    cluster.wait_until(has_all_leaders);
+    let mut counter = Counter::deploy(&mut cluster, NodeId(1), ShardId(2), ShardId(2));
+    counter.submit_increment(&mut cluster);
+    cluster.start_node(NodeId(4));
+    cluster.wait_until(Cluster::is_healthy);
+    counter.verify_increments(&mut cluster);
+}
+
+#[test]
+fn small_cluster_names_its_missing_founder_and_forms_once_an_operator_vouches() {
+    for node_count in [3, 6] {
+        let mut cluster = create_cluster_without(node_count, &[node_count]);
+        cluster.run_for(Duration::from_secs(30));
+        let control_group = cluster.get_shard_summaries().remove(0);
+        let expected = format!("node=1: waiting for node {node_count} to confirm");
+        assert!(control_group.waiting_for[0].starts_with(&expected), "{control_group:?}");
+        assert_eq!(control_group.leader, None);
+
+        for node in [1, 2].map(NodeId) {
+            let boot_id = cluster.get_statuses()[&node].boot_id;
+            cluster.execute_control(node, ControlRequest::VouchForDisk { node, boot_id }).unwrap();
+        }
+        cluster.wait_until(has_all_leaders);
+        cluster.start_node(NodeId(node_count));
+        cluster.wait_until(Cluster::is_healthy);
+    }
+}
+
+/// Its earlier process could have formed the shard with the founder that is now missing.
+#[test]
+fn founder_with_a_second_empty_disk_waits_for_the_missing_one() {
+    let mut cluster = create_cluster_without(21, &[4]);
+    cluster.wait_until(|cluster| !cluster.get_statuses()[&NodeId(5)].replicas.is_empty());
+    wipe_nodes(&mut cluster, 5..=5);
+    cluster.run_for(Duration::from_secs(30));
+    assert_eq!(cluster.get_leader(ShardId(2)), None);
+    cluster.start_node(NodeId(4));
+    cluster.wait_until(Cluster::is_healthy);
 }

@@ -22,7 +22,18 @@ pub fn start_cluster_with_engine(
     configure_host: fn(&mut HostConfig),
     wrap_engine: impl Fn(WasmtimeEngine) -> Rc<dyn Engine> + 'static,
 ) -> Cluster {
-    let mut cluster = Cluster::new(ClusterConfig {
+    let mut cluster = create_cluster(node_count, configure_host, wrap_engine);
+    cluster.wait_until_healthy();
+    cluster
+}
+
+/// No simulated time passes.
+pub fn create_cluster(
+    node_count: u32,
+    configure_host: fn(&mut HostConfig),
+    wrap_engine: impl Fn(WasmtimeEngine) -> Rc<dyn Engine> + 'static,
+) -> Cluster {
+    Cluster::new(ClusterConfig {
         seed: std::env::var("VATWORK_TEST_SEED").map_or(1, |seed| seed.parse().unwrap()),
         node_count,
         shard_count: node_count,
@@ -32,7 +43,5 @@ pub fn start_cluster_with_engine(
         create_engine: Box::new(move || {
             wrap_engine(WasmtimeEngine::new(ModuleCache::new(CompileMode::Blocking)))
         }),
-    });
-    cluster.wait_until_healthy();
-    cluster
+    })
 }

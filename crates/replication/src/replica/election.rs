@@ -69,7 +69,9 @@ impl Replica {
         &mut self,
         environment: &mut Environment,
         preferred_leader: NodeId,
+        missing_voters: impl Iterator<Item = Address>,
     ) {
+        self.election.settled_voters.extend(missing_voters);
         let jitter = environment.config.election_jitter;
         self.election.deadline = Some(if preferred_leader == environment.node {
             environment.now
@@ -154,8 +156,9 @@ impl Replica {
         false
     }
 
-    /// The first election waits until every initial voter has answered a pre-vote, which it does
-    /// once its record is durable. One that crashed before that can then still bootstrap again.
+    /// The first election waits until every voter that confirmed the bootstrap has answered a
+    /// pre-vote, which it does once its record is durable. One that crashed before that can then
+    /// still bootstrap again.
     pub(super) fn admit_vote_response(&mut self, voter: Address) -> bool {
         if self.raft.term == 0 {
             self.election.settled_voters.insert(voter);

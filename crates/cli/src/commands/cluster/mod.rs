@@ -28,7 +28,7 @@ pub enum Command {
     Remove(administration::NodeArguments),
     /// Add shards for new components
     AddShard(administration::AddShardArguments),
-    /// Assert that a restarted node has its latest disk. A false assertion can lose saved data
+    /// Assert that a waiting node has its latest disk. A false assertion can lose saved data
     Vouch(administration::NodeArguments),
     /// Restart a shard that has lost its majority from one node's replica. This can lose saved data
     ForceRecover(administration::ForceRecoverArguments),
