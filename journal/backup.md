@@ -97,3 +97,15 @@ all calls was 1,305, 461 and 397 ms without a backup, and 599, 597 and 1,189 ms 
 on three shared cores and no backup, that alone gave a worst 1-second p99 of 5.4 s.
 
 A change of leader restarts the whole backup, which will hurt a cluster that changes leaders more often than a backup lasts.
+
+## Changes of leader
+
+A capture belonged to a leadership, so one transfer in any shard, at any time until its last chunk, restarted the whole
+backup. Starved leaders hand over, failback returns, and the balancer moves shards, so the larger the cluster and its state, the
+less likely it was that any of the five attempts would finish. We found this by reading the code, not on real machines.
+
+A capture is a snapshot of committed rows, and needs no leadership once every shard has resumed. So the node now keeps it, and
+the client reads from that node. Only the capture's own few round trips remain exposed. Suspending transfers during a backup was
+rejected without a trial: a starved leader would delay calls for as long as the backup lasts.
+
+A node that stops still takes its captures with it, so a backup does not finish during a rolling restart that is faster than it.

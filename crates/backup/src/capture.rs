@@ -78,7 +78,7 @@ pub async fn list_shards(cluster: Cluster<'_>) -> Result<BTreeSet<ShardId>> {
     Ok(run_with_cut(cluster, BTreeSet::new(), Cut::read_outline).await?.0.shards)
 }
 
-/// Whether a change of leader or a new shard caused `error`.
+/// Whether a change of leader, a failed node or a new shard caused `error`.
 fn is_transient(error: &anyhow::Error) -> bool {
     matches!(error.downcast_ref(), Some(Error::Refused(RequestError::NotFound { .. })))
         || matches!(
@@ -112,7 +112,7 @@ async fn run_with_cut<'a, T>(
     shards: BTreeSet<ShardId>,
     read: impl AsyncFnOnce(&Cut<'a>) -> Result<T>,
 ) -> Result<T> {
-    let cut = Cut { cluster, id: CutId(rand::random()), shards };
+    let mut cut = Cut { cluster, id: CutId(rand::random()), shards, holders: BTreeMap::new() };
     let result = match cut.capture_groups().await {
         Ok(()) => read(&cut).await,
         Err(error) => Err(error),
@@ -126,6 +126,8 @@ struct Cut<'a> {
     cluster: Cluster<'a>,
     id: CutId,
     shards: BTreeSet<ShardId>,
+    /// The node that keeps the capture of each resumed group, even if it loses the leadership.
+    holders: BTreeMap<ShardId, NodeId>,
 }
 
 impl Cut<'_> {
@@ -134,20 +136,36 @@ impl Cut<'_> {
     }
 
     async fn run_step(&self, shard: ShardId, step: CutStep) -> Result<Option<Bytes>> {
-        match self.cluster.send_request(shard, BackupRequest::Cut(self.id, step)).await? {
+        let request = match self.holders.get(&shard) {
+            Some(&holder) => BackupRequest::ResumedCut(holder, self.id, step),
+            None => BackupRequest::Cut(self.id, step),
+        };
+        match self.cluster.send_request(shard, request).await? {
             None => Ok(None),
             Some(BackupResponse::Chunk(chunk)) => Ok(Some(chunk)),
             Some(response) => Err(Error::from_unexpected_response(response).into()),
         }
     }
 
-    async fn capture_groups(&self) -> Result<()> {
+    async fn capture_groups(&mut self) -> Result<()> {
         try_join_all(self.iter_groups().map(|shard| self.run_step(shard, CutStep::Prepare)))
             .await?;
-        for step in [CutStep::Capture, CutStep::Resume] {
-            try_join_all(self.shards.iter().map(|&shard| self.run_step(shard, step))).await?;
+        for groups in [self.shards.clone(), [ShardId::CONTROL].into()] {
+            try_join_all(groups.iter().map(|&shard| self.run_step(shard, CutStep::Capture)))
+                .await?;
+            let holders =
+                try_join_all(groups.iter().map(|&shard| self.resume_group(shard))).await?;
+            self.holders.extend(groups.into_iter().zip(holders));
         }
-        self.run_step(ShardId::CONTROL, CutStep::Capture).await.map(drop)
+        Ok(())
+    }
+
+    async fn resume_group(&self, shard: ShardId) -> Result<NodeId> {
+        match self.cluster.send_request(shard, BackupRequest::Cut(self.id, CutStep::Resume)).await?
+        {
+            Some(BackupResponse::Holder(node)) => Ok(node),
+            response => Err(Error::from_unexpected_response(response).into()),
+        }
     }
 
     async fn read_outline(&self) -> Result<(ClusterOutline, Vec<Bytes>)> {
@@ -162,7 +180,7 @@ impl Cut<'_> {
 
     async fn read_groups(&self, sink: &mut impl ChunkSink, checker: &mut CutChecker) -> Result<()> {
         let permits = Semaphore::new(MAX_CONCURRENT_READ_COUNT);
-        let queues = self.group_by_leader().await?.into_values();
+        let queues = self.group_by_holder().into_values();
         let mut chunks =
             select_all(queues.map(|queue| Box::pin(self.stream_chunks(queue, &permits))));
         while let Some((shard, mut chunk)) = chunks.try_next().await? {
@@ -177,15 +195,12 @@ impl Cut<'_> {
         Ok(())
     }
 
-    async fn group_by_leader(&self) -> Result<BTreeMap<Option<NodeId>, ReadQueue>> {
-        let refresh = self.cluster.operator.get_client().refresh_topology();
-        let topology = self.cluster.apply_timeout(ShardId::CONTROL, refresh).await?;
+    fn group_by_holder(&self) -> BTreeMap<NodeId, ReadQueue> {
         let mut queues = BTreeMap::<_, ReadQueue>::new();
-        for shard in self.iter_groups() {
-            let leader = topology.shards.get(&shard).and_then(|route| route.leader);
-            queues.entry(leader).or_default().push_back((shard, 0));
+        for (&shard, &holder) in &self.holders {
+            queues.entry(holder).or_default().push_back((shard, 0));
         }
-        Ok(queues)
+        queues
     }
 
     /// Reads one node's groups at the cluster's read rate, one chunk at a time. It takes them

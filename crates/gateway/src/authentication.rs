@@ -59,7 +59,7 @@ impl Caller {
             Grant::Viewer => is_inspection(body),
             Grant::Backup => matches!(
                 body,
-                RequestBody::Backup(_, BackupRequest::Cut(..))
+                RequestBody::Backup(_, BackupRequest::Cut(..) | BackupRequest::ResumedCut(..))
                     | RequestBody::Control(ControlRequest::RecordAction { .. })
             ),
         };

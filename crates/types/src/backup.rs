@@ -6,6 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
+    NodeId,
     request::RequestError,
     state::{Write, WriteSet},
 };
@@ -22,9 +23,12 @@ pub type ArchiveId = [u8; 32];
 pub enum BackupRequest {
     Cut(CutId, CutStep),
     Restore(ArchiveId, RestoreStep),
+    /// `Read` or `Release`, performed by the node that answered `Resume`, whether or not it leads.
+    ResumedCut(NodeId, CutId, CutStep),
 }
 
-/// A cut exists only in its leader's memory, so it is `NotFound` after a change of leader.
+/// A cut exists only in its leader's memory, so it is `NotFound` if the leader changes before
+/// `Resume`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum CutStep {
     /// From now on, the leader captures its state before it accepts a frame that was sent after the
@@ -33,8 +37,8 @@ pub enum CutStep {
     /// Captures the state, unless a frame has caused that already. A shard then holds back its
     /// responses, so that no client can carry a later effect to a shard that has yet to capture.
     Capture,
-    /// Sent once every shard has captured. `NotFound` if the shard could not hold back its
-    /// responses for so long.
+    /// Sent once every shard has captured. Returns `Holder`, or `NotFound` if the shard could not
+    /// hold back its responses for so long.
     Resume,
     /// Returns `Chunk`, or `Done` after the last one. Only the latest index can be repeated.
     Read {
@@ -65,6 +69,8 @@ pub enum RestoreStep {
 pub enum BackupResponse {
     Chunk(Bytes),
     Generation(u32),
+    /// The node that keeps the capture.
+    Holder(NodeId),
 }
 
 impl BackupRequest {

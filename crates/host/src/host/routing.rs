@@ -4,7 +4,7 @@ use std::mem;
 
 use vatwork_types::{
     NodeId, Now, ShardId,
-    backup::CutId,
+    backup::{BackupRequest, CutId},
     control::{ControlRequest, ControlResponse},
     request::{ReplyAddress, Request, RequestBody, RequestError, Response},
     state_machine::Output,
@@ -15,7 +15,7 @@ use crate::{
     control_client::{ControlResult, HOST_CONNECTION_ID},
     routes::{ResetScope, Target},
     wire::{LeaderInput, PeerMessage},
-    worker::{Command, refuse_overload},
+    worker::{Command, describe_lost_cut, refuse_overload},
 };
 
 impl Host {
@@ -52,8 +52,26 @@ impl Host {
                     LeaderInput::UnknownShard { reply_to, shard },
                 );
             }
+            RequestBody::Backup(shard, BackupRequest::ResumedCut(holder, ..)) => {
+                self.route_to_cut_holder(now, shard, holder, request)
+            }
             _ => self.route_input(now, request.body.get_shard(), LeaderInput::Request(request)),
         }
+    }
+
+    /// A loss causes no route reset, so the client resends after its timeout.
+    fn route_to_cut_holder(&mut self, now: Now, shard: ShardId, holder: NodeId, request: Request) {
+        if holder == self.config.node {
+            return self.deliver_input(now, shard, LeaderInput::Request(request));
+        }
+        let map = self.map_cache.get_map();
+        if map.nodes.contains_key(&holder) && !map.down_nodes.contains(&holder) {
+            self.peers.expect_reply(holder);
+            if !self.peers.is_down(holder) {
+                return self.peers.send_message(holder, &PeerMessage::NodeRequest(request));
+            }
+        }
+        self.send_response(now, request.reply_to, Response::Refused(describe_lost_cut(shard)));
     }
 
     /// Both the accepting node and the leader check this, because either map may be the newer.

@@ -3,12 +3,12 @@
 use vatwork_kernel::ShardLoader;
 use vatwork_types::{
     Now, ShardId,
-    backup::{ArchiveId, BackupRequest, CutStep, RestoreStep},
+    backup::{ArchiveId, BackupRequest, CutId, CutStep, RestoreStep},
     request::{Principal, ReplyAddress, RequestError, Response},
     state_machine::Output,
 };
 
-use super::{Event, Machine, Worker};
+use super::{Event, Machine, Worker, describe_lost_cut};
 
 const OVERLOADED: RequestError = RequestError::Overloaded { retry_after_ms: 20 };
 
@@ -21,26 +21,59 @@ impl Worker {
         principal: Principal,
         request: BackupRequest,
     ) {
-        let Some(leader) = self.leaders.get_mut(&shard) else { return };
-        let result = match request {
-            BackupRequest::Cut(id, step) => {
-                let result = leader.cuts.run_step(now.monotonic, id, step);
+        let (result, leader) = match (request, self.leaders.get_mut(&shard)) {
+            (BackupRequest::ResumedCut(_, id, step), _) => {
+                let result = self.run_resumed_cut_step(now, shard, id, step);
+                return self.release_response(shard, reply_to, result);
+            }
+            (_, None) => return,
+            (BackupRequest::Cut(id, step), Some(leader)) => {
+                let result = leader.cuts.run_step(now.monotonic, self.config.node, id, step);
                 // A commit confirms the leadership, so that a deposed leader's old state is never
                 // captured, and no successor has answered a client before `Resume`.
                 if !matches!(step, CutStep::Prepare | CutStep::Resume) {
                     return self.release_response(shard, reply_to, result);
                 }
-                result
+                (result, leader)
             }
-            BackupRequest::Restore(archive, step) => match leader.get_machine_mut() {
-                Machine::Loader(loader) => loader.run_step(archive, step),
-                Machine::Controller(controller) => {
-                    controller.run_restore_step(now, reply_to, principal, archive, step)
-                }
-                Machine::Kernel(_) => return self.start_loader(shard, reply_to, archive, step),
-            },
+            (BackupRequest::Restore(archive, step), Some(leader)) => {
+                let result = match leader.get_machine_mut() {
+                    Machine::Loader(loader) => loader.run_step(archive, step),
+                    Machine::Controller(controller) => {
+                        controller.run_restore_step(now, reply_to, principal, archive, step)
+                    }
+                    Machine::Kernel(_) => return self.start_loader(shard, reply_to, archive, step),
+                };
+                (result, leader)
+            }
         };
         leader.get_machine_mut().send_response(reply_to, result.unwrap_or_else(Response::Refused));
+    }
+
+    fn run_resumed_cut_step(
+        &mut self,
+        now: Now,
+        shard: ShardId,
+        id: CutId,
+        step: CutStep,
+    ) -> Result<Response, RequestError> {
+        if !matches!(step, CutStep::Read { .. } | CutStep::Release) {
+            let message = format!("step={step:?} must be sent to the leader");
+            return Err(RequestError::Invalid { message });
+        }
+        let leader_cuts = self.leaders.get_mut(&shard).map(|leader| &mut leader.cuts);
+        let mut all_cuts = self.former_leader_cuts.iter_mut().chain(leader_cuts);
+        let cuts = all_cuts.find(|cuts| cuts.contains_cut(shard, id));
+        let cuts = cuts.ok_or_else(|| describe_lost_cut(shard))?;
+        cuts.run_step(now.monotonic, self.config.node, id, step)
+    }
+
+    pub(super) fn expire_cuts(&mut self, now: Now) {
+        let leader_cuts = self.leaders.values_mut().map(|leader| &mut leader.cuts);
+        for cuts in leader_cuts.chain(&mut self.former_leader_cuts) {
+            cuts.expire_cuts(now.monotonic);
+        }
+        self.former_leader_cuts.retain(|cuts| !cuts.is_empty());
     }
 
     /// The kernel keeps running unless `step` begins a restore.

@@ -10,7 +10,7 @@ use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
 use bytes::Bytes;
 use vatwork_storage::{SnapshotReader, StateStore};
 use vatwork_types::{
-    MonotonicTime, ShardId,
+    MonotonicTime, NodeId, ShardId,
     backup::{BackupResponse, CutId, CutStep},
     request::{RequestError, Response},
     state_machine::Output,
@@ -78,9 +78,10 @@ impl Cuts {
             if self.held_responses.is_empty() {
                 self.latest_hold_deadline = now + MAX_HOLD_DURATION;
             }
-            if self.shard != ShardId::CONTROL {
-                cut.hold = Hold::Until(self.latest_hold_deadline);
-            }
+            cut.hold = match self.shard {
+                ShardId::CONTROL => Hold::Resumed,
+                _ => Hold::Until(self.latest_hold_deadline),
+            };
         }
     }
 
@@ -130,9 +131,24 @@ impl Cuts {
         self.cuts.retain(|_, cut| now < cut.expiry_time);
     }
 
+    /// What outlasts a leadership: the captures that only remain to be read.
+    pub fn into_resumed_cuts(mut self) -> Self {
+        self.cuts.retain(|_, cut| cut.hold == Hold::Resumed);
+        Self { cuts: self.cuts, ..Self::new(self.shard, self.state) }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.cuts.is_empty()
+    }
+
+    pub fn contains_cut(&self, shard: ShardId, id: CutId) -> bool {
+        self.shard == shard && self.cuts.contains_key(&id)
+    }
+
     pub fn run_step(
         &mut self,
         now: MonotonicTime,
+        node: NodeId,
         id: CutId,
         step: CutStep,
     ) -> Result<Response, RequestError> {
@@ -150,7 +166,10 @@ impl Cuts {
             CutStep::Prepare => {}
             CutStep::Capture => self.capture_state(now, id),
             CutStep::Resume => match cut.hold {
-                Hold::Until(_) | Hold::Resumed => cut.hold = Hold::Resumed,
+                Hold::Until(_) | Hold::Resumed => {
+                    cut.hold = Hold::Resumed;
+                    return Ok(Response::Backup(BackupResponse::Holder(node)));
+                }
                 Hold::NotStarted | Hold::Expired => return Err(describe_lost_cut(shard)),
             },
             CutStep::Read { chunk_index } => {
@@ -179,7 +198,10 @@ impl Cut {
     }
 }
 
-fn describe_lost_cut(shard: ShardId) -> RequestError {
-    let message = format!("shard={shard} has lost the cut: its leader changed, or the cut expired");
+pub fn describe_lost_cut(shard: ShardId) -> RequestError {
+    let message = format!(
+        "shard={shard} has lost the cut: its leader changed during the capture, its node \
+         failed, or the cut expired"
+    );
     RequestError::NotFound { message }
 }

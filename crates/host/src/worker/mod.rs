@@ -22,6 +22,8 @@ use std::{
 
 pub(crate) use backlog::Backlog;
 use bytes::Bytes;
+use cuts::Cuts;
+pub(crate) use cuts::describe_lost_cut;
 use failback::Failback;
 pub(crate) use leader::refuse_overload;
 use leader::{Leader, Machine};
@@ -59,6 +61,7 @@ pub struct Worker {
     /// The boot ID of each peer that is up.
     live_peers: BTreeMap<NodeId, u64>,
     leaders: BTreeMap<ShardId, Leader>,
+    former_leader_cuts: Vec<Cuts>,
     /// The term of each leadership whose state machine has not been created yet.
     pending_terms: BTreeMap<ShardId, u64>,
     /// The next turn starts with the leader after this one.
@@ -97,6 +100,7 @@ impl Worker {
             map: Arc::default(),
             live_peers: BTreeMap::new(),
             leaders: BTreeMap::new(),
+            former_leader_cuts: Vec::new(),
             disk_spaces: Arc::default(),
             pending_terms: BTreeMap::new(),
             last_scheduled_shard: ShardId::default(),
@@ -242,7 +246,7 @@ impl Worker {
             Command::Tick => {
                 iter_kernels(&mut self.leaders).for_each(Kernel::evict_rows);
                 self.uncompiled_modules.retain(|&module| is_compiling(&*self.engine, module));
-                self.leaders.values_mut().for_each(|leader| leader.cuts.expire_cuts(now.monotonic));
+                self.expire_cuts(now);
                 self.transfer_leaderships(now);
                 self.is_summary_stale = true;
             }
@@ -355,7 +359,9 @@ impl Worker {
             }
             ReplicationEvent::LeadershipLost { shard } => {
                 self.pending_terms.remove(&shard);
-                self.leaders.remove(&shard);
+                let leader = self.leaders.remove(&shard);
+                self.former_leader_cuts
+                    .extend(leader.map(|leader| leader.cuts.into_resumed_cuts()));
                 self.events.push(Event::LeadershipLost { shard });
             }
             ReplicationEvent::LeaderChanged { shard, leader, term } => {

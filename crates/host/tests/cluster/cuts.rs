@@ -5,11 +5,14 @@ use std::time::Duration;
 use vatwork_sim::cluster::{Cluster, OPERATOR};
 use vatwork_types::{
     NodeId, ShardId,
-    backup::{BackupRequest, CutId, CutStep},
+    backup::{BackupRequest, BackupResponse, CutId, CutStep},
+    control::ControlRequest,
     request::{RequestBody, RequestError, Response},
 };
 
 use crate::{client::Counter, setup::start_cluster};
+
+const RESUMED: Response = Response::Backup(BackupResponse::Holder(NodeId(1)));
 
 fn run_cut_step(cluster: &mut Cluster, id: CutId, step: CutStep) -> Response {
     let body = RequestBody::Backup(ShardId(1), BackupRequest::Cut(id, step));
@@ -34,7 +37,7 @@ fn call_captured_shard() -> (Cluster, Counter, u64) {
 fn no_client_sees_an_effect_after_the_capture_until_the_shard_resumes() {
     let (mut cluster, mut counter, request_id) = call_captured_shard();
     for _ in 0..2 {
-        assert_eq!(run_cut_step(&mut cluster, CutId(1), CutStep::Resume), Response::Done);
+        assert_eq!(run_cut_step(&mut cluster, CutId(1), CutStep::Resume), RESUMED);
         assert!(cluster.has_response(request_id));
     }
     counter.verify_increments(&mut cluster);
@@ -60,4 +63,34 @@ fn overlapping_cuts_do_not_extend_the_hold_of_a_response() {
     cluster.run_for(Duration::from_millis(150));
     assert!(cluster.has_response(request_id));
     counter.verify_increments(&mut cluster);
+}
+
+#[test]
+fn resumed_cut_outlasts_the_leadership_and_the_replica_but_not_the_process() {
+    let mut cluster = start_cluster(4);
+    let mut counter = Counter::deploy(&mut cluster, NodeId(2), ShardId(1), ShardId(1));
+    cluster.run_for(Duration::from_secs(1));
+    for id in [1, 2].map(CutId) {
+        let steps = [CutStep::Prepare, CutStep::Capture, CutStep::Resume];
+        assert_eq!(steps.map(|step| run_cut_step(&mut cluster, id, step))[2], RESUMED);
+    }
+    let read_chunks = |cluster: &mut Cluster, id| {
+        Vec::from_iter((0..8).map(|chunk_index| {
+            let read = BackupRequest::ResumedCut(NodeId(1), id, CutStep::Read { chunk_index });
+            cluster.execute_request(NodeId(2), OPERATOR, RequestBody::Backup(ShardId(1), read))
+        }))
+    };
+    let expected = read_chunks(&mut cluster, CutId(1));
+    assert!(matches!(expected[..], [Response::Backup(_), .., Response::Done]));
+
+    let drain = ControlRequest::SetDraining { node: NodeId(1), is_draining: true };
+    cluster.execute_control(NodeId(2), drain).unwrap();
+    counter.submit_increment(&mut cluster);
+    cluster.wait_until(|cluster| cluster.get_statuses()[&NodeId(1)].replicas.is_empty());
+    assert!(read_chunks(&mut cluster, CutId(2)) == expected);
+
+    cluster.crash_node(NodeId(1));
+    cluster.wait_until(|cluster| cluster.get_map().down_nodes.contains(&NodeId(1)));
+    let response = read_chunks(&mut cluster, CutId(2)).remove(7);
+    assert!(matches!(response, Response::Refused(RequestError::NotFound { .. })), "{response:?}");
 }

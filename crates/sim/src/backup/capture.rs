@@ -11,8 +11,11 @@ use rand::Rng;
 use vatwork_control::{ClusterOutline, select_late_rows};
 use vatwork_kernel::{CutChecker, CutError, parse_command_write};
 use vatwork_types::{
-    ShardId,
-    backup::{BackupRequest::Cut, BackupResponse, CutId, CutStep, Row, decode_chunk},
+    NodeId, ShardId,
+    backup::{
+        BackupRequest::{Cut, ResumedCut},
+        BackupResponse, CutId, CutStep, Row, decode_chunk,
+    },
     control::ControlRequest,
     request::Response,
     state::WriteSet,
@@ -122,27 +125,36 @@ async fn read_cut(
     let groups = shards | &BTreeSet::from([ShardId::CONTROL]);
     let read = async {
         broadcast_step(context, &groups, Cut(id, CutStep::Prepare)).await?;
-        capture_groups(context, id, shards).await?;
-        try_join_all(groups.iter().map(|shard| read_chunks(context, id, *shard))).await
+        let mut holders = capture_groups(context, id, shards).await?;
+        holders.extend(capture_groups(context, id, &[ShardId::CONTROL].into()).await?);
+        try_join_all(
+            holders.iter().map(|(shard, holder)| read_chunks(context, id, *shard, *holder)),
+        )
+        .await
     };
     let chunks = read.await;
     _ = broadcast_step(context, &groups, Cut(id, CutStep::Release)).await;
     Ok(groups.into_iter().zip(chunks?).collect())
 }
 
+/// Returns the node that keeps each capture.
 async fn capture_groups(
     context: &TaskContext,
     id: CutId,
     shards: &BTreeSet<ShardId>,
-) -> Result<(), TransientError> {
+) -> Result<BTreeMap<ShardId, NodeId>, TransientError> {
     let captures = shards.iter().map(async |shard| {
         context.sleep_for(CAPTURE_DELAY).await;
         context.access_workload(add_traffic).await;
         send_step(context, *shard, Cut(id, CutStep::Capture)).await
     });
     try_join_all(captures).await?;
-    broadcast_step(context, shards, Cut(id, CutStep::Resume)).await?;
-    send_step(context, ShardId::CONTROL, Cut(id, CutStep::Capture)).await.map(drop)
+    let responses = broadcast_step(context, shards, Cut(id, CutStep::Resume)).await?;
+    let holders = responses.into_iter().map(|response| match response {
+        Response::Backup(BackupResponse::Holder(node)) => node,
+        response => panic!("Resume got response={response:?}"),
+    });
+    Ok(shards.iter().copied().zip(holders).collect())
 }
 
 /// Makes it likely that the cut holds work in progress.
@@ -154,11 +166,12 @@ async fn read_chunks(
     context: &TaskContext,
     id: CutId,
     shard: ShardId,
+    holder: NodeId,
 ) -> Result<Vec<Bytes>, TransientError> {
     let mut chunks = Vec::new();
     loop {
         let step = CutStep::Read { chunk_index: chunks.len() as u64 };
-        match send_step(context, shard, Cut(id, step)).await? {
+        match send_step(context, shard, ResumedCut(holder, id, step)).await? {
             Response::Backup(BackupResponse::Chunk(chunk)) => chunks.push(chunk),
             Response::Done => return Ok(chunks),
             response => panic!("{step:?} got response={response:?}"),
