@@ -57,3 +57,15 @@ Several single requests in flight would have been a smaller change, but a resend
 
 Redelivery took one command for each dead letter. `--redeliver-all` took 0.5 s for 3,000. It lists them before it starts, because a
 letter that fails again is appended, and paging until the end would never finish.
+
+## Losing every operator token
+
+Only an operator could create a token, so losing the last one left a running cluster that nobody could administer or back up. A node's
+private key already controls the cluster, so letting it issue a token grants nothing new. Only the last option was built.
+
+| Option | Verdict |
+|---|---|
+| A setting that makes a node issue a token at its start | Needs a restart, and issues another if it is left on. |
+| A further protocol on the peer port | A second path for requests, for one rare command. |
+| The certificate authority's key signs a request | Needs a replay defence, and that key may be lost along with the token. Its directory holds the nodes' keys anyway. |
+| A bearer token derived from the node's key | Uses the ordinary client, request and audit record. Only that node accepts it, only for creating tokens, and renewing its certificate ends it. |

@@ -23,6 +23,12 @@ pub fn generate_token(label: &str, grant: Grant) -> NewToken {
     NewToken { id: TokenId(rand::random_range(1..TOKEN_ID_LIMIT)), text, record }
 }
 
+/// The token that proves possession of a node's private key. Only that node accepts it, and only
+/// for creating tokens.
+pub fn derive_recovery_token(private_key_der: &[u8]) -> String {
+    format!("vw_{}", hex::encode(blake3::derive_key("vatwork 1 token recovery", private_key_der)))
+}
+
 /// Computes [`TokenRecord::secret_hash`].
 pub fn hash_token(text: &str) -> [u8; 32] {
     *blake3::hash(text.as_bytes()).as_bytes()

@@ -42,9 +42,16 @@ impl ConnectionOptions {
         &self,
         command: impl AsyncFnOnce(&Operator) -> Result<T>,
     ) -> Result<T> {
-        let config = self.load_config()?;
+        self.run_with_config(&self.load_config()?, command)
+    }
+
+    pub fn run_with_config<T>(
+        &self,
+        config: &ClientConfig,
+        command: impl AsyncFnOnce(&Operator) -> Result<T>,
+    ) -> Result<T> {
         crate::runtime::block_on(async {
-            let operator = Operator::new(&self.apply_timeout(connect_client(&config)).await?);
+            let operator = Operator::new(&self.apply_timeout(connect_client(config)).await?);
             let result = command(&operator).await;
             let _ = timeout(SESSION_CLOSE_TIMEOUT, operator.get_pool().close_sessions()).await;
             result

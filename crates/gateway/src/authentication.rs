@@ -37,6 +37,11 @@ impl Caller {
         Self { principal, grant, body_budget, local_client: Default::default() }
     }
 
+    /// Whether the caller presented this node's recovery token.
+    pub fn is_key_holder(&self) -> bool {
+        self.principal.token == TokenId::NODE
+    }
+
     pub fn find_inspector(&self) -> Option<Inspector> {
         matches!(self.grant, Grant::Operator | Grant::Viewer)
             .then_some(Inspector(self.principal.token))
@@ -51,11 +56,14 @@ impl Caller {
         }
     }
 
-    /// A viewer or backup token acts as an operator in exactly the requests that its grant covers.
+    /// A viewer, backup or recovery token acts as an operator in exactly the requests that it covers.
     pub fn get_principal_for(&self, body: &RequestBody) -> Principal {
         let is_operator = match self.grant {
             Grant::Operator => true,
-            Grant::Roots(_) => false,
+            Grant::Roots(_) => {
+                self.is_key_holder()
+                    && matches!(body, RequestBody::Control(ControlRequest::PutToken { .. }))
+            }
             Grant::Viewer => is_inspection(body),
             Grant::Backup => matches!(
                 body,
@@ -118,7 +126,14 @@ impl CallerTable {
                 .unwrap_or_else(|| Arc::new(Caller::new(token, record.grant.clone())));
             (record.secret_hash, caller)
         });
-        self.0 = callers.collect();
+        let callers = Vec::from_iter(callers);
+        self.0.retain(|_, caller| caller.is_key_holder());
+        self.0.extend(callers);
+    }
+
+    pub fn add_recovery_token(&mut self, text: &str) {
+        let caller = Caller::new(TokenId::NODE, Grant::Roots(Default::default()));
+        self.0.insert(hash_token(text), Arc::new(caller));
     }
 
     pub fn authenticate(&self, headers: &HeaderMap) -> Result<Arc<Caller>, Status> {

@@ -83,11 +83,16 @@ impl Gateway {
         let mut tables = self.0.tables.lock();
         tables.callers.update_tokens(&map);
         for outbox in tables.outboxes.values_mut() {
-            if !map.tokens.contains_key(&outbox.token) {
+            if !is_valid_token(&map, outbox.token) {
                 outbox.close(describe_invalid_token());
             }
         }
         tables.map = Some(map);
+    }
+
+    /// Lets whoever presents `text` create tokens, and nothing else.
+    pub fn add_recovery_token(&self, text: &str) {
+        self.0.tables.lock().callers.add_recovery_token(text);
     }
 
     pub(crate) fn authenticate(&self, headers: &HeaderMap) -> Result<Arc<Caller>, Status> {
@@ -102,7 +107,7 @@ impl Gateway {
     pub(crate) fn open_outbox(&self, token: TokenId) -> u64 {
         let mut tables = self.0.tables.lock();
         let mut outbox = Outbox::new(token, tables.queued_bytes.clone());
-        if !tables.map.as_ref().is_some_and(|map| map.tokens.contains_key(&token)) {
+        if !tables.map.as_ref().is_some_and(|map| is_valid_token(map, token)) {
             outbox.close(describe_invalid_token());
         }
         tables.last_connection_id += 1;
@@ -133,4 +138,8 @@ impl Gateway {
         let (version, source_node) = (map.version, self.0.node);
         Topology { version, source_node, nodes: nodes.collect(), shards: shards.collect() }
     }
+}
+
+fn is_valid_token(map: &ClusterMap, token: TokenId) -> bool {
+    token == TokenId::NODE || map.tokens.contains_key(&token)
 }

@@ -41,9 +41,15 @@ impl gateway_server::Gateway for GrpcService {
 
     async fn get_topology(
         &self,
-        _: Request<proto::Empty>,
+        request: Request<proto::Empty>,
     ) -> Result<Response<proto::Topology>, Status> {
-        Ok(Response::new(self.0.get_topology().into()))
+        let mut topology = self.0.get_topology();
+        // No other node accepts the caller, so this one forwards its requests.
+        if get_caller(&request).is_key_holder() {
+            topology.nodes.retain(|&node, _| node == topology.source_node);
+            topology.shards.clear();
+        }
+        Ok(Response::new(topology.into()))
     }
 
     async fn get_node_status(

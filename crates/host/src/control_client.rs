@@ -13,7 +13,7 @@ use vatwork_types::{
 
 /// The connection ID in the reply address of these requests. No client connection has it.
 pub const HOST_CONNECTION_ID: u64 = u64::MAX;
-const HOST_PRINCIPAL: Principal = Principal { token: TokenId(0), is_operator: true };
+const HOST_PRINCIPAL: Principal = Principal { token: TokenId::NODE, is_operator: true };
 /// A fallback: a loss normally causes a route reset.
 const RESEND_TIMEOUT: Duration = Duration::from_secs(5);
 

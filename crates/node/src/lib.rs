@@ -25,5 +25,6 @@ pub use process::{find_directory_owner, raise_file_limit};
 pub use startup::{exit_with_supervisor, run_node};
 pub use store::STORE_DIRECTORY_NAME;
 pub use tls::{
-    create_client_tls_config, create_crypto_provider, format_node_tls_name, verify_node_certificate,
+    create_client_tls_config, create_crypto_provider, format_node_tls_name, load_recovery_token,
+    verify_node_certificate,
 };

@@ -30,7 +30,7 @@ use crate::{
         event_loop::EventLoop,
         gateway::GatewayThread,
     },
-    tls::TlsConfigs,
+    tls::{TlsConfigs, load_recovery_token},
 };
 
 /// Blocking threads only resolve host names.
@@ -94,6 +94,7 @@ async fn serve_node(
         bind_listener("client_listen_address", &config.client_listen_address).await?;
     let links = PeerLinks::start(authenticator, code_server, peer_listener, sender.clone());
     let gateway = Gateway::new(node, Arc::new(sender.clone()));
+    gateway.add_recovery_token(&load_recovery_token(config)?);
     let installation = Installation {
         version: env!("CARGO_PKG_VERSION").to_owned(),
         certificate_expiry_unix_s: tls.expiry.as_secs(),

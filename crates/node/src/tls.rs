@@ -11,6 +11,7 @@ use rustls::{
     server::WebPkiClientVerifier,
     version::TLS13,
 };
+use vatwork_api::token::derive_recovery_token;
 use vatwork_types::NodeId;
 
 use crate::{NodeConfig, code_exchange::CODE_PROTOCOL_NAME};
@@ -37,8 +38,7 @@ impl TlsConfigs {
         let chain = read_certificates(&config.certificate_file)?;
         let expiry = verify_own_certificate(config, &chain, roots.clone())?;
         let key_file = &config.private_key_file;
-        let key = PrivateKeyDer::from_pem_file(key_file)
-            .with_context(|| format!("cannot read private_key_file={key_file:?}"))?;
+        let key = read_private_key(key_file)?;
 
         let provider = create_crypto_provider();
         let mut outbound_peer = ClientConfig::builder_with_provider(provider.clone())
@@ -67,6 +67,16 @@ impl TlsConfigs {
             expiry,
         })
     }
+}
+
+fn read_private_key(path: &Path) -> Result<PrivateKeyDer<'static>> {
+    PrivateKeyDer::from_pem_file(path)
+        .with_context(|| format!("cannot read private_key_file={path:?}"))
+}
+
+/// The token with which the holder of the node's private key can create other tokens.
+pub fn load_recovery_token(config: &NodeConfig) -> Result<String> {
+    Ok(derive_recovery_token(read_private_key(&config.private_key_file)?.secret_der()))
 }
 
 /// Reports at start what every peer would otherwise report at each connection.

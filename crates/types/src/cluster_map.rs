@@ -97,6 +97,11 @@ impl ShardPlacement {
     }
 }
 
+impl TokenId {
+    /// Stands for a node, or for the holder of its private key. No token has this ID.
+    pub const NODE: Self = Self(0);
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TokenRecord {
     pub label: String,

@@ -5,7 +5,8 @@ use std::{path::PathBuf, time::Duration};
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, stream};
 use serde_json::json;
-use vatwork_client::{Client, ClientConfig, Error};
+use vatwork_client::{Client, ClientConfig, Error, Operator};
+use vatwork_node::{NodeConfig, NodeSettings, load_recovery_token};
 use vatwork_types::{TokenId, cluster_map::Grant};
 
 use crate::{
@@ -21,6 +22,8 @@ const MAX_CONCURRENT_POLL_COUNT: usize = 32;
 pub enum Command {
     /// Create a token and print it. The cluster keeps only its hash
     Create(CreateArguments),
+    /// Create an operator token without another one, from the private key of a running node
+    Recover(RecoverArguments),
     /// List the valid tokens
     List(CommonArguments),
     /// Revoke a token and end its open streams
@@ -41,16 +44,36 @@ pub struct CommonArguments {
 }
 
 #[derive(clap::Args)]
-pub struct CreateArguments {
+struct NewTokenArguments {
     /// Identifies the token's holder in the audit log
     label: String,
-    #[command(flatten)]
-    grant: GrantArguments,
     /// Also write a new client configuration that uses the token
     #[arg(long, value_name = "FILE")]
     write_config: Option<PathBuf>,
     #[command(flatten)]
-    common: CommonArguments,
+    output: OutputOptions,
+}
+
+#[derive(clap::Args)]
+pub struct CreateArguments {
+    #[command(flatten)]
+    grant: GrantArguments,
+    #[command(flatten)]
+    token: NewTokenArguments,
+    #[command(flatten)]
+    connection: ConnectionOptions,
+}
+
+#[derive(clap::Args)]
+pub struct RecoverArguments {
+    /// The node.toml of a running node, whose private key must be readable
+    #[arg(long, value_name = "FILE")]
+    node_config: PathBuf,
+    #[command(flatten)]
+    token: NewTokenArguments,
+    /// How long to wait for the cluster
+    #[arg(long, default_value_t = 60, value_name = "SECONDS")]
+    timeout: u64,
 }
 
 #[derive(clap::Args)]
@@ -87,6 +110,7 @@ impl GrantArguments {
 pub fn run(command: Command) -> Result<()> {
     match command {
         Command::Create(arguments) => create_token(arguments),
+        Command::Recover(arguments) => recover_token(arguments),
         Command::List(common) => list_tokens(common),
         Command::Revoke { id, common } => common.connection.run_command(async |operator| {
             operator.revoke_token(TokenId(id)).await?;
@@ -95,26 +119,52 @@ pub fn run(command: Command) -> Result<()> {
     }
 }
 
-fn create_token(arguments: CreateArguments) -> Result<()> {
-    let CreateArguments { label, grant, write_config, common } = arguments;
-    if let Some(path) = &write_config {
-        ensure!(!path.exists(), "--write-config={path:?} already exists");
-    }
-    let config = common.connection.load_config()?;
-    common.connection.run_command(async |operator| {
+fn create_token(CreateArguments { grant, token, connection }: CreateArguments) -> Result<()> {
+    let config = connection.load_config()?;
+    connection.run_command(async |operator| {
         for root in &grant.roots {
             if let Err(Error::Refused(error)) = operator.get_client().resolve_name(root).await {
                 eprintln!("warning: {error}");
             }
         }
-        let token = operator.create_token(&label, grant.to_grant()).await?;
-        let config = ClientConfig { token: token.text.clone(), ..config };
-        // A node that is cut off learns the token later.
-        let _ = tokio::time::timeout(PROPAGATION_TIMEOUT, wait_for_propagation(&config)).await;
-        let report = json!({"id": token.id, "label": label, "token": token.text});
-        common.output.print_summary(&report, &token.text)?;
-        write_config.map_or(Ok(()), |path| config.save(&path)).context("the token was created")
+        issue_token(operator, &config, grant.to_grant(), token).await
     })
+}
+
+fn recover_token(RecoverArguments { node_config, token, timeout }: RecoverArguments) -> Result<()> {
+    let node = NodeConfig::load(Some(&node_config), NodeSettings::default())?;
+    let ca_file = &node.ca_certificate_file;
+    let config = ClientConfig {
+        endpoints: vec![node.client_address.to_string()],
+        token: load_recovery_token(&node)?,
+        ca_certificate: std::fs::read_to_string(ca_file)
+            .with_context(|| format!("cannot read ca_certificate_file={ca_file:?}"))?,
+    };
+    let connection = ConnectionOptions { config: None, timeout };
+    let result = connection.run_with_config(&config, async |operator| {
+        connection.apply_timeout(issue_token(operator, &config, Grant::Operator, token)).await
+    });
+    result.with_context(|| {
+        format!("cannot recover with private_key_file={:?}", node.private_key_file)
+    })
+}
+
+async fn issue_token(
+    operator: &Operator,
+    config: &ClientConfig,
+    grant: Grant,
+    NewTokenArguments { label, write_config, output }: NewTokenArguments,
+) -> Result<()> {
+    if let Some(path) = &write_config {
+        ensure!(!path.exists(), "--write-config={path:?} already exists");
+    }
+    let token = operator.create_token(&label, grant).await?;
+    let config = ClientConfig { token: token.text.clone(), ..config.clone() };
+    // A node that is cut off learns the token later.
+    let _ = tokio::time::timeout(PROPAGATION_TIMEOUT, wait_for_propagation(&config)).await;
+    let report = json!({"id": token.id, "label": label, "token": token.text});
+    output.print_summary(&report, &token.text)?;
+    write_config.map_or(Ok(()), |path| config.save(&path)).context("the token was created")
 }
 
 /// Returns once no configured endpoint refuses the token.

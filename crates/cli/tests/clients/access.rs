@@ -1,7 +1,8 @@
 //! Tokens and the audit log.
 
 use vatwork_client::{Error, NoArguments, SessionOptions};
-use vatwork_types::{request::RequestError, session::Capability};
+use vatwork_node::{NodeConfig, load_recovery_token};
+use vatwork_types::{NodeId, request::RequestError, session::Capability};
 
 use crate::{
     http::HttpClient,
@@ -151,4 +152,31 @@ async fn direct_call_of_an_admin_is_recorded_once_despite_a_crash() {
     let expected = format!("terminate component={component} reason=\"direct\" session={session}");
     wait_until(|| cluster.run("audit").contains(&expected));
     assert_eq!(cluster.run("audit").matches("(operator) suspend component=").count(), 1);
+}
+
+#[test]
+fn key_of_a_node_creates_an_audited_operator_token_and_grants_nothing_else() {
+    let mut cluster = TestCluster::start(3);
+    let get_node_config =
+        |cluster: &TestCluster, node| cluster.nodes.get_node_directory(node).join("node.toml");
+    for node in cluster.nodes.get_node_ids() {
+        std::fs::remove_file(&cluster.config_path).unwrap();
+        let (source, target) = (get_node_config(&cluster, node), &cluster.config_path);
+        let paths =
+            format!("--node-config {} --write-config {}", source.display(), target.display());
+        let id = cluster.run_json(&format!("token recover alice {paths}"))["id"].take();
+        assert_contains(&cluster.run("audit"), &format!("(key of node {node}) create token={id}"));
+    }
+
+    let mut config = cluster.load_config();
+    cluster.config_path = cluster.get_path("recovery.toml").into();
+    for (node, expected_cause) in [(3, "permission denied"), (2, "unknown or revoked")] {
+        let path = get_node_config(&cluster, NodeId(node));
+        let node_config = NodeConfig::load(Some(&path), Default::default()).unwrap();
+        config.token = load_recovery_token(&node_config).unwrap();
+        config.save(&cluster.config_path).unwrap();
+        for arguments in ["audit", "token list", "upload counter_v1.wasm"] {
+            cluster.assert_failure(arguments, expected_cause);
+        }
+    }
 }

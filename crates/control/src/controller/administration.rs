@@ -131,6 +131,8 @@ impl Controller {
         }
         let message = if self.map.revoked_tokens.contains(&token) {
             format!("token={token} has been revoked")
+        } else if token == TokenId::NODE {
+            format!("token={token} is reserved")
         } else if self.map.tokens.contains_key(&token) {
             format!("token={token} exists with another record")
         } else if self.map.tokens.values().any(|other| other.secret_hash == record.secret_hash) {

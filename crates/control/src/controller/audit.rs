@@ -1,6 +1,7 @@
 //! The append-only log of operator actions. A record commits with the action that it describes.
 
 use vatwork_types::{
+    TokenId,
     abi::limits::MAX_TEXT_BYTES,
     control::{ActionBatch, AuditRecord, ControlResponse},
     request::RequestError,
@@ -13,8 +14,11 @@ impl Controller {
     /// Returns the record's sequence number.
     pub(super) fn append_audit_record(&mut self, context: RequestContext, action: String) -> u64 {
         let token = context.principal.token;
-        let token_label =
-            self.map.tokens.get(&token).map(|record| record.label.clone()).unwrap_or_default();
+        let token_label = match self.map.tokens.get(&token) {
+            Some(record) => record.label.clone(),
+            None if token == TokenId::NODE => format!("key of node {}", context.reply_to.node),
+            None => String::new(),
+        };
         let unix_time_us = context.now.unix_us;
         self.store_audit_record(AuditRecord {
             sequence: 0,
