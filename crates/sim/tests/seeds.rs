@@ -75,13 +75,6 @@ fn remaining_seeds_keep_every_guarantee_and_reach_the_rare_paths() {
     check_seeds(300..600);
 }
 
-/// In this run, the resent requests behind a keyed call make its session's queue long.
-#[test]
-fn first_call_of_a_resent_batch_is_not_refused_indefinitely() {
-    let coverage = run_seed(93_736, false).coverage;
-    assert!(!coverage.0.contains_key("a group lost its majority"), "progress was not checked");
-}
-
 /// Each run has its own thread, because the standard library seeds hash maps per thread.
 #[test]
 fn a_seed_reproduces_every_packet_of_its_run() {

@@ -163,3 +163,32 @@ fn shedding_does_not_displace_the_delivery_of_cheap_calls() {
     assert!(caller.shed_count > 0);
     assert!(10 * delivered_counts[99] >= 8 * delivered_counts[10], "{delivered_counts:?}");
 }
+
+/// Otherwise a client that resends its whole batch after each refusal would make no progress.
+#[test]
+fn first_call_of_a_batch_is_delivered_however_long_it_waits() {
+    let config = KernelConfig {
+        max_slice_event_count: 12,
+        max_queue_delay: Duration::from_millis(5),
+        max_burst_duration: Duration::from_millis(20),
+        ..KernelConfig::default()
+    };
+    let mut client = Client::with_config(1, config);
+    let [mut flood, mut batches] = ["flood", "batches"].map(|key| {
+        let counter = client.spawn_service(1).root;
+        Caller::open(&mut client, key, counter)
+    });
+    for _ in 0..20 {
+        flood.exchange_calls(&mut client, 200);
+        batches.exchange_calls(&mut client, 20);
+        let first_request_id = *batches.send_times.keys().next().unwrap();
+        while !batches.send_times.is_empty() {
+            client.advance_time(Duration::from_millis(10));
+            client.run_round();
+            batches.exchange_calls(&mut client, 0);
+        }
+        let response = client.find_final_response(first_request_id);
+        assert!(matches!(response, Some(Response::Settled(Ok(_)))), "{response:?}");
+    }
+    assert!(batches.shed_count > 0);
+}
