@@ -11,6 +11,7 @@ mod frame_pacer;
 mod host;
 mod map_cache;
 mod peers;
+mod round_trips;
 mod routes;
 mod starvation;
 mod wire;

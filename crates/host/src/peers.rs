@@ -16,6 +16,7 @@ use vatwork_types::{DiskSpace, MonotonicTime, NodeId};
 use crate::{
     TICK_INTERVAL, count_ticks,
     frame_pacer::FramePacer,
+    round_trips::RoundTripMeter,
     wire::{HEADER_BYTES, Header, LeaderInput, PeerMessage},
 };
 
@@ -49,6 +50,9 @@ pub enum PeerEvent {
     BecameIdle,
     /// Packets from the peer were lost.
     PacketsLost,
+    StarvationChanged {
+        percent: u8,
+    },
 }
 
 #[derive(Default)]
@@ -56,6 +60,8 @@ struct Peer {
     liveness: Liveness,
     last_boot_id: Option<u64>,
     disk_space: DiskSpace,
+    starvation_percent: u8,
+    round_trips: RoundTripMeter,
     is_monitored: bool,
     is_reply_pending: bool,
     /// Ticks since the last packet from the peer, while it is monitored or a reply is pending.
@@ -84,8 +90,9 @@ pub struct Peers {
     /// The peers whose `packets` is not empty.
     pending_peers: Vec<NodeId>,
     events: VecDeque<(NodeId, PeerEvent)>,
-    /// Every packet reports it.
+    /// Every packet reports these two.
     pub own_disk_space: DiskSpace,
+    pub own_starvation_percent: u8,
     pacer: FramePacer,
 }
 
@@ -116,6 +123,16 @@ impl Peers {
     pub fn iter_disk_spaces(&self) -> impl Iterator<Item = (NodeId, DiskSpace)> {
         let live_peers = self.iter_monitored_peers().filter(|node| self.is_up(*node));
         live_peers.map(|node| (node, self.peers[&node].disk_space))
+    }
+
+    /// The lower median over the monitored peers, which one slow peer of two does not raise. A peer
+    /// without recent packets counts as zero.
+    pub fn get_round_trip_time(&self) -> Duration {
+        let monitored_peers = self.peers.values().filter(|peer| peer.is_monitored);
+        let mut times =
+            Vec::from_iter(monitored_peers.map(|peer| peer.round_trips.get_round_trip_time()));
+        times.sort_unstable();
+        times.get(times.len().saturating_sub(1) / 2).copied().flatten().unwrap_or_default()
     }
 
     pub fn iter_monitored_peers(&self) -> impl Iterator<Item = NodeId> {
@@ -164,7 +181,7 @@ impl Peers {
         }
     }
 
-    pub fn handle_header(&mut self, node: NodeId, header: &Header) {
+    pub fn handle_header(&mut self, now: MonotonicTime, node: NodeId, header: &Header) {
         let peer = self.get_peer(node);
         let was_timed_out = peer.is_timed_out();
         let has_restarted =
@@ -175,10 +192,15 @@ impl Peers {
         let has_gap = header.sequence.saturating_sub(peer.received_sequence) > 1;
         peer.received_sequence = peer.received_sequence.max(header.sequence);
         peer.disk_space = header.disk_space;
+        peer.round_trips.handle_timestamps(now, header.timestamps);
         peer.is_reply_pending = false;
         peer.silent_tick_count = 0;
         peer.idle_tick_count = 0;
 
+        let percent = header.starvation_percent;
+        if mem::replace(&mut peer.starvation_percent, percent) != percent {
+            self.events.push_back((node, PeerEvent::StarvationChanged { percent }));
+        }
         if has_restarted {
             self.events.push_back((node, PeerEvent::Restarted));
         }
@@ -214,6 +236,7 @@ impl Peers {
 
     fn advance_timers(&mut self, now: MonotonicTime, node: NodeId) {
         let peer = self.get_peer(node);
+        peer.round_trips.handle_tick();
         if !peer.is_monitored && !peer.is_reply_pending {
             peer.idle_tick_count += 1;
             if peer.idle_tick_count == IDLE_TICK_COUNT {
@@ -260,6 +283,8 @@ impl Peers {
                 sequence: peer.sent_sequence,
                 map_version,
                 disk_space: self.own_disk_space,
+                timestamps: peer.round_trips.create_timestamps(now),
+                starvation_percent: self.own_starvation_percent,
                 requests_reply: mem::take(&mut peer.requests_reply),
                 is_receiver_timed_out: peer.is_timed_out(),
             };

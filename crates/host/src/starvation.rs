@@ -1,97 +1,147 @@
-//! Detects that the host's thread has work but does not run: its machine's CPU time is stolen,
-//! throttled or taken by other processes, or the thread is blocked on its disk.
+//! Measures the share of time by which this node's machine delays its calls: the host's thread has
+//! work but does not run, or the network is slow. The node's own load does not count, because
+//! another leader would be no faster.
 //!
-//! A busy host runs a turn every few milliseconds, so a longer interval is a stall. An overloaded
-//! thread can have long turns too, but it uses CPU time, and another leader would be no faster.
-//! See `journal/starved-leaders.md`.
+//! Nodes only compare their shares with each other, so a condition that all of them have moves no
+//! leadership. See `journal/starved-leaders.md`.
 
 use std::{mem, time::Duration};
 
 use vatwork_types::MonotonicTime;
 
-use crate::count_ticks;
+use crate::{TICK_INTERVAL, count_ticks};
 
-/// A host with fewer inputs per tick is not measured, because that would add too many wakeups.
+/// The stalls of a host with fewer inputs per tick are not measured, which would add many wakeups.
 const MIN_BUSY_INPUT_COUNT: u32 = 30;
 /// A host stays measured for this long, since its own stalls can reduce its inputs.
 const BUSY_TICK_COUNT: u32 = count_ticks(Duration::from_secs(1));
 const TURN_INTERVAL: Duration = Duration::from_millis(5);
-const MIN_STALL: Duration = Duration::from_millis(10);
-/// A single stall of any length ends within one tick, and a handover after it would gain nothing.
-const MIN_STARVED_TICK_COUNT: u32 = 2;
-/// A starved node stays ineligible for a cooldown, which doubles if starvation recurs within the
-/// maximum. This bounds the rate of handovers among nodes that are all starved in turn.
-const MIN_COOLDOWN: Duration = Duration::from_secs(2);
-const MAX_COOLDOWN: Duration = Duration::from_secs(32);
+/// Only the excess over these counts as lost time.
+const TOLERATED_STALL: Duration = Duration::from_millis(10);
+const TOLERATED_ROUND_TRIP: Duration = Duration::from_millis(20);
+/// A single stall of any length must not cause a handover, which would gain nothing after it.
+const MAX_SAMPLE: Duration = Duration::from_millis(50);
+/// With more peer traffic in a tick, slow round trips are attributed to the node's own load.
+const MAX_UNLOADED_BYTES: usize = 1 << 20;
+/// The time constants with which the recent share and its peak decay. The peak halves in 30 s.
+const RECENT_TICK_COUNT: u32 = count_ticks(Duration::from_millis(1200));
+const PEAK_TICK_COUNT: u32 = count_ticks(Duration::from_secs(43));
+/// A node yields to a peer if its recent share is at least this plus twice the peer's peak.
+/// It exceeds the 4% of one [`MAX_SAMPLE`], by which the report of a peer with the same stalls can lag.
+const MIN_STARVED_PERCENT: u8 = 7;
 
-#[derive(Default)]
-pub struct StarvationDetector {
+pub struct StarvationMeter {
+    read_cpu_time: fn() -> Duration,
     last_turn_time: MonotonicTime,
+    /// At most [`TURN_INTERVAL`] older than the last turn, while the host is busy.
+    cpu_reading: CpuReading,
     busy_ticks_left: u32,
     tick: TickMeasurement,
-    /// Consecutive ticks, up to the latest.
-    starved_tick_count: u32,
-    cooldown: Duration,
-    cooldown_deadline: MonotonicTime,
+    /// The thread ran for over half of the previous tick.
+    is_cpu_bound: bool,
+    recent_lost_time: Duration,
+    peak_lost_time: Duration,
+}
+
+#[derive(Clone, Copy, Default)]
+struct CpuReading {
+    time: MonotonicTime,
+    cpu_time: Duration,
 }
 
 #[derive(Default)]
 struct TickMeasurement {
-    start_time: MonotonicTime,
-    start_cpu_time: Duration,
-    stalled_time: Duration,
+    start: CpuReading,
     input_count: u32,
+    peer_bytes: usize,
 }
 
-impl StarvationDetector {
+const fn convert_to_percent(lost_time: Duration) -> u8 {
+    (100 * lost_time.as_micros() / TICK_INTERVAL.saturating_mul(RECENT_TICK_COUNT).as_micros())
+        as u8
+}
+
+impl StarvationMeter {
+    pub fn new(read_cpu_time: fn() -> Duration) -> Self {
+        Self {
+            read_cpu_time,
+            last_turn_time: MonotonicTime::default(),
+            cpu_reading: CpuReading::default(),
+            busy_ticks_left: 0,
+            tick: TickMeasurement::default(),
+            is_cpu_bound: false,
+            recent_lost_time: Duration::ZERO,
+            peak_lost_time: Duration::ZERO,
+        }
+    }
+
     pub fn count_input(&mut self) {
         self.tick.input_count = self.tick.input_count.saturating_add(1);
     }
 
-    pub fn handle_turn(&mut self, now: MonotonicTime) {
-        let interval = now.duration_since(mem::replace(&mut self.last_turn_time, now));
-        if self.busy_ticks_left > 0 && interval >= MIN_STALL {
-            self.tick.stalled_time += interval;
-        }
+    pub fn count_peer_bytes(&mut self, byte_count: usize) {
+        self.tick.peer_bytes += byte_count;
     }
 
-    /// `cpu_time` is the total that the thread has used.
-    pub fn handle_tick(&mut self, now: MonotonicTime, cpu_time: Duration) {
-        let next_tick =
-            TickMeasurement { start_time: now, start_cpu_time: cpu_time, ..Default::default() };
-        let TickMeasurement { start_time, start_cpu_time, stalled_time, input_count } =
-            mem::replace(&mut self.tick, next_tick);
+    /// Returns whether the thread has stalled since the previous turn.
+    pub fn handle_turn(&mut self, now: MonotonicTime) -> bool {
+        let interval = now.duration_since(mem::replace(&mut self.last_turn_time, now));
+        if self.busy_ticks_left == 0 || now < self.cpu_reading.time + TURN_INTERVAL {
+            return false;
+        }
+        let previous_cpu_time = self.cpu_reading.cpu_time;
+        let running_time = self.take_cpu_reading(now).cpu_time.saturating_sub(previous_cpu_time);
+        let lost_time = interval.saturating_sub(running_time + TOLERATED_STALL);
+        self.add_lost_time(lost_time, "stalled thread");
+        !lost_time.is_zero()
+    }
+
+    pub fn handle_tick(&mut self, now: MonotonicTime, round_trip_time: Duration) {
+        let end = self.take_cpu_reading(now);
+        let TickMeasurement { start, input_count, peer_bytes } =
+            mem::replace(&mut self.tick, TickMeasurement { start: end, ..Default::default() });
         self.busy_ticks_left = match input_count {
             MIN_BUSY_INPUT_COUNT.. => BUSY_TICK_COUNT,
             _ => self.busy_ticks_left.saturating_sub(1),
         };
-        let elapsed_time = now.duration_since(start_time);
-        let running_time = cpu_time.saturating_sub(start_cpu_time);
-        if stalled_time <= elapsed_time / 2 || running_time > elapsed_time / 3 {
-            self.starved_tick_count = 0;
-            return;
+        self.is_cpu_bound =
+            end.cpu_time.saturating_sub(start.cpu_time) > now.duration_since(start.time) / 2;
+        self.recent_lost_time -= self.recent_lost_time / RECENT_TICK_COUNT;
+        self.peak_lost_time -= self.peak_lost_time / PEAK_TICK_COUNT;
+        if !self.is_cpu_bound && peer_bytes <= MAX_UNLOADED_BYTES {
+            self.add_lost_time(
+                round_trip_time.saturating_sub(TOLERATED_ROUND_TRIP),
+                "slow network",
+            );
         }
-        self.starved_tick_count = self.starved_tick_count.saturating_add(1);
-        if !self.is_starved() {
-            return;
-        }
-        if now >= self.cooldown_deadline {
-            tracing::warn!(?elapsed_time, ?stalled_time, ?running_time, "event loop is starved");
-            let is_recurrence = now < self.cooldown_deadline + MAX_COOLDOWN;
-            let cooldown = if is_recurrence { 2 * self.cooldown } else { MIN_COOLDOWN };
-            self.cooldown = cooldown.clamp(MIN_COOLDOWN, MAX_COOLDOWN);
-        }
-        self.cooldown_deadline = now + self.cooldown;
     }
 
-    /// Whether the node should hand its leaderships over.
-    pub fn is_starved(&self) -> bool {
-        self.starved_tick_count >= MIN_STARVED_TICK_COUNT
+    fn take_cpu_reading(&mut self, now: MonotonicTime) -> CpuReading {
+        self.cpu_reading = CpuReading { time: now, cpu_time: (self.read_cpu_time)() };
+        self.cpu_reading
     }
 
-    /// Whether the node should be handed no leadership.
-    pub fn was_recently_starved(&self) -> bool {
-        self.starved_tick_count > 0 || self.last_turn_time < self.cooldown_deadline
+    fn add_lost_time(&mut self, lost_time: Duration, cause: &str) {
+        let previous_percent = self.get_peak_percent();
+        self.recent_lost_time += lost_time.min(MAX_SAMPLE);
+        self.peak_lost_time = self.peak_lost_time.max(self.recent_lost_time);
+        let lost_percent = self.get_peak_percent();
+        if previous_percent < MIN_STARVED_PERCENT && lost_percent >= MIN_STARVED_PERCENT {
+            tracing::warn!(cause, lost_percent, "node is starved");
+        }
+    }
+
+    /// The share that peers are told. It decays slowly, because starvation tends to recur. Each
+    /// handover needs twice the successor's peak, which also bounds their rate.
+    pub fn get_peak_percent(&self) -> u8 {
+        convert_to_percent(self.peak_lost_time)
+    }
+
+    /// The highest peak of a peer to which this node should now hand its leaderships. A CPU-bound
+    /// node keeps them, because a successor with cold caches would not keep up.
+    pub fn get_max_successor_percent(&self) -> Option<u8> {
+        let excess = convert_to_percent(self.recent_lost_time).checked_sub(MIN_STARVED_PERCENT)?;
+        (!self.is_cpu_bound).then_some(excess / 2)
     }
 
     pub fn get_next_deadline(&self) -> Option<MonotonicTime> {

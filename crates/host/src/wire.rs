@@ -14,9 +14,11 @@ use vatwork_types::{
     request::{ReplyAddress, Request, RequestBody, Response},
 };
 
+use crate::round_trips::Timestamps;
+
 /// No packet is larger. One exceeds 1 MiB only by its last message.
 pub const MAX_PACKET_BYTES: usize = 256 << 20;
-pub const HEADER_BYTES: usize = 34;
+pub const HEADER_BYTES: usize = 43;
 /// The versions of this format and of the replication messages in it.
 const VERSIONS: [u8; 2] = [1, vatwork_replication::PROTOCOL_VERSION];
 
@@ -40,6 +42,9 @@ pub struct Header {
     #[serde(with = "postcard::fixint::le")]
     pub map_version: u64,
     pub disk_space: DiskSpace,
+    pub timestamps: Timestamps,
+    /// The sender's peak share of lost time. See [`crate::starvation`].
+    pub starvation_percent: u8,
     /// The receiver must send a packet at once.
     pub requests_reply: bool,
     /// The sender's timeout for the receiver has expired. This reveals a one-way partition.

@@ -18,6 +18,9 @@ use crate::{
     message::Body,
 };
 
+/// A difference in starvation that a single stall can cause.
+const NEGLIGIBLE_STARVATION_PERCENT: u8 = 4;
+
 pub(crate) struct Environment {
     pub config: ReplicationConfig,
     pub node: NodeId,
@@ -29,6 +32,8 @@ pub(crate) struct Environment {
     pub live_peers: BTreeMap<NodeId, u64>,
     /// Until its deadline, a peer would serve slowly if it were handed a leadership.
     pub ineligibility_deadlines: BTreeMap<NodeId, MonotonicTime>,
+    /// The share of time that each node, this one included, has recently lost. Zeros are omitted.
+    pub starvation_percents: BTreeMap<NodeId, u8>,
     pub messages: VecDeque<(NodeId, Message)>,
     pub events: VecDeque<Event>,
     /// Each outgoing snapshot holds a clone, so the reference count tracks their number.
@@ -57,6 +62,7 @@ impl Environment {
             state,
             live_peers: BTreeMap::new(),
             ineligibility_deadlines: BTreeMap::new(),
+            starvation_percents: BTreeMap::new(),
             messages: VecDeque::new(),
             events: VecDeque::new(),
             snapshot_permit: Arc::default(),
@@ -76,6 +82,15 @@ impl Environment {
 
     pub fn is_eligible(&self, peer: NodeId) -> bool {
         self.ineligibility_deadlines.get(&peer).is_none_or(|&deadline| deadline <= self.now)
+    }
+
+    pub fn get_starvation_percent(&self, node: NodeId) -> u8 {
+        self.starvation_percents.get(&node).copied().unwrap_or(0)
+    }
+
+    pub fn is_starved(&self, peer: NodeId) -> bool {
+        self.get_starvation_percent(peer).saturating_sub(self.get_starvation_percent(self.node))
+            > NEGLIGIBLE_STARVATION_PERCENT
     }
 
     pub fn generate_nonce(&mut self) -> u64 {

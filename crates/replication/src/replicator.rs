@@ -137,6 +137,20 @@ impl Replicator {
         self.environment.ineligibility_deadlines.insert(peer, deadline);
     }
 
+    /// Reports the share of time that `node`, which may be this one, loses to its machine or network.
+    /// Handovers prefer a successor with a low share. Elections are not affected.
+    pub fn set_starvation_percent(&mut self, node: NodeId, percent: u8) {
+        match percent {
+            0 => self.environment.starvation_percents.remove(&node),
+            _ => self.environment.starvation_percents.insert(node, percent),
+        };
+    }
+
+    /// Whether `peer` loses clearly more time than this node.
+    pub fn is_peer_starved(&self, peer: NodeId) -> bool {
+        self.environment.is_starved(peer)
+    }
+
     /// Whether a replica has yet to install a snapshot, or to apply many committed entries.
     pub fn is_catching_up(&self) -> bool {
         self.slots.values().filter_map(Slot::get_replica).any(Replica::is_catching_up)
@@ -161,11 +175,12 @@ impl Replicator {
             .is_some_and(|(replica, environment)| replica.start_handover(environment, target))
     }
 
-    /// Starts a handover in each group that this node leads, if it has an eligible successor.
-    pub fn yield_leaderships(&mut self, now: MonotonicTime) {
+    /// Starts a handover in each group that this node leads, if it has an eligible successor whose
+    /// starvation is at most `max_successor_percent`.
+    pub fn yield_leaderships(&mut self, now: MonotonicTime, max_successor_percent: u8) {
         self.environment.now = now;
         for replica in self.slots.values_mut().filter_map(Slot::get_replica_mut) {
-            replica.yield_leadership(&self.environment);
+            replica.yield_leadership(&self.environment, max_successor_percent);
         }
     }
 

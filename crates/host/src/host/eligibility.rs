@@ -1,7 +1,7 @@
 //! Tells peers when this node would serve slowly as a leader, so that they hand it no leadership,
 //! and gives up its own while it is starved.
 
-use std::time::Duration;
+use std::{mem, time::Duration};
 
 use vatwork_types::{NodeId, Now};
 
@@ -12,10 +12,15 @@ use crate::{TICK_INTERVAL, wire::PeerMessage, worker::Command};
 const ANNOUNCEMENT_LIFETIME: Duration = TICK_INTERVAL.saturating_mul(3);
 
 impl Host {
-    pub(super) fn check_starvation(&mut self, now: Now) {
-        self.starvation.handle_tick(now.monotonic, (self.config.read_thread_cpu_time)());
-        if self.starvation.is_starved() {
-            self.workers.broadcast_command(now, || Command::YieldLeaderships);
+    /// Runs at each tick, and right after a stall, when the next one is furthest away.
+    pub(super) fn apply_starvation(&mut self, now: Now) {
+        let (node, percent) = (self.config.node, self.starvation.get_peak_percent());
+        if mem::replace(&mut self.peers.own_starvation_percent, percent) != percent {
+            self.workers.broadcast_command(now, || Command::SetStarvation { node, percent });
+        }
+        if let Some(max_successor_percent) = self.starvation.get_max_successor_percent() {
+            self.workers
+                .broadcast_command(now, || Command::YieldLeaderships { max_successor_percent });
         }
     }
 
@@ -25,11 +30,7 @@ impl Host {
         let summary = self.workers.get_summary();
         let is_compiling = summary.is_compiling;
         self.has_announced_compilation = is_compiling;
-        if is_compiling
-            || summary.is_catching_up
-            || self.shutdown.is_some()
-            || self.starvation.was_recently_starved()
-        {
+        if is_compiling || summary.is_catching_up || self.shutdown.is_some() {
             let peers = self.peers.iter_monitored_peers().filter(|&peer| self.peers.is_up(peer));
             for peer in Vec::from_iter(peers) {
                 self.peers.send_message(peer, &PeerMessage::Ineligible { is_compiling });

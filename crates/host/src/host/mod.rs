@@ -30,7 +30,7 @@ use crate::{
     map_cache::MapCache,
     peers::{Liveness, PeerEvent, Peers},
     routes::Routes,
-    starvation::StarvationDetector,
+    starvation::StarvationMeter,
     wire::{HEADER_BYTES, PeerMessage, decode_packet},
     worker::{Command, Event, Worker, WorkerInput, WorkerOutput},
     worker_pool::WorkerPool,
@@ -60,7 +60,7 @@ pub struct Host {
     map_cache: MapCache,
     control_client: ControlClient,
     rate_meter: RateMeter,
-    starvation: StarvationDetector,
+    starvation: StarvationMeter,
     /// The last value that the workers were sent.
     disk_spaces: Arc<[(NodeId, DiskSpace)]>,
     /// The leader and term of each local replica that knows a leader.
@@ -113,7 +113,7 @@ impl Host {
             map_cache,
             control_client: ControlClient::new(config.node, config.boot_id),
             rate_meter: RateMeter::default(),
-            starvation: StarvationDetector::default(),
+            starvation: StarvationMeter::new(config.read_thread_cpu_time),
             disk_spaces: Arc::default(),
             replica_leaders: BTreeMap::new(),
             response_relays: BTreeMap::new(),
@@ -154,7 +154,8 @@ impl Host {
         self.counters.received_packet_count += 1;
         self.counters.received_bytes += packet.len() as u64;
         self.starvation.count_input();
-        self.peers.handle_header(from, &header);
+        self.starvation.count_peer_bytes(packet.len());
+        self.peers.handle_header(now.monotonic, from, &header);
         self.handle_peer_events(now);
         for message in messages {
             self.handle_peer_message(now, from, message);
@@ -184,7 +185,9 @@ impl Host {
     /// ready, when the log's durable sequence has advanced, and at the deadline.
     pub fn run_turn(&mut self, read_clock: impl Fn() -> Now) -> Outputs {
         let now = read_clock();
-        self.starvation.handle_turn(now.monotonic);
+        if self.starvation.handle_turn(now.monotonic) {
+            self.apply_starvation(now);
+        }
         if now.monotonic >= self.next_tick_time {
             self.handle_tick(now);
         }
@@ -211,6 +214,7 @@ impl Host {
         for (_, packet) in &self.outputs.packets {
             self.counters.sent_packet_count += 1;
             self.counters.sent_heartbeat_count += u64::from(packet.len() == HEADER_BYTES);
+            self.starvation.count_peer_bytes(packet.len());
             self.counters.sent_bytes += packet.len() as u64;
         }
         mem::take(&mut self.outputs)
@@ -229,6 +233,7 @@ impl Host {
 
     fn handle_tick(&mut self, now: Now) {
         self.next_tick_time = now.monotonic + TICK_INTERVAL;
+        self.starvation.handle_tick(now.monotonic, self.peers.get_round_trip_time());
         self.routes.handle_tick(&mut self.peers);
         let was_saturated = self.peers.is_saturated();
         self.peers.handle_tick(now.monotonic);
@@ -241,7 +246,7 @@ impl Host {
         self.workers.broadcast_command(now, || Command::Tick);
         self.handle_membership_tick(now);
         self.has_been_ready = self.has_been_ready || self.is_ready();
-        self.check_starvation(now);
+        self.apply_starvation(now);
         self.announce_ineligibility();
         self.tick_count = self.tick_count.wrapping_add(1);
     }
@@ -312,6 +317,9 @@ impl Host {
                 }
                 PeerEvent::Restarted => self.routes.invalidate_peer_routes(peer),
                 PeerEvent::PacketsLost => self.routes.reset_peer_routes(peer),
+                PeerEvent::StarvationChanged { percent } => self
+                    .workers
+                    .broadcast_command(now, || Command::SetStarvation { node: peer, percent }),
                 PeerEvent::BecameIdle => self.outputs.idle_peers.push(peer),
             }
         }

@@ -66,17 +66,17 @@ impl Worker {
     /// Transfers each leadership to any voter during a shutdown, and otherwise to its preferred node.
     pub(super) fn transfer_leaderships(&mut self, now: Now) {
         for &shard in self.leaders.keys() {
-            let has_live_learner = self.replicator.has_live_learner(shard);
-            let mut start_transfer =
-                |target| self.replicator.transfer_leadership(now.monotonic, shard, target);
+            let replicator = &mut self.replicator;
             if self.is_shutting_down {
-                start_transfer(None);
+                replicator.transfer_leadership(now.monotonic, shard, None);
             } else if let Some(placement) = self.map.shards.get(&shard)
                 && let Some((&node, &boot_id)) =
                     self.live_peers.get_key_value(&placement.preferred_leader)
             {
                 self.failback.handle_tick(shard, (node, boot_id), || {
-                    !has_live_learner && start_transfer(Some(node))
+                    !replicator.has_live_learner(shard)
+                        && !replicator.is_peer_starved(node)
+                        && replicator.transfer_leadership(now.monotonic, shard, Some(node))
                 });
             }
         }

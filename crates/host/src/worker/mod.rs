@@ -242,7 +242,12 @@ impl Worker {
                 self.replicator.mark_peer_ineligible(peer, deadline);
                 self.failback.postpone_transfers(peer);
             }
-            Command::YieldLeaderships => self.replicator.yield_leaderships(now.monotonic),
+            Command::SetStarvation { node, percent } => {
+                self.replicator.set_starvation_percent(node, percent)
+            }
+            Command::YieldLeaderships { max_successor_percent } => {
+                self.replicator.yield_leaderships(now.monotonic, max_successor_percent)
+            }
             Command::Tick => {
                 iter_kernels(&mut self.leaders).for_each(Kernel::evict_rows);
                 self.uncompiled_modules.retain(|&module| is_compiling(&*self.engine, module));

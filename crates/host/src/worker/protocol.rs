@@ -57,7 +57,14 @@ pub enum Command {
         peer: NodeId,
         deadline: MonotonicTime,
     },
-    YieldLeaderships,
+    /// The peak share of lost time of a peer or of this node. See [`crate::starvation`].
+    SetStarvation {
+        node: NodeId,
+        percent: u8,
+    },
+    YieldLeaderships {
+        max_successor_percent: u8,
+    },
     /// See [`crate::frame_pacer`].
     SetSaturated(bool),
     BeginShutdown,

@@ -1,4 +1,4 @@
-//! Nodes whose threads rarely run. Each of the 3 nodes leads the shard of its own number.
+//! Nodes with stalled threads or slow networks. Each of the 3 nodes leads the shard of its own number.
 
 use std::{cell::Cell, time::Duration};
 
@@ -93,4 +93,52 @@ fn handovers_become_rare_if_every_leader_is_starved_in_turn() {
     }
     let change_count = count_leader_changes(&cluster);
     assert!((3..=15).contains(&change_count), "change_count={change_count} in a minute");
+}
+
+/// For 2 s under load, `node` stalls for 30 ms in every 200.
+fn stall_node_briefly(cluster: &mut Cluster, counter: &mut Counter, node: NodeId) {
+    for _ in 0..10 {
+        stall_nodes(cluster, counter, &[node], 15);
+        counter.submit_increments(cluster, 82, CALL_INTERVAL);
+    }
+}
+
+#[test]
+fn a_leader_with_brief_stalls_hands_over_and_does_not_return_between_episodes() {
+    let mut cluster = start_cluster(3);
+    let mut counter = start_load(&mut cluster);
+    for _ in 0..3 {
+        stall_node_briefly(&mut cluster, &mut counter, LEADER);
+        counter.verify_increments(&mut cluster);
+        cluster.run_for(Duration::from_secs(10));
+        assert_eq!(count_leader_changes(&cluster), 1);
+    }
+}
+
+#[test]
+fn a_stalling_follower_delays_no_call_and_is_not_chosen_as_the_successor() {
+    for [stalling_node, healthy_node] in [[1, 3].map(NodeId), [3, 1].map(NodeId)] {
+        let mut cluster = start_cluster(3);
+        let mut counter = Counter::deploy(&mut cluster, healthy_node, SHARD, SHARD);
+        stall_node_briefly(&mut cluster, &mut counter, stalling_node);
+        let latency = counter.verify_increments(&mut cluster).pop().unwrap();
+        assert!(latency < Duration::from_millis(5), "simulated latency={latency:?}");
+        starve_nodes(&mut cluster, &mut counter, &[LEADER]);
+        assert_eq!(cluster.get_leader(SHARD), Some(healthy_node));
+    }
+}
+
+#[test]
+fn a_leader_hands_over_only_if_its_network_is_slower_than_that_of_its_followers() {
+    for (slow_nodes, expected_count) in [(&[2][..], 1), (&[3], 0), (&[1, 2, 3], 0)] {
+        let mut cluster = start_cluster(3);
+        let mut counter = start_load(&mut cluster);
+        let delays = slow_nodes.iter().map(|&node| (NodeId(node), Duration::from_millis(50)));
+        cluster.network.send_delays.extend(delays);
+        counter.submit_increments(&mut cluster, 1000, 5 * CALL_INTERVAL);
+        counter.verify_increments(&mut cluster);
+        assert_eq!(count_leader_changes(&cluster), expected_count, "slow_nodes={slow_nodes:?}");
+        cluster.network.send_delays.clear();
+        cluster.wait_until_healthy();
+    }
 }

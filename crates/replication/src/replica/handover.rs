@@ -1,7 +1,10 @@
-//! Leadership transfer: on request, before the leader's own removal, and when its disk stalls.
+//! Leadership transfer: on request, before the leader's own removal, when its disk stalls, and
+//! when its node is starved.
 //!
 //! A successor that has the whole log can still be slow to serve, for example until it has compiled
 //! its modules. The host reports such a node as ineligible. See `journal/replica-moves.md`.
+
+use std::cmp::Reverse;
 
 use bytes::Bytes;
 use vatwork_storage::EntryKind;
@@ -23,17 +26,24 @@ pub(super) struct Handover {
 }
 
 impl Replica {
+    /// The other voters whose logs are current.
+    fn iter_successors(&self, environment: &Environment) -> impl Iterator<Item = Address> {
+        self.membership.iter_voters().filter(|&voter| {
+            voter != self.address && self.get_health(environment, voter) == Health::Current
+        })
+    }
+
     /// The most suitable current voter, on `node` if given.
     fn choose_successor(&self, environment: &Environment, node: Option<NodeId>) -> Option<Address> {
-        let voters = self.membership.iter_voters();
-        voters
-            .filter(|&voter| voter != self.address && node.is_none_or(|node| node == voter.node))
-            .filter(|&voter| self.get_health(environment, voter) == Health::Current)
+        self.iter_successors(environment)
+            .filter(|voter| node.is_none_or(|node| node == voter.node))
             .max_by_key(|&voter| {
                 (
                     self.get_target().nodes.contains(&voter.node),
                     self.is_eligible(environment, voter),
+                    !environment.is_starved(voter.node),
                     self.preferred_leader == Some(voter.node),
+                    Reverse(environment.get_starvation_percent(voter.node)),
                     self.get_progress(voter).matched,
                 )
             })
@@ -63,18 +73,31 @@ impl Replica {
     }
 
     /// Starts a handover, unless one has failed recently: each failure delays proposals.
-    fn start_automatic_handover(&mut self, environment: &Environment) {
+    fn start_automatic_handover(&mut self, environment: &Environment, node: Option<NodeId>) {
         if environment.now < self.leadership.next_handover_time {
             self.schedule_step(self.leadership.next_handover_time);
         } else {
-            self.start_handover(environment, None);
+            self.start_handover(environment, node);
         }
     }
 
-    pub fn yield_leadership(&mut self, environment: &Environment) {
-        let successor = self.choose_successor(environment, None);
-        if successor.is_some_and(|voter| self.is_eligible(environment, voter)) {
-            self.start_automatic_handover(environment);
+    pub fn yield_leadership(&mut self, environment: &Environment, max_successor_percent: u8) {
+        let get_percent = |voter: &Address| environment.get_starvation_percent(voter.node);
+        let successor = self
+            .iter_successors(environment)
+            .filter(|&voter| {
+                self.get_target().nodes.contains(&voter.node)
+                    && self.is_eligible(environment, voter)
+            })
+            .min_by_key(|voter| {
+                (
+                    get_percent(voter),
+                    self.preferred_leader != Some(voter.node),
+                    voter.node.0 ^ self.shard.0,
+                )
+            });
+        if let Some(voter) = successor.filter(|voter| get_percent(voter) <= max_successor_percent) {
+            self.start_automatic_handover(environment, Some(voter.node));
         }
     }
 
@@ -93,7 +116,7 @@ impl Replica {
         if deadline <= environment.now
             || successor.is_some_and(|voter| self.is_eligible(environment, voter))
         {
-            self.start_automatic_handover(environment);
+            self.start_automatic_handover(environment, None);
         } else {
             self.schedule_step(environment.get_retransmit_deadline());
         }
@@ -121,7 +144,7 @@ impl Replica {
             self.schedule_immediate_step();
         }
         if !self.has_state || self.is_disk_stalled(environment) {
-            self.start_automatic_handover(environment);
+            self.start_automatic_handover(environment, None);
         }
         let Some(mut handover) = self.leadership.handover.take() else { return };
         // Waiting for the last entry to be applied lets the host answer every request that it took.

@@ -34,6 +34,8 @@ pub struct Network {
     /// Pairs of sender and receiver.
     pub blocked_links: BTreeSet<(NodeId, NodeId)>,
     pub packet_faults: PacketFaults,
+    /// Added to every packet of a sender.
+    pub send_delays: BTreeMap<NodeId, Duration>,
     /// By arrival time, then in send order.
     packets: BTreeMap<(MonotonicTime, u64), Packet>,
     packet_count: u64,
@@ -52,6 +54,8 @@ impl Network {
         if random.random_bool(loss) {
             return;
         }
+        let arrival_time =
+            arrival_time + self.send_delays.get(&packet.sender).copied().unwrap_or_default();
         let is_reordered = random.random_bool(reordering);
         if is_reordered || random.random_bool(duplication) {
             self.insert_packet(packet.clone(), arrival_time + REORDERING_DELAY.sample(random));
