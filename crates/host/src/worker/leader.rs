@@ -169,12 +169,26 @@ impl Leader {
         self.machine.as_dyn().get_next_deadline()
     }
 
+    /// Whether the previous slice left foreground deliveries waiting.
+    pub fn has_foreground_work(&self) -> bool {
+        matches!(&self.machine, Machine::Kernel(kernel) if kernel.is_foreground_backlogged())
+    }
+
     /// Whether foreground deliveries wait for this thread, and not for a commit.
     /// A kernel that waits for replication does not compete for the thread, whatever its queues hold.
     pub fn is_foreground_backlogged(&self, now: Now) -> bool {
-        matches!(&self.machine, Machine::Kernel(kernel) if kernel.is_foreground_backlogged())
+        self.has_foreground_work()
             && self.get_slice_deadline().is_some_and(|deadline| deadline <= now.monotonic)
-            && self.get_slice_deadline().is_some()
+    }
+
+    /// Delivers what has arrived for the next batch, with the minimum of background work.
+    pub fn run_foreground_slice(&mut self, now: Now) {
+        if self.unsealed_input_bytes > 0
+            && let Machine::Kernel(kernel) = &mut self.machine
+        {
+            kernel.set_thread_backlogged(true);
+            kernel.run_slice(now);
+        }
     }
 
     /// Runs a slice if one is due. Returns whether it was full: it ended with work remaining.

@@ -66,6 +66,8 @@ pub struct Worker {
     pending_terms: BTreeMap<ShardId, u64>,
     /// The next turn starts with the leader after this one.
     last_scheduled_shard: ShardId,
+    /// The previous turn ended with a full slice of this shard's background work, and left its batch open.
+    background_shard: Option<ShardId>,
     failback: Failback,
     is_shutting_down: bool,
     is_saturated: bool,
@@ -104,6 +106,7 @@ impl Worker {
             disk_spaces: Arc::default(),
             pending_terms: BTreeMap::new(),
             last_scheduled_shard: ShardId::default(),
+            background_shard: None,
             failback: Failback::default(),
             is_shutting_down: false,
             is_saturated: false,
@@ -305,8 +308,15 @@ impl Worker {
     }
 
     /// Runs at most one slice of each leader, round-robin across turns.
+    ///
+    /// A full slice of background work ends a turn, and the next turn is short. It serves the calls
+    /// that arrived meanwhile, in the same log entry, and sends the results and acknowledgements that
+    /// became ready. See `journal/upgrade-tail-latency.md`.
     fn run_slices(&mut self, now: Now) {
-        let is_backlogged =
+        if self.background_shard.take().is_some() {
+            return self.leaders.values_mut().for_each(|leader| leader.run_foreground_slice(now));
+        }
+        let mut is_backlogged =
             self.leaders.values().any(|leader| leader.is_foreground_backlogged(now));
         let last_shard = self.last_scheduled_shard;
         let mut full_slice_count = 0;
@@ -315,8 +325,11 @@ impl Worker {
             (Bound::Unbounded, Bound::Included(last_shard)),
         ] {
             for (&shard, leader) in self.leaders.range_mut(range) {
-                full_slice_count += u32::from(leader.run_slice(now, is_backlogged));
-                if full_slice_count == MAX_FULL_SLICES_PER_TURN {
+                let is_full = leader.run_slice(now, is_backlogged);
+                full_slice_count += u32::from(is_full);
+                is_backlogged |= is_full && leader.has_foreground_work();
+                self.background_shard = (is_full && !is_backlogged).then_some(shard);
+                if self.background_shard.is_some() || full_slice_count == MAX_FULL_SLICES_PER_TURN {
                     self.last_scheduled_shard = shard;
                     return;
                 }
@@ -327,9 +340,10 @@ impl Worker {
     /// Returns whether any entry was proposed.
     fn propose_batches(&mut self, now: Now) -> bool {
         let previous_count = self.proposed_entry_count;
-        for leader in self.leaders.values_mut() {
-            if let Some(entry_bytes) =
-                leader.propose_batch(now, &mut self.replicator, &mut self.events)
+        for (&shard, leader) in &mut self.leaders {
+            if self.background_shard != Some(shard)
+                && let Some(entry_bytes) =
+                    leader.propose_batch(now, &mut self.replicator, &mut self.events)
             {
                 self.proposed_entry_count += 1;
                 self.proposed_bytes += entry_bytes as u64;
