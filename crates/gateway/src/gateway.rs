@@ -75,7 +75,13 @@ impl Gateway {
             Some(leader) => tables.leaders.insert(shard, leader),
             None => tables.leaders.remove(&shard),
         };
-        tables.outboxes.values_mut().for_each(|outbox| outbox.reset_route(shard, leader));
+        for outbox in tables.outboxes.values_mut() {
+            outbox.reset_route(shard, leader);
+            // The previous leader tells its clients too, but it may be starved.
+            if leader == Some(self.0.node) {
+                outbox.send_leader_hint(shard, self.0.node);
+            }
+        }
     }
 
     /// Replaces the valid tokens and the topology, and ends the streams of revoked tokens.

@@ -114,9 +114,16 @@ impl Outbox {
         let next_hint_at = self.used_shards.entry(shard).or_insert(now);
         if self.has_overflowed && !self.route_updates.contains_key(&shard) {
             self.reset_route(shard, remote_leader);
-        } else if remote_leader.is_some() && now >= *next_hint_at {
+        } else if let Some(leader) = remote_leader.filter(|_| now >= *next_hint_at) {
             *next_hint_at = now + LEADER_HINT_INTERVAL;
-            let hint = RouteUpdate { shard, leader: remote_leader, is_reset: false };
+            self.send_leader_hint(shard, leader);
+        }
+    }
+
+    pub fn send_leader_hint(&mut self, shard: ShardId, leader: NodeId) {
+        // After an overflow, an entry of `route_updates` must be a reset.
+        if !self.has_overflowed {
+            let hint = RouteUpdate { shard, leader: Some(leader), is_reset: false };
             self.route_updates.entry(shard).or_insert(hint);
             self.request_frame();
         }

@@ -175,6 +175,15 @@ async fn route_reset_reaches_a_stream_only_for_shards_that_it_used() {
 }
 
 #[tokio::test]
+async fn new_leader_announces_itself_to_a_stream_that_has_not_used_its_shard() {
+    let node = start_gateway(Grant::Operator).await;
+    let mut stream = RawStream::open(&node.config).await.unwrap();
+    node.gateway.reset_route(SESSION.shard, Some(NODE));
+    let expected = RouteUpdate { shard: SESSION.shard, leader: Some(NODE), is_reset: false };
+    assert_eq!(stream.receive_frame().await.unwrap().route_updates, [expected]);
+}
+
+#[tokio::test]
 async fn malformed_request_ends_the_stream_with_its_cause() {
     let node = start_gateway(Grant::Operator).await;
     let mut stream = RawStream::open(&node.config).await.unwrap();
