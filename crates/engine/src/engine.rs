@@ -7,10 +7,10 @@ use vatwork_abi::{Manifest, ModuleHash};
 use vatwork_types::engine::{Engine, Execution, ExecutionLimits, GuestModule, ModuleStatus};
 
 use crate::{
-    cache::{CacheEntry, ModuleCache},
-    compile::CompiledModule,
     execution::FiberExecution,
     instance::{EntryPoint, InstancePool},
+    linking::CompiledModule,
+    module_cache::{CacheEntry, ModuleCache},
 };
 
 /// Runs guests for all kernels of one thread.

@@ -10,7 +10,7 @@ use vatwork_abi::{
 use vatwork_types::engine::{SyscallFlow, SyscallHandler};
 use wasmtime::{Caller, Linker, Memory, ResourceLimiter, Result, bail, format_err};
 
-use crate::write_barrier::mark_cards;
+use crate::instrument::write_barrier::mark_cards;
 
 /// Large enough for the largest body with its slots and names.
 const MAX_ENVELOPE_BYTES: usize = 2 * MAX_BODY_BYTES;

@@ -7,10 +7,10 @@ use vatwork_types::engine::ExecutionLimits;
 use wasmtime::{Global, Memory, Result, Store, TypedFunc, Val, error::Context, format_err};
 
 use crate::{
-    compile::LinkedModule,
     imports::GuestContext,
+    instrument::write_barrier::{CARD_TABLE_NAME, drain_dirty_ranges},
+    linking::LinkedModule,
     memory_image::MemoryImage,
-    write_barrier::{CARD_TABLE_NAME, drain_dirty_ranges},
 };
 
 const MAX_IDLE_INSTANCE_COUNT: usize = 32;

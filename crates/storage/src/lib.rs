@@ -6,9 +6,7 @@
 
 mod buffered_state;
 mod log;
-mod memory_disk;
-mod memory_log;
-mod memory_state;
+mod memory;
 #[cfg(feature = "rocksdb")]
 pub mod rocks;
 #[cfg(feature = "rocksdb")]
@@ -17,7 +15,5 @@ mod state;
 
 pub use buffered_state::BufferedState;
 pub use log::{EntryKind, LogEntry, LogRecord, LogSequence, LogStore, StoredReplica};
-pub use memory_disk::MemoryDisk;
-pub use memory_log::MemoryLog;
-pub use memory_state::MemoryState;
+pub use memory::{MemoryDisk, log::MemoryLog, state::MemoryState};
 pub use state::{AppliedState, SnapshotReader, StateStore};

@@ -13,7 +13,7 @@ use wasm_encoder::{BlockType, Function, InstructionSink, MemArg, MemoryType, Val
 use wasmparser::{FunctionBody, Operator, WasmFeatures, types::TypesRef};
 use wasmtime::Result;
 
-use crate::redundant_marks::MarkTracker;
+use crate::instrument::redundant_marks::MarkTracker;
 
 /// The proposals that a module can use. [`classify_write`] must list each of their instructions
 /// that writes memory.

@@ -8,8 +8,8 @@ use rustc_hash::FxHashMap;
 use vatwork_abi::ModuleHash;
 
 use crate::{
-    code_cache::{CodeCache, MAX_CONCURRENT_COMPILATIONS},
-    compile::{CompiledModule, InvalidModule, compile_module, link_module},
+    linking::{CompiledModule, InvalidModule, compile_module, link_module},
+    machine_code::cache::{CodeCache, MAX_CONCURRENT_COMPILATIONS},
 };
 
 /// Above this size the least recently used modules that no kernel holds are evicted.

@@ -1,5 +1,9 @@
 //! Wasmtime's settings, and the translation of instrumented Wasm to serialized machine code.
 
+pub mod cache;
+mod compile_cost;
+mod files;
+
 use std::{
     hash::{Hash, Hasher},
     num::NonZeroUsize,
@@ -8,7 +12,7 @@ use std::{
 
 use wasmtime::{Config, Engine, Module, Result};
 
-use crate::compile_cost::check_compile_cost;
+use crate::machine_code::compile_cost::check_compile_cost;
 
 const MAX_WASM_STACK_BYTES: usize = 512 << 10;
 const MAX_THREADS_PER_MODULE: usize = 8;

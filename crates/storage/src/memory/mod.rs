@@ -1,5 +1,8 @@
 //! The two in-memory stores of one simulated node.
 
+pub mod log;
+pub mod state;
+
 use std::sync::Arc;
 
 use crate::{MemoryLog, MemoryState};

@@ -1,10 +1,13 @@
 //! Makes all mutable state of a module reachable by the host, so that an instance can be reset.
 
+mod redundant_marks;
+pub mod write_barrier;
+
 use wasm_encoder::{CodeSection, ExportKind, ExportSection, MemorySection, RawSection};
 use wasmparser::{FunctionBody, MemorySectionReader, Operator, Parser, Payload, Validator};
 use wasmtime::{Result, bail};
 
-use crate::write_barrier::{
+use crate::instrument::write_barrier::{
     CARD_TABLE_INDEX, CARD_TABLE_NAME, CARD_TABLE_TYPE, GUEST_FEATURES, insert_barriers,
 };
 

@@ -16,12 +16,11 @@ use vatwork_types::{
 use wasmtime::{InstancePre, Linker, Result, bail};
 
 use crate::{
-    code_cache::CodeCache,
-    compiler::{ENGINE, compile_uncached},
     execution::{FiberExecution, poll_once},
     imports::{GuestContext, create_linker},
     instance::{EntryPoint, GuestInstance},
     instrument::instrument_module,
+    machine_code::{ENGINE, cache::CodeCache, compile_uncached},
     memory_image::MemoryImage,
 };
 

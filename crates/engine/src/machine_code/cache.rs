@@ -17,9 +17,8 @@ use bytes::Bytes;
 use parking_lot::{Condvar, Mutex};
 use wasmtime::{Module, Result, format_err};
 
-use crate::{
-    code_files::CodeFiles,
-    compiler::{COMPILER_FINGERPRINT, compile_uncached, generate_code, load_code},
+use crate::machine_code::{
+    COMPILER_FINGERPRINT, compile_uncached, files::CodeFiles, generate_code, load_code,
 };
 
 /// More than one, so that a large module does not delay small ones.
