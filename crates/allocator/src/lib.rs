@@ -1,8 +1,8 @@
-//! mimalloc behind a small last-in, first-out cache for each thread.
+//! jemalloc behind a small last-in, first-out cache for each thread.
 //!
-//! mimalloc reuses a freed block only after every other free block of its page, so in a fragmented
-//! heap each short-lived allocation of a delivery is a CPU cache miss. This cache returns the block
-//! that was freed last. See `journal/row-pipeline.md`.
+//! jemalloc also replaces `malloc`, so RocksDB shares its pages, and a background thread returns free
+//! ones to the system. The cache is inlined into its callers, and returns the block that was freed
+//! last. See `journal/allocator.md`.
 #![allow(unsafe_code)]
 
 use std::{
@@ -11,7 +11,14 @@ use std::{
     ptr,
 };
 
-use mimalloc::MiMalloc;
+use tikv_jemallocator::Jemalloc;
+
+/// Each thread gets its own arena, so a serving thread does not wait for the lock of a preempted
+/// compiler or compaction. Free pages are returned within 10 s.
+#[used]
+#[unsafe(export_name = "malloc_conf")]
+static JEMALLOC_OPTIONS: &u8 =
+    &c"background_thread:true,max_background_threads:1,narenas:64,thp:never".to_bytes_with_nul()[0];
 
 /// The alignment of cached blocks, and the difference between their sizes.
 const GRANULE_BYTES: usize = 16;
@@ -50,7 +57,7 @@ impl SizeClass {
         (index < SIZE_CLASS_COUNT && layout.align() <= GRANULE_BYTES).then_some(Self(index))
     }
 
-    /// The layout with which mimalloc allocates and frees every block of this class.
+    /// The layout with which jemalloc allocates and frees every block of this class.
     #[inline]
     fn to_layout(self) -> Layout {
         Layout::from_size_align((self.0 + 1) * GRANULE_BYTES, GRANULE_BYTES)
@@ -85,8 +92,8 @@ impl ThreadCache {
     fn free_blocks(&self) {
         for class in (0..SIZE_CLASS_COUNT).map(SizeClass) {
             while let Some(block) = self.pop_block(class) {
-                // SAFETY: mimalloc allocated the block with this layout.
-                unsafe { MiMalloc.dealloc(block, class.to_layout()) };
+                // SAFETY: jemalloc allocated the block with this layout.
+                unsafe { Jemalloc.dealloc(block, class.to_layout()) };
             }
         }
     }
@@ -98,20 +105,24 @@ impl Drop for ThreadCache {
     }
 }
 
-/// Returns this thread's cached blocks to mimalloc, in which each keeps a whole page in use.
+/// Frees the blocks that this cache and jemalloc's hold for the calling thread. Each keeps a whole
+/// page in use.
 pub fn flush_thread_cache() {
     CACHE.with(ThreadCache::free_blocks);
+    let (name, null) = (c"thread.tcache.flush", ptr::null_mut());
+    // SAFETY: this command has no input or output. It fails only if the thread has no cache.
+    unsafe { tikv_jemalloc_sys::mallctl(name.as_ptr(), null, null.cast(), null, 0) };
 }
 
 // SAFETY: a block is owned by one caller or one list. A layout always maps to the same class, whose
-// blocks are at least as large and as aligned. mimalloc lets any thread free a block.
+// blocks are at least as large and as aligned. jemalloc lets any thread free a block.
 unsafe impl GlobalAlloc for CachingAllocator {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         let class = SizeClass::from_layout(layout);
         class.and_then(|class| CACHE.try_with(|cache| cache.pop_block(class)).ok()?).unwrap_or_else(
             // SAFETY: neither layout is empty.
-            || unsafe { MiMalloc.alloc(class.map_or(layout, SizeClass::to_layout)) },
+            || unsafe { Jemalloc.alloc(class.map_or(layout, SizeClass::to_layout)) },
         )
     }
 
@@ -119,7 +130,7 @@ unsafe impl GlobalAlloc for CachingAllocator {
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
         let class = SizeClass::from_layout(layout);
         // SAFETY: neither layout is empty.
-        unsafe { MiMalloc.alloc_zeroed(class.map_or(layout, SizeClass::to_layout)) }
+        unsafe { Jemalloc.alloc_zeroed(class.map_or(layout, SizeClass::to_layout)) }
     }
 
     #[inline]
@@ -127,10 +138,10 @@ unsafe impl GlobalAlloc for CachingAllocator {
         // SAFETY: the caller gives up `block`, which was allocated for `layout`.
         unsafe {
             let Some(class) = SizeClass::from_layout(layout) else {
-                return MiMalloc.dealloc(block, layout);
+                return Jemalloc.dealloc(block, layout);
             };
             if CACHE.try_with(|cache| cache.push_block(class, block)) != Ok(true) {
-                MiMalloc.dealloc(block, class.to_layout());
+                Jemalloc.dealloc(block, class.to_layout());
             }
         }
     }
@@ -141,7 +152,7 @@ unsafe impl GlobalAlloc for CachingAllocator {
         unsafe {
             let new_layout = Layout::from_size_align_unchecked(new_size, layout.align());
             match (SizeClass::from_layout(layout), SizeClass::from_layout(new_layout)) {
-                (None, None) => MiMalloc.realloc(block, layout, new_size),
+                (None, None) => Jemalloc.realloc(block, layout, new_size),
                 (class, new_class) if class == new_class => block,
                 _ => {
                     let new_block = self.alloc(new_layout);

@@ -3,7 +3,6 @@
 mod clock;
 mod code_exchange;
 mod config;
-mod heap;
 mod host_setup;
 mod idle_memory;
 mod monitoring;

@@ -16,7 +16,6 @@ use crate::{
     Address, ClusterFile, Handshake, NodeConfig,
     clock::Clock,
     code_exchange::{CodeClient, CodeServer},
-    heap::start_heap_purger,
     host_setup::start_host,
     idle_memory::IdleDetector,
     monitoring::{
@@ -42,7 +41,6 @@ pub fn run_node(config: &NodeConfig) -> Result<()> {
     let tls = TlsConfigs::load(config)?;
     install_logger(config.log_level, config.log_format);
     raise_file_limit();
-    start_heap_purger()?;
     let _lock = DirectoryLock::acquire(&config.data_dir)?;
     let runtime = tokio::runtime::Builder::new_current_thread()
         .max_blocking_threads(MAX_BLOCKING_THREAD_COUNT)

@@ -9,6 +9,7 @@ use std::{
 };
 
 use tokio::{sync::mpsc::UnboundedReceiver, task::yield_now, time};
+use vatwork_allocator::flush_thread_cache;
 use vatwork_gateway::Gateway;
 use vatwork_host::{Host, Outputs};
 use vatwork_types::{
@@ -19,7 +20,6 @@ use vatwork_types::{
 use crate::{
     clock::Clock,
     code_exchange::CodeClient,
-    heap::trim_thread_heap,
     idle_memory::IdleDetector,
     monitoring::{
         process_status::collect_process_status,
@@ -82,9 +82,9 @@ impl EventLoop {
         self.store.release_caches();
         self.workers.iter().for_each(WorkerThread::trim_heap);
         for thread in gateway_threads {
-            thread.runtime.spawn(async { trim_thread_heap() });
+            thread.runtime.spawn(async { flush_thread_cache() });
         }
-        trim_thread_heap();
+        flush_thread_cache();
     }
 
     /// Lets the socket tasks run, and returns with every ready event, at the host's deadline at

@@ -8,12 +8,12 @@ use std::{
     time::{Duration, Instant},
 };
 
+use vatwork_allocator::flush_thread_cache;
 use vatwork_engine::{ModuleCache, WasmtimeEngine};
 use vatwork_host::{HostConfig, Worker, WorkerInput};
 
 use crate::{
     clock::Clock,
-    heap::trim_thread_heap,
     monitoring::slow_steps::{SlowStepLog, StepTimes},
     store::Store,
     threads::event::{Event, EventSender},
@@ -104,7 +104,7 @@ fn run_worker(
             match event {
                 WorkerEvent::Inputs(inputs) => worker.handle_inputs(clock.read_time(), inputs),
                 WorkerEvent::LogSynced => {}
-                WorkerEvent::TrimHeap => trim_thread_heap(),
+                WorkerEvent::TrimHeap => flush_thread_cache(),
                 WorkerEvent::Stop => return,
             }
         }

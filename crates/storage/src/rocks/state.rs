@@ -78,17 +78,11 @@ impl RocksState {
         })
     }
 
-    /// Evicts every block that is not pinned, and returns RocksDB's free memory to the system.
+    /// Evicts every block that is not pinned.
     pub fn release_cache(&self) {
         let mut cache = self.cache.clone();
         cache.set_capacity(0);
         cache.set_capacity(self.cache_bytes);
-        #[cfg(target_env = "gnu")]
-        #[expect(unsafe_code, reason = "no safe wrapper of this glibc function exists")]
-        // SAFETY: `malloc_trim` has no preconditions.
-        unsafe {
-            libc::malloc_trim(0);
-        }
     }
 
     /// Clears every shard that is not in `retained_shards`.
