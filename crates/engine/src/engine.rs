@@ -34,6 +34,10 @@ impl Engine for WasmtimeEngine {
         self.cache.precompile_module(wasm);
     }
 
+    fn release_idle_instances(&self) {
+        self.pool.clear();
+    }
+
     fn get_module_status(&self, module: ModuleHash) -> ModuleStatus {
         match self.cache.get_entry(module) {
             None => ModuleStatus::Unknown,

@@ -122,6 +122,10 @@ impl GuestInstance {
 pub(crate) struct InstancePool(RefCell<VecDeque<Box<GuestInstance>>>);
 
 impl InstancePool {
+    pub fn clear(&self) {
+        self.0.borrow_mut().clear();
+    }
+
     pub fn take_instance(&self, module: ModuleHash) -> Option<Box<GuestInstance>> {
         let mut instances = self.0.borrow_mut();
         let index = instances.iter().position(|instance| instance.module == module)?;

@@ -5,29 +5,28 @@ use std::time::Duration;
 use vatwork_types::MonotonicTime;
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(5);
-/// An interval with more log syncs is busy. Every call takes one, and so does a session's renewal.
-const MAX_IDLE_SYNC_COUNT: u64 = 5;
-/// Memory is released after these numbers of idle intervals. The second time covers what the flush
-/// of the first has freed.
-const RELEASE_INTERVAL_COUNTS: [u32; 2] = [2, 3];
+/// An interval that logs more is busy. Syncs would be a poor measure: a pending timer or a session's
+/// renewal causes up to one a second in each shard.
+const MAX_IDLE_LOG_BYTES: u64 = 32 << 10;
 
 #[derive(Default)]
 pub(crate) struct IdleDetector {
     next_check_time: MonotonicTime,
-    sync_count: u64,
+    log_bytes: u64,
     idle_interval_count: u32,
 }
 
 impl IdleDetector {
-    /// `sync_count` is the total of the log.
-    pub(crate) fn should_release_memory(&mut self, now: MonotonicTime, sync_count: u64) -> bool {
+    /// `log_bytes` is the total written to the log. True after 10 s of idleness, and whenever that
+    /// time has doubled, because flushes, compactions and reads fill the caches again.
+    pub(crate) fn should_release_memory(&mut self, now: MonotonicTime, log_bytes: u64) -> bool {
         if now < self.next_check_time {
             return false;
         }
-        let is_idle = sync_count - self.sync_count <= MAX_IDLE_SYNC_COUNT;
+        let is_idle = log_bytes - self.log_bytes <= MAX_IDLE_LOG_BYTES;
         let idle_interval_count = if is_idle { self.idle_interval_count + 1 } else { 0 };
-        *self = Self { next_check_time: now + CHECK_INTERVAL, sync_count, idle_interval_count };
-        RELEASE_INTERVAL_COUNTS.contains(&idle_interval_count)
+        *self = Self { next_check_time: now + CHECK_INTERVAL, log_bytes, idle_interval_count };
+        idle_interval_count > 1 && idle_interval_count.is_power_of_two()
     }
 }
 
@@ -36,13 +35,13 @@ mod tests {
     use super::*;
 
     #[test]
-    fn memory_is_released_twice_after_each_busy_period_and_never_during_one() {
-        let (mut detector, mut sync_count) = (IdleDetector::default(), 0);
+    fn memory_is_released_at_doubling_intervals_despite_small_commits_and_never_while_busy() {
+        let (mut detector, mut log_bytes) = (IdleDetector::default(), 0);
         let release_times_s = (0..200).filter(|time_s| {
-            sync_count += if time_s % 100 < 50 { 10 } else { 1 };
+            log_bytes += if time_s % 100 < 50 { 10_000 } else { 2000 };
             let now = MonotonicTime::default() + Duration::from_secs(*time_s);
-            detector.should_release_memory(now, sync_count)
+            detector.should_release_memory(now, log_bytes)
         });
-        assert_eq!(Vec::from_iter(release_times_s), [60, 65, 160, 165]);
+        assert_eq!(Vec::from_iter(release_times_s), [60, 70, 90, 160, 170, 190]);
     }
 }

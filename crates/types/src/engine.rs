@@ -15,6 +15,9 @@ pub trait Engine {
 
     /// Never blocks. A caller polls this while the module is `Compiling`.
     fn get_module_status(&self, module: ModuleHash) -> ModuleStatus;
+
+    /// Frees the instances that are kept only to start later deliveries sooner.
+    fn release_idle_instances(&self) {}
 }
 
 #[derive(Clone)]

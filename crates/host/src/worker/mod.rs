@@ -234,7 +234,8 @@ impl Worker {
                 }
             }
             Command::ReleaseCaches => {
-                iter_kernels(&mut self.leaders).for_each(Kernel::release_caches)
+                iter_kernels(&mut self.leaders).for_each(Kernel::release_caches);
+                self.engine.release_idle_instances();
             }
             Command::SetSaturated(is_saturated) => self.set_saturated(is_saturated),
             Command::BeginShutdown => {

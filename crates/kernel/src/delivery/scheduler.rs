@@ -107,6 +107,10 @@ pub struct Scheduler {
 }
 
 impl Scheduler {
+    pub fn shrink_to_fit(&mut self) {
+        self.inboxes.shrink_to_fit();
+    }
+
     /// Records that `lane` changed from class `old` to `new` (`None` is empty) and by `delta` events.
     pub fn update_lane(
         &mut self,

@@ -247,6 +247,9 @@ impl Kernel {
     pub fn release_caches(&mut self) {
         self.store.release_caches();
         self.cache_account.set_used_bytes(0);
+        self.scheduler.shrink_to_fit();
+        self.sessions.shrink_to_fit();
+        self.sessions.values_mut().for_each(SessionActivity::shrink_to_fit);
     }
 
     /// Each slice does this. Call it periodically too, so that an idle kernel makes room for others.

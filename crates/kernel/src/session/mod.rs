@@ -38,6 +38,12 @@ pub struct SessionActivity {
     pending_replies: SeededHashMap<CommandId, PendingReply>,
 }
 
+impl SessionActivity {
+    pub fn shrink_to_fit(&mut self) {
+        self.pending_replies.shrink_to_fit();
+    }
+}
+
 fn require_operator(principal: Principal, action: &str) -> Result<(), RequestError> {
     match principal.is_operator {
         true => Ok(()),

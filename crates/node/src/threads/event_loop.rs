@@ -67,7 +67,8 @@ impl EventLoop {
             self.slow_steps.finish_step(StepTimes { due, start, inputs_end });
             let log_statistics = self.store.log.get_statistics();
             self.slow_steps.check_log_syncs(log_statistics);
-            if self.idle_detector.should_release_memory(now.monotonic, log_statistics.sync_count) {
+            if self.idle_detector.should_release_memory(now.monotonic, log_statistics.written_bytes)
+            {
                 self.release_memory(now, gateway_threads);
             }
         }
