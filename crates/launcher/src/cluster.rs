@@ -41,8 +41,6 @@ pub struct ClusterOptions {
     pub is_partitionable: bool,
     /// Additional flags of `vatwork node run`, for every node.
     pub node_arguments: Vec<String>,
-    /// Additional environment variables, for every node.
-    pub node_environment: Vec<(String, String)>,
 }
 
 impl ClusterOptions {
@@ -59,7 +57,6 @@ impl ClusterOptions {
             replica_count: None,
             is_partitionable: false,
             node_arguments: Vec::new(),
-            node_environment: Vec::new(),
         }
     }
 }
@@ -286,8 +283,7 @@ impl LocalCluster {
                     .arg(self.directory.get_node_config_path(node));
                 command
                     .arg(format!("--core-count={core_count}"))
-                    .args(&self.options.node_arguments)
-                    .envs(self.options.node_environment.clone());
+                    .args(&self.options.node_arguments);
                 self.get_process(node).spawn_command(&mut command)?;
             }
         }

@@ -32,8 +32,6 @@ const MAX_MEMORY_MIB: u64 = 512;
 /// deploys `module` as `subject`.
 fn start_capped_node(module: &str) -> TestCluster {
     let cluster = TestCluster::start_with(1, |options| {
-        // Otherwise the allocator maps 1 GiB as writable before it uses any.
-        options.node_environment.push(("MIMALLOC_ARENA_EAGER_COMMIT".into(), "0".into()));
         // The number of threads, and so of stacks, must not depend on the machine.
         options.node_arguments.push("--core-count=4".into());
     });
