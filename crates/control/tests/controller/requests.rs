@@ -7,7 +7,7 @@ use vatwork_types::{
     ComponentId, NodeId, TokenId,
     abi::limits::MAX_MODULE_BYTES,
     cluster_map::{Grant, TokenRecord},
-    control::{ControlRequest, ControlResponse},
+    control::{ActionBatch, ControlRequest, ControlResponse},
     hash_module,
     module_chunks::MAX_CHUNK_COUNT,
     request::{Principal, Response},
@@ -152,4 +152,29 @@ fn module_downloads_are_rate_limited() {
     assert_refused(fixture.execute_request(request.clone()), "overloaded");
     fixture.run_for(Duration::from_millis(200));
     assert!(matches!(fixture.execute_request(request), Response::Control(_)));
+}
+
+#[test]
+fn overlapping_batches_audit_each_action_once_in_order() {
+    let mut fixture = create_fixture();
+    let build_request = |indexes: std::ops::Range<usize>| {
+        let actions = indexes.map(|index| (format!("key {index}"), index.to_string()));
+        ControlRequest::RecordActions(ActionBatch(actions.collect()))
+    };
+    for indexes in [0..2, 0..4, 1..3, 3..5] {
+        fixture.execute_request(build_request(indexes));
+        fixture.replace_leader();
+    }
+    let response = fixture.execute_request(build_request(0..ActionBatch::MAX_LENGTH + 1));
+    assert!(format!("{response:?}").contains("action_count=257"), "{response:?}");
+    let Response::Control(response) =
+        fixture.execute_request(ControlRequest::ListAuditRecords { after: None, limit: 10 })
+    else {
+        panic!("expected a control response")
+    };
+    let ControlResponse::AuditRecords(records) = *response else {
+        panic!("expected audit records")
+    };
+    let actions: Vec<_> = records.iter().map(|record| &*record.action).collect();
+    assert_eq!(actions, ["0", "1", "2", "3", "4"]);
 }
