@@ -45,3 +45,19 @@ pub use pool::SessionPool;
 pub use reference::{NoArguments, Reference};
 pub use session::{Cleanup, Session, SessionOptions};
 pub use vatwork_api::{ClientConfig, ConfigError, ShardRoute, Topology};
+// The types that an application must name, so that it needs no other Vatwork crate.
+pub use vatwork_abi::{
+    ModuleHash, Reason,
+    services::{Placement, ServiceError, UpgradeOptions, UpgradeReport},
+};
+pub use vatwork_types::{
+    self as types, ComponentId, SessionId, ShardId,
+    cluster_map::Grant,
+    request::RequestError,
+    session::{Capability, CommandId},
+};
+
+/// Compiles the examples in the manual.
+#[cfg(doctest)]
+#[doc = include_str!("../../../docs/client.md")]
+struct Manual;
