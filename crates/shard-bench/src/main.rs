@@ -6,8 +6,6 @@ mod cluster;
 mod node;
 mod workloads;
 
-use std::time::Duration;
-
 use clap::{Parser, ValueEnum};
 use rustix::time::ClockId;
 
@@ -22,6 +20,8 @@ enum Workload {
     Hub,
     Call,
     Chain,
+    References,
+    Compile,
 }
 
 #[derive(Parser)]
@@ -30,28 +30,34 @@ struct Options {
     workload: Workload,
     #[arg(long, default_value_t = 3)]
     run_count: u64,
+    /// Multiplies the number of accounts, or of calls.
+    #[arg(long, default_value_t = 1.0)]
+    scale: f64,
 }
 
 fn main() {
-    let Options { workload, run_count } = Options::parse();
+    let Options { workload, run_count, scale } = Options::parse();
     match workload {
-        Workload::Storm => workloads::measure_storms(run_count),
-        Workload::Hub => workloads::measure_calls(run_count, 1, 1),
-        Workload::Call => workloads::measure_calls(run_count, 2000, 1),
-        Workload::Chain => workloads::measure_calls(run_count, 2000, 3),
+        Workload::Storm => workloads::measure_storms(run_count, scale),
+        Workload::Hub => workloads::measure_calls(run_count, scale, 1, 1),
+        Workload::Call => workloads::measure_calls(run_count, scale, 2000, 1),
+        Workload::Chain => workloads::measure_calls(run_count, scale, 2000, 3),
+        Workload::References => workloads::measure_references(run_count, scale),
+        Workload::Compile => workloads::measure_compilations(run_count),
     }
 }
 
-/// The CPU time of the measured thread and of both nodes' storage threads, and the log's length.
-fn read_totals(cluster: &Cluster) -> [f64; 3] {
+/// The CPU time of each node's thread and of both nodes' storage threads, and the log's length.
+fn read_totals(cluster: &Cluster) -> [f64; 4] {
     let read_thread_time = || read_cpu_time(ClockId::ThreadCPUTime);
     let (leader_time, log_bytes) =
         cluster.measured_node.run_job(move |node| (read_thread_time(), node.log_bytes));
-    let other_time = cluster.other_node.run_job(move |_| read_thread_time()) + read_thread_time();
-    let storage_time =
-        read_cpu_time(ClockId::ProcessCPUTime).saturating_sub(leader_time + other_time);
-    let to_microseconds = |time: Duration| time.as_secs_f64() * 1e6;
-    [to_microseconds(leader_time), to_microseconds(storage_time), log_bytes as f64]
+    let other_time = cluster.other_node.run_job(move |_| read_thread_time());
+    let storage_time = read_cpu_time(ClockId::ProcessCPUTime)
+        .saturating_sub(leader_time + other_time + read_thread_time());
+    let [leader_us, other_us, storage_us] =
+        [leader_time, other_time, storage_time].map(|time| time.as_secs_f64() * 1e6);
+    [leader_us, other_us, storage_us, log_bytes as f64]
 }
 
 /// Prints what `run` costs for each of `unit_count` units.
@@ -64,9 +70,10 @@ fn measure_cpu_time(
     let start = read_totals(cluster);
     run(cluster);
     let end = read_totals(cluster);
-    let [leader_us, storage_us, log_bytes] =
+    let [leader_us, other_us, storage_us, log_bytes] =
         std::array::from_fn(|index| (end[index] - start[index]) / unit_count as f64);
     println!(
-        "per {unit}: leader_us={leader_us:.2} storage_us={storage_us:.2} log_bytes={log_bytes:.0}"
+        "per {unit}: leader_us={leader_us:.2} storage_us={storage_us:.2} log_bytes={log_bytes:.0} \
+         other_leaders_us={other_us:.2}"
     );
 }

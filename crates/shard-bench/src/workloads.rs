@@ -1,19 +1,22 @@
 //! The workloads of `vatwork bench`, reduced to what one leader's thread does.
 
 use rand_distr::{Distribution, Zipf};
-use settlement::{funds::Funds, hub::HubRef, subscription::RetryPolicy};
+use rustix::time::ClockId;
+use settlement::{MemberId, funds::Funds, hub::HubRef, subscription::RetryPolicy};
 use vatwork_sdk::prelude::*;
 use vatwork_types::session::Capability;
 
 use crate::{
     cluster::{Cluster, FIRST_SHARD},
     measure_cpu_time,
+    node::read_cpu_time,
 };
 
 const WAITER_SHARD_COUNT: u32 = 80;
 const ACCOUNT_COUNT: usize = 5000;
 const CONTRACT_COUNT: usize = 1000;
 const WAITERS_PER_ACCOUNT: usize = 40;
+const PERMITS_PER_ACCOUNT: u32 = 200;
 const CALL_COUNT: usize = 200_000;
 const CALLS_PER_ROUND: usize = 64;
 const PAYLOAD_BYTES: usize = 200;
@@ -34,17 +37,22 @@ struct HubArguments {
     retry_policy: RetryPolicy,
 }
 
+fn scale_count(count: usize, scale: f64) -> usize {
+    (count as f64 * scale).ceil() as usize
+}
+
 fn place_in(shard: u32) -> SpawnOptions {
     SpawnOptions { placement: Placement::Shard(shard), ..SpawnOptions::default() }
 }
 
 /// Each run upgrades the hub, and is measured until every waiter has subscribed again.
-pub fn measure_storms(run_count: u64) {
+pub fn measure_storms(run_count: u64, scale: f64) {
     let mut cluster = Cluster::start(1, WAITER_SHARD_COUNT);
-    let Spawned { root: hub, admin } = deploy_settlement(&mut cluster);
+    let (Spawned { root: hub, admin }, accounts) =
+        deploy_settlement(&mut cluster, scale, WAITERS_PER_ACCOUNT);
     let (module, notifier) =
         (cluster.upload_module("settlement_hub_v2"), cluster.run_call(hub.get_exit_notifier()));
-    let waiter_count = (ACCOUNT_COUNT * WAITERS_PER_ACCOUNT) as u64;
+    let waiter_count = (accounts.len() * WAITERS_PER_ACCOUNT) as u64;
     let get_statistics = |cluster: &Cluster| {
         cluster.measured_node.run_job(|node| node.get_kernel(FIRST_SHARD).get_statistics())
     };
@@ -65,7 +73,36 @@ pub fn measure_storms(run_count: u64) {
     }
 }
 
-fn deploy_settlement(cluster: &mut Cluster) -> Spawned<HubRef> {
+/// Each run adds to the references that the hub has exported, so a growing cost shows between runs.
+pub fn measure_references(run_count: u64, scale: f64) {
+    let mut cluster = Cluster::start(1, WAITER_SHARD_COUNT);
+    let (Spawned { root: hub, .. }, accounts) = deploy_settlement(&mut cluster, scale, 0);
+    let reference_count = accounts.len() as u64 * u64::from(PERMITS_PER_ACCOUNT);
+    let issue_permits =
+        |account: &MemberId| hub.issue_permits(*account, PERMITS_PER_ACCOUNT, false);
+    for _ in 0..run_count {
+        measure_cpu_time(&mut cluster, "reference", reference_count, |cluster| {
+            cluster.run_calls(1, accounts.iter().map(issue_permits));
+        });
+    }
+}
+
+pub fn measure_compilations(run_count: u64) {
+    let wasm = vatwork_testkit::read_module("settlement_hub_v2");
+    for _ in 0..run_count {
+        let start_time = read_cpu_time(ClockId::ProcessCPUTime);
+        vatwork_engine::describe_module(&wasm).expect("the hub's module is valid");
+        let cpu_ms = (read_cpu_time(ClockId::ProcessCPUTime) - start_time).as_millis();
+        println!("per compilation: cpu_ms={cpu_ms} module_bytes={}", wasm.len());
+    }
+}
+
+/// Returns the hub and its accounts.
+fn deploy_settlement(
+    cluster: &mut Cluster,
+    scale: f64,
+    waiters_per_account: usize,
+) -> (Spawned<HubRef>, Vec<MemberId>) {
     let [hub_module, registry_module, contract_module, escrow_module] =
         ["hub", "registry", "contract", "escrow"]
             .map(|role| cluster.upload_module(&format!("settlement_{role}_v1")));
@@ -80,18 +117,19 @@ fn deploy_settlement(cluster: &mut Cluster) -> Spawned<HubRef> {
     let terminated = contracts.pop().expect("there are contracts").id;
     cluster.run_call(hub.terminate_contract(terminated, "unused".to_owned()));
     let create_account = |_| hub.create_account(escrow_module, registry, Funds::default());
-    let accounts = cluster.run_calls(16, (0..ACCOUNT_COUNT).map(create_account));
+    let accounts =
+        cluster.run_calls(16, (0..scale_count(ACCOUNT_COUNT, scale)).map(create_account));
     let mut contract_ids = contracts.iter().map(|contract| contract.id).cycle();
     let approvals = accounts.iter().map(|account| {
-        hub.approve_contracts(account.id, contract_ids.by_ref().take(WAITERS_PER_ACCOUNT).collect())
+        hub.approve_contracts(account.id, contract_ids.by_ref().take(waiters_per_account).collect())
     });
     cluster.run_calls(1, approvals);
     (0..1000).for_each(|_| cluster.run_round());
-    spawned
+    (spawned, accounts.iter().map(|account| account.id).collect())
 }
 
 /// Calls chains of `chain_length` counters, each link in another shard, with a Zipf distribution.
-pub fn measure_calls(run_count: u64, chain_count: usize, chain_length: u32) {
+pub fn measure_calls(run_count: u64, scale: f64, chain_count: usize, chain_length: u32) {
     let mut cluster = Cluster::start(chain_length, 0);
     let module = cluster.upload_module("bench_counter");
     let spawner: SpawnerRef = cluster.import_capability(Capability::Spawner);
@@ -107,7 +145,8 @@ pub fn measure_calls(run_count: u64, chain_count: usize, chain_length: u32) {
     let ranks = Zipf::new(chain_count as f64, 0.99).expect("chain_count is at least 1");
     let create_call =
         |_| heads[ranks.sample(&mut rand::rng()) as usize - 1].add("x".repeat(PAYLOAD_BYTES));
-    let (call_count, chain_length) = (CALL_COUNT / chain_length as usize, chain_length as usize);
+    let (call_count, chain_length) =
+        (scale_count(CALL_COUNT, scale) / chain_length as usize, chain_length as usize);
     for _ in 0..run_count {
         measure_cpu_time(&mut cluster, "message", (call_count * chain_length) as u64, |cluster| {
             let calls = (0..call_count).map(create_call);
