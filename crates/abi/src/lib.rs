@@ -34,7 +34,7 @@ mod syscall;
 mod value;
 
 pub use delivery::*;
-pub use envelope::append_envelope;
+pub use envelope::{NoError, append_envelope};
 pub use manifest::*;
 pub use module_hash::*;
 pub use name::*;

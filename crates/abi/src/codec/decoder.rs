@@ -11,13 +11,19 @@ use crate::limits::MAX_NESTING_DEPTH;
 
 type Result<T> = std::result::Result<T, CodecError>;
 
-const MAX_SHORT_ARGUMENT: u8 = 23;
-
 /// Field names are short, and `str::from_utf8` checks short text one byte at a time.
 #[allow(unsafe_code)]
+#[inline(always)]
 fn convert_ascii(bytes: &[u8]) -> Option<&str> {
+    let bits = match bytes.last_chunk() {
+        Some(last) => {
+            let words = bytes.as_chunks().0.iter().map(|word| u64::from_ne_bytes(*word));
+            words.fold(u64::from_ne_bytes(*last), |bits, word| bits | word)
+        }
+        None => bytes.iter().fold(0, |bits, byte| bits | u64::from(*byte)),
+    };
     // SAFETY: ASCII is valid UTF-8.
-    bytes.is_ascii().then(|| unsafe { str::from_utf8_unchecked(bytes) })
+    (bits & 0x8080_8080_8080_8080 == 0).then(|| unsafe { str::from_utf8_unchecked(bytes) })
 }
 
 pub(super) struct Decoder<'de> {
@@ -49,28 +55,41 @@ impl<'de> Decoder<'de> {
         Token::read(&mut self.input)
     }
 
-    /// Reads an item's head if it is of `major_type` and one byte long, and returns its argument.
-    /// Nearly all heads of a record are, and this costs a fraction of a [`Token`].
-    #[inline]
-    fn read_short_head(&mut self, major_type: u8) -> Option<usize> {
-        let (initial_byte, remainder) = self.input.split_first()?;
-        let argument = initial_byte.wrapping_sub(major_type << 5);
-        if argument > MAX_SHORT_ARGUMENT {
-            return None;
+    /// Reads an item's head if it is of `major_type` and definite, and returns its argument. Nearly
+    /// all heads of a record are, and this costs a fraction of a [`Token`].
+    #[inline(always)]
+    fn read_head(&mut self, major_type: u8) -> Option<u64> {
+        fn split_argument<const LENGTH: usize>(input: &[u8]) -> Option<(u64, &[u8])> {
+            let (bytes, remainder) = input.split_first_chunk::<LENGTH>()?;
+            Some((bytes.iter().fold(0, |value, byte| value << 8 | u64::from(*byte)), remainder))
         }
-        self.input = remainder;
-        Some(argument.into())
+        let (initial_byte, remainder) = self.input.split_first()?;
+        let argument;
+        (argument, self.input) = match initial_byte.wrapping_sub(major_type << 5) {
+            short @ 0..24 => (short.into(), remainder),
+            24 => split_argument::<1>(remainder)?,
+            25 => split_argument::<2>(remainder)?,
+            26 => split_argument::<4>(remainder)?,
+            27 if major_type == major::UNSIGNED => split_argument::<8>(remainder)?,
+            _ => return None,
+        };
+        Some(argument)
+    }
+
+    #[inline(always)]
+    fn read_ascii(&mut self) -> Option<&'de str> {
+        let mut decoder = Self::new(self.input);
+        let length = decoder.read_head(major::STRING)? as usize;
+        let text = convert_ascii(decoder.input.split_off(..length)?)?;
+        self.input = decoder.input;
+        Some(text)
     }
 
     #[inline(never)]
     fn read_text(&mut self, expected: &dyn Expected) -> Result<&'de str> {
-        let input = self.input;
-        if let Some(length) = self.read_short_head(major::STRING)
-            && let Some(text) = self.input.split_off(..length).and_then(convert_ascii)
-        {
+        if let Some(text) = self.read_ascii() {
             return Ok(text);
         }
-        self.input = input;
         match self.read_token()? {
             Token::Text(text) => Ok(text),
             token => Err(token.into_type_error(expected)),
@@ -79,12 +98,18 @@ impl<'de> Decoder<'de> {
 
     /// Reads the head of an array or a map.
     #[inline(never)]
-    fn read_length(&mut self, major_type: u8, expected: &dyn Expected) -> Result<Option<usize>> {
-        if let Some(length) = self.read_short_head(major_type) {
-            return Ok(Some(length));
+    fn read_container(
+        &mut self,
+        major_type: u8,
+        expected: &dyn Expected,
+    ) -> Result<Elements<'_, 'de>> {
+        if let Some(length) = self.read_head(major_type) {
+            return self.begin_container(Some(length as usize));
         }
         match (major_type, self.read_token()?) {
-            (major::ARRAY, Token::Array(length)) | (major::MAP, Token::Map(length)) => Ok(length),
+            (major::ARRAY, Token::Array(length)) | (major::MAP, Token::Map(length)) => {
+                self.begin_container(length)
+            }
             (_, token) => Err(token.into_type_error(expected)),
         }
     }
@@ -98,9 +123,6 @@ impl<'de> Decoder<'de> {
     /// Like `read_token`, but parses a map key in decimal text: JSON has no integer keys.
     #[inline(never)]
     fn read_integer_token(&mut self) -> Result<Token<'de>> {
-        if let Some(integer) = self.read_short_head(major::UNSIGNED) {
-            return Ok(Token::Unsigned(integer as u64));
-        }
         let is_key = self.input.len() == self.input_length_at_key;
         Ok(match self.read_token()? {
             token @ Token::Text(text) if is_key => Token::from_decimal(text).unwrap_or(token),
@@ -108,21 +130,18 @@ impl<'de> Decoder<'de> {
         })
     }
 
-    /// Runs `visit` on a container's elements and checks that it consumed them all.
-    fn visit_container<T>(
-        &mut self,
-        length: Option<usize>,
-        visit: impl FnOnce(&mut Elements<'_, 'de>) -> Result<T>,
-    ) -> Result<T> {
+    fn begin_container(&mut self, length: Option<usize>) -> Result<Elements<'_, 'de>> {
         if self.depth == MAX_NESTING_DEPTH {
             return Err(CodecError::from_excess_nesting());
         }
         self.depth += 1;
-        let mut elements = Elements { decoder: self, length, read_count: 0, key_input: &[] };
-        let value = visit(&mut elements)?;
-        elements.check_end()?;
-        self.depth -= 1;
-        Ok(value)
+        Ok(Elements { decoder: self, length, read_count: 0, key_input: &[] })
+    }
+
+    /// Never inlined, so that a module has one copy for each type, however many fields have it.
+    #[inline(never)]
+    fn read_value<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<S::Value> {
+        seed.deserialize(self)
     }
 }
 
@@ -162,8 +181,12 @@ impl<'de> Deserializer<'de> for &mut Decoder<'de> {
             Token::Float(value) => visitor.visit_f64(value),
             Token::Bytes(value) => visitor.visit_borrowed_bytes(value),
             Token::Text(value) => visitor.visit_borrowed_str(value),
-            Token::Array(length) => self.visit_container(length, |array| visitor.visit_seq(array)),
-            Token::Map(length) => self.visit_container(length, |map| visitor.visit_map(map)),
+            Token::Array(length) => {
+                self.begin_container(length)?.visit_all(|array| visitor.visit_seq(array))
+            }
+            Token::Map(length) => {
+                self.begin_container(length)?.visit_all(|map| visitor.visit_map(map))
+            }
         }
     }
 
@@ -181,21 +204,35 @@ impl<'de> Deserializer<'de> for &mut Decoder<'de> {
     }
 
     fn deserialize_seq<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value> {
-        let length = self.read_length(major::ARRAY, &visitor)?;
-        self.visit_container(length, |array| visitor.visit_seq(array))
+        self.read_container(major::ARRAY, &visitor)?.visit_all(|array| visitor.visit_seq(array))
     }
 
     fn deserialize_map<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value> {
-        let length = self.read_length(major::MAP, &visitor)?;
-        self.visit_container(length, |map| visitor.visit_map(map))
+        self.read_container(major::MAP, &visitor)?.visit_all(|map| visitor.visit_map(map))
+    }
+
+    fn deserialize_struct<V: Visitor<'de>>(
+        self,
+        _: &str,
+        _: &[&str],
+        visitor: V,
+    ) -> Result<V::Value> {
+        self.read_container(major::MAP, &visitor)?.visit_all(|map| visitor.visit_map(Fields(map)))
+    }
+
+    fn deserialize_u64<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value> {
+        if let Some(value) = self.read_head(major::UNSIGNED) {
+            return visitor.visit_u64(value);
+        }
+        match self.read_integer_token()? {
+            Token::Unsigned(value) => visitor.visit_u64(value),
+            Token::Signed(value) => visitor.visit_i64(value),
+            token => Err(token.into_type_error(&visitor)),
+        }
     }
 
     accept_tokens!(deserialize_bool: |decoder.read_token, visitor| {
         Token::Bool(value) => visitor.visit_bool(value),
-    });
-    accept_tokens!(deserialize_u64: |decoder.read_integer_token, visitor| {
-        Token::Unsigned(value) => visitor.visit_u64(value),
-        Token::Signed(value) => visitor.visit_i64(value),
     });
     accept_tokens!(deserialize_u128: |decoder.read_integer_token, visitor| {
         Token::Unsigned(value) => visitor.visit_u64(value),
@@ -213,7 +250,7 @@ impl<'de> Deserializer<'de> for &mut Decoder<'de> {
     });
     accept_tokens!(deserialize_enum(&str, &[&str]): |decoder.read_token, visitor| {
         Token::Text(variant) => visitor.visit_enum(de::value::BorrowedStrDeserializer::new(variant)),
-        Token::Map(length) => decoder.visit_container(length, |map| {
+        Token::Map(length) => decoder.begin_container(length)?.visit_all(|map| {
             visitor.visit_enum(de::value::MapAccessDeserializer::new(map))
         }),
     });
@@ -226,7 +263,6 @@ impl<'de> Deserializer<'de> for &mut Decoder<'de> {
     forward_methods!(deserialize_bytes: deserialize_byte_buf);
     forward_methods!(deserialize_unit: deserialize_unit_struct(&str));
     forward_methods!(deserialize_seq: deserialize_tuple(usize), deserialize_tuple_struct(&str, usize));
-    forward_methods!(deserialize_map: deserialize_struct(&str, &[&str]));
     forward_methods!(deserialize_any: deserialize_ignored_any);
 
     fn deserialize_option<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value> {
@@ -252,7 +288,7 @@ struct Elements<'a, 'de> {
     key_input: &'de [u8],
 }
 
-impl Elements<'_, '_> {
+impl<'de> Elements<'_, 'de> {
     /// Moves to the next element and returns whether there is one.
     fn begin_element(&mut self) -> bool {
         if self.length.is_none() && self.decoder.skip_byte_if(BREAK) {
@@ -263,6 +299,17 @@ impl Elements<'_, '_> {
         has_element
     }
 
+    /// Runs `visit`, and checks that it consumed every element.
+    fn visit_all<T>(&mut self, visit: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        let value = visit(self)?;
+        self.decoder.depth -= 1;
+        if self.length != Some(self.read_count) {
+            self.check_end()?;
+        }
+        Ok(value)
+    }
+
+    #[inline(never)]
     fn check_end(&mut self) -> Result<()> {
         let expected = self.read_count;
         if self.begin_element() {
@@ -271,13 +318,52 @@ impl Elements<'_, '_> {
         Ok(())
     }
 
+    /// Like `begin_element`, for an entry of a map.
+    #[inline]
+    fn begin_entry(&mut self) -> bool {
+        let has_entry = self.begin_element();
+        if has_entry {
+            self.key_input = self.decoder.input;
+            self.decoder.input_length_at_key = self.key_input.len();
+        }
+        has_entry
+    }
+
+    #[inline(never)]
+    fn read_field_name(&mut self) -> Result<Option<&'de str>> {
+        if !self.begin_entry() {
+            return Ok(None);
+        }
+        match self.decoder.read_ascii() {
+            None => self.decoder.read_text(&"field identifier").map(Some),
+            name => Ok(name),
+        }
+    }
+
     #[cold]
+    #[inline(never)]
     fn locate_error(&self, error: CodecError) -> CodecError {
         match Decoder::new(self.key_input).read_token() {
             Ok(Token::Text(key)) => error.prepend_path(format_args!(".{key}")),
             Ok(Token::Unsigned(key)) => error.prepend_path(format_args!(".{key}")),
             _ => error.prepend_path(format_args!("[{}]", self.read_count - 1)),
         }
+    }
+}
+
+/// The entries of a struct. Calls are costly in a guest, so reading a key takes one.
+struct Fields<'a, 'b, 'de>(&'a mut Elements<'b, 'de>);
+
+impl<'de> de::MapAccess<'de> for Fields<'_, '_, 'de> {
+    type Error = CodecError;
+
+    fn next_key_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<Option<S::Value>> {
+        let name = self.0.read_field_name()?.map(de::value::BorrowedStrDeserializer::new);
+        name.map(|name| seed.deserialize(name)).transpose()
+    }
+
+    fn next_value_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<S::Value> {
+        self.0.next_value_seed(seed)
     }
 }
 
@@ -293,15 +379,10 @@ impl<'de> de::MapAccess<'de> for Elements<'_, 'de> {
     type Error = CodecError;
 
     fn next_key_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<Option<S::Value>> {
-        if !self.begin_element() {
-            return Ok(None);
-        }
-        self.key_input = self.decoder.input;
-        self.decoder.input_length_at_key = self.key_input.len();
-        seed.deserialize(&mut *self.decoder).map(Some)
+        self.begin_entry().then(|| seed.deserialize(&mut *self.decoder)).transpose()
     }
 
     fn next_value_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<S::Value> {
-        seed.deserialize(&mut *self.decoder).map_err(|error| self.locate_error(error))
+        self.decoder.read_value(seed).map_err(|error| self.locate_error(error))
     }
 }

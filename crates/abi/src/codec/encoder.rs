@@ -4,12 +4,15 @@ use std::convert::Infallible;
 
 use cbor4ii::core::{
     enc::{self, Encode},
-    marker, types,
+    major, marker, types,
 };
 use serde::{Serialize, ser};
 
 use super::CodecError;
-use crate::{envelope::append_bytes, limits::MAX_NESTING_DEPTH};
+use crate::{
+    envelope::{append_bytes, append_word},
+    limits::MAX_NESTING_DEPTH,
+};
 
 type Result<T = ()> = std::result::Result<T, CodecError>;
 
@@ -28,16 +31,11 @@ impl enc::Write for Encoder {
     }
 }
 
-impl From<enc::Error<Infallible>> for CodecError {
-    fn from(_: enc::Error<Infallible>) -> Self {
-        Self::new(&"cannot encode a CBOR item")
-    }
-}
-
 #[derive(Clone, Copy)]
+#[repr(u8)]
 enum ContainerKind {
-    Array,
-    Map,
+    Array = major::ARRAY,
+    Map = major::MAP,
 }
 
 impl Encoder {
@@ -50,27 +48,61 @@ impl Encoder {
     }
 
     #[inline(never)]
-    fn write_item(&mut self, item: impl Encode) -> Result {
-        Ok(item.encode(self)?)
+    fn write_item(&mut self, item: impl Encode) {
+        assert!(item.encode(self).is_ok(), "writing to a Vec cannot fail");
     }
 
+    /// Writes the commonest heads with one store. The library appends several pieces for each.
+    #[inline(always)]
+    fn write_head(&mut self, major_type: u8, argument: u32) {
+        let (suffix, length) = match argument {
+            0..24 => return self.output.push(major_type << 5 | argument as u8),
+            24..0x100 => (24, 1),
+            0x100..0x10000 => (25, 2),
+            _ => (26, 4),
+        };
+        let argument_bytes = (argument << (32 - 8 * length)).swap_bytes();
+        let word = u64::from(major_type << 5 | suffix) | u64::from(argument_bytes) << 8;
+        append_word(&mut self.output, word, 1 + length);
+    }
+
+    #[inline(never)]
+    fn write_unsigned(&mut self, value: u64) {
+        match u32::try_from(value) {
+            Ok(value) => self.write_head(major::UNSIGNED, value),
+            Err(_) => self.write_item(value),
+        }
+    }
+
+    #[inline(never)]
+    fn write_text(&mut self, text: &str) {
+        let Ok(length) = u32::try_from(text.len()) else { return self.write_item(text) };
+        self.write_head(major::STRING, length);
+        append_bytes(&mut self.output, text.as_bytes());
+    }
+
+    #[inline]
     fn begin_container(
         &mut self,
         kind: ContainerKind,
         length: Option<usize>,
     ) -> Result<Container<'_>> {
-        let outer_depth = self.depth;
-        if outer_depth == MAX_NESTING_DEPTH {
+        let (outer_depth, length) = (self.depth, length.and_then(|length| length.try_into().ok()));
+        self.write_container_head(kind, length)?;
+        Ok(Container { encoder: self, outer_depth, is_indefinite: length.is_none() })
+    }
+
+    #[inline(never)]
+    fn write_container_head(&mut self, kind: ContainerKind, length: Option<u32>) -> Result {
+        if self.depth == MAX_NESTING_DEPTH {
             return Err(CodecError::from_excess_nesting());
         }
         self.depth += 1;
-        match (kind, length) {
-            (ContainerKind::Array, Some(length)) => types::Array::bounded(length, self)?,
-            (ContainerKind::Array, None) => types::Array::unbounded(self)?,
-            (ContainerKind::Map, Some(length)) => types::Map::bounded(length, self)?,
-            (ContainerKind::Map, None) => types::Map::unbounded(self)?,
+        match length {
+            Some(length) => self.write_head(kind as u8, length),
+            None => self.output.push((kind as u8) << 5 | marker::START),
         }
-        Ok(Container { encoder: self, outer_depth, is_indefinite: length.is_none() })
+        Ok(())
     }
 
     /// Begins `{variant: container}`. Finishing the result closes both levels.
@@ -81,7 +113,7 @@ impl Encoder {
         length: usize,
     ) -> Result<Container<'_>> {
         let outer_depth = self.begin_container(ContainerKind::Map, Some(1))?.outer_depth;
-        self.write_item(variant)?;
+        self.write_text(variant);
         Ok(Container { outer_depth, ..self.begin_container(kind, Some(length))? })
     }
 }
@@ -93,19 +125,21 @@ pub(super) struct Container<'a> {
 }
 
 impl Container<'_> {
+    #[inline]
     fn write_end(self) -> Result {
         self.encoder.depth = self.outer_depth;
         if self.is_indefinite {
-            types::Array::end(self.encoder)?;
+            self.encoder.output.push(marker::BREAK);
         }
         Ok(())
     }
 }
 
 macro_rules! write_scalars {
-    ($($method:ident($scalar:ty) as $item:ty,)*) => {$(
+    ($write:ident: $($method:ident($scalar:ty) as $item:ty,)*) => {$(
         fn $method(self, value: $scalar) -> Result {
-            self.write_item(<$item>::from(value))
+            self.$write(<$item>::from(value));
+            Ok(())
         }
     )*};
 }
@@ -121,12 +155,17 @@ impl<'a> ser::Serializer for &'a mut Encoder {
     type SerializeStruct = Container<'a>;
     type SerializeStructVariant = Container<'a>;
 
-    write_scalars! {
-        serialize_bool(bool) as bool,
+    write_scalars! { write_unsigned:
         serialize_u8(u8) as u64,
         serialize_u16(u16) as u64,
         serialize_u32(u32) as u64,
         serialize_u64(u64) as u64,
+    }
+    write_scalars! { write_text:
+        serialize_str(&str) as &str,
+    }
+    write_scalars! { write_item:
+        serialize_bool(bool) as bool,
         serialize_i8(i8) as i64,
         serialize_i16(i16) as i64,
         serialize_i32(i32) as i64,
@@ -141,12 +180,9 @@ impl<'a> ser::Serializer for &'a mut Encoder {
         self.serialize_str(value.encode_utf8(&mut [0; 4]))
     }
 
-    fn serialize_str(self, value: &str) -> Result {
-        self.write_item(value)
-    }
-
     fn serialize_bytes(self, value: &[u8]) -> Result {
-        self.write_item(types::Bytes(value))
+        self.write_item(types::Bytes(value));
+        Ok(())
     }
 
     fn serialize_none(self) -> Result {
@@ -163,7 +199,8 @@ impl<'a> ser::Serializer for &'a mut Encoder {
     }
 
     fn serialize_unit(self) -> Result {
-        self.write_item(types::Null)
+        self.output.push(marker::NULL);
+        Ok(())
     }
 
     fn serialize_unit_struct(self, _: &str) -> Result {
@@ -237,7 +274,7 @@ macro_rules! implement_container {
             type Error = CodecError;
 
             $(fn $method<T: Serialize + ?Sized>(&mut self, $($key: &str,)? value: &T) -> Result {
-                $(self.encoder.write_item($key)?;)?
+                $(self.encoder.write_text($key);)?
                 value.serialize(&mut *self.encoder)
             })*
 

@@ -57,6 +57,18 @@ impl serde::de::Error for CodecError {
     }
 
     #[cold]
+    #[inline(never)]
+    fn missing_field(field: &'static str) -> Self {
+        Self::new(&format_args!("missing field `{field}`"))
+    }
+
+    #[cold]
+    #[inline(never)]
+    fn duplicate_field(field: &'static str) -> Self {
+        Self::new(&format_args!("duplicate field `{field}`"))
+    }
+
+    #[cold]
     fn invalid_type(actual: serde::de::Unexpected<'_>, expected: &dyn serde::de::Expected) -> Self {
         Self::new(&format_args!("invalid type: {}, expected {expected}", describe_item(actual)))
     }

@@ -55,7 +55,7 @@ pub trait Key: KeyPart + Clone + Debug + Eq + Hash + 'static {
 
 /// Appends the postcard encoding of `value`.
 pub fn encode_into(value: &impl Serialize, output: &mut Vec<u8>) {
-    vatwork_abi::append_envelope(value, output).expect("kernel types encode infallibly");
+    vatwork_abi::append_envelope(value, output);
 }
 
 pub fn encode(value: &impl Serialize) -> Vec<u8> {

@@ -62,7 +62,7 @@ pub(super) fn install_panic_hook() {
 }
 
 pub(super) fn read_input<T: DeserializeOwned>(length: usize) -> T {
-    postcard::from_bytes(&imports::copy_input(length)).unwrap_or_else(|_| report_abi_mismatch())
+    super::input::decode_input(&imports::copy_input(length))
 }
 
 pub(super) fn write_output(output: &impl Serialize) {
@@ -72,7 +72,7 @@ pub(super) fn write_output(output: &impl Serialize) {
 
 fn encode_envelope(envelope: &impl Serialize) -> Vec<u8> {
     let mut bytes = Vec::with_capacity(512);
-    append_envelope(envelope, &mut bytes).unwrap_or_else(|_| report_abi_mismatch());
+    append_envelope(envelope, &mut bytes);
     bytes
 }
 
@@ -111,7 +111,6 @@ pub fn request_record(syscall: Syscall) -> Option<Record> {
 }
 
 #[cold]
-#[track_caller]
 pub fn report_abi_mismatch() -> ! {
     panic!("the kernel's input does not match this SDK's version of the guest ABI")
 }

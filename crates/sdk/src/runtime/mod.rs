@@ -5,3 +5,4 @@ mod allocator;
 pub mod component;
 pub mod dispatch;
 pub mod host;
+mod input;

@@ -97,7 +97,7 @@ impl WriteSet {
         if self.0.is_empty() {
             self.0.push(WRITE_SET_VERSION);
         }
-        vatwork_abi::append_envelope(&write, &mut self.0).expect("writing to a Vec cannot fail");
+        vatwork_abi::append_envelope(&write, &mut self.0);
     }
 
     pub fn is_empty(&self) -> bool {
