@@ -79,7 +79,7 @@ impl Kernel {
         if let Err(cause) = self.validate_item(peer, &item) {
             return self.refuse_item(peer, item, cause);
         }
-        item.iter_slots().for_each(|identity| self.adopt_identity(peer, identity));
+        self.adopt_slots(peer, &item);
         match item {
             Item::Message(message) => {
                 self.retain_identity(&message.target);

@@ -23,12 +23,23 @@ use crate::{
     },
 };
 
+/// A scan costs about as much as this many reads.
+const MIN_PREFETCHED_SLOT_COUNT: usize = 32;
+
 /// Whether `identity` designates something that can be freed.
 pub fn is_counted(identity: &Identity) -> bool {
     match identity {
         Identity::Object(object) => !is_root(object.name),
         Identity::Promise(_) => true,
         _ => false,
+    }
+}
+
+impl Identity {
+    /// The key of the row in which `shard` counts this identity, if it is another shard's object.
+    pub fn to_remote_key(self, shard: ShardId) -> Option<RemoteObjectKey> {
+        let Self::Object(object) = self else { return None };
+        (object.owner.shard != shard && !is_root(object.name)).then_some(RemoteObjectKey(object))
     }
 }
 
@@ -116,8 +127,17 @@ impl Kernel {
             || self.find_exported_count(identity).is_some_and(|count| *count > 0)
     }
 
-    /// Gives a local count to an identity that arrived from `source`.
-    pub(crate) fn adopt_identity(&mut self, source: ShardId, identity: &Identity) {
+    /// Gives a local count to each slot of an `item` that arrived from `source`.
+    pub(crate) fn adopt_slots(&mut self, source: ShardId, item: &Item) {
+        if item.iter_slots().nth(MIN_PREFETCHED_SLOT_COUNT - 1).is_some() {
+            // Objects that were created together have adjacent keys.
+            let keys = item.iter_slots().filter_map(|slot| slot.to_remote_key(self.shard));
+            self.store.prefetch_absence(&Vec::from_iter(keys));
+        }
+        item.iter_slots().for_each(|slot| self.adopt_identity(source, slot));
+    }
+
+    fn adopt_identity(&mut self, source: ShardId, identity: &Identity) {
         if !is_counted(identity) {
             return;
         }

@@ -254,6 +254,39 @@ impl<K: Key> TableCache<K> {
         }
     }
 
+    /// Like `access_row` with [`Access::Create`], but writes `row` to the overlay without caching it.
+    pub fn insert_uncached(&mut self, backend: &mut Backend, key: K, row: K::Row) {
+        if let Ok(index) = self.find_index(&key) {
+            *self.use_row(backend, index, Access::Create) = Some(row);
+            return;
+        }
+        backend.cost_ns += WRITE_COST_NS;
+        backend.buffer_key(&key);
+        backend.value_buffer.clear();
+        encode_into(&row, &mut backend.value_buffer);
+        backend.overlay.insert_new(&backend.key_buffer, &backend.value_buffer);
+    }
+
+    /// Saves the read of a row that the overlay is known to lack.
+    pub fn mark_absent(&mut self, key: K) {
+        if let Err(hash) = self.find_index(&key) {
+            self.insert_row(key, hash, None);
+        }
+    }
+
+    pub fn evict_row(&mut self, backend: &mut Backend, key: &K) {
+        if let Ok(index) = self.find_index(key) {
+            self.evict_index(backend, index);
+        }
+    }
+
+    fn evict_index(&mut self, backend: &mut Backend, index: usize) {
+        let mut cached = self.take_row(index);
+        if cached.is_dirty {
+            cached.write_back(backend);
+        }
+    }
+
     /// Writes the changed rows to the overlay.
     pub fn flush(&mut self, backend: &mut Backend) {
         for index in self.dirty_indexes.drain(..) {
@@ -292,10 +325,7 @@ impl<K: Key> TableCache<K> {
             self.eviction_index = if index + 1 < self.rows.capacity() { index + 1 } else { 0 };
             let Some(cached) = self.rows.get_mut(index) else { continue };
             if !std::mem::take(&mut cached.is_referenced) {
-                let mut cached = self.take_row(index);
-                if cached.is_dirty {
-                    cached.write_back(backend);
-                }
+                self.evict_index(backend, index);
             }
         }
         // Vacant slots serve the next burst, which a full cache has no room for.

@@ -36,9 +36,11 @@ impl KeyPart for u64 {
         if *self < u64::from(LENGTH_MARKER) {
             return output.push(*self as u8);
         }
-        let bytes = &self.to_be_bytes()[self.leading_zeros() as usize / 8..];
-        output.push(LENGTH_MARKER + bytes.len() as u8);
-        output.extend_from_slice(bytes);
+        // A copy of constant length needs no call to `memcpy`.
+        let zero_byte_count = self.leading_zeros() as usize / 8;
+        output.push(LENGTH_MARKER + 8 - zero_byte_count as u8);
+        output.extend_from_slice(&(self << (8 * zero_byte_count)).to_be_bytes());
+        output.truncate(output.len() - zero_byte_count);
     }
 
     fn read_from(input: &mut &[u8]) -> Self {

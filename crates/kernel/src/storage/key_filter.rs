@@ -12,6 +12,9 @@ use crate::identity::HolderId;
 /// A key sets its bits in one word, so that a probe of a level touches one cache line. A full level
 /// has about 0.5% false positives.
 const KEYS_PER_WORD: usize = 4;
+/// A probe tests every level, so the false positives of all add up. Levels up to this size cost
+/// little memory, and take half as many keys.
+const MAX_SPARSE_WORD_COUNT: usize = 2048;
 const SET_BITS_PER_KEY: u32 = 5;
 const FIRST_LEVEL_WORD_COUNT: usize = 8;
 const LEVEL_GROWTH_FACTOR: usize = 4;
@@ -97,7 +100,8 @@ impl KeyFilters {
                 return;
             }
             filter.levels.push(vec![0; word_count].into());
-            filter.free_key_count = word_count * KEYS_PER_WORD;
+            let is_sparse = word_count <= MAX_SPARSE_WORD_COUNT;
+            filter.free_key_count = word_count * KEYS_PER_WORD / if is_sparse { 2 } else { 1 };
         }
         let (probe, words) =
             (Probe::from(key), filter.levels.last_mut().expect("a level has capacity"));

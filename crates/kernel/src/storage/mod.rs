@@ -125,6 +125,27 @@ impl Store {
         debug_assert!(previous.is_none(), "inserted row of table={} was present", K::TAG);
     }
 
+    /// Like [`Self::insert`], for a row that is unlikely to be read soon.
+    pub fn insert_uncached<K: Key>(&mut self, key: K, row: K::Row) {
+        K::select_cache(&mut self.caches).insert_uncached(&mut self.backend, key, row);
+    }
+
+    /// Writes a row back and frees it while it is still in the CPU's cache.
+    pub fn evict_row<K: Key>(&mut self, key: K) {
+        K::select_cache(&mut self.caches).evict_row(&mut self.backend, &key);
+    }
+
+    /// Tries to show with one scan that all `keys` are absent, which saves a read of each.
+    pub fn prefetch_absence<K: Key>(&mut self, keys: &[K]) {
+        let mut encoded_keys = Vec::from_iter(keys.iter().map(K::to_bytes));
+        encoded_keys.sort_unstable();
+        let [start, .., last] = &encoded_keys[..] else { return };
+        let mut range = KeyRange { start: start.clone(), end: [&last[..], &[0]].concat() };
+        if self.scan_bounded_page::<K>(&mut range, 1).is_empty() && range.is_empty() {
+            keys.iter().for_each(|key| K::select_cache(&mut self.caches).mark_absent(key.clone()));
+        }
+    }
+
     pub fn remove<K: Key>(&mut self, key: K) -> Option<K::Row> {
         K::select_cache(&mut self.caches).remove_row(&mut self.backend, &key)
     }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use vatwork_abi::{LocalName, LogLevel, Record};
+use vatwork_abi::{LocalName, LogLevel, NameKind, Record};
 use vatwork_types::{TraceId, inspect::LogRecord};
 
 use super::{Changes, Effect, Staged, Transaction};
@@ -21,6 +21,8 @@ use crate::{
 
 /// Log records kept for each component.
 const LOG_CAPACITY: u64 = 1024;
+/// A new element or resolver that joins this many others is not kept in the cache.
+const MIN_UNCACHED_ROW_COUNT: u64 = 1024;
 
 impl Kernel {
     /// The counts of the delivered event must outlast this call.
@@ -56,12 +58,19 @@ impl Kernel {
         for name in new_names.into_iter().filter(|name| !is_root(*name)) {
             if self.get_entry_mut(component, name).reference_count == 0 {
                 self.queue_garbage(Garbage::Entry(component, name));
+            } else if name.kind == NameKind::Resolver && self.has_many_resolvers(component) {
+                self.store.evict_row(EntryKey(component, name));
             }
         }
         if let Some(reason) = changes.exit_reason.take() {
             self.terminate_component(component, reason);
         }
         self.executions.spare_changes = changes.recycle();
+    }
+
+    fn has_many_resolvers(&mut self, component: HolderId) -> bool {
+        let counts = &self.store.get_usage_mut(component).live;
+        counts.durable_resolvers + counts.transient_resolvers > MIN_UNCACHED_ROW_COUNT
     }
 
     fn get_entry_mut(&mut self, component: HolderId, name: LocalName) -> &mut Entry {
@@ -128,9 +137,11 @@ impl Kernel {
         };
         let mut length = if stored.lifetime == collection.lifetime { stored.length } else { 0 };
         *stored = collection;
+        let are_all_new = collection.length == length + elements.len() as u64;
         for (key, new) in elements {
-            let may_exist =
-                length > 0 && self.store.key_filters.may_contain((component, name), &key);
+            let may_exist = !are_all_new
+                && length > 0
+                && self.store.key_filters.may_contain((component, name), &key);
             let key = ElementKey(component, collection.lifetime, name, key);
             let old = if may_exist { self.store.get_slot(key.clone()).take() } else { None };
             let role = collection.get_element_role(&key.3);
@@ -140,7 +151,10 @@ impl Kernel {
                     self.store.key_filters.add_key((component, name), &key.3, length);
                     self.store.empty_ranges.remove_key(&key);
                     length += 1;
-                    self.store.insert(key, record);
+                    match length > MIN_UNCACHED_ROW_COUNT {
+                        true => self.store.insert_uncached(key, record),
+                        false => self.store.insert(key, record),
+                    }
                 }
                 (Some(_), Some(record)) => self.store.insert(key, record),
                 (Some(_), None) => {

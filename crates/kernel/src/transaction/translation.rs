@@ -43,18 +43,26 @@ impl Scope<'_> {
             Identity::Object(object) if object.owner == self.transaction.component => object.name,
             Identity::Resolver(resolver) => self.import_resolver(Some(resolver)),
             Identity::StaleResolver => self.import_resolver(None),
-            _ => {
-                let staged_name = self.transaction.changes.import_names.get(&identity);
-                match staged_name.or_else(|| self.store.get(ImportNameKey(identity, self.holder))) {
-                    Some(name) => *name,
-                    None => {
-                        let name = self.issue_import_name(identity);
-                        self.transaction.changes.import_names.insert(identity, name);
-                        name
-                    }
-                }
-            }
+            _ => self.find_import_name(identity).unwrap_or_else(|| {
+                let name = self.issue_import_name(identity);
+                self.transaction.changes.import_names.insert(identity, name);
+                name
+            }),
         }
+    }
+
+    fn find_import_name(&mut self, identity: Identity) -> Option<LocalName> {
+        if let Some(name) = self.transaction.changes.import_names.get(&identity) {
+            return Some(*name);
+        }
+        // The delivered event holds one count, and an entry would hold another. This saves a read.
+        if let Some(key) = identity.to_remote_key(self.transaction.component.shard)
+            && self.store.get(key).is_some_and(|row| row.reference_count == 1)
+        {
+            debug_assert!(self.store.get(ImportNameKey(identity, self.holder)).is_none());
+            return None;
+        }
+        self.store.get(ImportNameKey(identity, self.holder)).copied()
     }
 
     pub(super) fn import_value(&mut self, value: Value<Identity>) -> Value {

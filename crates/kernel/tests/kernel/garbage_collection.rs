@@ -33,6 +33,22 @@ fn object_is_freed_only_after_its_last_holder_drops_it() {
 }
 
 #[test]
+fn held_object_keeps_its_name_and_count_when_it_arrives_among_many_new_ones() {
+    let mut client = Client::new(3);
+    let [owner, holder] = [2, 3].map(|shard| client.spawn_service(shard).root);
+    let objects: Vec<Slot> = client.call_method(owner, "create", ("durable", 2000, ()));
+    client.call_method::<()>(holder, "keep", &objects[500..1500]);
+
+    // Each has one object in common with the first batch, at an end of its key range.
+    for batch in [&objects[..=500], &objects[1499..]] {
+        client.get_shard(3).kernel.release_caches();
+        client.call_method::<()>(holder, "keep", batch);
+    }
+    assert_eq!(client.inspect_owner(holder).tables.import_count, 2000);
+    release_and_audit(&mut client, &objects);
+}
+
+#[test]
 fn auditor_reports_a_cycle_unless_revoke_broke_it() {
     for (is_revoked, expected_cycle_length) in [(false, 2), (true, 0)] {
         let mut client = Client::new(2);
