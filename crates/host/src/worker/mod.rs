@@ -37,7 +37,7 @@ use vatwork_storage::StateStore;
 use vatwork_types::{
     DiskSpace, MonotonicTime, NodeId, Now, ShardId,
     abi::ModuleHash,
-    cluster_map::ClusterMap,
+    cluster_map::{ClusterMap, ShardPlacement},
     engine::{Engine, ModuleStatus},
     request::{Request, RequestBody},
 };
@@ -163,27 +163,7 @@ impl Worker {
 
     pub(crate) fn handle_command(&mut self, now: Now, command: Command) {
         match command {
-            Command::Deliver {
-                shard,
-                input:
-                    LeaderInput::Request(Request {
-                        reply_to,
-                        principal,
-                        body: RequestBody::Backup(_, request),
-                    }),
-            } => self.handle_backup_request(now, shard, reply_to, principal, request),
-            Command::Deliver { shard, input } => {
-                if let Some(wasm) = input.get_uploaded_module() {
-                    self.engine.precompile_module(wasm.clone());
-                }
-                let refusal =
-                    self.leaders.get_mut(&shard).and_then(|leader| leader.handle_input(now, input));
-                self.events.extend(refusal.map(|output| Event::Released {
-                    shard,
-                    outputs: vec![output],
-                    cuts: Vec::new(),
-                }));
-            }
+            Command::Deliver { shard, input } => self.deliver_input(now, shard, input),
             Command::Replicate { from, message } => {
                 self.replicator.handle_message(now.monotonic, from, message)
             }
@@ -196,31 +176,10 @@ impl Worker {
                     .expect("the host has checked the replica");
             }
             Command::BootstrapGroup { shard, is_disk_current } => {
-                let placement = &self.map.shards[&shard];
-                self.replicator.bootstrap_group(
-                    now.monotonic,
-                    shard,
-                    &placement.founders,
-                    placement.preferred_leader,
-                );
-                if is_disk_current {
-                    self.replicator.allow_majority_bootstrap(shard);
-                }
-                self.is_summary_stale = true;
+                self.bootstrap_group(now, shard, is_disk_current)
             }
             Command::SetLiveness { peer, boot_id } => self.set_liveness(now, peer, boot_id),
-            Command::DeliverAnswer { shard, answer } => {
-                if let Some(Machine::Kernel(kernel)) = self.find_machine(shard) {
-                    match answer {
-                        ControlAnswer::Module { module, wasm } => {
-                            kernel.handle_module(now, module, wasm)
-                        }
-                        ControlAnswer::ActionRecorded { key } => {
-                            kernel.handle_recorded_actions(&key)
-                        }
-                    }
-                }
-            }
+            Command::DeliverAnswer { shard, answer } => self.deliver_answer(now, shard, answer),
             Command::ResetRoute(shard) => iter_kernels(&mut self.leaders)
                 .for_each(|kernel| kernel.handle_route_reset(now, shard)),
             Command::VouchForDisk => {
@@ -262,6 +221,42 @@ impl Worker {
         }
         // A state machine must not run after its replica has lost the leadership.
         self.handle_replication_events(now);
+    }
+
+    fn deliver_input(&mut self, now: Now, shard: ShardId, input: LeaderInput) {
+        if let LeaderInput::Request(Request {
+            reply_to,
+            principal,
+            body: RequestBody::Backup(_, request),
+        }) = input
+        {
+            return self.handle_backup_request(now, shard, reply_to, principal, request);
+        }
+        if let Some(wasm) = input.get_uploaded_module() {
+            self.engine.precompile_module(wasm.clone());
+        }
+        if let Some(leader) = self.leaders.get_mut(&shard)
+            && let Some(refusal) = leader.handle_input(now, input)
+        {
+            self.events.push(Event::Released { shard, outputs: vec![refusal], cuts: Vec::new() });
+        }
+    }
+
+    fn deliver_answer(&mut self, now: Now, shard: ShardId, answer: ControlAnswer) {
+        let Some(Machine::Kernel(kernel)) = self.find_machine(shard) else { return };
+        match answer {
+            ControlAnswer::Module { module, wasm } => kernel.handle_module(now, module, wasm),
+            ControlAnswer::ActionRecorded { key } => kernel.handle_recorded_actions(&key),
+        }
+    }
+
+    fn bootstrap_group(&mut self, now: Now, shard: ShardId, is_disk_current: bool) {
+        let ShardPlacement { founders, preferred_leader, .. } = &self.map.shards[&shard];
+        self.replicator.bootstrap_group(now.monotonic, shard, founders, *preferred_leader);
+        if is_disk_current {
+            self.replicator.allow_majority_bootstrap(shard);
+        }
+        self.is_summary_stale = true;
     }
 
     fn find_machine(&mut self, shard: ShardId) -> Option<&mut Machine> {
