@@ -57,6 +57,21 @@ depend on the machine, can trap a delivery. One that exceeds only the lowered qu
 over a wake-up because three things end the wait: free space here, free space in another shard, and the delivery of the component's queued messages.
 The cost is that a runaway resumes whenever space returns, until it is suspended, upgraded or terminated.
 
+## One follower's disk
+
+Three answers still depended on free space, even that of one follower: a component's spawn failed with `DiskNearlyFull`, and a
+`start` or a migration that exceeded the lowered quota failed too. And a growing component of over 512 MiB waited for as long as
+that follower stayed nearly full, which made it worse than a dead one.
+
+Spawns and migrations now wait, and the error is gone from the ABI. A `start` is held only to the configured quota. We first meant to
+let it wait as well, but requests to an `Admin` are served in order, so the termination that would free the space would wait behind it.
+
+| For a minority's disk | Verdict; only the last was built |
+|---|---|
+| Ignore it | The simplest rule. But a runaway would stop a node with a smaller disk within seconds. |
+| Move its replicas | Does nothing for three nodes, and the operator can already drain it. |
+| After each wait, allow 1/1024 of its free space | Every delivery completes, and a component whose size only fluctuates stops waiting. By calculation, a runaway needs about an hour for the last GiB. |
+
 ## What remains
 
 Writing those rows at up to 140 MB/s left a backlog whose ordinary compaction needed 1.8 GB for a moment, which is more than

@@ -121,8 +121,4 @@ pub enum ServiceError {
     UnknownDeadLetter { sequence: u64 },
     #[error("migration failed: {message}")]
     MigrationFailed { message: String },
-    #[error(
-        "a replica of shard={shard} has free_bytes={free_bytes}, below min_free_bytes={min_free_bytes}"
-    )]
-    DiskNearlyFull { shard: u32, free_bytes: u64, min_free_bytes: u64 },
 }

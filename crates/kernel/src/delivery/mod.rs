@@ -190,8 +190,12 @@ impl Kernel {
     }
 
     fn resume_delivery(&mut self, component: HolderId, mut delivery: ActiveDelivery) {
-        let quota_bytes = self.get_storage_quota(component);
         let configured_quota_bytes = self.config.storage_quota_bytes;
+        let quota_bytes = match delivery.purpose {
+            // An upgrade that waited for disk space would block a termination behind it.
+            Purpose::Start(_) => configured_quota_bytes,
+            _ => self.get_storage_quota(component),
+        };
         let mut scope = self.open_scope(&mut delivery.transaction);
         let (result, fuel_used) = match delivery.execution.resume(&mut scope) {
             ExecutionStatus::Yielded => {
@@ -221,7 +225,7 @@ impl Kernel {
             Err(message) => Err(Reason::Trapped { message: truncate_text(message) }.into()),
         };
         match purpose {
-            Purpose::Event if is_disk_limited => self.wait_for_disk_space(component, quota_bytes),
+            _ if is_disk_limited => self.wait_for_disk_space(component, quota_bytes),
             Purpose::Event => self.finish_event(component, lane, trap_policy, result),
             Purpose::Start(plan) => self.finish_start(component, *plan, result),
             Purpose::Migration(_) => self.finish_migration_step(component, result),

@@ -89,9 +89,7 @@ impl Kernel {
 
     /// Reserves a component for a request that was placed in this shard.
     pub(crate) fn begin_spawn(&mut self, request: Box<Message>) {
-        let space_check =
-            self.check_spawn_space(request.sender).map_err(|error| create_failure(&error));
-        let arguments = match space_check.and_then(|()| decode_spawn_request(&request)) {
+        let arguments = match decode_spawn_request(&request) {
             Ok(arguments) => arguments,
             Err(rejection) => return self.return_to_sender(request, rejection),
         };
@@ -102,6 +100,10 @@ impl Kernel {
     }
 
     pub(super) fn prepare_spawn(&mut self, component: HolderId) {
+        let requester = self.store.peek_message(component, Lane::Admin).sender;
+        if !self.admit_spawn(component, requester) {
+            return;
+        }
         let request = decode_spawn_request(self.store.peek_message(component, Lane::Admin));
         let SpawnArguments { module, arguments, .. } = request.expect("request was validated");
         self.prepare_start(component, module, arguments, &UpgradeOptions::default());

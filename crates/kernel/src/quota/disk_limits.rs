@@ -3,22 +3,29 @@
 //! The quota is proportional to the space that remains. So the largest components stop growing
 //! first, and however many do, they leave space for the smaller ones. No sum over components or
 //! shards is needed. A delivery that exceeds only this lowered quota waits instead of trapping, so
-//! a shortage of space changes no outcome. See `journal/disk-limits.md`.
+//! a shortage of space changes no outcome. The disks of a minority only slow growth, because the
+//! shard would survive their loss. See `journal/disk-limits.md`.
 
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use vatwork_abi::services::ServiceError;
-use vatwork_types::{DiskSpace, MonotonicTime, ShardId};
+use vatwork_types::{ComponentId, DiskSpace, MonotonicTime, ShardId};
 
 use crate::{
     Kernel,
     identity::{HolderId, Sender},
-    storage::schema::ChargeKey,
+    storage::{rows::Lane, schema::ChargeKey},
 };
 
 /// A single component can thus fill two thirds of the available space.
 const QUOTA_PER_AVAILABLE_BYTE: u64 = 2;
+/// The part of a minority's free space by which a component can exceed its quota after each wait.
+const GRANT_DIVISOR: u64 = 1024;
+const MIN_GRANT_BYTES: u64 = 64 << 10;
+/// The mean time between components' spawns while a minority is short of space.
+const SLOW_SPAWN_INTERVAL: Duration = Duration::from_millis(20);
+/// With more queued events in the shard, each retry of a spawn throttles its requester.
+const MAX_WAITING_SPAWN_COUNT: u64 = 16_384;
 const QUERY_INTERVAL: Duration = Duration::from_secs(1);
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
@@ -38,7 +45,14 @@ pub struct DiskLimits {
     /// For each component whose queued rows in another shard exceed the quota there. That shard
     /// repeats its quota whenever they grow, so a new leader soon learns it again.
     remote_quotas: FxHashMap<HolderId, RemoteQuota>,
+    /// The quotas of the components that have waited for the disks of a minority.
+    granted_quotas: FxHashMap<HolderId, u64>,
+    next_spawn_time: MonotonicTime,
     next_warning_time: MonotonicTime,
+}
+
+fn get_disk_quota(space: DiskSpace) -> u64 {
+    QUOTA_PER_AVAILABLE_BYTE * space.get_available_bytes()
 }
 
 impl Kernel {
@@ -48,24 +62,32 @@ impl Kernel {
         let get_space = |index: usize| spaces.get(index).copied().unwrap_or_default();
         self.disk_limits.fullest = get_space(0);
         self.disk_limits.median = get_space(spaces.len().saturating_sub(1) / 2);
+        if self.get_shard_quota() == self.get_majority_quota() {
+            self.disk_limits.granted_quotas.clear();
+        }
+    }
+
+    fn get_majority_quota(&self) -> u64 {
+        self.config.storage_quota_bytes.min(get_disk_quota(self.disk_limits.median))
     }
 
     /// Another program can fill a disk too. The shard survives the loss of a minority, so the disks
     /// of a minority never stop small components.
     pub(crate) fn get_shard_quota(&self) -> u64 {
-        let DiskLimits { fullest, median, .. } = self.disk_limits;
-        let get_quota = |space: DiskSpace| QUOTA_PER_AVAILABLE_BYTE * space.get_available_bytes();
-        let minority_quota = get_quota(fullest).max(fullest.get_reserve_bytes() / 2);
-        self.config.storage_quota_bytes.min(get_quota(median)).min(minority_quota)
+        let fullest = self.disk_limits.fullest;
+        self.get_majority_quota().min(get_disk_quota(fullest).max(fullest.get_reserve_bytes() / 2))
     }
 
     pub(crate) fn get_storage_quota(&mut self, component: HolderId) -> u64 {
-        let (shard_quota, now) = (self.get_shard_quota(), self.now.monotonic);
+        let (mut shard_quota, now) = (self.get_shard_quota(), self.now.monotonic);
+        if let Some(&granted_bytes) = self.disk_limits.granted_quotas.get(&component) {
+            shard_quota = granted_bytes.clamp(shard_quota, self.get_majority_quota());
+        }
         let Some(remote) = self.disk_limits.remote_quotas.get_mut(&component) else {
             return shard_quota;
         };
         if self.store.get_usage(component).queued_bytes <= remote.quota_bytes {
-            self.disk_limits.remove_holder(component);
+            self.disk_limits.remote_quotas.remove(&component);
             return shard_quota;
         }
         if remote.query_time <= now {
@@ -79,11 +101,14 @@ impl Kernel {
     pub(crate) fn wait_for_disk_space(&mut self, component: HolderId, quota_bytes: u64) {
         let now = self.now.monotonic;
         self.backpressure.pause_component(component, now + RETRY_INTERVAL);
-        if self.disk_limits.next_warning_time <= now {
-            self.disk_limits.next_warning_time = now + WARNING_INTERVAL;
-            let component = component.to_component(self.shard);
-            tracing::warn!(%component, quota_bytes, "a delivery waits for disk space");
+        if quota_bytes < self.get_majority_quota() {
+            let usage = self.store.get_usage(component);
+            let used_bytes = usage.get_state_bytes() + usage.queued_bytes;
+            let grant_bytes = self.disk_limits.fullest.get_free_bytes() / GRANT_DIVISOR;
+            let granted_bytes = quota_bytes.max(used_bytes) + grant_bytes.max(MIN_GRANT_BYTES);
+            self.disk_limits.granted_quotas.insert(component, granted_bytes);
         }
+        self.disk_limits.warn_of_wait(now, component.to_component(self.shard));
     }
 
     /// Tells the shard of `sender` if its rows in this shard exceed the quota here.
@@ -123,16 +148,28 @@ impl Kernel {
         }
     }
 
+    /// Returns false if the spawn of `component` has to wait for space.
+    ///
     /// Each new component has a quota of its own, so components must stop spawning while the existing
     /// ones still have space. An operator can always spawn.
-    pub(crate) fn check_spawn_space(&self, requester: Sender) -> Result<(), ServiceError> {
-        let space = self.disk_limits.fullest;
-        let (free_bytes, min_free_bytes) =
-            (space.get_free_bytes(), space.get_reserve_bytes() / 2 * 3);
-        if requester.holder.is_session || free_bytes >= min_free_bytes {
-            return Ok(());
+    pub(crate) fn admit_spawn(&mut self, component: HolderId, requester: Sender) -> bool {
+        let is_short =
+            |space: DiskSpace| space.get_free_bytes() < space.get_reserve_bytes() / 2 * 3;
+        let (limits, now) = (&mut self.disk_limits, self.now.monotonic);
+        if requester.holder.is_session || !is_short(limits.fullest) {
+            return true;
         }
-        Err(ServiceError::DiskNearlyFull { shard: self.shard.0, free_bytes, min_free_bytes })
+        if !is_short(limits.median) && limits.next_spawn_time < now + RETRY_INTERVAL {
+            limits.next_spawn_time = limits.next_spawn_time.max(now) + SLOW_SPAWN_INTERVAL;
+            return true;
+        }
+        limits.warn_of_wait(now, component.to_component(self.shard));
+        if self.scheduler.get_total_queue_length() > MAX_WAITING_SPAWN_COUNT {
+            self.throttle_sender(requester, 1);
+        }
+        self.scheduler.schedule_wake(component, now + RETRY_INTERVAL);
+        self.scheduler.block_lane(component, Lane::Admin);
+        false
     }
 
     /// Whether clients' messages, which count toward no quota, are to be refused.
@@ -143,7 +180,16 @@ impl Kernel {
 }
 
 impl DiskLimits {
+    fn warn_of_wait(&mut self, now: MonotonicTime, component: ComponentId) {
+        if self.next_warning_time <= now {
+            self.next_warning_time = now + WARNING_INTERVAL;
+            let min_free_bytes = self.fullest.get_free_bytes();
+            tracing::warn!(%component, min_free_bytes, "a delivery waits for disk space");
+        }
+    }
+
     pub fn remove_holder(&mut self, holder: HolderId) {
         self.remote_quotas.remove(&holder);
+        self.granted_quotas.remove(&holder);
     }
 }

@@ -67,6 +67,26 @@ fn spawn_runaway(
     from_value(&client.try_spawn(shard, module, held).unwrap())
 }
 
+/// Its spawns go to `SMALL_SHARD`.
+fn spawn_runaway_spawner(
+    client: &mut Client,
+    shard: u32,
+    module: ModuleHash,
+    reply: ReplyMode,
+) -> Spawned {
+    let Response::Imported(spawner) =
+        client.run_operation(SessionOperation::Import(Capability::Spawner))
+    else {
+        panic!("the Spawner was not imported");
+    };
+    spawn_runaway(client, shard, Slot(spawner), move |target| {
+        let (labels, placement) = (Default::default(), Placement::Shard(SMALL_SHARD));
+        let arguments =
+            to_value(SpawnArguments { module, arguments: Value::null(), labels, placement });
+        Syscall::Send { target, method: SPAWN.into(), arguments, reply }
+    })
+}
+
 fn store_payload(_: LocalName) -> Syscall {
     Syscall::SetTimer {
         delay_us: u64::MAX,
@@ -144,19 +164,9 @@ fn runaway_spawner_leaves_space_for_its_neighbour_and_for_an_operator() {
         guest.run_syscall(Syscall::WriteObject { object, record })?;
         Ok(Completion::Return(Value::null()))
     });
-    let Response::Imported(spawner) =
-        client.run_operation(SessionOperation::Import(Capability::Spawner))
-    else {
-        panic!("the Spawner was not imported");
-    };
-    let runaway = spawn_runaway(&mut client, SMALL_SHARD, Slot(spawner), move |target| {
-        let (labels, placement) = (Default::default(), Placement::Shard(SMALL_SHARD));
-        let arguments =
-            to_value(SpawnArguments { module, arguments: Value::null(), labels, placement });
-        Syscall::Send { target, method: SPAWN.into(), arguments, reply: ReplyMode::Promise }
-    });
+    let runaway = spawn_runaway_spawner(&mut client, SMALL_SHARD, module, ReplyMode::Promise);
     assert!(run_until_growth_ends(&mut client) > RESERVE_BYTES);
-    // Refused spawns store nothing, but their charges still lead to the quota.
+    // The charges for its waiting spawns lead to the quota.
     client.run_for(Duration::from_secs(20));
     assert_waits_for_space(&mut client, runaway.root);
     try_to_grow(&mut client, neighbour).unwrap();
@@ -209,4 +219,56 @@ fn chain_of_timers_continues_after_a_shortage_of_space() {
     assert_eq!(count_messages_after(RESERVE_BYTES), paused_count);
     assert!(count_messages_after(CAPACITY_BYTES) > paused_count);
     assert!(client.list_dead_letters(sender.root).is_empty());
+}
+
+/// Its `start` stores `payload_count` payloads.
+fn register_storing_module(client: &mut Client, payload_count: usize) -> ModuleHash {
+    client.engine.register_module(create_manifest(&[], &["run"], 1), move |guest, _| {
+        guest.run_syscall(Syscall::WriteObject { object: guest.root, record: to_record(()) })?;
+        for _ in 0..payload_count {
+            guest.run_syscall(store_payload(guest.root))?;
+        }
+        Ok(Completion::Return(Value::null()))
+    })
+}
+
+#[test]
+fn spawns_are_slowed_by_one_full_disk_and_wait_for_a_majority_but_never_fail() {
+    let mut client = Client::new(2);
+    let module = register_storing_module(&mut client, 0);
+    spawn_runaway_spawner(&mut client, 1, module, ReplyMode::OneWay);
+    let mut count_components_after = |free_bytes| {
+        set_free_bytes(&mut client, SMALL_SHARD, free_bytes);
+        client.run_for(Duration::from_millis(1500));
+        assert_eq!(client.get_statistics(SMALL_SHARD).dead_letter_count, 0);
+        client.audit_state().table_row_counts["history"]
+    };
+    let slowed_count = count_components_after([RESERVE_BYTES, CAPACITY_BYTES, CAPACITY_BYTES]);
+    assert!((50..200).contains(&slowed_count), "slowed_count={slowed_count}");
+    assert_eq!(count_components_after([RESERVE_BYTES; 3]), slowed_count);
+    assert!(count_components_after([CAPACITY_BYTES; 3]) > 1000);
+}
+
+#[test]
+fn one_full_disk_slows_the_growth_of_a_large_component_but_does_not_stop_it() {
+    let mut client = Client::new(1);
+    let neighbour = client.spawn_service(1).root;
+    set_free_bytes(&mut client, 1, [0, CAPACITY_BYTES, CAPACITY_BYTES]);
+    let root = spawn_runaway(&mut client, 1, neighbour, store_payload).root;
+    let [first_bytes, second_bytes] = [(); 2].map(|()| {
+        client.run_for(Duration::from_secs(5));
+        client.inspect_owner(root).storage.state_bytes
+    });
+    assert!(first_bytes > RESERVE_BYTES / 2);
+    assert!((200_000..500_000).contains(&(second_bytes - first_bytes)));
+}
+
+#[test]
+fn upgrade_that_stores_much_succeeds_despite_full_disks() {
+    let mut client = Client::new(1);
+    let module = register_storing_module(&mut client, 100);
+    let Spawned { admin, .. } = from_value(&client.try_spawn(1, module, ()).unwrap());
+    set_free_bytes(&mut client, 1, [RESERVE_BYTES; 3]);
+    let (module, arguments, options) = (Some(module), Value::null(), Default::default());
+    client.try_call(admin, UPGRADE, UpgradeArguments { module, arguments, options }).unwrap();
 }
