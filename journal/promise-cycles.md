@@ -42,8 +42,30 @@ cycle takes up to 0.1 s for each edge that crosses shards.
 A message can wait for one promise, be forwarded, and wait for another in a different shard. The two reports can then
 arrive in the wrong order, and the stale edge would hide a cycle. That is why a resolver counts its waits.
 
+## Values that contain each other
+
+Settled promises whose *values* contain each other are an ordinary reference cycle. They have no `revoke`, and they outlive their
+creators, so nothing freed them. Only the last option was built.
+
+| Option | Verdict |
+|---|---|
+| Clear the values of a terminated creator's promises | Changes the outcome for a third party that holds one. |
+| Allow a value to contain only newer, or only older, promises | A stream needs the first, and a method that returns a stored promise the second. |
+| Refuse the resolution that closes a cycle | Every result that contains a promise would wait for a search across shards. |
+| Free what `recount` finds | Sound for any size, but needs an operator. |
+| A search that counts the references inside the cycle, then checks that no count changed | An ordinary promise pays one byte and one branch. |
+
+Three things were wrong in the first design:
+
+- We assumed that garbage stays garbage. A cycle among one shard's *proxies* does not: the promises can be alive elsewhere and arrive again.
+  So a proxy loses its outcome only if it is unchanged at that moment, and then fetches it again when needed.
+- A counter of changes repeats when a proxy is freed and created again. Rows now keep the unique ID of the search that saw them unchanged.
+- Starting a search marked its origin as changed, so two searches on one ring restarted each other for ever. The directed test found this,
+  and 600 simulated seeds did not.
+
+A search carries what it has seen, so its cost is quadratic in the size of a cycle that alternates between shards. It therefore follows 256 edges at most.
+
 ## What remains
 
-Settled promises whose *values* contain each other are an ordinary reference cycle, which counting cannot free, and they
-have no `revoke`. Small outcomes were exempt from the storage quota, so a component could leak them without limit.
-They are now charged, and `vatwork recount` lists them.
+A cycle beyond that limit is not freed. Nor is one whose search was in a shard that was [lost](lost-shards.md). Both are charged to the
+storage quota, and `vatwork recount` lists them.

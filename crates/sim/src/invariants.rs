@@ -12,8 +12,6 @@ use crate::{cluster::Cluster, program::Marker};
 /// The tables whose rows are permanent: exit records, and what describes a shard or a channel.
 const PERMANENT_TABLES: [&str; 8] =
     ["header", "manifests", "components", "usage", "history", "logs", "channels", "restore"];
-/// The tables in which settled promises that contain each other keep rows.
-const OUTCOME_TABLES: [&str; 3] = ["promises", "remote_objects", "charges"];
 
 fn list_kernel_shards(cluster: &Cluster) -> Vec<ShardId> {
     cluster.commit_log.lock().iter_shards().filter(|shard| *shard != ShardId::CONTROL).collect()
@@ -44,11 +42,10 @@ pub fn list_stored_messages(cluster: &Cluster) -> FxHashSet<u32> {
 }
 
 /// Describes rows that should be freed, once every component and session has ended.
-pub fn find_leak(cluster: &Cluster, has_outcome_cycle: bool) -> Option<String> {
+pub fn find_leak(cluster: &Cluster) -> Option<String> {
     let AuditReport { table_row_counts: mut row_counts, cycles, .. } =
         audit_reference_counts(cluster);
     row_counts.retain(|table, _| !PERMANENT_TABLES.contains(table));
-    row_counts.retain(|table, _| !(has_outcome_cycle && OUTCOME_TABLES.contains(table)));
     (!row_counts.is_empty()).then(|| format!("leaked row_counts={row_counts:?} cycles={cycles:?}"))
 }
 

@@ -59,12 +59,11 @@ impl Simulation {
         (0..MAX_DEAD_LETTER_PAGE_COUNT).find(|_| self.discard_dead_letters() == 0);
         self.close_sessions();
 
-        let has_outcome_cycle = self.workload.model.has_outcome_cycle();
-        self.workload
-            .model
-            .coverage
-            .add_count("leak check includes promises", (!has_outcome_cycle).into());
-        self.wait_while(|simulation| find_leak(&simulation.workload.cluster, has_outcome_cycle));
+        let model = &mut self.workload.model;
+        model.coverage.add_count("leak check includes promises", 1);
+        let cycle_count = model.has_outcome_cycle().into();
+        model.coverage.add_count("leak check includes a cycle of outcomes", cycle_count);
+        self.wait_while(|simulation| find_leak(&simulation.workload.cluster));
     }
 
     /// Waits while `find_wait_reason` describes something that has yet to happen.

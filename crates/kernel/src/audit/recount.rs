@@ -152,7 +152,7 @@ impl<'a> ShardAuditor<'a> {
             Garbage::Identities(identities) => {
                 identities.into_iter().for_each(|identity| self.add_root(identity))
             }
-            Garbage::Results(..) | Garbage::Probe(..) => {}
+            Garbage::Results(..) | Garbage::Probe(..) | Garbage::CycleSearch(_) => {}
         }
     }
 

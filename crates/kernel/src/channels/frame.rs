@@ -8,7 +8,10 @@ use vatwork_abi::Outcome;
 
 use crate::{
     identity::{HolderId, Identity, Message, PromiseId, iter_outcome_slots},
-    promises::cycles::{Probe, WaitEdge},
+    promises::{
+        cycles::{Probe, WaitEdge},
+        value_cycles::CycleSearch,
+    },
     storage::encode,
 };
 
@@ -29,12 +32,14 @@ pub enum Item {
     Wait(PromiseId, WaitEdge),
     /// Continues the search for a cycle at a promise of the receiver.
     Probe(PromiseId, Probe),
+    /// Continues the search for outcomes that contain each other at rows of the receiver.
+    CycleSearch(Box<CycleSearch>),
 }
 
 impl Item {
     /// Whether the item waits for a frame to share.
     pub fn is_lazy(&self) -> bool {
-        matches!(self, Self::Decrement(_) | Self::Wait(..) | Self::Probe(..))
+        matches!(self, Self::Decrement(_) | Self::Wait(..) | Self::Probe(..) | Self::CycleSearch(_))
     }
 
     /// The identities that the sending shard keeps counting on the receiver's behalf.

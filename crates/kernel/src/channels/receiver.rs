@@ -10,6 +10,7 @@ use crate::{
     Kernel,
     channels::frame::{Frame, Item, decode_items},
     identity::Sender,
+    storage::rows::Garbage,
 };
 
 impl Kernel {
@@ -93,6 +94,7 @@ impl Kernel {
             }
             Item::Wait(promise, edge) => self.add_wait_edge(promise, edge),
             Item::Probe(promise, probe) => self.deliver_probe(promise, probe),
+            Item::CycleSearch(search) => self.queue_garbage(Garbage::CycleSearch(search)),
             Item::Charge(component, delta_bytes) => {
                 self.adjust_queued_bytes(component, delta_bytes)
             }

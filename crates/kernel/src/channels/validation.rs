@@ -66,6 +66,7 @@ impl Kernel {
                 })
             }
             Item::Charge(component, delta_bytes) => self.validate_charge(*component, *delta_bytes),
+            Item::CycleSearch(_) => Ok(()),
             Item::Wait(promise, _) | Item::Probe(promise, _) => self.validate_resolvable(*promise),
         }
     }

@@ -5,6 +5,7 @@
 //! messages that were sent to it before it notifies any subscriber.
 
 pub mod cycles;
+pub mod value_cycles;
 pub mod watchers;
 
 use vatwork_abi::{Outcome, Reason, Rejection, Value};
@@ -67,6 +68,8 @@ impl Kernel {
         adjust_count(&mut row.reference_count, delta);
         if row.reference_count == 0 {
             self.free_promise(promise);
+        } else if row.cycle_state.is_some() {
+            self.recheck_value_cycle(promise);
         }
     }
 
@@ -83,11 +86,15 @@ impl Kernel {
 
     fn free_promise(&mut self, promise: PromiseId) {
         let row = self.store.remove(PromiseKey(promise)).expect("freed promise has a row");
-        if let Some(charge) = row.get_charge(self.shard) {
-            self.remove_charge(charge);
-        }
         if let Some(parent) = row.parent {
             self.send_item(parent, Item::Decrement(Identity::Promise(promise)));
+        }
+        self.free_outcome(&row);
+    }
+
+    fn free_outcome(&mut self, row: &Promise) {
+        if let Some(charge) = row.get_charge(self.shard) {
+            self.remove_charge(charge);
         }
         let slots = row.outcome.iter().flat_map(iter_outcome_slots).copied();
         let identities: Vec<_> = slots.filter(is_counted).collect();
@@ -116,7 +123,7 @@ impl Kernel {
         let row = self.store.get_mut(PromiseKey(promise)).filter(|row| row.outcome.is_none());
         let Some(row) = row else { return self.release_outcome(&outcome) };
         (row.outcome, row.wait_state) = (Some(outcome), None);
-        let charge = row.get_charge(self.shard);
+        let (charge, contains_promise) = (row.get_charge(self.shard), row.contains_promise());
         let was_subscribed = std::mem::take(&mut row.is_subscribed);
         // Notifying a follower settles another promise, so it goes through the queue, not the stack.
         let is_simple = self.settlement_count == 0
@@ -125,6 +132,9 @@ impl Kernel {
             && !matches!(row.first_subscriber, Some(Subscriber::Follower(_)));
         if let Some(charge) = charge {
             self.add_charge(charge);
+        }
+        if contains_promise {
+            self.check_new_value_cycle(promise);
         }
         if !is_simple {
             self.queue_settlement(promise);

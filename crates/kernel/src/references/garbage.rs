@@ -55,6 +55,7 @@ impl Kernel {
     fn free_garbage(&mut self, garbage: Garbage) {
         match garbage {
             Garbage::Probe(promise, probe) => self.deliver_probe(promise, probe),
+            Garbage::CycleSearch(search) => self.run_cycle_search(search),
             Garbage::Identities(identities) => self.release_identities(&identities),
             Garbage::Entry(holder, name) => {
                 if let Some(incarnation) = self.store.get_live_incarnation(holder) {

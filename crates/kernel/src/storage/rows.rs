@@ -15,7 +15,10 @@ pub use super::counts::{LiveCounts, RecordRole, Usage, adjust_count};
 use crate::{
     identity::{HolderId, Identity, Message, PromiseId, Resolver, RetryChain, Sender},
     lifecycle::rejections::RejectionCursor,
-    promises::cycles::{Probe, WaitState},
+    promises::{
+        cycles::{Probe, WaitState},
+        value_cycles::{CycleSearch, CycleState},
+    },
     quota::{Charge, get_outcome_charge},
 };
 
@@ -219,6 +222,8 @@ pub struct Promise {
     pub creator: Option<HolderId>,
     /// Present while it is unsettled and waits for a promise, or another promise waits for it.
     pub wait_state: Option<Box<WaitState>>,
+    /// Present once an outcome has contained the promise, or a search for a cycle has visited it.
+    pub cycle_state: Option<Box<CycleState>>,
 }
 
 impl Promise {
@@ -433,4 +438,5 @@ pub enum Garbage {
     Results(HolderId, KeyRange),
     /// The search for a cycle of promises continues at this one.
     Probe(PromiseId, Probe),
+    CycleSearch(Box<CycleSearch>),
 }

@@ -1,4 +1,7 @@
 //! Promises that wait for each other are rejected and freed, and acyclic chains are left alone.
+//! Promises whose values contain each other are freed once nothing else holds them.
+
+use std::time::Duration;
 
 use rand::{SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
@@ -184,4 +187,57 @@ fn cost_of_a_link_does_not_grow_with_an_acyclic_chain() {
         println!("short_bytes={short_bytes} long_bytes={long_bytes}");
         assert!(long_bytes < 1.25 * short_bytes);
     }
+}
+
+/// Fulfills each promise with the next one, and the last with the first.
+fn create_value_ring(client: &mut Client, roots: &[Slot], length: usize) -> Vec<Node> {
+    let nodes = create_nodes(client, roots, length);
+    for (node, next) in nodes.iter().zip(nodes.iter().cycle().skip(1)) {
+        client.call_method::<()>(node.decider, "fulfill", [next.promise]);
+    }
+    nodes
+}
+
+fn release_names(client: &mut Client, names: Vec<LocalName>) {
+    client.discard_all_results();
+    client.run_command(Command::Release { names });
+}
+
+/// The session moves its only reference around the ring, while searches run and leaders change.
+#[test]
+fn promises_that_contain_each_other_last_exactly_as_long_as_one_is_held() {
+    for (shards, length) in [(&[1][..], 1), (&[2], 2), (&[2, 3], 2), (&[1, 2, 3], 7), (&[3, 2], 30)]
+    {
+        for delay_ms in [0, 70, 250, 1500] {
+            let (mut client, roots) = start_linkers(shards);
+            let nodes = create_value_ring(&mut client, &roots, length);
+            release_names(&mut client, nodes[1..].iter().map(|node| node.promise.0).collect());
+            let mut held = nodes[0].promise;
+            for step in 0..9 {
+                client.run_for(Duration::from_millis(delay_ms));
+                let [next]: [Slot; 1] = from_value(&wait_for_outcome(&mut client, held).unwrap());
+                let previous = std::mem::replace(&mut held, next);
+                release_names(&mut client, Vec::from_iter((length > 1).then_some(previous.0)));
+                client.restart_leader(2 + step % 2);
+            }
+            assert_no_promise_remains(client);
+        }
+    }
+}
+
+/// Shard 1 discards its copies of the outcomes, and has to fetch them again.
+#[test]
+fn cycle_that_another_shard_holds_can_be_read_again() {
+    let (mut client, roots) = start_linkers(&[2]);
+    let promise = create_value_ring(&mut client, &roots, 1)[0].promise;
+    let holder = create_nodes(&mut client, &roots, 1)[0];
+    client.call_method::<()>(holder.decider, "fulfill", [promise]);
+    wait_for_outcome(&mut client, promise).unwrap();
+    release_names(&mut client, vec![promise.0]);
+    client.run_until_idle();
+    // The records of both promises, and the proxy of the holder.
+    assert_eq!(client.audit_state().table_row_counts["promises"], 3);
+    let [promise]: [Slot; 1] = from_value(&wait_for_outcome(&mut client, holder.promise).unwrap());
+    assert_eq!(wait_for_outcome(&mut client, promise), Ok(to_value([promise])));
+    assert_no_promise_remains(client);
 }

@@ -238,9 +238,7 @@ impl Simulation {
         }
         self.client.run_operation(SessionOperation::Close);
         self.client.run_until_idle();
-        // Termination breaks every cycle except one of promises alone.
-        let cycles = self.client.audit_state().cycles;
-        assert!(cycles.iter().all(|node| node.starts_with('p')), "cycles={cycles:?}");
+        assert_eq!(self.client.audit_state().cycles, [""; 0]);
     }
 }
 

@@ -116,11 +116,16 @@ fn large_outcomes_of_held_promises_stop_at_the_quota() {
 }
 
 #[test]
-fn promises_that_hold_themselves_stop_at_the_quota() {
+fn promises_that_only_other_promises_hold_stop_at_the_quota() {
     assert_runaway_stops(|guest| {
-        let (promise, resolver) = create_promise(guest)?;
-        let resolution = Resolution::Fulfill(to_value([Slot(promise)]));
-        guest.run_syscall(Syscall::Resolve { resolver, resolution })?;
+        let mut head = guest.root;
+        for _ in 0..50 {
+            let (promise, resolver) = create_promise(guest)?;
+            let resolution = Resolution::Fulfill(to_value([Slot(promise), Slot(head)]));
+            guest.run_syscall(Syscall::Resolve { resolver, resolution })?;
+            head = promise;
+        }
+        set_timer(guest, u64::MAX, to_record(Slot(head)))?;
         set_timer(guest, 0, to_record(()))
     });
 }

@@ -47,8 +47,7 @@ impl Model {
         }
     }
 
-    /// Whether the outcomes of promises contain each other, which is a reference cycle that no
-    /// termination breaks.
+    /// Whether the outcomes of promises contain each other.
     pub fn has_outcome_cycle(&self) -> bool {
         let mut edges: Vec<_> = (0..self.promises.len())
             .filter(|holder| self.find_wait_end(*holder).is_ok())
