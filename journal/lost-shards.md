@@ -47,11 +47,21 @@ such a reference, a parent that depends on it, unbalanced charges, and missing d
 A test with real processes found what the kernel tests could not. The host started the kernel after a loader with term 0,
 so the replacement did not know that it was forced, skipped the comparison and kept its generation of names.
 
+## Reporting the loss
+
+The first version deleted the stale replica unread, because none of it could be served. But it is the only copy of the one-way messages
+that the shard had acknowledged or had yet to send, so those vanished without a dead letter. The cut now includes it. An outbox segment
+below its receiver's cursor was delivered, and is not reported.
+
+Senders could keep a copy until delivery instead of until the acknowledgement. That was only reasoned about: it needs a second
+acknowledgement on the hot path, for a loss beyond the group's tolerance. The distance between the two cursors is free, so the command prints that.
+
 ## What remains
 
 - A shard without any surviving replica cannot be forced, so it cannot be replaced.
 - The lost components' state cannot be taken from the stale replica or from a backup.
-- One-way messages that the lost shard had acknowledged are gone without a report: their senders keep no copy.
+- One-way messages that existed only in the lost commits cannot be listed.
+- A command that is interrupted between deleting the stale rows and loading the new ones loses their dead letters. The next attempt says so.
 - A forced shard whose lost commits were seen only by clients, or only by another shard that lost them too, passes the
   comparison and serves its stale state, as before.
 - The command holds an entry for each reference between shards in memory. It was not run at full scale.

@@ -47,12 +47,12 @@ pub trait ChunkSink {
     fn add_chunk(&mut self, shard: ShardId, chunk: Bytes) -> Result<()>;
 }
 
-/// Returns a sink that has received a consistent cut of all groups but `excluded_shards`. Each
-/// attempt uses a new sink.
+/// Returns a sink that has received a cut of all groups, which is consistent except for
+/// `stale_shards`. Each attempt uses a new sink.
 pub async fn capture_cluster<S: ChunkSink>(
     cluster: Cluster<'_>,
     action: &str,
-    excluded_shards: &BTreeSet<ShardId>,
+    stale_shards: &BTreeSet<ShardId>,
     create_sink: impl Fn(Header) -> Result<S>,
 ) -> Result<S> {
     let record = ControlRequest::RecordAction { key: generate_key(), action: action.to_owned() };
@@ -60,7 +60,7 @@ pub async fn capture_cluster<S: ChunkSink>(
     let mut attempt_count = 0;
     loop {
         attempt_count += 1;
-        match attempt_capture(cluster, excluded_shards, &create_sink).await {
+        match attempt_capture(cluster, stale_shards, &create_sink).await {
             Err(error) if is_transient(&error) && attempt_count == MAX_ATTEMPT_COUNT => {
                 return Err(error).context(format!("no cut lasted in {attempt_count} attempts"));
             }
@@ -89,7 +89,7 @@ fn is_transient(error: &anyhow::Error) -> bool {
 
 async fn attempt_capture<S: ChunkSink>(
     cluster: Cluster<'_>,
-    excluded_shards: &BTreeSet<ShardId>,
+    stale_shards: &BTreeSet<ShardId>,
     create_sink: impl Fn(Header) -> Result<S>,
 ) -> Result<S> {
     let unix_time_us = UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
@@ -99,8 +99,8 @@ async fn attempt_capture<S: ChunkSink>(
     early_chunks.into_iter().try_for_each(|chunk| sink.add_chunk(ShardId::CONTROL, chunk))?;
     let mut checker = CutChecker::new(shards.clone());
     let read_groups = async |cut: &Cut<'_>| cut.read_groups(&mut sink, &mut checker).await;
-    run_with_cut(cluster, &shards - excluded_shards, read_groups).await?;
-    excluded_shards.iter().for_each(|shard| checker.exclude_shard(*shard));
+    run_with_cut(cluster, shards, read_groups).await?;
+    stale_shards.iter().for_each(|shard| checker.exclude_shard(*shard));
     // A leader that was deposed without knowing it has a successor whose frames name no cut.
     checker.check_channels()?;
     Ok(sink)

@@ -16,4 +16,4 @@ pub use files::{ArchiveSummary, write_backup};
 pub use recount::{recount_archive, recount_cluster};
 pub use replacement::replace_shards;
 pub use restore::{RestoreSummary, restore_backup};
-pub use vatwork_kernel::AuditReport;
+pub use vatwork_kernel::{AuditReport, LossReport};

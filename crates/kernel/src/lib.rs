@@ -48,5 +48,5 @@ pub use kernel::Kernel;
 pub use lifecycle::module_rows::{
     ModuleWrite, parse_module_write, read_stored_module, visit_stored_modules,
 };
-pub use replacement::plan_replacements;
+pub use replacement::{LossReport, ReplacementPlan, plan_replacements};
 pub use storage::CacheUsage;

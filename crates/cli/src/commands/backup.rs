@@ -7,13 +7,14 @@ use indicatif::{HumanBytes, HumanCount, ProgressBar, ProgressStyle};
 use serde_json::json;
 use tokio::signal::unix::{SignalKind, signal};
 use vatwork_backup::{
-    ArchiveSummary, AuditReport, Cluster, Progress, recount_archive, recount_cluster,
+    ArchiveSummary, AuditReport, Cluster, LossReport, Progress, recount_archive, recount_cluster,
     replace_shards, restore_backup, write_backup,
 };
+use vatwork_types::ShardId;
 
 use crate::{
     connection::ConnectionOptions,
-    output::{OutputOptions, escape_controls, format_list, format_time},
+    output::{OutputOptions, Text, escape_controls, format_list, format_time},
 };
 
 /// See `journal/backup.md`.
@@ -77,16 +78,37 @@ pub struct ReplaceShardsArguments {
 
 pub fn run_replace_shards(arguments: ReplaceShardsArguments) -> Result<()> {
     let ReplaceShardsArguments { shards, rate, output, connection, .. } = arguments;
-    let shards = shards.into_iter().map(vatwork_types::ShardId).collect();
-    run_transfer(&connection, rate.mib_per_s, async |cluster| {
+    let shards = shards.into_iter().map(ShardId).collect();
+    let reports = run_transfer(&connection, rate.mib_per_s, async |cluster| {
         replace_shards(cluster, &shards).await
     })?;
-    let summary = format!(
-        "Replaced shards {}. Their components are lost; deploy them again. `vatwork dead-letters \
-         cSHARD.0.0` lists the one-way messages that were sent to them",
-        format_list(&shards)
-    );
-    output.print_summary(&json!({"shards": shards}), summary)
+    output.print_report(&json!({"shards": shards, "losses": reports}), |text| {
+        reports.iter().for_each(|(shard, report)| describe_loss(text, *shard, report));
+        text.add_line(
+            "No record exists of the components, clients' messages and unsent messages that these \
+             shards gained after their stale replicas' last commits.",
+        );
+    })
+}
+
+fn describe_loss(text: &mut Text, shard: ShardId, report: &LossReport) {
+    text.add_line(format_args!("Replaced shard {shard}."));
+    match report.has_stale_replica {
+        true => text.add_line(format_args!("  Lost components: {}", format_list(&report.components))),
+        false => text.add_line(
+            "  An earlier attempt deleted its stale replica, with any messages that it had yet to report.",
+        ),
+    }
+    text.add_line(format_args!(
+        "  {} one-way messages may not have been delivered: see `vatwork dead-letters c{shard}.0.0`.",
+        report.dead_letter_count
+    ));
+    for (sender, batch_count) in &report.unknown_batch_counts {
+        text.add_line(format_args!(
+            "  No copy exists of the last {batch_count} batches that it acknowledged to shard \
+             {sender}. They may have held one-way messages."
+        ));
+    }
 }
 
 pub fn run_backup(BackupArguments { rate, archive }: BackupArguments) -> Result<()> {

@@ -105,7 +105,9 @@ fn replacing_a_stale_shard_keeps_the_data_of_the_others() {
 
     cluster
         .assert_failure("cluster replace-shards 1 2 --accept-data-loss", "cannot replace shard=1");
-    cluster.run("cluster replace-shards 2 --accept-data-loss");
+    let report = cluster.run("cluster replace-shards 2 --accept-data-loss");
+    assert_contains(&report, "batches that it acknowledged to shard 1");
+    cluster.run("dead-letters c2.0.0");
     let error = runtime.block_on(call_across_shards()).unwrap_err();
     assert_contains(&error.to_string(), "a shard lost its state");
     cluster.assert_failure("call lost get", "was lost with the state of shard=2");

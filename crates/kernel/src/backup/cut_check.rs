@@ -55,9 +55,9 @@ impl CutChecker {
         Ok(())
     }
 
-    /// Exempts the channels to `shard`, whose rows are not part of the cut.
+    /// Exempts both ends of the channels of `shard`.
     pub fn exclude_shard(&mut self, shard: ShardId) {
-        self.channels.retain(|(_, peer), _| *peer != shard);
+        self.channels.retain(|&(owner, peer), _| owner != shard && peer != shard);
     }
 
     pub fn check_channels(&self) -> Result<(), CutError> {

@@ -8,11 +8,14 @@
 //! lost shard sends nothing, and whatever the survivors send it later waits in their outboxes.
 //! See `journal/lost-shards.md`.
 
+mod losses;
 mod rows;
 mod survey;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+pub use losses::LossReport;
+use losses::Losses;
 use rows::Replacements;
 use survey::Survey;
 use vatwork_abi::{Reason, Rejection};
@@ -29,18 +32,35 @@ use crate::{
     storage::{rows::ShardOrigin, schema::HeaderKey},
 };
 
-/// Returns the chunks of rows of each of `lost_shards`. `survivors` is a consistent cut of all other
-/// shards, captured at `unix_time_us`.
+pub struct ReplacementPlan {
+    /// The rows of each replacement.
+    pub chunks: BTreeMap<ShardId, Vec<WriteSet>>,
+    pub reports: BTreeMap<ShardId, LossReport>,
+}
+
+/// `shards` holds the stale rows of `lost_shards`, and a consistent cut of all others, captured at
+/// `unix_time_us`.
 pub fn plan_replacements(
-    survivors: &[(ShardId, &dyn StateReader)],
+    shards: &[(ShardId, &dyn StateReader)],
     lost_shards: &BTreeSet<ShardId>,
     sorter: Box<dyn Sorter>,
     unix_time_us: u64,
-) -> BTreeMap<ShardId, Vec<WriteSet>> {
-    let readers = survivors.iter().copied().collect();
-    let mut survey = Survey::read_survivors(&readers, lost_shards);
-    survey.orphaned_promises.extend(list_orphaned_promises(&readers, sorter));
-    Replacements::build(survey, lost_shards, unix_time_us).into_chunks()
+) -> ReplacementPlan {
+    let (stale_replicas, survivors) =
+        shards.iter().copied().partition(|(shard, _)| lost_shards.contains(shard));
+    let mut survey = Survey::read_survivors(&survivors, lost_shards);
+    survey.orphaned_promises.extend(list_orphaned_promises(&survivors, sorter));
+    let (mut reports, mut messages) = (BTreeMap::new(), BTreeMap::new());
+    for (shard, stale_replica) in stale_replicas {
+        let losses = Losses::find(shard, stale_replica, &mut survey);
+        reports.insert(shard, losses.report);
+        messages.insert(shard, losses.messages);
+    }
+    let mut replacements = Replacements::build(survey, lost_shards);
+    for (shard, messages) in messages {
+        replacements.add_dead_letters(shard, messages, unix_time_us);
+    }
+    ReplacementPlan { chunks: replacements.into_chunks(), reports }
 }
 
 /// The rejection of whatever depended on a lost shard. Both its reason and its innermost cause, which

@@ -10,11 +10,12 @@ use vatwork_types::{
 
 use super::{
     create_loss_rejection,
+    losses::LostMessage,
     survey::{Holding, Survey},
 };
 use crate::{
     channels::{MAX_SEGMENT_ITEM_COUNT, frame::Item},
-    identity::{HolderId, Identity, Message, Sender},
+    identity::{HolderId, Identity, Sender},
     storage::{Key, MAX_PAGE_BYTES, encode, rows::*, schema::*},
 };
 
@@ -29,7 +30,7 @@ pub struct Replacements {
 }
 
 impl Replacements {
-    pub fn build(survey: Survey, lost_shards: &BTreeSet<ShardId>, unix_time_us: u64) -> Self {
+    pub fn build(survey: Survey, lost_shards: &BTreeSet<ShardId>) -> Self {
         let rows = lost_shards.iter().map(|shard| (*shard, BTreeMap::new())).collect();
         let mut replacements = Self { rows, outboxes: BTreeMap::new() };
         let create_settlement = |promise| Item::Settle(promise, Err(create_loss_rejection()));
@@ -52,7 +53,6 @@ impl Replacements {
             replacements
                 .balance_counts(identity, group.map(|(key, holding)| (key.1, holding)).collect());
         }
-        replacements.add_dead_letters(survey.unacknowledged_messages, unix_time_us);
         replacements.add_channels(&survey.channels);
         replacements
     }
@@ -150,34 +150,30 @@ impl Replacements {
         }
     }
 
-    fn add_dead_letters(&mut self, messages: Vec<(ShardId, Message)>, unix_time_us: u64) {
-        let mut counts = BTreeMap::new();
-        for (shard, message) in messages {
-            let sequence = *counts.entry(shard).and_modify(|count| *count += 1).or_insert(1);
+    pub fn add_dead_letters(
+        &mut self,
+        shard: ShardId,
+        messages: Vec<LostMessage>,
+        unix_time_us: u64,
+    ) {
+        let (holder, count) = (HolderId::KERNEL, messages.len() as u64);
+        for (sequence, (message, cause)) in (1..).zip(messages) {
             let (trace, entry_point) = (message.trace, message.method.clone());
-            let target =
-                message.target.get_component().map_or("Spawner".into(), |owner| owner.to_string());
-            let cause = format!(
-                "the shard lost its state; delivery from sender={} to target={target} is unknown",
-                message.sender
-            );
             let summary = DeadLetter { sequence, unix_time_us, trace, entry_point, cause };
             let event = Event::Message(message.remove_references(shard));
             self.put_row(
                 shard,
-                DeadLetterKey(HolderId::KERNEL, sequence),
+                DeadLetterKey(holder, sequence),
                 StoredDeadLetter { summary, event },
             );
         }
-        for (shard, count) in counts {
-            let usage = Usage {
-                dead_letter_count: count,
-                last_dead_letter_sequence: count,
-                ..Usage::default()
-            };
-            self.put_row(shard, UsageKey(HolderId::KERNEL), usage);
-            self.put_row(shard, ComponentKey(HolderId::KERNEL), Component::create_kernel_row());
-        }
+        let usage = Usage {
+            dead_letter_count: count,
+            last_dead_letter_sequence: count,
+            ..Usage::default()
+        };
+        self.put_row(shard, UsageKey(holder), usage);
+        self.put_row(shard, ComponentKey(holder), Component::create_kernel_row());
     }
 
     /// Each channel continues where the survivor's end of it is.

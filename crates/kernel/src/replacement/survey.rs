@@ -33,8 +33,8 @@ pub struct Survey {
     pub orphaned_promises: Vec<PromiseId>,
     /// The proxies that await an outcome from a lost shard.
     pub subscriptions: Vec<(PromiseId, ShardId)>,
-    /// The one-way messages that a lost shard has not acknowledged.
-    pub unacknowledged_messages: Vec<(ShardId, Message)>,
+    /// The messages that each lost shard has not acknowledged.
+    pub unacknowledged_messages: BTreeMap<ShardId, Vec<Message>>,
 }
 
 impl Survey {
@@ -131,8 +131,6 @@ impl Survey {
     fn add_undeliverable_item(&mut self, lost_shard: ShardId, item: Item) {
         let Item::Message(message) = item else { return };
         self.orphaned_promises.extend(message.iter_resolvers().map(|resolver| resolver.promise));
-        if message.reply.is_none() {
-            self.unacknowledged_messages.push((lost_shard, *message));
-        }
+        self.unacknowledged_messages.entry(lost_shard).or_default().push(*message);
     }
 }

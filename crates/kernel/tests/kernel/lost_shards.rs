@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use vatwork_abi::{codec::Slot, services::*, *};
-use vatwork_types::{ComponentId, Epoch, ShardId, request::Response, session::*};
+use vatwork_types::{
+    ComponentId, Epoch, ShardId, inspect::DeadLetter, request::Response, session::*,
+};
 
 use crate::support::*;
 
@@ -22,6 +24,16 @@ fn replace_shard(client: &mut Client) {
     }
     client.run_until_idle();
     client.audit_state();
+}
+
+fn list_lost_messages(client: &mut Client) -> Vec<DeadLetter> {
+    let holder = ComponentId { shard: ShardId(LOST_SHARD), epoch: Epoch(0), counter: 0 };
+    let Response::Imported(holder) =
+        client.run_operation(SessionOperation::Import(Capability::Root(holder)))
+    else {
+        panic!("the holder of the dead letters was not imported");
+    };
+    client.list_dead_letters(Slot(holder))
 }
 
 /// Answers a call with the objects that its argument creates, so that they pass through its shard.
@@ -82,13 +94,7 @@ fn one_way_messages_of_a_lost_shard_are_delivered_and_those_to_it_become_dead_le
 
     assert_eq!(client.call_method::<u64>(targets[0].root, "add", 0), 2000);
     assert_eq!(client.inspect_owner(survivor).storage.queued_bytes, 0);
-    let holder = ComponentId { shard: ShardId(LOST_SHARD), epoch: Epoch(0), counter: 0 };
-    let Response::Imported(holder) =
-        client.run_operation(SessionOperation::Import(Capability::Root(holder)))
-    else {
-        panic!("the holder of the dead letters was not imported");
-    };
-    let letters = client.list_dead_letters(Slot(holder));
+    let letters = list_lost_messages(&mut client);
     assert_eq!(letters.iter().filter(|letter| letter.cause.contains("lost its state")).count(), 5);
     assert_eq!(client.get_statistics(LOST_SHARD).refused_item_count, 0);
     client.audit_state();
@@ -112,4 +118,38 @@ fn replacement_does_not_serve_if_a_frame_of_the_lost_shard_arrived_after_the_cut
 
     replace_shard(&mut client);
     client.spawn_service(LOST_SHARD);
+}
+
+#[test]
+fn stale_replica_reports_its_queued_and_unsent_messages_and_what_it_lacks() {
+    let mut client = Client::new(3);
+    let [survivor, lost] = [2, LOST_SHARD].map(|shard| client.spawn_service(shard).root);
+    let target = client.spawn_service(LOST_SHARD);
+    client.call_method::<()>(target.admin, SUSPEND, ());
+    client.call_method::<()>(survivor, "flood", (target.root, 5));
+    client.run_until_idle();
+    let stale_state = client.copy_state(LOST_SHARD);
+    client.call_method::<()>(survivor, "flood", (target.root, 7));
+    client.run_until_idle();
+    let has_unsent_frame = |cluster: &mut Cluster| {
+        cluster
+            .frames
+            .iter()
+            .any(|(source, destination, ..)| (*source, *destination) == (LOST_SHARD, 2))
+    };
+    client.submit_command(create_call(lost, "flood", (survivor, 3)));
+    client.run_until(has_unsent_frame);
+    let newest_state = client.copy_state(LOST_SHARD);
+
+    client.force_recovery(LOST_SHARD, stale_state.clone());
+    client.run_until(|cluster| !cluster.list_lost_shards().is_empty());
+    let report = client.plan_replacements().reports.remove(&ShardId(LOST_SHARD)).unwrap();
+    assert_eq!((report.components.len(), report.dead_letter_count), (2, 5));
+    assert_eq!(report.unknown_batch_counts, [(ShardId(2), 1)].into());
+
+    stale_state.rows.swap(&newest_state.rows);
+    replace_shard(&mut client);
+    let letters = list_lost_messages(&mut client);
+    let count_causes = |text| letters.iter().filter(|letter| letter.cause.contains(text)).count();
+    assert_eq!(["target's queue", "sender's outbox", ""].map(count_causes), [12, 3, 15]);
 }

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, rc::Rc};
 
-use vatwork_kernel::{AuditScratch, ShardLoader, plan_replacements};
+use vatwork_kernel::{AuditScratch, ReplacementPlan, ShardLoader, plan_replacements};
 use vatwork_types::{
     ShardId, backup::RestoreStep, state::StateReader, state_machine::LeaderStateMachine,
 };
@@ -28,20 +28,18 @@ impl Cluster {
         shards.map(|(id, _)| ShardId(*id)).collect()
     }
 
-    /// Returns the steps that replace each lost shard, from the present state of the others.
-    pub fn plan_replacement_steps(&self) -> Vec<(u32, Vec<RestoreStep>)> {
+    pub fn plan_replacements(&self) -> ReplacementPlan {
         let lost_shards = self.list_lost_shards();
         let states =
             self.shards.iter().map(|(id, shard)| (ShardId(*id), StateHandle(shard.state.clone())));
-        let states: Vec<_> = states.filter(|(id, _)| !lost_shards.contains(id)).collect();
+        let states: Vec<_> = states.collect();
         let readers: Vec<_> =
             states.iter().map(|(id, state)| (*id, state as &dyn StateReader)).collect();
-        let plan = plan_replacements(
-            &readers,
-            &lost_shards,
-            AuditScratch::default().sorter,
-            self.now.unix_us,
-        );
+        plan_replacements(&readers, &lost_shards, AuditScratch::default().sorter, self.now.unix_us)
+    }
+
+    /// Returns the steps that replace each lost shard, from the present state of the others.
+    pub fn plan_replacement_steps(&self) -> Vec<(u32, Vec<RestoreStep>)> {
         let list_steps = |(shard, chunks): (ShardId, Vec<vatwork_types::state::WriteSet>)| {
             let loads = (0..).zip(chunks).map(|(chunk_index, chunk)| RestoreStep::Load {
                 chunk_index,
@@ -53,7 +51,7 @@ impl Cluster {
                 .chain([RestoreStep::Finish]);
             (shard.0, steps.collect())
         };
-        plan.into_iter().map(list_steps).collect()
+        self.plan_replacements().chunks.into_iter().map(list_steps).collect()
     }
 
     /// Runs each step twice, as a client that resends does, and each time under a new leader.

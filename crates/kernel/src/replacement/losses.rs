@@ -1,0 +1,143 @@
+//! Finds what can still be known of a lost shard, from its stale replica and from the survivors.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::Serialize;
+use vatwork_types::{ComponentId, ShardId, state::StateReader};
+
+use super::survey::Survey;
+use crate::{
+    audit::visit_rows,
+    channels::frame::{Item, decode_items},
+    identity::{HolderId, Message},
+    storage::{
+        rows::{Event, ShardOrigin, Status},
+        schema::*,
+    },
+};
+
+/// What the replacement of one shard gives up.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct LossReport {
+    /// False if an earlier attempt has deleted the stale replica. Only `dead_letter_count` is known then.
+    pub has_stale_replica: bool,
+    /// The live components in the stale replica. Later ones are unknown.
+    pub components: Vec<ComponentId>,
+    /// The one-way messages of which a copy was found.
+    pub dead_letter_count: usize,
+    /// By survivor, the segments that the shard acknowledged after the stale replica's last commit.
+    /// No copy of them exists.
+    pub unknown_batch_counts: BTreeMap<ShardId, u64>,
+}
+
+/// A one-way message, and the cause of its dead letter.
+pub type LostMessage = (Message, String);
+
+#[derive(Default)]
+pub struct Losses {
+    pub report: LossReport,
+    pub messages: Vec<LostMessage>,
+}
+
+impl Losses {
+    pub fn find(shard: ShardId, stale_replica: &dyn StateReader, survey: &mut Survey) -> Self {
+        let mut losses = Self::default();
+        losses.report.has_stale_replica = true;
+        visit_rows(stale_replica, |HeaderKey(()), header| {
+            losses.report.has_stale_replica = header.origin != ShardOrigin::UnverifiedReplacement;
+        });
+        for message in survey.unacknowledged_messages.remove(&shard).unwrap_or_default() {
+            losses.add_message(message, "unacknowledged");
+        }
+        losses.read_dead_letters(shard, stale_replica);
+        if losses.report.has_stale_replica {
+            losses.read_queues(shard, stale_replica, survey);
+            losses.describe_stale_replica(shard, stale_replica, survey);
+        }
+        losses.report.dead_letter_count = losses.messages.len();
+        losses
+    }
+
+    /// A call needs no dead letter, because its promise is rejected.
+    fn add_message(&mut self, message: Message, last_state: &str) {
+        if message.reply.is_some() {
+            return;
+        }
+        let target = match (message.target.get_component(), message.target.as_promise()) {
+            (Some(owner), _) => owner.to_string(),
+            (_, Some(promise)) => promise.to_string(),
+            _ => "Spawner".to_owned(),
+        };
+        let cause = format!(
+            "the shard lost its state; delivery from sender={} to target={target} is unknown \
+             (last seen {last_state})",
+            message.sender
+        );
+        self.messages.push((message, cause));
+    }
+
+    /// Those of an earlier attempt include the unacknowledged messages, which are not added again.
+    fn read_dead_letters(&mut self, shard: ShardId, reader: &dyn StateReader) {
+        let known_causes = match self.report.has_stale_replica {
+            true => BTreeSet::new(),
+            false => self.messages.iter().map(|(_, cause)| cause.clone()).collect(),
+        };
+        visit_rows(reader, |DeadLetterKey(holder, _), letter| match letter.event {
+            Event::Message(message) if holder != HolderId::KERNEL => {
+                self.add_message(
+                    *message,
+                    &format!("as a dead letter of {}", holder.to_component(shard)),
+                );
+            }
+            Event::Message(message) if !known_causes.contains(&letter.summary.cause) => {
+                self.messages.push((*message, letter.summary.cause));
+            }
+            _ => {}
+        });
+    }
+
+    fn read_queues(&mut self, shard: ShardId, reader: &dyn StateReader, survey: &Survey) {
+        visit_rows(reader, |EventKey(..), event| {
+            if let Event::Message(message) = event {
+                self.add_message(*message, "in its target's queue");
+            }
+        });
+        visit_rows(reader, |PipelinedKey(..), message| {
+            self.add_message(*message, "waiting for its target promise");
+        });
+        visit_rows(reader, |SegmentKey(peer, sequence), segment| {
+            let other_end = survey.channels.get(&(peer, shard));
+            if other_end.is_some_and(|channel| sequence < channel.next_inbound_sequence) {
+                return;
+            }
+            for item in decode_items(&segment.payload).expect("stored segment is well-formed") {
+                if let Item::Message(message) = item {
+                    self.add_message(*message, "in its sender's outbox");
+                }
+            }
+        });
+    }
+
+    fn describe_stale_replica(
+        &mut self,
+        shard: ShardId,
+        reader: &dyn StateReader,
+        survey: &Survey,
+    ) {
+        visit_rows(reader, |ComponentKey(holder), row| {
+            if matches!(row.status, Status::Running | Status::Suspended { .. }) {
+                self.report.components.push(holder.to_component(shard));
+            }
+        });
+        let mut cursors = BTreeMap::new();
+        visit_rows(reader, |ChannelKey(peer), row| {
+            cursors.extend([(peer, row.next_inbound_sequence)])
+        });
+        for (&(survivor, _), channel) in survey.channels.iter().filter(|(key, _)| key.1 == shard) {
+            let cursor = cursors.get(&survivor).copied().unwrap_or(0);
+            if channel.outbox.start > cursor {
+                self.report.unknown_batch_counts.insert(survivor, channel.outbox.start - cursor);
+            }
+        }
+    }
+}
