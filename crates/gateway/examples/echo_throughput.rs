@@ -23,7 +23,7 @@ use vatwork_types::{
 };
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: vatwork_allocator::CachingAllocator = vatwork_allocator::CachingAllocator;
 
 const RUN_DURATION: Duration = Duration::from_secs(5);
 

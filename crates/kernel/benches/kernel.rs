@@ -15,7 +15,7 @@ use vatwork_kernel::KernelConfig;
 use vatwork_types::session::SessionOperation;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: vatwork_allocator::CachingAllocator = vatwork_allocator::CachingAllocator;
 
 fn main() {
     let benchmarks: [(&str, fn()); 4] = [

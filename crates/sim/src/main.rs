@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use vatwork_sim::{Coverage, RunReport, run_seed};
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: vatwork_allocator::CachingAllocator = vatwork_allocator::CachingAllocator;
 
 const MAX_SUMMARY_CHARACTERS: usize = 200;
 

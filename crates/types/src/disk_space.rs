@@ -1,4 +1,4 @@
-//! The room on the file system of a node's data directory.
+//! The free space on the file system of a node's data directory.
 
 use serde::{Deserialize, Serialize};
 

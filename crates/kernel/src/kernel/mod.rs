@@ -252,7 +252,7 @@ impl Kernel {
         self.sessions.values_mut().for_each(SessionActivity::shrink_to_fit);
     }
 
-    /// Each slice does this. Call it periodically too, so that an idle kernel makes room for others.
+    /// Each slice does this. Call it periodically too, so that an idle kernel frees memory for others.
     pub fn evict_rows(&mut self) {
         self.store.evict_rows(&self.config, &mut self.cache_account);
     }

@@ -328,7 +328,7 @@ impl<K: Key> TableCache<K> {
                 self.evict_index(backend, index);
             }
         }
-        // Vacant slots serve the next burst, which a full cache has no room for.
+        // Vacant slots serve the next burst, which a full cache cannot hold.
         let max_slot_count = MAX_SPARSE_SLOT_COUNT.max(8 * self.rows.len());
         if self.rows.capacity() > if is_full { max_slot_count / 3 } else { max_slot_count } {
             self.compact_rows(backend);

@@ -39,7 +39,7 @@ struct Index {
     /// `None` covers every key.
     range: Option<Range<Vec<u8>>>,
     keys: BTreeSet<IndexKey>,
-    /// Since the last scan. The index is dropped once its upkeep may have cost as much as building it.
+    /// Since the last scan. The index is dropped once its updates may have cost as much as building it.
     update_count: AtomicUsize,
 }
 
