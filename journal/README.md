@@ -9,7 +9,7 @@ Its figures belong to the commit that it names. [Performance](../docs/performanc
 | Upgrades | [sweeper](sweeper.md), [retry storm](retry-storm.md), [storm profile](storm-profile.md), [row pipeline](row-pipeline.md), [upgrade tail latency](upgrade-tail-latency.md), [shared compilation](shared-compilation.md), [rollouts](rollouts.md) |
 | Overload | [backpressure](backpressure.md), [ingress queue](ingress-queue.md), [load shedding](load-shedding.md) |
 | Limits and quotas | [limits](limits.md), [large payloads](large-payloads.md), [storage quota](storage-quota.md), [disk limits](disk-limits.md) |
-| Sandbox and SDK | [guest memory reset](guest-memory-reset.md), [guest memory](guest-memory.md), [body codec](body-codec.md), [SDK design](sdk-design.md), [SDK distribution](sdk-distribution.md) |
+| Sandbox and SDK | [guest memory reset](guest-memory-reset.md), [guest memory](guest-memory.md), [body codec](body-codec.md), [delivery cost](delivery-cost.md), [SDK design](sdk-design.md), [SDK distribution](sdk-distribution.md) |
 | Storage | [kernel storage](kernel-storage.md), [RocksDB stores](rocksdb-stores.md), [segmented log](segmented-log.md), [state write buffer](state-write-buffer.md), [bounded scans](bounded-scans.md) |
 | Replication | [raft without ticks](raft-without-ticks.md), [recovery rule](recovery-rule.md), [replica membership](replica-membership.md), [replica moves](replica-moves.md), [adaptive batching](adaptive-batching.md) |
 | Node and cluster | [node threads](node-threads.md), [node memory](node-memory.md), [repeated runs](repeated-runs.md), [liveness and routing](liveness-and-routing.md), [placement and map distribution](placement-and-map-distribution.md) |

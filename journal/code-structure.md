@@ -14,7 +14,7 @@ The harmful repetitions were too short or too different for a search, and only r
 
 | Written more than once | Consequence | Change |
 |---|---|---|
-| The TLS configuration of a client, twice | The load generator's copy trusted only the first authority, so HTTP runs could not connect during a rotation. | One function, and a step in the rotation test. |
+| The TLS configuration of a client, twice | The load generator's copy trusted only the first authority, so HTTP runs failed with `BadSignature` during a rotation. | One function, and a step in the rotation test. |
 | A node's status, as three structs joined by untyped JSON | A renamed counter would have broken the dashboard and the generator at run time. | One `NodeStatus` from the node to its readers. |
 | `--json` output, in three cluster commands | They bypassed the escaping of control characters. | The common output code. |
 | The size of a value, four times, and of a request, twice | Queue bounds could diverge. | One method each. |
@@ -22,6 +22,9 @@ The harmful repetitions were too short or too different for a search, and only r
 
 `control` depended on `kernel` for one type, the write overlay, which moved to `types`. The kernel's 31 loose files, and those of
 `node` and `bench`, are now grouped by subject.
+
+The rotation test then failed once for another reason: `cluster status` reported a routine leadership handover as an outage.
+It now polls for up to 2 s. Over six node restarts, 19 of 619 calls had failed, and 0 of 670 failed afterwards (one run each).
 
 ## What was left, and why
 
