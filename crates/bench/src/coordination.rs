@@ -7,7 +7,8 @@
 //! |----------------------------------------------|-------------------|
 //! | `Hello`                                      | `Assignment`, or the reason for refusing |
 //! | `()`                                         | its current time  |
-//! | `()` once its workers are ready              | `Schedule`, later the stop time |
+//! | `()` once its workers are ready              | `Schedule`        |
+//! | `StepCounts` in reply to each command        | `LoadCommand`s, ending with `Stop` |
 //! | `Measurement`, history chunks, an empty chunk |                   |
 
 use std::{
@@ -30,7 +31,7 @@ use vatwork_client::ClientConfig;
 
 use crate::{
     context::Environment,
-    generator::{Measurement, Schedule},
+    generator::{LoadCommand, LoadState, Measurement, Schedule},
     progress::Progress,
     recorder::History,
     worker_pool::WorkerPool,
@@ -164,8 +165,18 @@ impl RemoteGenerators {
         self.broadcast_message(&schedule).await
     }
 
-    pub async fn set_stop_time(&mut self, stop_us: u64) -> Result<()> {
-        self.broadcast_message(&stop_us).await
+    /// Applies `command` to `local_state` too, and adds the other processes' step counts to that.
+    pub async fn send_command(
+        &mut self,
+        local_state: &LoadState,
+        command: LoadCommand,
+    ) -> Result<()> {
+        local_state.apply_command(command);
+        self.broadcast_message(&command).await?;
+        for connection in &mut self.0 {
+            local_state.add_step_counts(connection.receive_message().await?);
+        }
+        Ok(())
     }
 
     async fn broadcast_message(&mut self, message: &impl Serialize) -> Result<()> {
@@ -228,7 +239,14 @@ pub(crate) async fn join_run<W: Workload>(
     let schedule = connection.receive_message().await?;
     environment.progress.print_line("Generating load");
     pool.start_load(schedule);
-    pool.set_stop_time(connection.receive_message().await?);
+    loop {
+        let command = connection.receive_message().await?;
+        pool.state.apply_command(command);
+        connection.send_message(&pool.state.take_step_counts()).await?;
+        if let LoadCommand::Stop { .. } = command {
+            break;
+        }
+    }
     connection.send_message(&pool.collect_measurements(schedule).await?).await?;
 
     environment

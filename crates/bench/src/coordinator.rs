@@ -13,15 +13,16 @@ use crate::{
     disruption::find_disruptions,
     faults::inject_faults,
     forgery::probe_forged_names,
-    generator::{Measurement, Schedule},
+    generator::{LoadCommand, Measurement, Schedule},
     plot::Plot,
+    ramp::RampResult,
     recorder::History,
     report::{LoadFigures, Settings},
     resources::ResourceUsage,
     target::LocalTarget,
     timeline::BUCKET_US,
     worker_pool::WorkerPool,
-    workload::{Context, Figures, Workload},
+    workload::{Context, Figures, LoadOptions, Workload},
 };
 
 /// Time for the schedule to reach every worker.
@@ -66,9 +67,10 @@ impl<W: Workload> Coordinator<'_, W> {
             None => RemoteGenerators::default(),
         };
         ResourceUsage::connect_to_nodes(context).await;
-        let schedule = warm_up(context, &mut pool, &mut remotes).await?;
+        let (schedule, ramp) = warm_up(context, &mut pool, &mut remotes).await?;
+        let start_us = schedule.measurement_start_us + ramp.get_duration_us();
         let scenario = workload.run_scenario(context, &deployment, &mut controller);
-        let period = self.run_measured_period(context, schedule, scenario, &pool, &mut remotes);
+        let period = self.run_measured_period(context, start_us, scenario, &pool, &mut remotes);
         let (usage, scenario_result) = tokio::select! {
             output = ResourceUsage::measure_during(context, period) => output,
             never = pool.show_progress(&context.progress) => match never {},
@@ -91,7 +93,7 @@ impl<W: Workload> Coordinator<'_, W> {
         let checker = check_history(File::open(history.finish(remote_histories)?)?)?;
         self.create_report(
             context,
-            measurement,
+            (measurement, ramp),
             &usage,
             scenario_result.and(figures),
             checker,
@@ -103,13 +105,12 @@ impl<W: Workload> Coordinator<'_, W> {
     async fn run_measured_period(
         &self,
         context: &Context,
-        schedule: Schedule,
+        start_us: u64,
         scenario: impl Future<Output = Result<()>>,
         pool: &WorkerPool,
         remotes: &mut RemoteGenerators,
     ) -> Result<()> {
         context.report_progress("Measuring");
-        let start_us = schedule.measurement_start_us + context.options.ramp.get_duration_us();
         let duration_us = context.options.duration.as_micros() as u64;
         let faults = async {
             let Some(target) = self.target else { return Ok(()) };
@@ -118,8 +119,7 @@ impl<W: Workload> Coordinator<'_, W> {
         let (scenario_result, fault_result) = tokio::join!(scenario, faults);
         let elapsed_us = context.clock.get_time_us() + START_DELAY_US - start_us;
         let stop_us = start_us + duration_us.max(elapsed_us).next_multiple_of(BUCKET_US);
-        pool.set_stop_time(stop_us);
-        remotes.set_stop_time(stop_us).await?;
+        remotes.send_command(&pool.state, LoadCommand::Stop { time_us: stop_us }).await?;
         context.clock.sleep_until(stop_us).await;
         fault_result.and(scenario_result.context("the scenario failed"))
     }
@@ -127,7 +127,7 @@ impl<W: Workload> Coordinator<'_, W> {
     fn create_report(
         &self,
         context: &Context,
-        mut measurement: Measurement,
+        (mut measurement, ramp): (Measurement, RampResult),
         usage: &ResourceUsage,
         figures: Result<Figures>,
         checker: CheckReport,
@@ -135,9 +135,9 @@ impl<W: Workload> Coordinator<'_, W> {
     ) -> Result<Report> {
         let class_names = &[self.workload.get_class_names(), &["failed"]].concat();
         let all_classes: Vec<_> = (0..class_names.len()).collect();
-        let ramp = context.options.ramp.take_steps(&mut measurement.timeline, class_names);
+        let settings = Settings::new(self.workload.get_name(), context, ramp.measured_rate);
+        let ramp = ramp.take_steps(&mut measurement.timeline, class_names);
         let load = LoadFigures::new(&mut measurement, class_names, context.options.rate.is_some());
-        let settings = Settings::new(self.workload.get_name(), context);
         let (timeline, markers) = (&measurement.timeline, &context.progress.finish());
         if let Some(mut file) = plot_file {
             let subtitle = format!("{settings}, {:.0} messages/s", load.messages_per_second);
@@ -171,15 +171,31 @@ async fn warm_up(
     context: &Context,
     pool: &mut WorkerPool,
     remotes: &mut RemoteGenerators,
-) -> Result<Schedule> {
+) -> Result<(Schedule, RampResult)> {
     context.report_progress("Warming up");
     let warmup_start_us = context.clock.get_time_us() + START_DELAY_US;
     let measurement_start_us = warmup_start_us + context.options.warmup.as_micros() as u64;
     let schedule = Schedule { warmup_start_us, measurement_start_us };
     pool.start_load(schedule);
     remotes.start_load(schedule).await?;
-    context.clock.sleep_until(measurement_start_us + context.options.ramp.get_duration_us()).await;
-    Ok(schedule)
+    let LoadOptions { ramp, rate: full_rate, .. } = &*context.options;
+    let mut set_rate = async |rate: Option<f64>, is_ramping| {
+        let factor = rate.zip(*full_rate).map_or(1.0, |(rate, full_rate)| rate / full_rate);
+        remotes.send_command(&pool.state, LoadCommand::SetRate { factor, is_ramping }).await?;
+        anyhow::Ok(pool.state.take_step_counts())
+    };
+    set_rate(ramp.rates.first().copied(), !ramp.rates.is_empty()).await?;
+    context.clock.sleep_until(measurement_start_us).await;
+    let run_step = async |rate, end_offset_us| {
+        set_rate(Some(rate), true).await?;
+        context.clock.sleep_until(measurement_start_us + end_offset_us).await;
+        let counts = set_rate(Some(rate), true).await?;
+        context.report_progress(ramp.describe_step(rate, counts));
+        Ok(counts)
+    };
+    let result = ramp.run_steps(*full_rate, run_step).await?;
+    set_rate(result.measured_rate, false).await?;
+    Ok((schedule, result))
 }
 
 async fn run_phase<T>(

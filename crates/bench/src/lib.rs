@@ -20,7 +20,6 @@ mod ramp;
 mod recorder;
 mod report;
 mod resources;
-mod retries;
 mod run;
 pub mod settlement;
 mod target;

@@ -1,16 +1,25 @@
 //! Steps at other rates between the warm-up and the measured period, so that one deployment gives
-//! latency as a function of the rate.
+//! latency as a function of the rate, and can be measured at a rate that it sustains.
 
 use std::{collections::BTreeMap, fmt, time::Duration};
 
+use anyhow::Result;
 use serde::{Deserialize, Serialize};
 
 use crate::{
+    generator::StepCounts,
     options::{parse_rate, parse_seconds},
     report::round_figure,
     timeline::BUCKET_US,
     workload::{LatencySummary, Timeline},
 };
+
+/// A single stall does not end the ramp.
+const MAX_ATTEMPT_COUNT: u32 = 2;
+/// The steps in which the backlog of the last attempts can drain.
+const MAX_RECOVERY_STEP_COUNT: u32 = 6;
+/// Rejections and clean-up use only spare capacity.
+const MAX_UTILIZATION: f64 = 0.8;
 
 #[derive(Clone, Debug, Default, clap::Args, Serialize, Deserialize)]
 pub struct Ramp {
@@ -22,6 +31,9 @@ pub struct Ramp {
     #[arg(long, value_name = "SECONDS", default_value = "10")]
     #[arg(value_parser = |text: &str| parse_seconds(text, 0.1))]
     pub step_duration: Duration,
+    /// End a rising --ramp when two steps exceed this p99, and limit --rate to 80% of the last rate that did not
+    #[arg(long, value_name = "MILLISECONDS", requires = "rates")]
+    pub max_p99_ms: Option<u32>,
 }
 
 #[derive(Debug, Serialize)]
@@ -34,36 +46,77 @@ pub(crate) struct StepFigures {
     classes: BTreeMap<&'static str, LatencySummary>,
 }
 
+/// The rates that were offered.
+pub(crate) struct RampResult {
+    step_rates: Vec<f64>,
+    step_us: u64,
+    /// `None` in a closed loop.
+    pub measured_rate: Option<f64>,
+}
+
 impl Ramp {
-    fn get_step_us(&self) -> u64 {
-        (self.step_duration.as_micros() as u64).max(1).next_multiple_of(BUCKET_US)
+    /// `run_step` offers a rate until the given number of microseconds after the warm-up.
+    pub(crate) async fn run_steps(
+        &self,
+        full_rate: Option<f64>,
+        mut run_step: impl AsyncFnMut(f64, u64) -> Result<StepCounts>,
+    ) -> Result<RampResult> {
+        let step_us = (self.step_duration.as_micros() as u64).max(1).next_multiple_of(BUCKET_US);
+        let mut step_rates = Vec::new();
+        let mut is_sustained = async |rate, max_attempt_count| {
+            for _ in 0..max_attempt_count {
+                step_rates.push(rate);
+                let counts = run_step(rate, step_rates.len() as u64 * step_us).await?;
+                if self.max_p99_ms.is_none()
+                    || 100 * counts.timely_count > 99 * counts.started_count
+                {
+                    return anyhow::Ok(true);
+                }
+            }
+            Ok(false)
+        };
+        let mut sustained_rate = self.rates.first().copied();
+        for &rate in &self.rates {
+            if !is_sustained(rate, MAX_ATTEMPT_COUNT).await? {
+                break;
+            }
+            sustained_rate = Some(rate);
+        }
+        let mut measured_rate = full_rate;
+        if let (Some(_), Some(sustained_rate), Some(rate)) =
+            (self.max_p99_ms, sustained_rate, &mut measured_rate)
+        {
+            *rate = rate.min(MAX_UTILIZATION * sustained_rate);
+            is_sustained(*rate, MAX_RECOVERY_STEP_COUNT).await?;
+        }
+        Ok(RampResult { step_rates, step_us, measured_rate })
     }
 
-    pub(crate) fn get_duration_us(&self) -> u64 {
-        self.rates.len() as u64 * self.get_step_us()
+    pub(crate) fn describe_step(&self, rate: f64, counts: StepCounts) -> String {
+        let percentage = 100.0 * counts.timely_count as f64 / counts.started_count as f64;
+        let verdict = self
+            .max_p99_ms
+            .map(|limit| format!(": {:.1}% within {limit} ms", percentage.min(100.0)));
+        format!("Offered {rate:.0} messages/s{}", verdict.unwrap_or_default())
     }
+}
 
-    /// The rate at `offset_us` after the warm-up, or `None` after the last step.
-    pub(crate) fn find_rate(&self, offset_us: u64) -> Option<f64> {
-        self.rates.get((offset_us / self.get_step_us()) as usize).copied()
-    }
-
-    /// The same steps with each rate multiplied by `factor`.
-    pub(crate) fn scale_rates(&self, factor: f64) -> Self {
-        Self { rates: self.rates.iter().map(|rate| rate * factor).collect(), ..*self }
+impl RampResult {
+    pub fn get_duration_us(&self) -> u64 {
+        self.step_rates.len() as u64 * self.step_us
     }
 
     /// Removes the steps from the start of `timeline`, and returns their figures.
-    pub(crate) fn take_steps(
+    pub fn take_steps(
         &self,
         timeline: &mut Timeline,
         class_names: &[&'static str],
     ) -> Vec<StepFigures> {
         let all_classes: Vec<_> = (0..class_names.len()).collect();
         let take_step = |&offered_messages_per_second| {
-            let step = timeline.take_prefix(self.get_step_us());
+            let step = timeline.take_prefix(self.step_us);
             let (_, message_count) = step.count_completions();
-            let rate = message_count as f64 * 1e6 / self.get_step_us() as f64;
+            let rate = message_count as f64 * 1e6 / self.step_us as f64;
             StepFigures {
                 offered_messages_per_second,
                 messages_per_second: round_figure(rate),
@@ -71,7 +124,7 @@ impl Ramp {
                 classes: step.summarize_classes(class_names),
             }
         };
-        self.rates.iter().map(take_step).collect()
+        self.step_rates.iter().map(take_step).collect()
     }
 }
 
@@ -90,12 +143,33 @@ impl fmt::Display for StepFigures {
 mod tests {
     use super::*;
 
+    #[tokio::test]
+    async fn latency_limit_ends_the_ramp_and_lowers_the_measured_rate() {
+        let rates = vec![10.0, 20.0, 30.0, 40.0];
+        // The limit, the numbers of the steps that exceed it, each step's rate, and the measured rate.
+        let cases = [
+            (None, &[1, 2, 3, 4][..], &rates[..], 25.0),
+            (Some(50), &[2], &[10.0, 20.0, 20.0, 30.0, 40.0, 25.0], 25.0),
+            (Some(50), &[3, 4, 5], &[10.0, 20.0, 30.0, 30.0, 16.0, 16.0], 16.0),
+            (Some(50), &[1, 2], &[10.0, 10.0, 8.0], 8.0),
+        ];
+        for (max_p99_ms, slow_steps, expected_step_rates, expected_rate) in cases {
+            let ramp =
+                Ramp { rates: rates.clone(), step_duration: Duration::from_secs(1), max_p99_ms };
+            let run_step = async |_, end_offset_us| {
+                let is_slow = slow_steps.contains(&(end_offset_us / 1_000_000));
+                Ok(StepCounts { started_count: 100, timely_count: if is_slow { 98 } else { 100 } })
+            };
+            let result = ramp.run_steps(Some(25.0), run_step).await.unwrap();
+            assert_eq!(result.step_rates, expected_step_rates);
+            assert_eq!(result.measured_rate, Some(expected_rate));
+        }
+    }
+
     #[test]
     fn each_sample_belongs_to_one_step_or_to_the_measured_period() {
-        let ramp = Ramp { rates: vec![10.0, 20.0], step_duration: Duration::from_secs(1) };
-        let rates = [0, 999_999, 1_000_000, 2_000_000].map(|offset_us| ramp.find_rate(offset_us));
-        assert_eq!(rates, [Some(10.0), Some(10.0), Some(20.0), None]);
-
+        let ramp =
+            RampResult { step_rates: vec![10.0, 20.0], step_us: 1_000_000, measured_rate: None };
         let mut timeline = Timeline::new(500);
         for (due_us, latency_us) in [(500, 1000), (1_000_500, 2000), (2_000_500, 3000)] {
             timeline.record_latency(0, due_us, due_us + latency_us);

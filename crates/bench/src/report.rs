@@ -60,10 +60,13 @@ pub(crate) struct Settings {
 }
 
 impl Settings {
-    pub fn new(workload: &'static str, context: &crate::workload::Context) -> Self {
-        let LoadOptions {
-            seed, scale, rate, concurrency, distribution, sessions, interface, ..
-        } = *context.options;
+    pub fn new(
+        workload: &'static str,
+        context: &crate::workload::Context,
+        rate: Option<f64>,
+    ) -> Self {
+        let LoadOptions { seed, scale, concurrency, distribution, sessions, interface, .. } =
+            *context.options;
         Self {
             workload,
             seed,

@@ -15,7 +15,7 @@ use tokio::{sync::oneshot, task::LocalSet, time::timeout};
 
 use crate::{
     context::Environment,
-    generator::{Generator, LoadState, Measurement, Pacing, Schedule},
+    generator::{Generator, LoadCommand, LoadState, Measurement, Pacing, Schedule},
     progress::Progress,
     recorder::History,
     workload::{Context, Worker, Workload},
@@ -34,7 +34,7 @@ type ReadySender = oneshot::Sender<oneshot::Sender<Schedule>>;
 
 /// Dropping the pool stops its workers.
 pub(crate) struct WorkerPool {
-    state: Arc<LoadState>,
+    pub state: Arc<LoadState>,
     schedule_senders: Vec<oneshot::Sender<Schedule>>,
     result_receivers: Vec<oneshot::Receiver<Result<Measurement>>>,
 }
@@ -84,10 +84,6 @@ impl WorkerPool {
         self.schedule_senders.drain(..).for_each(|sender| _ = sender.send(schedule));
     }
 
-    pub fn set_stop_time(&self, stop_us: u64) {
-        self.state.stop_us.store(stop_us, Relaxed);
-    }
-
     /// Updates the status line once a second.
     pub fn show_progress(&self, progress: &Progress) -> impl Future<Output = Infallible> + use<> {
         let (state, progress) = (self.state.clone(), progress.clone());
@@ -114,7 +110,7 @@ impl WorkerPool {
 
 impl Drop for WorkerPool {
     fn drop(&mut self) {
-        self.set_stop_time(0);
+        self.state.apply_command(LoadCommand::Stop { time_us: 0 });
     }
 }
 
@@ -134,7 +130,7 @@ async fn run_worker<W: Workload>(
         state,
         schedule: schedule_receiver.await?,
         pacing: get_pacing(workload, context),
-        ramp: context.options.ramp.scale_rates(get_rate_factor(workload, context)),
+        latency_limit_us: u64::from(context.options.ramp.max_p99_ms.unwrap_or(0)) * 1000,
         on_refusal: context.options.on_refusal,
         failure_class: workload.get_class_names().len(),
         drain_timeout: DRAIN_TIMEOUT,
