@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, mem, time::Duration};
 
 use tokio::time::Instant;
-use vatwork_api::{ClientFrame, ClientRequest, TARGET_FRAME_BYTES};
+use vatwork_api::{ClientFrame, ClientRequest, ServerFrame, TARGET_FRAME_BYTES};
 use vatwork_types::NodeId;
 
 use super::{Action, coalescing::Coalescer, compute_backoff, compute_transfer_allowance};
@@ -45,7 +45,7 @@ struct OpenConnection {
 impl OpenConnection {
     fn take_frame(&mut self, now: Instant) -> ClientFrame {
         self.frame_bytes = 0;
-        self.coalescer.handle_sent_frame(now);
+        self.coalescer.handle_sent_frame(now, self.frame.requests[0].0);
         mem::take(&mut self.frame)
     }
 }
@@ -108,12 +108,12 @@ impl Connections {
         });
     }
 
-    pub fn handle_frame(&mut self, now: Instant, node: NodeId) {
+    pub fn handle_frame(&mut self, now: Instant, node: NodeId, frame: &ServerFrame) {
         if let Some(Connection { state: State::Connected(open), failure_count }) =
             self.connections.get_mut(&node)
         {
             (open.received_at, open.ping_deadline, *failure_count) = (now, None, 0);
-            open.coalescer.handle_received_frame();
+            frame.responses.iter().for_each(|(id, _)| open.coalescer.handle_response(now, *id));
         }
     }
 

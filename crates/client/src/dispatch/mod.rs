@@ -154,7 +154,7 @@ impl Dispatcher {
 
     pub fn handle_frame(&mut self, now: Instant, node: NodeId, frame: ServerFrame) {
         self.refused_since = None;
-        self.connections.handle_frame(now, node);
+        self.connections.handle_frame(now, node, &frame);
         for (request_id, response) in frame.responses {
             let attempt = AttemptId(request_id);
             let Some(&key) = self.queue_keys.get(&attempt.get_serial_number()) else { continue };

@@ -42,6 +42,7 @@ pub struct Simulation {
     /// Of losing, delaying or refusing each message, with no route reset.
     pub fault_probability: f64,
     pub are_outcomes_withheld: bool,
+    pub response_delay: Duration,
     /// The arguments of each admitted command, which are also its result.
     pub admitted_values: Vec<Value>,
     /// The node and the requests of each frame.
@@ -51,6 +52,8 @@ pub struct Simulation {
     pending_outcomes: BTreeMap<u64, ReplyTo>,
     delayed_requests: Vec<(ReplyTo, SessionOperation)>,
     responses: Vec<(ReplyTo, Response)>,
+    /// By arrival time.
+    responses_in_transit: BTreeMap<Instant, Vec<(ReplyTo, Response)>>,
 }
 
 pub fn create_value(sequence: u64) -> Value {
@@ -87,6 +90,7 @@ impl Simulation {
             is_token_revoked: false,
             fault_probability: 0.0,
             are_outcomes_withheld: false,
+            response_delay: Duration::ZERO,
             admitted_values: Vec::new(),
             sent_frames: Vec::new(),
             replies: Vec::new(),
@@ -94,6 +98,7 @@ impl Simulation {
             pending_outcomes: BTreeMap::new(),
             delayed_requests: Vec::new(),
             responses: Vec::new(),
+            responses_in_transit: BTreeMap::new(),
         }
     }
 
@@ -140,7 +145,10 @@ impl Simulation {
             }
             self.now += Duration::from_millis(1);
             self.advance_model();
-            for ((node, connection, request_id), response) in std::mem::take(&mut self.responses) {
+            let responses = std::mem::take(&mut self.responses);
+            self.responses_in_transit.insert(self.now + self.response_delay, responses);
+            let responses = self.responses_in_transit.remove(&self.now).unwrap_or_default();
+            for ((node, connection, request_id), response) in responses {
                 if self.connections.get(&node) == Some(&connection)
                     && !self.silent_nodes.contains(&node)
                     && !self.draw_fault()

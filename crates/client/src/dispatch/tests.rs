@@ -82,19 +82,21 @@ fn ready_calls_share_one_frame_to_the_leader() {
 }
 
 #[test]
-fn only_a_busy_connection_coalesces_frames_while_the_node_is_silent() {
-    for (earlier_call_count, expected_lengths) in [(1, &[2; 5][..]), (100, &[2, 8])] {
+fn only_a_busy_connection_to_a_slow_node_coalesces_frames() {
+    // The node's delay, the calls in each millisecond, and the lengths of the last two frames.
+    for (delay_ms, call_count, expected_length) in
+        [(0, 9, 9), (2, 1, 1), (7, 1, 4), (7, 300, 300), (30, 1, 10)]
+    {
         let mut simulation = start_simulation();
-        simulation.submit_calls(earlier_call_count);
-        simulation.run_for_milliseconds(1);
-        simulation.isolated_nodes.insert(NODES[0]);
-        simulation.sent_frames.clear();
-        for _ in 0..5 {
-            simulation.submit_calls(2);
+        simulation.response_delay = Duration::from_millis(delay_ms);
+        for _ in 0..80 * (delay_ms + 1) {
+            simulation.submit_calls(call_count);
             simulation.run_for_milliseconds(1);
         }
-        let lengths = simulation.sent_frames.iter().map(|(_, calls)| calls.len());
-        assert_eq!(Vec::from_iter(lengths), expected_lengths);
+        let lengths = simulation.sent_frames.iter().rev().take(2).map(|(_, calls)| calls.len());
+        assert_eq!(Vec::from_iter(lengths), [expected_length; 2], "delay_ms={delay_ms}");
+        simulation.run_for_milliseconds(delay_ms + 11);
+        assert_each_call_ran_once_in_order(&simulation);
     }
 }
 
