@@ -38,6 +38,8 @@ const MAX_FRAME_BYTES: usize = 128 << 10;
 const WINDOW_BYTES: usize = 1 << 20;
 /// Added to each segment's size, so that the window also bounds the number of small segments.
 const SEGMENT_OVERHEAD_BYTES: usize = 512;
+/// This much data is acknowledged at the very next tick, because its sender may be paced by that.
+const BUSY_LINK_BYTES: usize = 4 << 10;
 /// An outbox with fewer segments is not charged to its senders, which saves a write for each.
 const MIN_CHARGED_OUTBOX_LENGTH: u64 = 256;
 const ITEM_COST_NS: u64 = 500;
@@ -72,8 +74,8 @@ pub struct Channels {
     open_segments: BTreeMap<ShardId, OpenSegment>,
     /// Peers that get a frame with the next batch.
     urgent_peers: BTreeSet<ShardId>,
-    /// Peers that get a frame at the next tick, unless they get one sooner.
-    lazy_peers: BTreeSet<ShardId>,
+    /// Peers that get a frame at the first tick after the given time, unless they get one sooner.
+    lazy_peers: BTreeMap<ShardId, MonotonicTime>,
     next_tick: Option<MonotonicTime>,
     refusals: validation::PendingRefusals,
     pub outbox_item_count: u64,
@@ -204,7 +206,13 @@ impl Kernel {
     }
 
     fn schedule_lazy_frame(&mut self, peer: ShardId) {
-        self.channels.lazy_peers.insert(peer);
+        let now = self.now.monotonic;
+        let is_busy = self.channels.get_link_mut(peer).unacknowledged_bytes >= BUSY_LINK_BYTES;
+        let due_time =
+            self.channels.lazy_peers.entry(peer).or_insert(now + self.config.lazy_frame_delay);
+        if is_busy {
+            *due_time = now;
+        }
         self.schedule_channel_tick();
     }
 
@@ -221,8 +229,12 @@ impl Kernel {
         if channels.next_tick.take_if(|time| *time <= now).is_none() {
             return;
         }
-        channels.urgent_peers.append(&mut channels.lazy_peers);
-        let links = channels.links.iter();
+        let due_peers = channels.lazy_peers.extract_if(.., |_, due_time| *due_time <= now);
+        channels.urgent_peers.extend(due_peers.map(|(peer, _)| peer));
+        if !channels.lazy_peers.is_empty() {
+            self.schedule_channel_tick();
+        }
+        let links = self.channels.links.iter();
         let timers: Vec<_> =
             links.filter_map(|(peer, link)| Some((*peer, link.retransmit_time?))).collect();
         for (peer, retransmit_time) in timers {
@@ -314,7 +326,8 @@ impl Kernel {
     pub(crate) fn get_outbox_ends(&mut self) -> Vec<(ShardId, u64)> {
         self.store_open_segments();
         let Channels { links, urgent_peers, lazy_peers, .. } = &self.channels;
-        let peers: BTreeSet<_> = links.keys().chain(urgent_peers).chain(lazy_peers).collect();
+        let peers: BTreeSet<_> =
+            links.keys().chain(urgent_peers).chain(lazy_peers.keys()).collect();
         let find_end = |peer: &ShardId| {
             let outbox = &self.store.get(ChannelKey(*peer))?.outbox;
             (!outbox.is_empty()).then_some((*peer, outbox.end))
