@@ -33,9 +33,9 @@ pub struct KernelConfig {
 
     /// How long writes that no output depends on wait for a commit to share.
     pub lazy_commit_delay: Duration,
-    /// How long acknowledgements and decrements wait for a frame to share.
+    /// Acknowledgements and decrements wait for a frame to share, for up to twice this long.
     pub lazy_frame_delay: Duration,
-    /// When unacknowledged channel data is sent again. Must exceed `lazy_frame_delay`.
+    /// When unacknowledged channel data is sent again. Must exceed twice `lazy_frame_delay`.
     pub retransmit_timeout: Duration,
 
     /// Client commands are refused while their target has this many queued events.
@@ -95,7 +95,7 @@ impl Default for KernelConfig {
             max_shard_queue_length: 65_536,
             congestion_turn_count: 4096,
             max_queue_delay: Duration::from_millis(100),
-            max_burst_duration: Duration::from_secs(1),
+            max_burst_duration: vatwork_types::burst::MAX_BURST_DURATION,
             sender_queue_quota: 4096,
             throttle_delay: Duration::from_micros(500),
             deprioritizes_retries: true,

@@ -6,7 +6,6 @@
 //! as much as remains free. See `journal/load-shedding.md`.
 
 use std::{
-    ops::Range,
     sync::{
         Arc,
         atomic::{AtomicUsize, Ordering::Relaxed},
@@ -18,6 +17,10 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 use vatwork_abi::LocalName;
+use vatwork_types::{
+    MonotonicTime,
+    burst::{DelaySeries, MAX_BURST_DURATION},
+};
 
 use crate::{Error, Result};
 
@@ -37,11 +40,6 @@ const GENERATION_DURATION: Duration = Duration::from_secs(2);
 const MAX_ACK_DELAY: Duration = Duration::from_millis(150);
 /// A session with a smaller backlog does not cause such a delay.
 const MIN_BACKLOG_BYTES: usize = 1 << 20;
-/// Excessive delays are a sign of overload once they have lasted this long.
-const MAX_BURST_DURATION: Duration = Duration::from_secs(1);
-/// They have ended after this long without one, during a burst and during an overload.
-const BURST_EXPIRY: Duration = Duration::from_millis(200);
-const OVERLOAD_EXPIRY: Duration = Duration::from_secs(3);
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 
 /// The unanswered messages that were submitted in one period.
@@ -60,8 +58,8 @@ struct LimiterState {
     min_ack_latency: Duration,
     /// When the limit was last cut, and to what.
     reduction: Option<(Instant, f64)>,
-    /// The first and the latest excessive delay of the latest series.
-    delay_period: Option<Range<Instant>>,
+    created_at: Instant,
+    ack_delays: DelaySeries,
 }
 
 impl LimiterState {
@@ -104,7 +102,8 @@ impl Limiter {
             unacknowledged_bytes: 0,
             min_ack_latency: Duration::MAX,
             reduction: None,
-            delay_period: None,
+            created_at: now,
+            ack_delays: DelaySeries::default(),
         };
         Arc::new(Self { state: Mutex::new(state), client_bytes })
     }
@@ -176,20 +175,16 @@ impl Permit {
     /// The message is acknowledged. If the window, the network or the gateway is the bottleneck,
     /// the shard sees no queue, and this delay is the only sign of overload.
     pub fn report_ack(&self, now: Instant) {
-        let is_overload = |period: &Range<Instant>| period.end - period.start >= MAX_BURST_DURATION;
         let mut state = self.limiter.state.lock();
         let latency = now - self.issued_at;
         state.min_ack_latency = state.min_ack_latency.min(latency);
         let target_latency = state.min_ack_latency + MAX_ACK_DELAY;
         if latency <= target_latency || state.unacknowledged_bytes < MIN_BACKLOG_BYTES {
-            state.delay_period.take_if(|period| !is_overload(period));
+            state.ack_delays.end_burst();
             return;
         }
-        let current_period = state.delay_period.take().filter(|period| {
-            now < period.end + if is_overload(period) { OVERLOAD_EXPIRY } else { BURST_EXPIRY }
-        });
-        let period = current_period.map_or(now, |period| period.start)..now;
-        if is_overload(state.delay_period.insert(period)) {
+        let age = now - state.created_at;
+        if state.ack_delays.record_delay(MonotonicTime::default() + age, age, MAX_BURST_DURATION) {
             // Latency is proportional to the backlog, so this limit would have met the target.
             let factor = target_latency.div_duration_f64(latency);
             let limit = (self.weighted_count as f64 * factor).max(MIN_LIMIT);

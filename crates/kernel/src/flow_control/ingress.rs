@@ -11,9 +11,13 @@ use rustc_hash::FxHashMap;
 use vatwork_types::{
     SessionId, TokenId,
     request::{Principal, ReplyAddress, Response, ShardRequest},
+    session::{CommandId, SessionOperation},
 };
 
-use crate::{Kernel, session::OVERLOADED};
+use crate::{
+    Kernel,
+    session::{OVERLOADED, RequestContext},
+};
 
 /// Requests admitted in each slice however busy the shard is.
 const GUARANTEED_REQUEST_COUNT: usize = 8;
@@ -49,6 +53,11 @@ impl WaitingRequest {
         }
     }
 
+    fn get_operation(&self) -> Option<&SessionOperation> {
+        let ShardRequest::Session { operation, .. } = &self.request else { return None };
+        Some(operation)
+    }
+
     fn get_credit_cost(&self) -> usize {
         1 + self.request.get_payload_size() / BYTES_PER_CREDIT
     }
@@ -66,6 +75,22 @@ struct SessionQueue {
     byte_count: usize,
 }
 
+impl SessionQueue {
+    /// A discard overtakes commands that it cannot affect. If it waited, its results would stay long
+    /// enough for every replica to write them to its state store.
+    fn can_be_overtaken_by(&self, request: &WaitingRequest) -> bool {
+        let Some(SessionOperation::DiscardResults(ranges)) = request.get_operation() else {
+            return false;
+        };
+        let end = ranges.iter().map(|range| range.end).max().unwrap_or(0);
+        self.requests.iter().all(|(request, _)| {
+            matches!(request.get_operation(),
+                Some(SessionOperation::Submit { id: CommandId::Sequence(sequence), .. })
+                    if *sequence >= end)
+        })
+    }
+}
+
 #[derive(Default)]
 pub struct Ingress {
     /// Only non-empty queues.
@@ -81,8 +106,6 @@ pub struct Ingress {
     /// The last admitted request joined an inbox that already had events, or was large. Large
     /// requests are admitted one at a time, because one left over from a slice goes into the log.
     is_paused: bool,
-    /// The request that is being admitted has waited too long in an overloaded shard.
-    pub is_request_overdue: bool,
 }
 
 impl Ingress {
@@ -109,7 +132,10 @@ impl Ingress {
         if is_first {
             self.turns.push_back(key);
         }
-        queue.requests.push_back((request, (!is_first).then_some(arrival_time)));
+        match queue.can_be_overtaken_by(&request) {
+            true => queue.requests.push_front((request, None)),
+            false => queue.requests.push_back((request, (!is_first).then_some(arrival_time))),
+        }
         queue.byte_count += size;
         self.byte_count += size;
     }
@@ -168,10 +194,9 @@ impl Kernel {
     fn admit_request(&mut self, request: WaitingRequest, is_overdue: bool) {
         let cost = request.get_credit_cost();
         let WaitingRequest { reply_to, principal, request } = request;
-        self.ingress.is_request_overdue = is_overdue;
         let backlog_length = self.scheduler.get_backlog_length();
         self.ingress.credit = self.ingress.credit.saturating_sub(cost);
-        self.serve_request(reply_to, principal, request);
+        self.serve_request(RequestContext { reply_to, principal, is_overdue }, request);
         self.ingress.is_paused = cost > 1 || self.scheduler.get_backlog_length() > backlog_length;
     }
 }

@@ -1,4 +1,4 @@
-//! Distinguishes overload from a burst, by how long work has waited in the shard's queues.
+//! Detects overload by how long work has waited in the shard's queues.
 //!
 //! Delays are measured in busy time, which a pause of the process or a slow commit barely advances.
 //! So a fault alone refuses no call. All of this state is volatile. See `journal/load-shedding.md`.
@@ -6,16 +6,12 @@
 use std::{ops::Range, time::Duration};
 
 use rustc_hash::FxHashMap;
-use vatwork_types::MonotonicTime;
+use vatwork_types::{MonotonicTime, burst::DelaySeries};
 
 use crate::{Kernel, identity::HolderId, storage::rows::Lane};
 
 /// The most busy time between two slices.
 const MAX_SLICE_INTERVAL: Duration = Duration::from_millis(20);
-/// A burst has ended after this long without an excessive delay.
-const BURST_EXPIRY: Duration = Duration::from_millis(500);
-/// The same for an overload. It is longer, because clients that have backed off return gradually.
-const OVERLOAD_EXPIRY: Duration = Duration::from_secs(3);
 /// A shard with fewer queued events samples none of them.
 const MIN_SAMPLED_QUEUE_LENGTH: u64 = 16;
 /// A lane this long from an earlier leader has already had its burst.
@@ -34,10 +30,7 @@ struct Sample {
 pub struct OverloadDetector {
     busy_time: Duration,
     last_slice_time: MonotonicTime,
-    /// The busy time of the first excessive delay of the current burst or overload.
-    episode_start: Duration,
-    episode_expiry: MonotonicTime,
-    is_overloaded: bool,
+    delays: DelaySeries,
     /// A non-empty lane's current sample, and its newest message, which succeeds that.
     samples: FxHashMap<(HolderId, Lane), (Sample, Sample)>,
 }
@@ -52,11 +45,8 @@ impl OverloadDetector {
         self.last_slice_time = now;
     }
 
-    /// The shard has caught up, which ends a burst. Otherwise consecutive batches would add up.
     pub fn handle_idle_shard(&mut self) {
-        if !self.is_overloaded {
-            self.episode_expiry = MonotonicTime::default();
-        }
+        self.delays.end_burst();
     }
 
     /// Keeps each new leader from adding another burst to a lane that is already long.
@@ -85,17 +75,8 @@ impl Kernel {
     /// is excessive and the shard is overloaded.
     pub(crate) fn check_queue_delay(&mut self, arrival_time: Duration) -> bool {
         let (detector, now) = (&mut self.overload, self.now.monotonic);
-        if detector.busy_time - arrival_time <= self.config.max_queue_delay {
-            return false;
-        }
-        if detector.episode_expiry <= now {
-            detector.episode_start = detector.busy_time;
-        }
-        let is_overloaded =
-            detector.busy_time - detector.episode_start >= self.config.max_burst_duration;
-        detector.is_overloaded = is_overloaded;
-        detector.episode_expiry = now + if is_overloaded { OVERLOAD_EXPIRY } else { BURST_EXPIRY };
-        is_overloaded
+        detector.busy_time - arrival_time > self.config.max_queue_delay
+            && detector.delays.record_delay(now, detector.busy_time, self.config.max_burst_duration)
     }
 
     /// Like [`Self::check_queue_delay`], for a lane. Returns its delay in multiples of the limit, or

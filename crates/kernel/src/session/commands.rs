@@ -6,11 +6,11 @@ use vatwork_abi::{
 };
 use vatwork_types::{
     TraceId,
-    request::{ReplyAddress, RequestError},
+    request::RequestError,
     session::{Command, CommandId},
 };
 
-use super::{OVERLOADED, create_invalid_error};
+use super::{OVERLOADED, RequestContext, create_invalid_error};
 use crate::{
     Kernel,
     delivery::routing::create_plain_value,
@@ -46,7 +46,7 @@ fn compute_fingerprint(command: &Command) -> [u8; 8] {
 impl Kernel {
     pub(super) fn submit_command(
         &mut self,
-        reply_to: ReplyAddress,
+        RequestContext { reply_to, is_overdue, .. }: RequestContext,
         session: HolderId,
         id: CommandId,
         trace: TraceId,
@@ -59,7 +59,7 @@ impl Kernel {
         let action = self
             .validate_command(session, trace, command)
             .unwrap_or_else(|message| Action::Refuse(CommandState::Invalid(message)));
-        let action = self.apply_backpressure(session, &id, action)?;
+        let action = self.apply_backpressure(session, &id, action, is_overdue)?;
         let row = self.get_session_mut(session);
         row.next_sequence += u64::from(matches!(id, CommandId::Sequence(_)));
         row.result_count += 1;
@@ -115,11 +115,12 @@ impl Kernel {
         session: HolderId,
         id: &CommandId,
         action: Action,
+        is_overdue: bool,
     ) -> Result<Action, RequestError> {
         let can_store_result = !self.is_replication_congested()
             && (matches!(id, CommandId::Key(_))
                 || self.get_session(session).result_count < MAX_RESULT_COUNT);
-        if can_store_result && !self.has_overloaded_target(session, &action) {
+        if can_store_result && !self.has_overloaded_target(session, &action, is_overdue) {
             return Ok(action);
         }
         self.statistics.overload_refusal_count += 1;
@@ -130,21 +131,27 @@ impl Kernel {
         if is_shed { Ok(Action::Refuse(CommandState::Shed)) } else { Err(OVERLOADED) }
     }
 
-    fn has_overloaded_target(&mut self, session: HolderId, action: &Action) -> bool {
+    fn has_overloaded_target(
+        &mut self,
+        session: HolderId,
+        action: &Action,
+        is_overdue: bool,
+    ) -> bool {
         let (Action::Call { message, .. } | Action::Send(message)) = action else { return false };
         // The queue of another shard's component is known only through that shard's throttling.
         let is_remote =
             matches!(message.target, Identity::Object(object) if object.owner.shard != self.shard);
         self.is_target_overloaded(message.target)
-            || (self.is_message_overdue(message) && self.get_session(session).sheds_load)
+            || (self.is_message_overdue(message, is_overdue)
+                && self.get_session(session).sheds_load)
             || (is_remote && self.backpressure.check_pause(session, self.now.monotonic).is_some())
             || (is_remote && self.congestion_marks.take_refusal(session, self.now.monotonic))
     }
 
     /// Whether the session's messages wait too long, at the ingress or in the target's inbox.
-    fn is_message_overdue(&mut self, message: &Message) -> bool {
+    fn is_message_overdue(&mut self, message: &Message, is_request_overdue: bool) -> bool {
         let Identity::Object(object) = message.target else { return false };
-        self.ingress.is_request_overdue
+        is_request_overdue
             || (object.owner.shard == self.shard
                 && self.measure_lane_overload(object.owner.into(), Lane::Messages(message.sender))
                     > 0)

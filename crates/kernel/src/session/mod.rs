@@ -44,6 +44,14 @@ impl SessionActivity {
     }
 }
 
+#[derive(Clone, Copy)]
+pub struct RequestContext {
+    pub reply_to: ReplyAddress,
+    pub principal: Principal,
+    /// The request has waited too long at the ingress of an overloaded shard.
+    pub is_overdue: bool,
+}
+
 fn require_operator(principal: Principal, action: &str) -> Result<(), RequestError> {
     match principal.is_operator {
         true => Ok(()),
@@ -58,12 +66,8 @@ fn create_invalid_error(message: String) -> RequestError {
 }
 
 impl Kernel {
-    pub(crate) fn serve_request(
-        &mut self,
-        reply_to: ReplyAddress,
-        principal: Principal,
-        request: ShardRequest,
-    ) {
+    pub(crate) fn serve_request(&mut self, context: RequestContext, request: ShardRequest) {
+        let RequestContext { reply_to, principal, .. } = context;
         self.store.add_cost(REQUEST_COST_NS);
         let result = match request {
             ShardRequest::OpenSession { key, idle_timeout_s, sheds_load } => {
@@ -71,7 +75,7 @@ impl Kernel {
             }
             ShardRequest::Session { session, operation } => self
                 .authorize_session(principal, session)
-                .and_then(|session| self.run_operation(reply_to, principal, session, operation)),
+                .and_then(|session| self.run_operation(context, session, operation)),
             ShardRequest::Inspect(query) => require_operator(principal, "inspection")
                 .and_then(|()| self.answer_query(query))
                 .map(|report| Some(Response::Report(Box::new(report)))),
@@ -150,11 +154,11 @@ impl Kernel {
     /// Returns `None` if the operation has sent its own response.
     fn run_operation(
         &mut self,
-        reply_to: ReplyAddress,
-        principal: Principal,
+        context: RequestContext,
         session: HolderId,
         operation: SessionOperation,
     ) -> Result<Option<Response>, RequestError> {
+        let RequestContext { reply_to, principal, .. } = context;
         match operation {
             SessionOperation::Import(capability) => {
                 let identity = self.check_capability(principal, capability)?;
@@ -168,7 +172,7 @@ impl Kernel {
                 Ok(Some(Response::Identified(identity.get_component().ok_or_else(error)?)))
             }
             SessionOperation::Submit { id, trace, command } => {
-                self.submit_command(reply_to, session, id, trace, command).map(|()| None)
+                self.submit_command(context, session, id, trace, command).map(|()| None)
             }
             SessionOperation::Fetch(id) => self.repeat_result(reply_to, session, id).map(|()| None),
             SessionOperation::DiscardResults(ranges) => {

@@ -1,7 +1,7 @@
 //! Requests that arrive faster than their shard delivers them.
 
 use vatwork_abi::codec::Slot;
-use vatwork_types::request::*;
+use vatwork_types::{request::*, session::*};
 
 use crate::support::*;
 
@@ -39,4 +39,27 @@ fn flooding_session_is_refused_while_another_is_served_at_once() {
         matches!(response, Some(Response::Refused(RequestError::Overloaded { .. }))),
         "{response:?}"
     );
+}
+
+#[test]
+fn discard_overtakes_only_commands_that_it_cannot_affect() {
+    for (has_fetch, queued_result_count) in [(false, 0), (true, 0), (false, 4000)] {
+        let mut client = Client::new(1);
+        let counter = client.spawn_service(1).root;
+        let sequence = client.next_sequence;
+        let expected = client.run_command(create_call(counter, "add", 1));
+        let calls = submit_additions(&mut client, counter, 4000);
+        let fetch = SessionOperation::Fetch(CommandId::Sequence(sequence + queued_result_count));
+        let queued_fetch = has_fetch.then(|| client.send_operation(fetch.clone()));
+        let range = sequence..sequence + 1 + queued_result_count;
+        let response = client.run_operation(SessionOperation::DiscardResults(vec![range]));
+        assert_eq!(response, Response::Done);
+
+        let has_overtaken = client.find_final_response(calls[3000]).is_none();
+        assert_eq!(has_overtaken, !has_fetch && queued_result_count == 0);
+        assert!(
+            queued_fetch.is_none_or(|request_id| client.wait_for_response(request_id) == expected)
+        );
+        assert_eq!(client.run_operation(fetch), Response::Refused(RequestError::NoStoredResult));
+    }
 }
