@@ -45,7 +45,7 @@ impl CodeServer {
         let slot = self.request_slots.clone().try_acquire_owned().map_err(io::Error::other)?;
         // Nothing is buffered, because the client waits for the fingerprint.
         let (socket, connection) = stream.into_inner();
-        let socket = socket.into_inner().0.into_std()?;
+        let socket = socket.into_inner().into_std()?;
         socket.set_nonblocking(false)?;
         set_timeouts(&socket, SILENCE_TIMEOUT)?;
         let server = self.clone();

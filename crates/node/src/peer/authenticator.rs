@@ -18,7 +18,7 @@ use tokio::{
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 use vatwork_types::NodeId;
 
-use super::{handshake::Handshake, socket::PeerSocket};
+use super::handshake::Handshake;
 use crate::tls::{TlsConfigs, get_server_name};
 
 /// TCP's own retransmission backoff would delay reconnection after a partition by up to minutes.
@@ -34,8 +34,8 @@ const READ_BUFFER_BYTES: usize = 32 << 10;
 /// The ciphertext that one system call can write.
 const TLS_BUFFER_LIMIT: Option<usize> = Some(1 << 20);
 
-pub(crate) type InboundStream = tokio_rustls::server::TlsStream<BufReader<PeerSocket>>;
-pub(crate) type PeerStream = Box<TlsStream<BufReader<PeerSocket>>>;
+pub(crate) type InboundStream = tokio_rustls::server::TlsStream<BufReader<TcpStream>>;
+pub(crate) type PeerStream = Box<TlsStream<BufReader<TcpStream>>>;
 
 pub(crate) struct Authenticator {
     identity: Handshake,
@@ -128,7 +128,7 @@ impl Authenticator {
     async fn exchange_handshakes(
         &self,
         mut socket: TcpStream,
-    ) -> io::Result<(NodeId, BufReader<PeerSocket>)> {
+    ) -> io::Result<(NodeId, BufReader<TcpStream>)> {
         configure_socket(&socket)?;
         socket.write_all(&self.identity.to_bytes()).await?;
         let mut bytes = [0; Handshake::BYTE_COUNT];
@@ -144,7 +144,7 @@ impl Authenticator {
         if sender == self.identity.sender {
             return Err(refuse_peer(format!("peer has this node's own node_id={sender}")));
         }
-        Ok((sender, BufReader::with_capacity(READ_BUFFER_BYTES, PeerSocket(socket))))
+        Ok((sender, BufReader::with_capacity(READ_BUFFER_BYTES, socket)))
     }
 }
 

@@ -5,7 +5,6 @@ mod authenticator;
 mod framing;
 pub(crate) mod handshake;
 mod links;
-mod socket;
 
 pub(crate) use authenticator::{Authenticator, InboundStream, refuse_peer, set_timeouts};
 pub(crate) use framing::QueuedPacket;
