@@ -72,3 +72,9 @@ calls/s, and `http-keyed` 15,700, 14,500 and 14,300.
 for every crate in the build, and parsing through `RawValue` scans the text once per nesting level. Neither was measured.
 Arguments are parsed with `jiter`, which has big integers; results are written with `serde_json`, which prints 128-bit
 integers exactly. A property test round-trips random values against the components' codec.
+
+## Field order under an idempotency key
+
+The kernel compares a hash of a command's bytes, so a retry whose serializer ordered the fields differently got a conflict. The kernel
+never parses a body, so the gateway, the command line and the Python client sort the keys instead. They do so only for keyed calls,
+which leaves the others' cost unchanged. The cost of sorting was not measured. Python sorts sets too, because their order differs between processes.

@@ -134,3 +134,15 @@ def test_idempotency_key_outlives_the_client(cluster):
             assert counter.call("get") == 5
     with pytest.raises(errors.ClientClosedError):
         counter.call("get")
+
+
+def test_keyed_call_ignores_the_order_of_maps_and_sets(cluster, session):
+    catalog = session.import_name(cluster.deploy_component("test_catalog"))
+    # 0 and 8 collide in a small set, so each of these sets keeps its insertion order.
+    first = {"tags": set(range(0, 9, 8)), "owner": catalog}
+    second = {"owner": catalog, "tags": set(range(8, -1, -8))}
+    for value in (first, second):
+        result = catalog.call_with_key("order", "echo_value", value=value)
+        assert result == {"owner": catalog, "tags": [0, 8]}
+    with pytest.raises(errors.ConflictError):
+        catalog.call_with_key("order", "echo_value", value={"owner": catalog, "tags": {0}})

@@ -9,7 +9,7 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::try_join_all;
 use vatwork_abi::{Manifest, Value, limits::MAX_MODULE_BYTES};
-use vatwork_api::json::{MAX_JSON_BYTES, parse_json};
+use vatwork_api::json::{MAX_JSON_BYTES, parse_canonical_json, parse_json};
 use vatwork_client::{Operator, Reference, Session};
 use vatwork_types::session::Capability;
 
@@ -25,6 +25,11 @@ pub fn read_module(path: &Path) -> Result<(Vec<u8>, Manifest)> {
 
 /// Parses JSON text, the file after `@`, or for `-` standard input. Its references are unresolved.
 pub fn read_arguments(source: &str) -> Result<Value<String>> {
+    read_call_arguments(source, false)
+}
+
+/// Like [`read_arguments`]. With an idempotency key, the order of fields has no effect on the value.
+pub fn read_call_arguments(source: &str, has_idempotency_key: bool) -> Result<Value<String>> {
     let json = match source.strip_prefix('@') {
         Some(path) => read_file(path.as_ref(), MAX_JSON_BYTES)?,
         None if source == "-" => {
@@ -32,7 +37,9 @@ pub fn read_arguments(source: &str) -> Result<Value<String>> {
         }
         None => source.into(),
     };
-    parse_json(&json).context(r#"cannot parse the arguments, which have the form '{"amount": 2}'"#)
+    let parse_document = if has_idempotency_key { parse_canonical_json } else { parse_json };
+    parse_document(&json)
+        .context(r#"cannot parse the arguments, which have the form '{"amount": 2}'"#)
 }
 
 fn read_file(path: &Path, max_bytes: usize) -> Result<Vec<u8>> {

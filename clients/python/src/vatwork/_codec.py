@@ -48,6 +48,19 @@ ENCODERS: dict[type, Any] = {
 }
 
 
+def encode_sorted_map(encoder: cbor2.CBOREncoder, entries: dict[Any, Any]) -> None:
+    encoder.encode_map({key: entries[key] for key in sorted(entries, key=repr)})
+
+
+# The kernel compares bytes to tell a repeated call from a reused idempotency key, and the order of
+# a set of strings differs between processes.
+CANONICAL_ENCODERS: dict[type, Any] = ENCODERS | {
+    dict: encode_sorted_map,
+    set: lambda encoder, elements: encoder.encode(sorted(elements, key=repr)),
+    frozenset: lambda encoder, elements: encoder.encode(sorted(elements, key=repr)),
+}
+
+
 def check_limit(parameter: str, value: int, limit: int) -> None:
     if value > limit:
         raise errors.EncodeError(f"{parameter}={value} exceeds limit={limit}")
@@ -57,7 +70,7 @@ def check_identifier(parameter: str, text: str) -> None:
     check_limit(f"{parameter}_bytes", len(text.encode()), MAX_IDENTIFIER_BYTES)
 
 
-def encode_value(session: Session, value: object, output: Value) -> int:
+def encode_value(session: Session, value: object, output: Value, *, is_canonical: bool) -> int:
     """Fills in the empty `output`, and returns the size of its body."""
     slots: list[LocalName] = []
 
@@ -71,8 +84,9 @@ def encode_value(session: Session, value: object, output: Value) -> int:
         else:
             refuse_type(encoder, item)
 
+    encoders = CANONICAL_ENCODERS if is_canonical else ENCODERS
     try:
-        body = cbor2.dumps(value, default=encode_object, encoders=ENCODERS)
+        body = cbor2.dumps(value, default=encode_object, encoders=encoders)
     except (cbor2.CBORError, RecursionError, UnicodeError) as error:
         raise errors.EncodeError(f"cannot encode the arguments: {error}") from error
     check_limit("body_bytes", len(body), MAX_BODY_BYTES)

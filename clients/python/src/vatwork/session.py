@@ -95,7 +95,9 @@ class Session:
         invocation = command.send if is_one_way else command.call
         invocation.target.CopyFrom(target._to_name(self))
         invocation.method = method
-        body_bytes = _codec.encode_value(self, arguments, invocation.arguments)
+        body_bytes = _codec.encode_value(
+            self, arguments, invocation.arguments, is_canonical=idempotency_key is not None
+        )
         permit = limiter.issue_permit(now, target_key, body_bytes) if limiter else None
         return self._submit_request(request, idempotency_key, permit)
 

@@ -48,7 +48,8 @@ pub fn run(mut arguments: Arguments) -> Result<()> {
     if arguments.idempotency_key.is_some() {
         arguments.session.get_or_insert_with(|| "default".into());
     }
-    let value = input::read_arguments(&arguments.arguments)?;
+    let value =
+        input::read_call_arguments(&arguments.arguments, arguments.idempotency_key.is_some())?;
     for text in value.slots.iter().chain([&arguments.target]) {
         ensure!(
             arguments.session.is_some() || text.parse::<LocalName>().is_err(),

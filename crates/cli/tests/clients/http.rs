@@ -75,6 +75,21 @@ fn idempotency_key_holds_across_nodes_and_a_node_failure() {
 }
 
 #[test]
+fn keyed_request_can_be_repeated_with_its_fields_in_another_order() {
+    let cluster = TestCluster::start(1);
+    cluster.run("deploy catalog test_catalog.wasm");
+    for body in [r#"{"value":{"b":1,"a":2}}"#, r#"{"value":{"a":2,"b":1}}"#] {
+        let options = ["-H", "Idempotency-Key: k1", "-d", body];
+        let response = HttpClient::new(&cluster, 1).send_request(
+            "POST",
+            "components/catalog/call/echo_value",
+            &options,
+        );
+        assert_eq!(response, (200, r#"{"result":{"a":2,"b":1}}"#.to_owned()));
+    }
+}
+
+#[test]
 fn values_are_exact() {
     let cluster = TestCluster::start(1);
     cluster.run("deploy catalog test_catalog.wasm");

@@ -11,7 +11,9 @@ use axum::{
 };
 use serde::{Serialize, de::DeserializeOwned};
 use vatwork_abi::{LocalName, Outcome, Reason, Value, limits::MAX_IDENTIFIER_BYTES};
-use vatwork_api::json::{JsonBody, JsonRejection, TranscodeError, parse_json};
+use vatwork_api::json::{
+    JsonBody, JsonRejection, TranscodeError, parse_canonical_json, parse_json,
+};
 use vatwork_types::{TraceId, session::Command};
 
 use super::{ApiError, error::render_error};
@@ -74,8 +76,10 @@ impl FromRequest<Gateway> for JsonText {
 }
 
 impl JsonText {
-    pub fn parse_arguments(self) -> ApiResult<Value> {
-        let arguments = parse_json(&self.0).map_err(|error| match error {
+    pub fn parse_arguments(self, context: &Context) -> ApiResult<Value> {
+        let parse_body =
+            if context.idempotency_key.is_some() { parse_canonical_json } else { parse_json };
+        let arguments = parse_body(&self.0).map_err(|error| match error {
             TranscodeError::TooLarge { .. } => describe_excess(error),
             _ => ApiError::from_invalid_input(error),
         })?;
