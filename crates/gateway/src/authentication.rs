@@ -10,6 +10,7 @@ use vatwork_types::{
     backup::BackupRequest,
     cluster_map::{ClusterMap, Grant},
     control::ControlRequest,
+    inspect::Query,
     request::{Principal, RequestBody, RequestError, ShardRequest},
     rollout::RolloutRequest,
 };
@@ -95,6 +96,7 @@ impl Caller {
 
 fn is_inspection(body: &RequestBody) -> bool {
     match body {
+        RequestBody::Shard(_, ShardRequest::Inspect(Query::DeadLetter { .. })) => false,
         RequestBody::Shard(_, ShardRequest::Inspect(_))
         | RequestBody::Control(
             ControlRequest::GetClusterMap

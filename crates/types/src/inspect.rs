@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use vatwork_abi::{Incarnation, LocalName, LogLevel, Manifest, ModuleHash};
+use vatwork_abi::{Incarnation, LocalName, LogLevel, Manifest, ModuleHash, Value};
 
 use crate::{ComponentId, TraceId};
 
@@ -30,6 +30,11 @@ pub enum Query {
         component: ComponentId,
         after: Option<u64>,
         limit: u32,
+    },
+    /// Unlike the other reports, this one has application data, so a viewer token cannot ask for it.
+    DeadLetter {
+        component: ComponentId,
+        sequence: u64,
     },
     /// The promises that `component` decides, and who waits for them.
     DecidedPromises {
@@ -67,6 +72,7 @@ pub enum Report {
     Component(Box<ComponentDetails>),
     Logs(Vec<LogRecord>),
     DeadLetters(Vec<DeadLetter>),
+    DeadLetter(Box<DeadLetterDetails>),
     DecidedPromises(Vec<DecidedPromise>),
     Watchers(Vec<WatcherSummary>),
     TransientHolders(TransientHolders),
@@ -193,6 +199,15 @@ pub struct DeadLetter {
     /// The method or handler.
     pub entry_point: String,
     pub cause: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DeadLetterDetails {
+    pub summary: DeadLetter,
+    /// The ID of the sending component or session. `None` for a notification.
+    pub sender: Option<String>,
+    /// A message's arguments, or a handler's stored context. The slots are for display.
+    pub arguments: Value<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,9 +1,14 @@
 //! `vatwork dead-letters`
 
 use anyhow::Result;
+use serde::Serialize;
 use serde_json::json;
+use vatwork_api::json::JsonBody;
 use vatwork_client::{Operator, collect_pages};
-use vatwork_types::{ComponentId, inspect::DeadLetter};
+use vatwork_types::{
+    ComponentId,
+    inspect::{DeadLetter, DeadLetterDetails},
+};
 
 use crate::{
     connection::{ComponentOptions, ConnectionOptions, resolve_component},
@@ -30,6 +35,9 @@ pub struct Arguments {
 #[derive(clap::Args)]
 #[group(multiple = false, conflicts_with_all = ["after", "limit"])]
 struct ActionArguments {
+    /// Print this dead letter with its sender and arguments
+    #[arg(long, value_name = "SEQUENCE")]
+    show: Option<u64>,
     /// Deliver this dead letter as a new message
     #[arg(long, value_name = "SEQUENCE")]
     redeliver: Option<u64>,
@@ -56,6 +64,8 @@ pub fn run(arguments: Arguments) -> Result<()> {
         } else if let Some(sequence) = action.discard {
             operator.discard_dead_letters(component, &[sequence]).await?;
             ("discarded", sequence)
+        } else if let Some(sequence) = action.show {
+            return print_details(target, operator.get_dead_letter(component, sequence).await?);
         } else {
             return print_dead_letters(&arguments, operator, component).await;
         };
@@ -123,6 +133,32 @@ async fn print_dead_letters(
         text.add_header(&["SEQUENCE", "TIME", "TRACE", "ENTRY POINT", "CAUSE"]);
         for DeadLetter { sequence, unix_time_us, trace, entry_point, cause, .. } in &letters {
             text.add_row(&[sequence, &format_time(*unix_time_us), trace, entry_point, cause]);
+        }
+    })
+}
+
+fn print_details(target: &ComponentOptions, details: DeadLetterDetails) -> Result<()> {
+    #[derive(Serialize)]
+    struct Report {
+        #[serde(flatten)]
+        summary: DeadLetter,
+        sender: Option<String>,
+        arguments: JsonBody,
+    }
+    let DeadLetterDetails { summary, sender, arguments } = details;
+    let report = Report { summary, sender, arguments: JsonBody::from_value(&arguments)? };
+    target.output.print_report(&report, |text| {
+        let Report { summary, sender, arguments } = &report;
+        text.add_row(&[&"Time", &format_time(summary.unix_time_us)]);
+        text.add_row(&[&"Trace", &summary.trace]);
+        text.add_row(&[&"Entry point", &summary.entry_point]);
+        text.add_row(&[&"Cause", &summary.cause]);
+        match sender {
+            Some(sender) => {
+                text.add_row(&[&"Sender", sender]);
+                text.add_row(&[&"Arguments", arguments]);
+            }
+            None => text.add_row(&[&"Context", arguments]),
         }
     })
 }

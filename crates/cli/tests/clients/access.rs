@@ -65,6 +65,7 @@ fn viewer_and_backup_tokens_run_only_their_own_commands() {
         "suspend counter",
         "terminate counter",
         "dead-letters counter --discard 1",
+        "dead-letters counter --show 1",
         "token create escalation --operator",
         "cluster add-shard",
         "cluster vouch 1",

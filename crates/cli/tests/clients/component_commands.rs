@@ -177,6 +177,31 @@ fn dead_letter_can_be_redelivered_or_discarded() {
 }
 
 #[test]
+fn dead_letter_shows_its_sender_and_arguments() {
+    let cluster = TestCluster::start(1);
+    let deployment = cluster.run_json("deploy counter counter_v1.wasm");
+    cluster.run(r#"call counter missing {"amount":5,"peer":{"$ref":"root:counter"}} --one-way"#);
+    wait_until(|| cluster.run("dead-letters counter").contains("missing"));
+    let letter = cluster.run_json("dead-letters counter --show 1");
+    assert!(letter["sender"].as_str().unwrap().starts_with('s'), "{letter}");
+    assert_eq!(letter["arguments"]["amount"], 5);
+    let peer = letter["arguments"]["peer"]["$ref"].as_str().unwrap();
+    assert!(peer.ends_with(deployment["component"].as_str().unwrap()), "{letter}");
+    cluster.assert_failure("dead-letters counter --show 2", "no dead letter has sequence=2");
+}
+
+#[test]
+fn keyed_call_can_be_repeated_with_its_fields_in_another_order() {
+    let cluster = TestCluster::start(1);
+    cluster.run("deploy catalog test_catalog.wasm");
+    let build_command =
+        |value| format!(r#"call catalog echo_value {{"value":{value}}} --idempotency-key order"#);
+    let expected = cluster.run(&build_command(r#"{"b":[{"y":1,"x":2}],"a":3}"#));
+    assert_eq!(cluster.run(&build_command(r#"{"a":3,"b":[{"x":2,"y":1}]}"#)), expected);
+    cluster.assert_failure(&build_command(r#"{"a":3,"b":[{"x":1,"y":2}]}"#), "conflict");
+}
+
+#[test]
 fn redeliver_all_tries_each_dead_letter_once_in_order() {
     let cluster = TestCluster::start(1);
     cluster.run("deploy counter counter_v1.wasm");

@@ -8,8 +8,8 @@ use vatwork_api::ClientRequest;
 use vatwork_types::{
     ComponentId, ShardId, TraceId,
     inspect::{
-        ComponentDetails, ComponentSummary, DeadLetter, DecidedPromise, LogRecord, Query, Report,
-        ShardStatistics, TraceEvent, UpgradeProgress, WatcherSummary,
+        ComponentDetails, ComponentSummary, DeadLetter, DeadLetterDetails, DecidedPromise,
+        LogRecord, Query, Report, ShardStatistics, TraceEvent, UpgradeProgress, WatcherSummary,
     },
     request::{RequestBody, Response, ShardRequest},
 };
@@ -81,6 +81,17 @@ impl Operator {
         let query = Query::DeadLetters { component, after, limit: PAGE_LIMIT };
         match self.inspect(component.shard, query).await? {
             Report::DeadLetters(letters) => Ok(letters),
+            report => Err(Error::from_unexpected_response(report)),
+        }
+    }
+
+    pub async fn get_dead_letter(
+        &self,
+        component: ComponentId,
+        sequence: u64,
+    ) -> Result<DeadLetterDetails> {
+        match self.inspect(component.shard, Query::DeadLetter { component, sequence }).await? {
+            Report::DeadLetter(details) => Ok(*details),
             report => Err(Error::from_unexpected_response(report)),
         }
     }

@@ -1,5 +1,6 @@
 //! Answers operators' queries. Each answer reads one bounded page.
 
+mod dead_letter;
 mod trace;
 
 use std::collections::BTreeMap;
@@ -57,6 +58,9 @@ impl Kernel {
                 let page =
                     self.read_page(holder, after.map(|after| DeadLetterKey(holder, after)), limit);
                 Report::DeadLetters(page.into_iter().map(|(_, letter)| letter.summary).collect())
+            }
+            Query::DeadLetter { component, sequence } => {
+                Report::DeadLetter(Box::new(self.describe_dead_letter(component, sequence)?))
             }
             Query::DecidedPromises { component, after, limit } => {
                 let holder = self.require_component(component)?;
