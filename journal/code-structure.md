@@ -21,7 +21,7 @@ The harmful repetitions were too short or too different for a search, and only r
 | Running `vatwork` in tests, three times | Each copy was also a separate test binary to link. | One binary and one set of functions. |
 
 `control` depended on `kernel` for one type, the write overlay, which moved to `types`. The kernel's 31 loose files, and those of
-`node` and `bench`, are now grouped by subject.
+`node`, `engine` and `bench`, are now grouped by subject.
 
 The rotation test then failed once for another reason: `cluster status` reported a routine leadership handover as an outage.
 It now polls for up to 2 s. Over six node restarts, 19 of 619 calls had failed, and 0 of 670 failed afterwards (one run each).
@@ -34,5 +34,4 @@ These were reasoned about, not built.
 |---|---|
 | One driver for the kernel's tests, the testkit, the fuzzer and `shard-bench` | They share about 15 lines. Their schedules are their purpose: explicit commits, one delivery a step, forged frames and real threads. |
 | Separate state for each part of the kernel, instead of `impl Kernel` in most modules | One settlement changes promises, counts, channels and quotas together, so each part would take the others as parameters. The cost remains: any module can reach any field. |
-| One overload detector for the kernel and the client | One measures queue delay in busy time, the other acknowledgement delay in wall time. |
 | One struct for `ReplicaStatus` and `ReplicaSummary` | The second is published, and should not change with replication's internal state. |

@@ -18,10 +18,9 @@ use super::{Counters, get_component_name, stream::Stream};
 use crate::{
     Interface,
     http::HttpClient,
-    payload::create_sized_payload,
     workload::{
         Completion, Context, KeySampler, Partition, Random, SessionPlacement, Worker,
-        map_concurrently,
+        map_concurrently, payload::create_sized_payload,
     },
 };
 

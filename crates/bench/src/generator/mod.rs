@@ -29,7 +29,7 @@ pub(crate) use self::{
 use self::{retries::Operation, tracker::Tracker};
 use crate::{
     options::RefusalPolicy,
-    timeline::BUCKET_US,
+    report::timeline::BUCKET_US,
     workload::{Clock, Random, Recorder, Worker},
 };
 

@@ -3,7 +3,7 @@ use std::time::Instant;
 use rand::SeedableRng;
 
 use super::*;
-use crate::{recorder::History, workload::Completion};
+use crate::workload::{Completion, recorder::History};
 
 const STOP_US: u64 = 500_000;
 const RETRY_HINT: Duration = Duration::from_millis(600);

@@ -11,7 +11,7 @@ use super::{
 };
 use crate::{
     options::RefusalPolicy,
-    timeline::{BUCKET_US, get_or_extend},
+    report::timeline::{BUCKET_US, get_or_extend},
     workload::Completion,
 };
 

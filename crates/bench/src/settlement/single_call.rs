@@ -13,10 +13,7 @@ use vatwork_checker::{Actor, Event, MessageId, Version};
 use vatwork_client::{Error, Reference};
 
 use super::layout::HUB;
-use crate::{
-    clock::Clock,
-    workload::{Context, Recorder},
-};
+use crate::workload::{Context, Recorder, clock::Clock};
 
 /// The numbered calls from one session to one component.
 pub struct CallStream {

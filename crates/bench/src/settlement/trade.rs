@@ -11,10 +11,7 @@ use vatwork_checker::{Actor, Event};
 use vatwork_client::{Error, Pending, Reference};
 
 use super::{layout::Layout, lifecycle::record_termination};
-use crate::{
-    payload::create_payload,
-    workload::{Context, Random},
-};
+use crate::workload::{Context, Random, payload::create_payload};
 
 /// The fraction of trades whose buyer lacks the cash, so that the seller's leg is refunded.
 pub const REFUND_FRACTION: f64 = 0.02;

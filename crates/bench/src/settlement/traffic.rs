@@ -19,9 +19,9 @@ use super::{
         Trader,
     },
 };
-use crate::{
+use crate::workload::{
+    Completion, Context, KeySampler, Partition, Random, Worker, map_concurrently,
     payload::create_payload,
-    workload::{Completion, Context, KeySampler, Partition, Random, Worker, map_concurrently},
 };
 
 pub const CLASS_NAMES: [&str; 4] =

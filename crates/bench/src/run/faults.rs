@@ -12,7 +12,7 @@ use vatwork_types::{NodeId, status::ReplicaRole};
 
 use crate::{
     options::parse_seconds,
-    target::LocalTarget,
+    run::target::LocalTarget,
     workload::{Context, Random},
 };
 

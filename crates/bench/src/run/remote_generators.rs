@@ -30,12 +30,9 @@ use tokio::{
 use vatwork_client::ClientConfig;
 
 use crate::{
-    context::Environment,
     generator::{LoadCommand, LoadState, Measurement, Schedule},
-    progress::Progress,
-    recorder::History,
-    worker_pool::WorkerPool,
-    workload::{Clock, Context, LoadOptions, Workload},
+    run::{progress::Progress, worker_pool::WorkerPool},
+    workload::{Clock, Context, LoadOptions, Workload, context::Environment, recorder::History},
 };
 
 const PROTOCOL_VERSION: u32 = 1;

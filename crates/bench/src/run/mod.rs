@@ -1,5 +1,14 @@
 //! Sets a run up and tears it down: its directory, history, cluster and signal handlers.
 
+mod coordinator;
+pub mod faults;
+mod forgery;
+pub mod progress;
+pub mod ramp;
+mod remote_generators;
+mod target;
+mod worker_pool;
+
 use std::{fs::File, path::Path, sync::Arc, thread::available_parallelism, time::Instant};
 
 use anyhow::{Context as _, Error, Result, ensure};
@@ -11,14 +20,11 @@ use vatwork_client::ClientConfig;
 
 use crate::{
     Interface, Report, RunOptions,
-    context::Environment,
-    coordination::join_run,
-    coordinator::Coordinator,
-    progress::Progress,
-    recorder::History,
-    target::LocalTarget,
-    worker_pool::block_on,
-    workload::{Clock, LoadOptions, Workload},
+    run::{
+        coordinator::Coordinator, progress::Progress, remote_generators::join_run,
+        target::LocalTarget, worker_pool::block_on,
+    },
+    workload::{Clock, LoadOptions, Workload, context::Environment, recorder::History},
 };
 
 /// Each thread has its own connections, so fewer threads give the nodes larger batches.

@@ -8,21 +8,16 @@ use vatwork_checker::{CheckReport, check_history};
 
 use crate::{
     FaultOptions, Report,
-    context::Environment,
-    coordination::RemoteGenerators,
-    disruption::find_disruptions,
-    faults::inject_faults,
-    forgery::probe_forged_names,
     generator::{LoadCommand, Measurement, Schedule},
-    plot::Plot,
-    ramp::RampResult,
-    recorder::History,
-    report::{LoadFigures, Settings},
-    resources::ResourceUsage,
-    target::LocalTarget,
-    timeline::BUCKET_US,
-    worker_pool::WorkerPool,
-    workload::{Context, Figures, LoadOptions, Workload},
+    report::{
+        LoadFigures, Settings, disruption::find_disruptions, plot::Plot, resources::ResourceUsage,
+        timeline::BUCKET_US,
+    },
+    run::{
+        faults::inject_faults, forgery::probe_forged_names, ramp::RampResult,
+        remote_generators::RemoteGenerators, target::LocalTarget, worker_pool::WorkerPool,
+    },
+    workload::{Context, Figures, LoadOptions, Workload, context::Environment, recorder::History},
 };
 
 /// Time for the schedule to reach every worker.

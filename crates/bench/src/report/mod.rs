@@ -1,5 +1,10 @@
 //! The result of a run: one JSON object, or text for a terminal.
 
+pub mod disruption;
+pub mod plot;
+pub mod resources;
+pub mod timeline;
+
 use std::{collections::BTreeMap, fmt};
 
 use indicatif::HumanCount;
@@ -8,10 +13,9 @@ use vatwork_checker::CheckReport;
 
 use crate::{
     Interface,
-    disruption::Disruption,
     generator::Measurement,
-    ramp::StepFigures,
-    resources::ResourceFigures,
+    report::{disruption::Disruption, resources::ResourceFigures},
+    run::ramp::StepFigures,
     workload::{Figures, KeyDistribution, LatencySummary, LoadOptions, SessionPlacement},
 };
 

@@ -9,8 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     generator::StepCounts,
     options::{parse_rate, parse_seconds},
-    report::round_figure,
-    timeline::BUCKET_US,
+    report::{round_figure, timeline::BUCKET_US},
     workload::{LatencySummary, Timeline},
 };
 

@@ -8,8 +8,8 @@ use std::ops::Range;
 use serde::Serialize;
 
 use crate::{
-    progress::Marker,
-    timeline::{BUCKET_US, Timeline, WINDOW_US},
+    report::timeline::{BUCKET_US, Timeline, WINDOW_US},
+    run::progress::Marker,
 };
 
 /// A 1-second p99 is normal up to this multiple of the run's median 1-second p99.
@@ -115,7 +115,7 @@ impl<'a> Analysis<'a> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::timeline::tests::create_timeline;
+    use crate::report::timeline::tests::create_timeline;
 
     /// No call is answered from 3 s to 4.2 s, and calls are slow until `slow_until_us`.
     fn create_outage(slow_until_us: u64) -> Timeline {

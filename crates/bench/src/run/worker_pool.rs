@@ -14,11 +14,9 @@ use rustix::time::{ClockId, clock_gettime};
 use tokio::{sync::oneshot, task::LocalSet, time::timeout};
 
 use crate::{
-    context::Environment,
     generator::{Generator, LoadCommand, LoadState, Measurement, Pacing, Schedule},
-    progress::Progress,
-    recorder::History,
-    workload::{Context, Worker, Workload},
+    run::progress::Progress,
+    workload::{Context, Worker, Workload, context::Environment, recorder::History},
 };
 
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(60);

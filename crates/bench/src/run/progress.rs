@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use indicatif::{ProgressBar, ProgressFinish};
 use parking_lot::Mutex;
 
-use crate::clock::Clock;
+use crate::workload::clock::Clock;
 
 /// A named instant, such as the request to upgrade the hub.
 #[derive(Clone, Debug)]

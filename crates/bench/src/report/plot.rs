@@ -6,8 +6,8 @@ use std::{
 };
 
 use crate::{
-    progress::Marker,
-    timeline::{BUCKET_US, LatencySummary, Timeline, WINDOW_US},
+    report::timeline::{BUCKET_US, LatencySummary, Timeline, WINDOW_US},
+    run::progress::Marker,
 };
 
 const WIDTH: f64 = 960.0;
@@ -243,7 +243,7 @@ fn draw_badge(formatter: &mut Formatter<'_>, (x, y): (f64, f64), number: usize) 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::timeline::tests::create_timeline;
+    use crate::report::timeline::tests::create_timeline;
 
     #[test]
     fn plot_has_a_panel_for_each_class_with_samples_and_escapes_labels() {

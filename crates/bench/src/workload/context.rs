@@ -14,7 +14,7 @@ use vatwork_client::{Client, ClientConfig, Operator, Session, SessionOptions};
 use vatwork_types::ShardId;
 
 use crate::{
-    progress::Progress,
+    run::progress::Progress,
     workload::{Clock, KeyDistribution, LoadOptions, Partition, Random, Recorder},
 };
 

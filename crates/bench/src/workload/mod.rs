@@ -2,6 +2,12 @@
 //!
 //! No future needs to be `Send`: each worker is one thread with its own runtime and client.
 
+pub mod clock;
+pub mod context;
+mod partition;
+pub mod payload;
+pub mod recorder;
+
 use std::time::Duration;
 
 use anyhow::Result;
@@ -9,12 +15,14 @@ use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Serialize, de::DeserializeOwned};
 
 pub use crate::{
-    clock::Clock,
-    context::{Context, KeySampler},
     options::{KeyDistribution, LoadOptions, SessionPlacement},
-    partition::Partition,
-    recorder::Recorder,
-    timeline::{LatencySummary, Timeline},
+    report::timeline::{LatencySummary, Timeline},
+    workload::{
+        clock::Clock,
+        context::{Context, KeySampler},
+        partition::Partition,
+        recorder::Recorder,
+    },
 };
 
 const MAX_SETUP_CONCURRENCY: usize = 512;
