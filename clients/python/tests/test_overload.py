@@ -17,7 +17,7 @@ def acquire_all_permits(limiter, now, target):
     return permits
 
 
-def test_refusals_cut_the_limit_once_and_leave_room_for_another_target():
+def test_refusals_cut_the_limit_once_and_leave_capacity_for_another_target():
     limiter = Limiter(ClientBudget())
     permits = acquire_all_permits(limiter, 0, "flooded")
     assert len(permits) == 16_384

@@ -2,7 +2,7 @@
 //! anything.
 //!
 //! There is no limit on unanswered messages until a sign of overload. Each sign cuts the limit, and
-//! it grows back with time. Both limits leave room for others: one user of a limit can take only
+//! it grows back with time. Both limits reserve capacity for others: one user can take only
 //! as much as remains free. See `journal/load-shedding.md`.
 
 use std::{

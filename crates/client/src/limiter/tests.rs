@@ -22,7 +22,7 @@ fn create_reduced_limiter() -> (Arc<Limiter>, Instant) {
 }
 
 #[test]
-fn unacknowledged_bytes_are_bounded_and_one_session_leaves_room_for_another() {
+fn unacknowledged_bytes_are_bounded_and_one_session_leaves_capacity_for_another() {
     let (now, client_bytes) = (Instant::now(), Arc::<AtomicUsize>::default());
     let limiters = [(); 2].map(|()| Limiter::new(now, client_bytes.clone()));
     let mut permits = limiters.each_ref().map(|limiter| acquire_all_permits(limiter, now, 1));
@@ -42,7 +42,7 @@ fn refusals_of_one_round_trip_cut_the_limit_once_and_it_grows_back() {
 }
 
 #[test]
-fn flooded_target_leaves_room_for_another() {
+fn flooded_target_leaves_capacity_for_another() {
     let (limiter, now) = create_reduced_limiter();
     let _flood = acquire_all_permits(&limiter, now, 1);
     assert_eq!(acquire_all_permits(&limiter, now, 2).len(), 38);

@@ -119,7 +119,7 @@ impl Ingress {
         self.overdue_allowance = if is_cheap { 1 } else { MAX_OVERDUE_REQUEST_COUNT };
     }
 
-    fn has_room(&self, key: QueueKey) -> bool {
+    fn has_capacity(&self, key: QueueKey) -> bool {
         self.byte_count < MAX_WAITING_BYTES
             || (self.byte_count < 2 * MAX_WAITING_BYTES
                 && self.queues.get(&key).is_none_or(|queue| queue.byte_count < SHORT_QUEUE_BYTES))
@@ -161,7 +161,7 @@ impl Kernel {
     pub(crate) fn receive_request(&mut self, request: WaitingRequest) {
         if self.ingress.credit > 0 && self.ingress.is_empty() && request.get_credit_cost() == 1 {
             self.admit_request(request, false);
-        } else if self.ingress.has_room(request.get_queue_key()) {
+        } else if self.ingress.has_capacity(request.get_queue_key()) {
             self.ingress.push_request(request, self.overload.get_busy_time());
         } else {
             self.statistics.overload_refusal_count += 1;
