@@ -34,4 +34,4 @@ The largest node used 278 MB at scale 1. The node with the full disk exited with
   client leaves it only after its 1 s timeout for acknowledgements.
 - **After the destroyed machine,** one shard elected its leader 0.26 s later than the other. That matches a repeated campaign; the
   reason for it was not found.
-- **A leader with a slow network** keeps its shards. Only [CPU starvation](starved-leaders.md) and a stalled disk cause a handover.
+- **A leader with a slow network** kept its shards in these runs. [A later rule](starved-leaders.md#a-share-of-lost-time) covers it.

@@ -29,7 +29,7 @@ injected fault, in order, over 37 minutes. Latencies are the worst 1-second p99 
 ## What limits the targets
 
 - **Bystanders.** On quiet VMs the worst second is 15 to 19 ms before any upgrade, and the storm adds up to 9. A longer time before leadership returns to a starved node,
-  or a lower threshold for leaving it, was not tried.
+  and a lower threshold for leaving it, [came later](starved-leaders.md#a-share-of-lost-time).
 - **The storm.** About 1 s is compilation. The hub then serves about 30,000 waiters a second, and 5 s needs 50,000.
 
 ## Not built

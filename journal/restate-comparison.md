@@ -90,3 +90,20 @@ whose processes shared those cores and one disk. Every run had 200,000 retries. 
 
 On three nodes, resubscription misses its 5 s target in every run. Bystanders miss 25 ms in one run, and twice their earlier p99 in two.
 CPU per message and memory are slightly above `baseline`'s. The run with 80 nodes misses the latency and resubscription targets.
+
+## Why the p99 of `call` rose, and is higher by HTTP
+
+`taskset -c 16-31 vatwork bench call --distribution uniform --rate 3000 --duration 4` on the same kind of VM, in three alternating rounds. Figures are the p99 in ms.
+
+| Interface | Components, warm-up | `9cbdc53` | `b2651d2` |
+|---|---|---|---|
+| `grpc` | 6,000, 1 s | 2.3; 2.2; 2.5; 2.5; 2.4; 2.3 | 2.9; 3.1; 3.3; 3.3; 3.2; 3.2 |
+| `http` | 6,000, 1 s | | 7.0; 8.0; 7.5 |
+| | 300, 2 s | | 2.9; 3.6; 3.4 |
+| `http-keyed` | 6,000, 1 s | | 12.2; 14.1; 11.4 |
+| | 300, 2 s | | 3.0; 3.4; 3.2 |
+
+- **The code added 0.8 ms**, and the 8.5 ms above did not recur. The suspect is [the first coalescing rule](client-coalescing.md), whose threshold was this load's
+  1,000 calls/s on each connection.
+- **HTTP is as fast as gRPC once a node has called a component.** The first call also resolves the name and imports the root, and with a key it opens a session and
+  imports the root again. That makes three or five commits instead of one. The comparison's 15,000 calls are spread over 18,000 pairs of node and component, so most are first calls.

@@ -13,9 +13,10 @@ heartbeats, so it keeps its shards.
 | Commit latency, or round trips between peers | Reasoned only. Overload raises both, so a busy shard would move in circles. |
 | Gaps between the event loop's turns, with the thread's CPU time | Built. Overload uses CPU time, and starvation does not. |
 
-The [rule](../docs/control-plane.md#leadership) needs two ticks, because after a single stall there is nothing left to gain.
+The first rule needed stalls in over half of two consecutive ticks, because after a single stall there is nothing left to gain. The node then stayed
+ineligible for 2 s, doubling to 32 s.
 
-## Figures
+## Figures of the first rule
 
 Nine 2-core VMs, `settlement` at scale 0.2 and 10,000 messages/s; the checker passed. Each fault hit the same node twice, 8 s
 apart: first with handovers disabled, then enabled. Figures are the worst 1 s p99 in ms of the affected class, normally 15 to 35.
@@ -39,3 +40,38 @@ caused one set of handovers. Real steal time was not reproduced at will, and the
 
 Overload caused no flapping. `chain` offered 200,000 messages/s for 25 s to the same nodes, which served 70,000, and none reported
 starvation.
+
+## A share of lost time
+
+The first rule left three gaps. In [a run on 80 machines](headline-runs.md), a shard returned to a starved node after 8 s. Stalls in less than half
+of the time moved nothing, although they set the p99. And a slow network was not detected.
+
+| Option | Verdict |
+|---|---|
+| A lower threshold and a longer cooldown | Reasoned only. On noisy machines all three replicas would be ineligible, and a severely starved leader would then stay. |
+| Commit latency as the only signal | Reasoned only. A node that leads nothing has none, so it shows neither which follower is healthy nor when to return. |
+| Round trips as the only signal | Reasoned only. Two followers exchange one packet a tick, so stalls that all three nodes have would be attributed to the leader. |
+| One share from stalls and round trips, compared between nodes | Built: [the rule](../docs/control-plane.md#leadership). It replaces the cooldown, and adds 9 bytes to a packet. |
+
+A slow disk is not in the share, because a leader commits through its two followers without its own disk. The peak first halved in 15 s. In simulation, a
+node with stalls of 30 ms in every 200 then got its shard back between episodes 10 s apart, so it now halves in 30 s.
+
+Twelve nodes on an idle 32-core machine ran `vatwork bench call --rate 4000 --distribution uniform --duration 20`. One node, with a twelfth of the calls,
+got SIGSTOP and SIGCONT in three episodes of 2 s, 8 s apart. `1fc33d7` and `1c4198f` alternated three times, with the three faults on three clusters at once.
+The checker passed. *Slow intervals* are those of 100 ms in which a call took over 15 ms.
+
+| Fault | Rule | Handovers | Slow intervals | p99.9, ms | Worst 1 s p99, ms |
+|---|---|---|---|---|---|
+| Stopped for 30 ms in every 150 | first | 0; 0; 0 | 48; 47; 48 | 29; 29; 29 | 21; 22; 19 |
+| | share | 1; 1; 1 | 7; 11; 9 | 10; 16; 14 | 22; 19; 13 |
+| Stopped for 80 ms in every 100 | first | 3; 5; 3 | 9; 16; 10 | 61; 69; 62 | 62; 62; 66 |
+| | share | 1; 1; 1 | 2; 2; 2 | 11; 13; 11 | 22; 43; 41 |
+| One SIGTERM instead | first | 1; 1; 1 | 0; 1; 0 | 11; 12; 9 | 10; 12; 8 |
+| | share | 1; 1; 1 | 1; 0; 2 | 10; 8; 12 | 11; 8; 14 |
+
+- **Severe starvation costs two stalls**, and later episodes cost nothing. Mild starvation takes about a second to detect, so its first second is no better.
+- **A handover by itself** delayed no call beyond 13 to 17 ms, before or after. These components have one row each, so cold caches are not measured.
+- The new build also lets a new leader tell all of its node's clients, which before had to hear it from the starved node. That was not measured separately.
+- No node reported starvation or transferred a leadership from the start of the measurement to the end of the clean-up, in three runs of `settlement` at scale 1
+  with 15 or 80 nodes on that machine.
+- The slow network is tested only in simulation, and **none of this has run on machines with real steal time**.

@@ -125,3 +125,44 @@ foreground backlog, are `478091b`. They were removed because that form was never
 
 These waiters' nodes carry several times the storm of one in 80, where the calls were not traced. Dropping the gateway thread changed nothing (36.5 against 37.0 ms).
 Moving leaderships away from a VM with steal time, and pacing memtable flushes, were not tried.
+
+## A short turn after each background slice
+
+Three nodes on an idle 32-core machine ran scale 1 at `b2651d2`, with `slow_step_ms = 5`. Figures are the bystanders' latencies in ms: the median over a phase's
+1-second windows, with the worst in parentheses. Each row is one run.
+
+| Data on | p50 before | p50 in the storm | p99 before | p99 in the storm | Median p99 in the clean-up |
+|---|---|---|---|---|---|
+| The disk | 2.2 | 9.7 | 3.8 (5.9) | 15.8 (27.0) | 4.1 |
+| tmpfs, for diagnosis | 1.6 | 10.4 | 2.8 (3.5) | 16.3 (19.2) | 2.7 |
+
+We had suspected flushes and compactions. But the clean-up is invisible, and the storm raises the *median* even without a disk. A call waited for three and a half
+turns of about 3 ms: half of one on arrival, its own before the proposal, one during the commit, and one before its result left. Only the worst second on the
+disk had another cause: log syncs of 11 to 20 ms on all three nodes, which share that disk.
+
+A full background slice now ends its turn and leaves its batch open. The next turn delivers only what has arrived meanwhile, proposes both together and sends what
+is ready. `478091b` removed only the last of the four waits. This also removes the second, and keeps the length of the slices.
+
+`vatwork bench settlement --scale 0.3 --rate 25000 --duration 5 --warmup 1`, in three alternating rounds. Latencies are the worst 1-second p99 in ms.
+
+| Build | Bystanders before | Bystanders | Hub's callers | Recovery, s |
+|---|---|---|---|---|
+| `1fc33d7` | 3.9; 4.9; 5.9 | 14.4; 15.2; 16.2 | 19.5; 19.8; 20.6 | 1.4; 1.5; 1.6 |
+| **`1c4198f`: the short turn** | 4.5; 4.5; 6.0 | 10.6; 10.7; 11.4 | 15.1; 15.1; 14.7 | 1.4; 1.5; 1.3 |
+| Also waiters' slices of 1.5 ms instead of 2.5 | 4.7; 6.5; 5.0 | 9.8; 8.7; 8.3 | 15.5; 14.7; 14.8 | 1.7; 1.5; 1.5 |
+
+The shorter slices were not kept. They gain 2 ms here, but they lengthened the recovery on small machines above, where each further frame costs the hub a packet.
+
+## Many nodes on one disk
+
+With `--nodes 15` at scale 1, bystanders' worst p99 was 431, 256 and 255 ms, in episodes before and after the storm, on one node at a time. Its steps seemed
+to use 6 to 28 ms of CPU time, so we looked for expensive periodic work in the kernel. `perf` then showed that over two thirds of the samples in those steps were in Linux,
+mostly at the release of an interrupt-safe spinlock, beside the disk's completion handlers. So the thread probably shared its core with the interrupts of all 15
+nodes' syncs. That time is charged to the thread, so it does not count as [starvation](starved-leaders.md).
+
+One run with `--nodes 80` at `1c4198f` had 42.7 ms, against 49.7 before the upgrade. It logged 58,869 syncs and 337 steps of over 5 ms. Such runs measure the shared disk.
+
+## The largest commit
+
+A delivery at the limit of 131,072 operations holds its thread for about 250 ms. This was only reasoned about, and not changed. Committing it over several slices would
+leave its own shard unable to seal a batch meanwhile, and each replica would still apply the one log entry in one step. A lower limit would only forbid the delivery.
