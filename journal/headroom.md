@@ -3,7 +3,7 @@
 The goal is `settlement` at scale 10 and 250,000 messages/s with a p99 of 50 ms, on 80 two-core VMs. **It was missed.** The
 generators were four 8-core VMs with three threads each. Builds had no link-time optimisation, and read experimental settings from the
 environment. Every figure is one run. The VMs' speeds differ up to twofold, and each run had its busiest shards on other VMs, so
-small differences mean little.
+small differences mean little. [Later changes](hot-nodes.md) were compared on fewer machines.
 
 ## What limits it
 

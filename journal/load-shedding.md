@@ -34,7 +34,7 @@ in brackets, the p99 of accepted calls in ms. *Peak* is `--concurrency 3072`, ru
 2. `call` queued in the network and the gateways, where neither signal saw it. In `chain` we suspected a popular inner component: it gets one turn in a
    round, so four refusals for each accepted call are far too few.
 3. Its three changes were measured together, but each concerns one workload. Shedding less did not help `hub`, so our guess that
-   refusals caused its loss was wrong. **The cause is not known.** Smaller frames, and results that outlive the write buffer, are untested candidates.
+   refusals caused its loss was wrong. [The cause](#results-that-outlive-the-write-buffer) was found later.
 
 Also tried, in the kernel's tests: 16 refusals for every mark lost 7% of the throughput, and weighting a session's marks lost 12%. Sampling a lane
 only when it had no sample left let a slow component's latency reach 651 ms instead of 200. At first, consecutive batches
@@ -62,3 +62,27 @@ the last with 12,000 connections. We do not know why `chain`'s peak halved in on
 [The audit](audit.md) offered 12,000 calls/s to a component that serves 1,000, and changed the leader every 5 s. Accepted calls took 19 s at the median,
 because each new leader allowed a second of burst on top of the queue that it inherited. Starting the whole shard as overloaded was considered, but a suspended
 component's queue would then make every failover refuse its neighbours' calls. So only the inherited lane loses its allowance.
+
+## Results that outlive the write buffer
+
+We first blamed `hub`'s loss on small frames, but with larger ones it served 72,000, 80,000 and 67,000 calls/s, against 72,000, 90,000 and 64,000. The clue was that an
+overloaded run used 25 µs of CPU per call instead of 19, even when it was as fast. The extra time was in the state writer of all three replicas. A client's
+discard waited 100 ms in the ingress queue like any call, so results filled the [write buffer](state-write-buffer.md) before their deletions could cancel them.
+
+A discard now overtakes queued commands that it cannot affect. The two versions alternated every 8 s in one run at 240,000 offered, on three 2-core machines.
+
+| | Thousands of calls/s, by 4 s step | State writer and RocksDB, % of a core on each replica |
+|---|---|---|
+| Peak, before and after | 117; 111 | 0 |
+| In order | 94; 80; 97; 104; 111; 106 | 7 to 28 |
+| Overtaking | 92; 99; 114; 114; 87; 109 | 0, after the first burst |
+
+That removes the writes, but the gain of 4% is within the noise, and about 10% of the peak is still lost. The rest was not attributed.
+
+## Recovery, and refusals by HTTP
+
+The collapse [at scale 10](headroom.md) does not recur. [Its two busiest shards](hot-nodes.md) were offered 36,000 messages/s, then 100,000 for 6 s, with every refused call
+repeated. In steps of 2 s they served 76,000, 76,000 and 77,000, then 72,000, 63,000 and 48,000 while the backlog drained. The next step had the normal p99.
+
+HTTP `chain` at 90,000 offered served 22,500 to 34,100 messages/s by step, against a peak of 25,500, so its loss did not recur either. In half of those steps each 429 was delayed by
+900 ms. That more than halved the packets that a node received, but no change of goodput followed its period, and it makes refusals slow. It was not kept.

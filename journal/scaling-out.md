@@ -64,7 +64,17 @@ With `--partition-by-shard`, the same threads make the same calls over one or tw
 
 These runs used the build of [the headroom runs](headroom.md), while another cluster's audit loaded some of the machines, probably saturating one. One slow
 node holds up every thread of an unpartitioned closed loop, but only one thread of a partitioned one, so the ratio overstates the cost of the connections. That
-may also be why `chain` is slower than above on 10 and 20 nodes, but a regression has not been ruled out.
+may also be why `chain` is slower than above on 10 and 20 nodes, because the code is not slower. `9cbdc53` and a build
+near `e0adbff`, without link-time optimisation, alternated on one 8-core VM that ran every node and two generator threads:
+
+| `9cbdc53` → later | Thousands of messages/s | CPU µs per message | Packets per message | Syncs per message |
+|---|---|---|---|---|
+| `chain`, 5 nodes | 100; 109; 110 → 126; 120; 113 | 50 → 45 | 0.08 → 0.11 | 0.042 → 0.052 |
+| `chain`, 10 | 103; 109; 113 → 139; 138; 152 | 62 → 47 | 0.15 → 0.10 | 0.043 → 0.025 |
+| `chain`, 20 | 109; 96; 93 → 105; 112; 109 | 72 → 62 | 0.24 → 0.19 | 0.043 → 0.044 |
+| `call`, 20 | 109; 103; 107 → 135; 115; 119 | 49 → 42 | 0.09 → 0.07 | 0.061 → 0.049 |
+
+The costs are medians. One figure was worse: the p99 of `chain` on 20 nodes was 536 to 913 ms, against 419 to 523.
 
 ## Ten times the load
 
