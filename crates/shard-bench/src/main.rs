@@ -21,6 +21,7 @@ enum Workload {
     Call,
     Chain,
     References,
+    Exits,
     Compile,
 }
 
@@ -43,6 +44,7 @@ fn main() {
         Workload::Call => workloads::measure_calls(run_count, scale, 2000, 1),
         Workload::Chain => workloads::measure_calls(run_count, scale, 2000, 3),
         Workload::References => workloads::measure_references(run_count, scale),
+        Workload::Exits => workloads::measure_exits(run_count, scale),
         Workload::Compile => workloads::measure_compilations(run_count),
     }
 }

@@ -48,7 +48,7 @@ fn place_in(shard: u32) -> SpawnOptions {
 /// Each run upgrades the hub, and is measured until every waiter has subscribed again.
 pub fn measure_storms(run_count: u64, scale: f64) {
     let mut cluster = Cluster::start(1, WAITER_SHARD_COUNT);
-    let (Spawned { root: hub, admin }, accounts) =
+    let Deployment { hub, admin, accounts, .. } =
         deploy_settlement(&mut cluster, scale, WAITERS_PER_ACCOUNT);
     let (module, notifier) =
         (cluster.upload_module("settlement_hub_v2"), cluster.run_call(hub.get_exit_notifier()));
@@ -76,13 +76,29 @@ pub fn measure_storms(run_count: u64, scale: f64) {
 /// Each run adds to the references that the hub has exported, so a growing cost shows between runs.
 pub fn measure_references(run_count: u64, scale: f64) {
     let mut cluster = Cluster::start(1, WAITER_SHARD_COUNT);
-    let (Spawned { root: hub, .. }, accounts) = deploy_settlement(&mut cluster, scale, 0);
+    let Deployment { hub, accounts, .. } = deploy_settlement(&mut cluster, scale, 0);
     let reference_count = accounts.len() as u64 * u64::from(PERMITS_PER_ACCOUNT);
     let issue_permits =
         |account: &MemberId| hub.issue_permits(*account, PERMITS_PER_ACCOUNT, false);
     for _ in 0..run_count {
         measure_cpu_time(&mut cluster, "reference", reference_count, |cluster| {
             cluster.run_calls(1, accounts.iter().map(issue_permits));
+        });
+    }
+}
+
+/// Each run terminates a share of the contracts, and the hub resolves their waiters' promises.
+pub fn measure_exits(run_count: u64, scale: f64) {
+    let mut cluster = Cluster::start(1, WAITER_SHARD_COUNT);
+    let Deployment { hub, accounts, contracts, .. } =
+        deploy_settlement(&mut cluster, scale, WAITERS_PER_ACCOUNT);
+    for share in contracts.chunks(CONTRACT_COUNT.div_ceil(run_count as usize)) {
+        let waiter_count = accounts.len() * WAITERS_PER_ACCOUNT * share.len() / CONTRACT_COUNT;
+        measure_cpu_time(&mut cluster, "waiter", waiter_count as u64, |cluster| {
+            for contract in share {
+                cluster.run_call(hub.terminate_contract(*contract, "closed".to_owned()));
+                (0..waiter_count / share.len() / 32).for_each(|_| cluster.run_round());
+            }
         });
     }
 }
@@ -97,12 +113,14 @@ pub fn measure_compilations(run_count: u64) {
     }
 }
 
-/// Returns the hub and its accounts.
-fn deploy_settlement(
-    cluster: &mut Cluster,
-    scale: f64,
-    waiters_per_account: usize,
-) -> (Spawned<HubRef>, Vec<MemberId>) {
+struct Deployment {
+    hub: HubRef,
+    admin: AdminRef,
+    accounts: Vec<MemberId>,
+    contracts: Vec<MemberId>,
+}
+
+fn deploy_settlement(cluster: &mut Cluster, scale: f64, waiters_per_account: usize) -> Deployment {
     let [hub_module, registry_module, contract_module, escrow_module] =
         ["hub", "registry", "contract", "escrow"]
             .map(|role| cluster.upload_module(&format!("settlement_{role}_v1")));
@@ -125,7 +143,9 @@ fn deploy_settlement(
     });
     cluster.run_calls(1, approvals);
     (0..1000).for_each(|_| cluster.run_round());
-    (spawned, accounts.iter().map(|account| account.id).collect())
+    let [accounts, contracts] =
+        [accounts, contracts].map(|members| members.iter().map(|member| member.id).collect());
+    Deployment { hub, admin: spawned.admin, accounts, contracts }
 }
 
 /// Calls chains of `chain_length` counters, each link in another shard, with a Zipf distribution.
