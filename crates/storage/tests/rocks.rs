@@ -152,6 +152,46 @@ fn locked_database_is_not_reported_as_damage() {
 }
 
 #[test]
+fn one_pass_scan_returns_the_merged_rows_unless_it_meets_a_long_run_of_deletions() {
+    let directory = tempdir().unwrap();
+    let options = StateOptions { memtable_bytes: 64 << 20, ..STATE_OPTIONS };
+    let store =
+        std::sync::Arc::new(RocksState::open(directory.path(), OpenMode::Create, options).unwrap());
+    let write_keys = |state: &dyn StateStore, numbers: std::ops::Range<u16>, is_put: bool| {
+        let mut writes = WriteSet::default();
+        for key in &Vec::from_iter(numbers.map(u16::to_be_bytes)) {
+            writes.push(if is_put {
+                Write::Put { key, value: key }
+            } else {
+                Write::Delete { key }
+            });
+        }
+        let applied = AppliedState { index: 1, metadata: Bytes::new() };
+        state.apply_write_sets(SHARDS[1], &[writes.into_bytes()], &applied);
+    };
+    write_keys(&*store, 0..4000, true);
+    write_keys(&*store, 10..20, false);
+    write_keys(&*store, 1000..2000, false);
+    let state = vatwork_storage::BufferedState::new(store, 1 << 20).unwrap();
+    write_keys(&state, 20..30, false);
+    write_keys(&state, 15..16, true);
+    write_keys(&state, 3000..4000, false);
+
+    let reader = state.create_reader(SHARDS[1]);
+    let try_scan = |start: u16, end: u16| {
+        let mut numbers = Vec::new();
+        let is_complete =
+            reader.try_scan((&start.to_be_bytes(), &end.to_be_bytes()), 100, &mut |_, value| {
+                numbers.push(u16::from_be_bytes(value.try_into().unwrap()));
+                std::ops::ControlFlow::Continue(())
+            });
+        is_complete.then_some(numbers)
+    };
+    assert_eq!(try_scan(8, 32), Some(vec![8, 9, 15, 30, 31]));
+    assert_eq!([try_scan(990, 2010), try_scan(2990, 4010)], [None, None]);
+}
+
+#[test]
 fn scan_ends_divide_a_long_run_of_tombstones_into_short_ones() {
     let directory = tempdir().unwrap();
     let options = StateOptions { memtable_bytes: 64 << 20, ..STATE_OPTIONS };

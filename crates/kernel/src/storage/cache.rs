@@ -274,6 +274,17 @@ impl<K: Key> TableCache<K> {
         }
     }
 
+    /// Caches a row that a scan has just returned. Unless it is used, it leaves as a created row does.
+    pub fn cache_scanned_row(&mut self, backend: &mut Backend, key: &K, row: &K::Row) {
+        if let Err(hash) = self.find_index(key) {
+            backend.value_buffer.clear();
+            encode_into(row, &mut backend.value_buffer);
+            let stored = StoredValue::from_slice(&backend.value_buffer);
+            let index = self.insert_row(key.clone(), hash, Some(stored));
+            self.created_rows.push_back((index, hash));
+        }
+    }
+
     pub fn evict_row(&mut self, backend: &mut Backend, key: &K) {
         if let Ok(index) = self.find_index(key) {
             self.evict_index(backend, index);

@@ -23,7 +23,7 @@ use rows::{Component, Promise, ShardHeader, Status, Usage};
 use schema::{Caches, ComponentKey, HeaderKey, PromiseKey, SessionKey, UsageKey};
 use serde::{Serialize, de::DeserializeOwned};
 use vatwork_abi::Incarnation;
-use vatwork_types::state::{Overlay, StateReader, WriteSet};
+use vatwork_types::state::{Overlay, RowVisitor, StateReader, WriteSet};
 
 use crate::{
     KernelConfig,
@@ -130,6 +130,11 @@ impl Store {
         K::select_cache(&mut self.caches).insert_uncached(&mut self.backend, key, row);
     }
 
+    /// Saves the read if a row of a bulk table is accessed after the scan that just returned it.
+    pub fn cache_scanned_row<K: Key>(&mut self, key: &K, row: &K::Row) {
+        K::select_cache(&mut self.caches).cache_scanned_row(&mut self.backend, key, row);
+    }
+
     /// Writes a row back and frees it while it is still in the CPU's cache.
     pub fn evict_row<K: Key>(&mut self, key: K) {
         K::select_cache(&mut self.caches).evict_row(&mut self.backend, &key);
@@ -178,9 +183,23 @@ impl Store {
     /// Returns up to `limit` (at least 1) of the first rows of `range`, and removes their keys from
     /// it. The rows bypass the cache, so a long scan evicts nothing.
     pub fn scan_page<K: Key>(&mut self, range: &mut KeyRange, limit: usize) -> Vec<(K, K::Row)> {
+        let rows = self.collect_page(range, limit, |overlay, (start, end), _, visit| {
+            overlay.scan(start, end, visit);
+            true
+        });
+        rows.expect("an unbounded scan is complete")
+    }
+
+    /// Returns `None` and leaves `range` unchanged if `scan` returns false.
+    fn collect_page<K: Key>(
+        &mut self,
+        range: &mut KeyRange,
+        limit: usize,
+        scan: impl FnOnce(&Overlay, (&[u8], &[u8]), usize, &mut RowVisitor<'_>) -> bool,
+    ) -> Option<Vec<(K, K::Row)>> {
         K::select_cache(&mut self.caches).flush(&mut self.backend);
         let (mut rows, mut page_bytes, mut last_key) = (Vec::new(), 0, None);
-        self.backend.overlay.scan(&range.start, &range.end, &mut |key, value| {
+        let mut add_row = |key: &[u8], value: &[u8]| {
             rows.push((K::from_bytes(key), decode(value)));
             page_bytes += key.len() + value.len();
             if rows.len() < limit && page_bytes < MAX_PAGE_BYTES {
@@ -188,13 +207,16 @@ impl Store {
             }
             last_key = Some(key.to_vec());
             ControlFlow::Break(())
-        });
+        };
+        if !scan(&self.backend.overlay, (&range.start, &range.end), limit, &mut add_row) {
+            return None;
+        }
         match last_key {
             Some(last_key) => range.skip_through(&last_key),
             None => range.start.clone_from(&range.end),
         }
         self.add_cost(SEEK_COST_NS + rows.len() as u64 * SCANNED_ROW_COST_NS + page_bytes as u64);
-        rows
+        Some(rows)
     }
 
     /// Like [`Self::scan_page`], but also bounds the deleted rows that it skips, so the page can be
@@ -204,7 +226,9 @@ impl Store {
         range: &mut KeyRange,
         limit: usize,
     ) -> Vec<(K, K::Row)> {
-        K::select_cache(&mut self.caches).flush(&mut self.backend);
+        if let Some(rows) = self.collect_page(range, limit, Overlay::try_scan) {
+            return rows;
+        }
         let Some(page_end) = self.backend.overlay.find_scan_end(&range.start, &range.end, limit)
         else {
             return self.scan_page(range, limit);

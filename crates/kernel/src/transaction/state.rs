@@ -11,6 +11,7 @@ use vatwork_abi::{
 use super::{Scope, Staged, Trap, check_limit, check_name_kind, get_schema_name};
 use crate::{
     names::{DURABLE, is_root},
+    quota::get_value_bytes,
     storage::{
         Key, KeyRange, MAX_PAGE_BYTES,
         rows::{Collection, Object, Referent},
@@ -19,6 +20,7 @@ use crate::{
 };
 
 const MAX_PAGE_LENGTH: usize = 1024;
+const MAX_CACHED_SCAN_VALUE_BYTES: u64 = 512;
 const STAGED_ELEMENT_COST_NS: u64 = 30;
 
 impl Scope<'_> {
@@ -244,6 +246,12 @@ impl Scope<'_> {
         if has_skipped || (rows.is_empty() && !range.is_empty()) {
             let first_key = rows.first().map(|(key, _)| key.to_bytes());
             self.store.empty_ranges.add_range(&start, first_key.as_ref().unwrap_or(&range.start));
+        }
+        // A guest often goes on to remove or update the elements that it has scanned.
+        for (key, record) in &rows {
+            if get_value_bytes(&record.value) <= MAX_CACHED_SCAN_VALUE_BYTES {
+                self.store.cache_scanned_row(key, record);
+            }
         }
         rows
     }

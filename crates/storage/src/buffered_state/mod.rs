@@ -207,6 +207,16 @@ impl StateReader for BufferedReader {
         }
     }
 
+    fn try_scan(
+        &self,
+        range: (&[u8], &[u8]),
+        row_count: usize,
+        visit: &mut RowVisitor<'_>,
+    ) -> bool {
+        let buffers = self.buffers.read_recursive();
+        WriteBuffer::try_scan(buffers.iter_buffers(), &*self.store, range, row_count, visit)
+    }
+
     fn find_scan_end(&self, start: &[u8], end: &[u8], row_count: usize) -> Option<Vec<u8>> {
         let buffers = self.buffers.read_recursive();
         WriteBuffer::find_scan_end(buffers.iter_buffers(), &*self.store, (start, end), row_count)

@@ -102,15 +102,16 @@ fn start_background_threads() {
     STARTED.call_once(|| thread::spawn(start_pools).join().expect("thread pools must start"));
 }
 
-/// Visits the rows of `keys` in order, until `visit` breaks.
+/// Visits the rows of `keys` in order, until `visit` breaks. Returns false if it stopped at
+/// the limit that `options` put on skipped tombstones.
 pub(super) fn scan_rows(
     database: &DB,
     mut options: ReadOptions,
     keys: Range<Vec<u8>>,
     mut visit: impl FnMut(&[u8], &[u8]) -> ControlFlow<()>,
-) {
+) -> bool {
     if keys.is_empty() {
-        return;
+        return true;
     }
     options.set_iterate_upper_bound(keys.end);
     let mut iterator = database.raw_iterator_opt(options);
@@ -118,5 +119,9 @@ pub(super) fn scan_rows(
     while iterator.item().is_some_and(|(key, value)| visit(key, value).is_continue()) {
         iterator.next();
     }
-    unwrap_or_exit(database, iterator.status());
+    match iterator.status() {
+        Err(error) if error.kind() == ErrorKind::Incomplete => return false,
+        status => unwrap_or_exit(database, status),
+    }
+    true
 }

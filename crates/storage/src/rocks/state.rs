@@ -31,7 +31,7 @@ use super::{
     database::{OpenError, OpenMode, build_common_options, open_database, scan_rows},
     failure::{exit_on_corruption, unwrap_or_exit},
     space::SpaceReclaimer,
-    tombstones::find_scan_end,
+    tombstones::{create_bounded_options, find_scan_end},
 };
 use crate::{AppliedState, SnapshotReader, StateStore};
 
@@ -267,10 +267,23 @@ impl StateReader for RocksReader {
     }
 
     fn scan(&self, start: &[u8], end: &[u8], visit: &mut RowVisitor<'_>) {
+        self.scan_with_options(ReadOptions::default(), (start, end), visit);
+    }
+
+    fn try_scan(&self, range: (&[u8], &[u8]), _: usize, visit: &mut RowVisitor<'_>) -> bool {
+        self.scan_with_options(create_bounded_options(), range, visit)
+    }
+}
+
+impl RocksReader {
+    fn scan_with_options(
+        &self,
+        options: ReadOptions,
+        (start, end): (&[u8], &[u8]),
+        visit: &mut RowVisitor<'_>,
+    ) -> bool {
         let keys = encode_key(self.shard, ROW_TAG, start)..encode_key(self.shard, ROW_TAG, end);
-        scan_rows(&self.database, ReadOptions::default(), keys, |key, value| {
-            visit(&key[PREFIX_BYTES..], value)
-        });
+        scan_rows(&self.database, options, keys, |key, value| visit(&key[PREFIX_BYTES..], value))
     }
 }
 

@@ -3,11 +3,11 @@
 //! RocksDB can abandon a seek that skips too many, but does not report how far it got. So the end
 //! of a run of tombstones is approached by a binary search over upper bounds.
 
-use std::ops::Range;
+use std::ops::{ControlFlow, Range};
 
-use rocksdb::{DB, ErrorKind, ReadOptions};
+use rocksdb::{DB, ReadOptions};
 
-use super::failure::unwrap_or_exit;
+use super::database::scan_rows;
 
 /// Tombstones and overwritten values between two rows.
 const MAX_SKIPPED_KEY_COUNT: u64 = 512;
@@ -35,25 +35,23 @@ pub(super) fn find_scan_end(
     increment_prefix(keys.start, index + 1).filter(|end| &end[..] < keys.end)
 }
 
+pub(super) fn create_bounded_options() -> ReadOptions {
+    let mut options = ReadOptions::default();
+    options.set_max_skippable_internal_keys(MAX_SKIPPED_KEY_COUNT);
+    options
+}
+
 /// The error is the key from which a long run of tombstones precedes the next row.
 fn probe_scan(database: &DB, keys: Range<&[u8]>, row_count: usize) -> Result<(), Vec<u8>> {
-    let mut options = ReadOptions::default();
-    options.set_iterate_upper_bound(keys.end);
-    options.set_max_skippable_internal_keys(MAX_SKIPPED_KEY_COUNT);
-    let mut iterator = database.raw_iterator_opt(options);
-    let mut reached_key = keys.start.to_vec();
-    iterator.seek(keys.start);
-    for _ in 1..row_count {
-        let Some(key) = iterator.key() else { break };
+    let (mut reached_key, mut visited_count) = (keys.start.to_vec(), 0);
+    let keys = keys.start.to_vec()..keys.end.to_vec();
+    let is_complete = scan_rows(database, create_bounded_options(), keys, |key, _| {
         key.clone_into(&mut reached_key);
         reached_key.push(0);
-        iterator.next();
-    }
-    match iterator.status() {
-        Err(error) if error.kind() == ErrorKind::Incomplete => return Err(reached_key),
-        status => unwrap_or_exit(database, status),
-    }
-    Ok(())
+        visited_count += 1;
+        if visited_count < row_count { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+    });
+    if is_complete { Ok(()) } else { Err(reached_key) }
 }
 
 /// The first key after all those that share `bit_count` leading bits with `key`, padded with zeros.

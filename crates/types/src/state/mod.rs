@@ -22,6 +22,17 @@ pub trait StateReader {
     /// Visits the rows with `start <= key < end` in key order, until `visit` breaks.
     fn scan(&self, start: &[u8], end: &[u8], visit: &mut RowVisitor<'_>);
 
+    /// Like `scan` for up to `row_count` rows, but returns false rather than skip many deleted rows.
+    /// The caller then discards the visited rows, and uses `find_scan_end`, which costs a second pass.
+    fn try_scan(
+        &self,
+        _range: (&[u8], &[u8]),
+        _row_count: usize,
+        _visit: &mut RowVisitor<'_>,
+    ) -> bool {
+        false
+    }
+
     /// A key between `start` and `end` at which a scan of up to `row_count` rows should stop, if it
     /// would otherwise spend a long time skipping deleted rows.
     fn find_scan_end(&self, _start: &[u8], _end: &[u8], _row_count: usize) -> Option<Vec<u8>> {

@@ -64,6 +64,16 @@ impl Overlay {
         WriteBuffer::scan_layers(self.iter_layers(), (start, end), &scan_store, visit);
     }
 
+    /// See [`StateReader::try_scan`].
+    pub fn try_scan(
+        &self,
+        range: (&[u8], &[u8]),
+        row_count: usize,
+        visit: &mut RowVisitor<'_>,
+    ) -> bool {
+        WriteBuffer::try_scan(self.iter_layers(), &*self.store, range, row_count, visit)
+    }
+
     /// See [`StateReader::find_scan_end`].
     pub fn find_scan_end(&self, start: &[u8], end: &[u8], row_count: usize) -> Option<Vec<u8>> {
         WriteBuffer::find_scan_end(self.iter_layers(), &*self.store, (start, end), row_count)

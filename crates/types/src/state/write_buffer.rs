@@ -1,6 +1,6 @@
 //! The net effect of consecutive writes, on top of the rows below them.
 
-use std::ops::ControlFlow;
+use std::{cell::Cell, ops::ControlFlow};
 
 use super::{
     RowVisitor, StateReader, Write, WriteSet,
@@ -127,6 +127,34 @@ impl WriteBuffer {
         (start, end): (&[u8], &[u8]),
         row_count: usize,
     ) -> Option<Vec<u8>> {
+        let buffer_end = Self::find_buffered_scan_end(buffers, (start, end), row_count);
+        store.find_scan_end(start, buffer_end.as_deref().unwrap_or(end), row_count).or(buffer_end)
+    }
+
+    /// [`StateReader::try_scan`] for `buffers` on top of `store`.
+    pub fn try_scan<'a>(
+        buffers: impl Iterator<Item = &'a Self> + Clone,
+        store: &dyn StateReader,
+        (start, end): (&[u8], &[u8]),
+        row_count: usize,
+        visit: &mut RowVisitor<'_>,
+    ) -> bool {
+        if Self::find_buffered_scan_end(buffers.clone(), (start, end), row_count).is_some() {
+            return false;
+        }
+        let is_complete = Cell::new(true);
+        let scan_store = |start: &[u8], visit: &mut RowVisitor<'_>| {
+            is_complete.set(is_complete.get() && store.try_scan((start, end), row_count, visit));
+        };
+        Self::scan_layers(buffers, (start, end), &scan_store, visit);
+        is_complete.get()
+    }
+
+    fn find_buffered_scan_end<'a>(
+        buffers: impl Iterator<Item = &'a Self>,
+        (start, end): (&[u8], &[u8]),
+        row_count: usize,
+    ) -> Option<Vec<u8>> {
         let buffer_ends = buffers.filter(|_| start < end).filter_map(|buffer| {
             let mut live_count = 0;
             let page = buffer.rows.iter_range(start, end).take_while(|(_, value)| {
@@ -136,8 +164,7 @@ impl WriteBuffer {
             let mut deletions = page.filter(|(_, value)| value.is_none());
             deletions.nth(MAX_SKIPPED_DELETION_COUNT).map(|(key, _)| key.to_vec())
         });
-        let buffer_end = buffer_ends.min();
-        store.find_scan_end(start, buffer_end.as_deref().unwrap_or(end), row_count).or(buffer_end)
+        buffer_ends.min()
     }
 
     /// Visits the rows with `start <= key < end` in key order, until `visit` breaks. `buffers` are
