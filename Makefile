@@ -1,4 +1,4 @@
-.PHONY: build components demo dist test lint
+.PHONY: build components demo dist optimized test lint
 
 # Leaves target/release/vatwork and the example modules in target/components/.
 build: components
@@ -11,8 +11,12 @@ components:
 demo: build
 	target/release/vatwork demo
 
+# Like build, with profile-guided optimization. It takes over twice as long.
+optimized: components
+	scripts/build-optimized
+
 # Leaves the release tarball in dist/.
-dist: build
+dist: optimized
 	scripts/build-dist
 
 test: components
