@@ -1,3 +1,96 @@
 # The cost of a delivery, and a profile-guided build
 
-The hub's thread has a flat profile: no function takes more than 5% of a waiter.
+The aim was to halve the hub's CPU time for a waiter [once more](row-pipeline.md), and to shorten compilation. **It was not reached.** Changes to the
+source gained about 10% for a waiter and nothing overall for a call. Profile-guided optimization gained 15 to 29% for a whole node.
+
+## Method
+
+The machine was heavily loaded, and one build's thread CPU time varied twofold within minutes. So the builds of each comparison ran **at the same
+time on one core**. Two builds with the same speed then agreed within 2%. Compare figures only within a row.
+
+## Where the time goes
+
+No function takes 5% of a waiter. The guest takes 22%, the row caches 20%, RocksDB 9%, the allocator 8%, and the codecs, the engine, the transaction
+and the rest of the kernel about 6% each. The machine has no hardware counters. We think that a delivery is limited by fetching its instructions: it
+runs much code once.
+
+At 15 µs for each waiter on a 2-core VM, the hub's thread could serve 67,000 a second, and 5 s needs 50,000. It served 30,000, so more than half of its time
+goes to packets, ordinary calls and [waiting for a core](storm-profile.md). That is computed from earlier runs on those VMs.
+
+In one run of 16 local nodes at scale 0.5, with the profile-guided build, 100,000 waiters took 2.9 s after the switch:
+
+| Thread, % of the storm | Running | Waiting for a core | Idle |
+|---|---|---|---|
+| The hub's | 27 | 45 | 28 |
+| The two busiest waiters' | 28; 26 | 55; 58 | 17; 16 |
+
+A waiter costs its own shard about twice what it costs the hub. So with few nodes the waiters set the pace, and a local run cannot show whether the
+hub is ever idle among 80. No pacing constant was changed.
+
+## Profile-guided optimization
+
+`scripts/build-optimized` trains on `settlement`, `call`, and `chain` by HTTP with idempotency keys. `make dist` packs its result. `make build` stays
+plain, because this takes two builds. The plain build is `2d8c3eb` and the other is `b2651d2`, one refactoring later. Both have thin LTO, and ran as three real nodes in a closed loop.
+
+| CPU µs for each message, all replicas | Plain | Profile-guided |
+|---|---|---|
+| `hub` | 33.5; 18.6; 11.2 | 23.8; 13.6; 8.5 |
+| `chain` by gRPC | 38.2; 40.6; 40.8 | 30.8; 33.8; 29.9 |
+| `hub` by HTTP, with payloads of 4 KiB | 75.7; 91.1; 105.6 | 64.6; 71.0; 84.5 |
+| `call`, uniform, through sessions in other shards | 214; 226; 225 | 168; 171; 163 |
+
+None of these four configurations is in the training set, though they share most of its code. `vatwork-shard-bench` was compared only with a build
+without LTO, so its gains include that of LTO:
+
+| | No LTO | Profile-guided |
+|---|---|---|
+| Waiter, µs | 17.0; 17.7; 18.0 | 14.7; 14.9; 15.9 |
+| `hub`, µs | 8.9; 9.7; 9.2 | 7.5; 7.9; 7.7 |
+| Compiling the hub, ms | 1,052; 1,047; 963 | 828; 835; 823 |
+
+## Changes to the source
+
+µs of the leader's thread in `vatwork-shard-bench`, without LTO.
+
+| Change | Measured | Before | After |
+|---|---|---|---|
+| Codecs | Waiter | 18.8; 18.4; 18.7; 20.2; 10.8; 11.4 | 17.7; 17.5; 17.6; 19.5; 10.7; 11.2 |
+| | `hub` | 9.9; 9.9; 11.4; 10.7 | 9.4; 9.5; 10.4; 10.0 |
+| | Compiling the hub, ms | 1,063; 1,025; 1,047 | 1,016; 985; 997 |
+| Uncached rows and sparser filters | Waiter | 17.6; 19.5 | 16.9; 18.1 |
+| Imports without reads | Holders' leaders, as 900,000 references accumulate | 8.7; 11.8; 12.7 | 8.2; 9.2; 9.9 |
+| Scans in one pass | Waiter | 16.7; 14.5; 14.5 | 16.5; 14.2; 14.3 |
+| | Its clean-up | 0.77; 0.76; 0.52 | 0.57; 0.51; 0.36 |
+| The same, and cached scans | Resolving a waiter | 37.3; 36.4; 37.6 | 33.7; 33.0; 34.2 |
+| All, with a new allocator, boxed rows and other changes | Waiter | 12.0; 11.5; 11.9 | 10.5; 10.6; 10.9 |
+| | `hub` | 5.2; 5.1; 7.0 | 5.4; 5.1; 7.0 |
+| | Exporting a reference | 5.4; 6.3; 6.3 | 5.5; 6.5; 7.1 |
+
+- **Codecs.** The SDK trusts the kernel's envelopes, so their decoder has no error paths. The encoder stores an integer as one word. Both are tested
+  against postcard, which still decodes everything untrusted. The hub's module shrank from 392 to 364 KB.
+- **Uncached rows.** An element or resolver that joins over 1,024 others is written back at once, instead of being evicted after it has left the CPU's cache.
+  The small levels of a key filter take half as many keys. This build also [boxed the cached rows](cache-budget.md), which by itself costs about 2% for a waiter or a call.
+- **Scans in one pass.** A [bounded scan](bounded-scans.md) probed for tombstones and then read the same rows. It now probes only after meeting a long run of them.
+- **Cached scans.** Removing an element that the guest had just scanned read it from RocksDB again.
+
+## What grows faster than the state
+
+- **Exporting references.** Over five million, the hub's cost for each stayed between 6.0 and 7.6 µs. The holders' rose from 10 to 27 µs, two thirds of it
+  in RocksDB. Each import read two absent rows, and such a read consults every level. Now an identity with one count is known to have no entry, and one scan
+  shows that a message's 32 or more objects are all new. The storage threads' cost also doubled, from 5 to 11 µs. That is unchanged. The benchmark keeps all
+  holders in one store, so it shows this at a smaller scale than 80 nodes would.
+- **Closing contracts.** RocksDB's reads were a third of the hub's time, and each resolver is still read at random. No growth with the scale was established.
+- Opening promises was not examined.
+
+## What failed
+
+| Attempt | Result |
+|---|---|
+| Guests with `opt-level = "s"`; `"z"` | Compilation 17%; 22% shorter, but `hub` 17%; 44% slower. Calls are costly in a guest. |
+| Cranelift without optimization | Compilation 37% shorter, deliveries about 3% slower. Not adopted: half of the gain would be lost in the storm, and the cost lasts. |
+| Only moving the body codec's helpers out of line | 6% less code, no change in time. |
+| A simpler write barrier for copies of constant length | No change. We had guessed that the barrier hid the constant from Cranelift. |
+| Guests with SIMD, and no unrolling of variable loops | Compilation 2% shorter, no other change. |
+
+Only reasoned about: keeping deferred segments encoded, which would need a second decoding or a flag in the frame; and 128 rejections for each
+destination instead of 64, which would halve the hub's packets but lengthen the bursts that bystanders meet.

@@ -56,6 +56,8 @@ impl Node {
             slice_clock: Some(read_slice_clock),
             // A node's first epoch is random, which lengthens every key.
             epoch_origin: 1 << 27,
+            // Each shard stands for a node.
+            node_cache_bytes: shards.len() * KernelConfig::default().node_cache_bytes,
             ..KernelConfig::default()
         };
         let create_kernel = |shard| {
