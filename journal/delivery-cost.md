@@ -69,7 +69,7 @@ without LTO, so its gains include that of LTO:
 - **Codecs.** The SDK trusts the kernel's envelopes, so their decoder has no error paths. The encoder stores an integer as one word. Both are tested
   against postcard, which still decodes everything untrusted. The hub's module shrank from 392 to 364 KB.
 - **Uncached rows.** An element or resolver that joins over 1,024 others is written back at once, instead of being evicted after it has left the CPU's cache.
-  The small levels of a key filter take half as many keys. This build also [boxed the cached rows](cache-budget.md), which by itself costs about 2% for a waiter or a call.
+  The small levels of a key filter take half as many keys. This build also boxed the cached rows, which by itself costs about 2% for a waiter or a call.
 - **Scans in one pass.** A [bounded scan](bounded-scans.md) probed for tombstones and then read the same rows. It now probes only after meeting a long run of them.
 - **Cached scans.** Removing an element that the guest had just scanned read it from RocksDB again.
 
