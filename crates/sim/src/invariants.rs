@@ -17,13 +17,20 @@ fn list_kernel_shards(cluster: &Cluster) -> Vec<ShardId> {
     cluster.commit_log.lock().iter_shards().filter(|shard| *shard != ShardId::CONTROL).collect()
 }
 
-/// Recounts every reference in the committed state. Valid at any time.
-pub fn audit_reference_counts(cluster: &Cluster) -> AuditReport {
+pub fn read_committed_shards<T>(
+    cluster: &Cluster,
+    read: impl FnOnce(&[(ShardId, &dyn StateReader)]) -> T,
+) -> T {
     let shards = list_kernel_shards(cluster);
     let state = &cluster.commit_log.lock().state;
     let readers: Vec<_> = shards.iter().map(|shard| state.create_reader(*shard)).collect();
     let readers = readers.iter().map(|reader| &**reader as &dyn StateReader);
-    let report = audit_shards(&shards.into_iter().zip(readers).collect::<Vec<_>>());
+    read(&shards.into_iter().zip(readers).collect::<Vec<_>>())
+}
+
+/// Recounts every reference in the committed state. Valid at any time.
+pub fn audit_reference_counts(cluster: &Cluster) -> AuditReport {
+    let report = read_committed_shards(cluster, audit_shards);
     assert!(report.mismatches.is_empty(), "the audit found mismatches={:#?}", report.mismatches);
     report
 }

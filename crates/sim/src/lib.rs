@@ -7,11 +7,12 @@
 //! | `program`, `workload` | Random components and clients. |
 //! | `backup`, `rollout` | An operator's protocols of several steps. |
 //! | `model`, `invariants` | What they must observe, and what must be stored. |
-//! | `simulation`, `recovery`, `operator` | The phases of a run. |
+//! | `simulation`, `recovery`, `data_loss`, `operator` | The phases of a run. |
 
 mod backup;
 pub mod cluster;
 mod coverage;
+mod data_loss;
 mod faults;
 mod invariants;
 mod model;

@@ -24,7 +24,7 @@ use crate::{
 
 impl Simulation {
     /// Performs `requests` concurrently, and returns their responses in the same order.
-    fn execute_requests(&mut self, requests: Vec<RequestBody>) -> Vec<Response> {
+    pub fn execute_requests(&mut self, requests: Vec<RequestBody>) -> Vec<Response> {
         let node = self.workload.choose_node();
         let submit_request = |body| self.workload.cluster.submit_request(node, OPERATOR, body);
         let request_ids: Vec<_> = requests.into_iter().map(submit_request).collect();

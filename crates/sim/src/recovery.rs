@@ -44,6 +44,19 @@ impl Simulation {
         true
     }
 
+    /// Returns false if no forced recovery is possible.
+    pub fn recover_from_data_loss(&mut self) -> bool {
+        self.wait_for_equal_replicas();
+        if !self.lose_majorities() {
+            tracing::info!("a group lost its majority");
+            return false;
+        }
+        self.wait_until_idle();
+        audit_reference_counts(&self.workload.cluster);
+        self.record_statistics();
+        true
+    }
+
     pub fn tear_down(&mut self) {
         for component in self.workload.model.components.values_mut() {
             component.is_termination_requested = true;
@@ -188,7 +201,12 @@ impl Simulation {
         busy_shard
             .map(|statistics| format!("{statistics:?}"))
             .or_else(|| self.workload.find_outstanding_request())
-            .or_else(|| self.workload.model.find_outstanding_delivery())
+            .or_else(|| {
+                self.workload
+                    .model
+                    .find_outstanding_delivery()
+                    .filter(|_| !self.workload.has_lost_commits)
+            })
     }
 
     fn record_statistics(&mut self) {

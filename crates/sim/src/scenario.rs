@@ -42,6 +42,8 @@ pub struct Scenario {
     pub fault_weights: [u32; Fault::ALL.len()],
     /// Whether faults begin before the groups have formed.
     pub has_early_faults: bool,
+    /// Whether groups lose their majorities once the other faults are repaired.
+    pub has_data_loss: bool,
     /// Whether the run ends with the leak check.
     pub has_teardown: bool,
     /// When a backup begins. The run then continues from it, on a second cluster.
@@ -129,6 +131,7 @@ impl Scenario {
                 last_module_bytes: choose_value(random, [0, 0, 0, 0, CHUNK_BYTES, CHUNK_BYTES + 1]),
                 storage_quota_bytes: has_quota.then(|| choose_value(random, [3000, 8000, 30_000])),
             },
+            has_data_loss: backup_step.is_none() && !has_expiry && random.random_bool(0.3),
         }
     }
 

@@ -135,19 +135,24 @@ impl Simulation {
             }
             self.run_step(&scenario);
         }
-        if !self.recover_from_faults() {
+        if !self.recover_from_faults() || (scenario.has_data_loss && !self.recover_from_data_loss())
+        {
             return false;
         }
         if scenario.has_teardown {
             self.tear_down();
         }
+        self.wait_for_equal_replicas();
+        true
+    }
+
+    pub fn wait_for_equal_replicas(&mut self) {
         self.wait_while(|simulation| {
             let difference = find_replica_difference(&simulation.workload.cluster)?;
             // A drain that committed after the repair can leave too few eligible nodes.
             simulation.add_missing_node();
             Some(difference)
         });
-        true
     }
 
     /// The counts of a partly loaded archive are not yet complete.

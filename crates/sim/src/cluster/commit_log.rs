@@ -81,6 +81,16 @@ impl CommitLog {
         self.histories.entry(shard).or_default().may_lose_commits = true;
     }
 
+    /// Discards the commits of `shard` after `applied`, and returns whether there were any.
+    pub fn rewind_history(&mut self, shard: ShardId, applied: &AppliedState) -> bool {
+        let history = self.histories.entry(shard).or_default();
+        history.write_set_counts.retain(|&index, _| index <= applied.index);
+        let discarded = history.write_sets.split_off(history.write_set_counts[&applied.index]);
+        self.state.clear_shard(shard);
+        self.state.apply_write_sets(shard, &history.write_sets, applied);
+        !discarded.is_empty()
+    }
+
     fn record_entries(
         &mut self,
         shard: ShardId,

@@ -96,6 +96,8 @@ pub struct Workload {
     pub component_ids: BTreeMap<Actor, ComponentId>,
     /// While set, the shards hold parts of an archive, and no session is open.
     pub is_restoring: bool,
+    /// Once set, the model no longer follows the run.
+    pub has_lost_commits: bool,
     /// The completed backup, from which the run continues on another cluster.
     pub archive: Option<Archive>,
     tasks: Tasks,
@@ -115,6 +117,7 @@ impl Workload {
             scenario,
             component_ids: BTreeMap::new(),
             is_restoring: false,
+            has_lost_commits: false,
             archive: None,
             tasks: Tasks::default(),
             sessions: BTreeMap::new(),
@@ -160,7 +163,7 @@ impl Workload {
             .finished_steps
             .extend(self.modules.recorder.borrow_mut().finished_steps.drain(..));
         let write_sets = self.cluster.commit_log.lock().take_write_sets();
-        for (position, write_set) in write_sets {
+        for (position, write_set) in write_sets.into_iter().filter(|_| !self.has_lost_commits) {
             for execution in self.modules.recorder.borrow_mut().take_executions(&write_set) {
                 self.model.apply_input(Input::Execution(execution.into(), position));
             }
