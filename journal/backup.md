@@ -102,10 +102,14 @@ A change of leader restarts the whole backup, which will hurt a cluster that cha
 
 A capture belonged to a leadership, so one transfer in any shard, at any time until its last chunk, restarted the whole
 backup. Starved leaders hand over, failback returns, and the balancer moves shards, so the larger the cluster and its state, the
-less likely it was that any of the five attempts would finish. We found this by reading the code, not on real machines.
+less likely it was that any of the five attempts would finish.
 
 A capture is a snapshot of committed rows, and needs no leadership once every shard has resumed. So the node now keeps it, and
 the client reads from that node. Only the capture's own few round trips remain exposed. Suspending transfers during a backup was
 rejected without a trial: a starved leader would delay calls for as long as the backup lasts.
+
+On five local nodes, with 16 MiB read at `--rate 1` and the control leader's node drained about every 5 s, the old build failed after 24 s.
+The new one finished its first attempt in 20 s, across four drains. That was one run each, and it was not repeated on many machines. An attempt
+that fails during the capture costs little, so there are now ten.
 
 A node that stops still takes its captures with it, so a backup does not finish during a rolling restart that is faster than it.

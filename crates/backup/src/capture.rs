@@ -29,7 +29,7 @@ use vatwork_types::{
 
 use crate::{Cluster, Progress, archive::Header};
 
-const MAX_ATTEMPT_COUNT: u32 = 5;
+const MAX_ATTEMPT_COUNT: u32 = 10;
 /// Multiplied by the number of attempts so far, because changes of leader come in bursts.
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// A cut that is not released by then expires instead.
