@@ -53,7 +53,7 @@ creators, so nothing freed them. Only the last option was built.
 | Allow a value to contain only newer, or only older, promises | A stream needs the first, and a method that returns a stored promise the second. |
 | Refuse the resolution that closes a cycle | Every result that contains a promise would wait for a search across shards. |
 | Free what `recount` finds | Sound for any size, but needs an operator. |
-| A search that counts the references inside the cycle, then checks that no count changed | An ordinary promise pays one byte and one branch. |
+| A search that counts the references inside the cycle, then checks that no count changed | An ordinary promise pays one byte, a branch for each change of its count, and a look at its outcome's slots. |
 
 Three things were wrong in the first design:
 

@@ -17,7 +17,13 @@ use vatwork_types::{
     status::{ReplicaSummary, ShardHealth},
 };
 
-use crate::{faults::add_node, invariants::read_committed_shards, simulation::Simulation};
+use crate::{
+    faults::{Fault, add_node},
+    invariants::read_committed_shards,
+    recovery::{CHECK_INTERVAL, OPERATOR_DELAY},
+    scenario::Scenario,
+    simulation::Simulation,
+};
 
 /// Longer than a packet can be delayed, and than an election takes.
 const DETECTION_DELAY: Duration = Duration::from_secs(8);
@@ -27,7 +33,13 @@ impl Simulation {
     pub fn lose_majorities(&mut self) -> bool {
         self.destroy_replicas();
         let Some(stale_shards) = self.force_recoveries() else { return false };
+        self.inject_transient_faults(20);
+        let mut vouching_time = self.workload.cluster.time + OPERATOR_DELAY;
         self.wait_while(|simulation| {
+            if simulation.workload.cluster.time >= vouching_time {
+                vouching_time = simulation.workload.cluster.time + DETECTION_DELAY;
+                simulation.vouch_for_disks();
+            }
             let lost_shards = simulation.find_lost_shards().unwrap_or_default();
             assert!(
                 lost_shards.is_subset(&stale_shards),
@@ -40,6 +52,20 @@ impl Simulation {
             (!simulation.workload.cluster.is_healthy()).then(|| "a forced recovery".into())
         });
         true
+    }
+
+    fn inject_transient_faults(&mut self, step_count: u32) {
+        let fault_weights = Fault::ALL.map(|fault| fault.is_transient().into());
+        let scenario = Scenario { fault_weights, ..(*self.workload.scenario).clone() };
+        for _ in 0..step_count {
+            self.advance_time(CHECK_INTERVAL);
+            let cluster = &mut self.workload.cluster;
+            self.faults.run_step(cluster);
+            if cluster.random.random_bool(scenario.fault_probability) {
+                self.faults.inject_fault(cluster, &scenario);
+            }
+        }
+        self.faults.end_faults(&mut self.workload.cluster);
     }
 
     /// Leaves one replica of a random group, which may have been cut off for the last operations.
@@ -63,6 +89,7 @@ impl Simulation {
         for &node in placement.replicas.iter().filter(|&&node| node != survivor) {
             self.workload.cluster.crash_node(node);
             self.faults.retired_nodes.insert(node);
+            self.faults.damaged_nodes.insert(node);
             add_node(&mut self.workload.cluster);
         }
         self.workload.cluster.network.blocked_links.clear();
@@ -130,6 +157,7 @@ impl Simulation {
             let request = RequestBody::Backup(shard, BackupRequest::Restore(attempt, step));
             assert_eq!(self.execute_requests(vec![request]), [Response::Done], "shard={shard}");
         }
+        self.inject_transient_faults(4);
         self.advance_time(DETECTION_DELAY);
     }
 }

@@ -44,6 +44,15 @@ pub enum Fault {
 }
 
 impl Fault {
+    /// Whether the fault loses no synced write and changes no membership.
+    pub fn is_transient(self) -> bool {
+        use Fault::*;
+        !matches!(
+            self,
+            WipedDisk | RolledBackDisk | DestroyedNode | AddedNode | DrainedNode | AddedShard
+        )
+    }
+
     pub const ALL: [Self; 20] = {
         use Fault::*;
         [

@@ -22,7 +22,7 @@ use crate::{
 /// no delivery between them, has committed everything.
 pub const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// How long a cluster that has lost a disk gets to repair itself before an operator looks at it.
-const OPERATOR_DELAY: Duration = Duration::from_secs(40);
+pub const OPERATOR_DELAY: Duration = Duration::from_secs(40);
 const MAX_DEAD_LETTER_PAGE_COUNT: u32 = 20;
 
 impl Simulation {
@@ -136,7 +136,7 @@ impl Simulation {
     }
 
     /// A replica that restarted waits for every other voter, so indefinitely if one was destroyed.
-    fn vouch_for_disks(&mut self) {
+    pub fn vouch_for_disks(&mut self) {
         if self.faults.damaged_nodes.is_disjoint(&self.faults.retired_nodes) {
             return;
         }

@@ -206,7 +206,7 @@ fn release_names(client: &mut Client, names: Vec<LocalName>) {
 /// The session moves its only reference around the ring, while searches run and leaders change.
 #[test]
 fn promises_that_contain_each_other_last_exactly_as_long_as_one_is_held() {
-    for (shards, length) in [(&[1][..], 1), (&[2], 2), (&[2, 3], 2), (&[1, 2, 3], 7), (&[3, 2], 30)]
+    for (shards, length) in [(&[1][..], 1), (&[2], 2), (&[2, 3], 2), (&[1, 2, 3], 7), (&[3, 2], 60)]
     {
         for delay_ms in [0, 70, 250, 1500] {
             let (mut client, roots) = start_linkers(shards);
