@@ -99,6 +99,14 @@ The endless handovers had passed the earlier progress check, because the cluster
 Line coverage of 1,800 seeds was then 94% of the kernel, 97% of replication and of the host, and 87% of the control plane. It showed
 that no seed interrupted a scan, released a cache or stored a module of two chunks; they do now. Forced recovery is the largest part left.
 
+## Forced recovery
+
+The model cannot undo a commit. Rebuilding it as for a restore needs a consistent cut, which a stale survivor does not give. So the loss
+is a last phase: the commit log is rewound to the survivor's state, the model stops, and the checks that read only rows continue.
+
+It found no fault in seeds 0 to 12,999, of which 264 replaced a shard, nor in 2,500 with further faults during the recovery. As a check
+of the check, we made the comparison of channels ignore lost inbound segments. The recount caught that within the 600 default seeds.
+
 ## What was not a bug
 
 - A destroyed node was not replaced because every other candidate was draining or removed. The simulated operator now adds one.
