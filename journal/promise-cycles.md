@@ -65,6 +65,10 @@ Three things were wrong in the first design:
 
 A search carries what it has seen, so its cost is quadratic in the size of a cycle that alternates between shards. It therefore follows 256 edges at most.
 
+That bound was not enough. A review found that a reader who lags behind an ordinary stream starts a search at every item, and that the search
+wrote a stamp into each row ahead of it: 25.9 MB in one batch, with items of 100 KB. A trace now only reads, unless an earlier one has
+found the row on a cycle, and large values use up the bound sooner.
+
 ## What remains
 
 A cycle beyond that limit is not freed. Nor is one whose search was in a shard that was [lost](lost-shards.md). Both are charged to the

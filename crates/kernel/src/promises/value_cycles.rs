@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use vatwork_abi::Reason;
 use vatwork_types::ShardId;
 
+use super::get_outcome_bytes;
 use crate::{
     Kernel,
     channels::frame::Item,
@@ -26,6 +27,8 @@ use crate::{
 
 /// A search follows no more edges than this, which bounds its size and its work.
 const MAX_EDGE_COUNT: usize = 256;
+/// A visited outcome counts as one more edge for each multiple of this.
+const BYTES_PER_EDGE: usize = 8 << 10;
 const VISIT_COST_NS: u64 = 1000;
 
 /// A promise's record, or its proxy in that shard.
@@ -68,6 +71,7 @@ pub struct CycleSearch {
     pending: BTreeSet<RowId>,
     /// After the trace, only those of the members.
     visits: BTreeMap<RowId, Visit>,
+    remaining_edge_count: usize,
     has_changed: bool,
 }
 
@@ -118,18 +122,22 @@ impl CycleSearch {
     }
 
     /// A row that is left out can only make the others look held from outside.
-    fn trace_row(&mut self, (shard, promise): RowId, row: &mut Promise) {
+    fn trace_row(&mut self, (shard, promise): RowId, row: &Promise) {
         let contained = iter_contained_promises(row).map(|contained| (shard, contained));
         let edges = Vec::from_iter(contained.chain(row.parent.map(|parent| (parent, promise))));
-        let edge_count: usize = self.visits.values().map(|visit| visit.edges.len()).sum();
-        if edges.is_empty() || edge_count + edges.len() > MAX_EDGE_COUNT {
-            return;
+        let outcome_weight = row.outcome.as_ref().map_or(0, get_outcome_bytes) / BYTES_PER_EDGE;
+        if (1..=self.remaining_edge_count).contains(&edges.len()) {
+            self.remaining_edge_count -= edges.len();
+            self.pending.extend(edges.iter().filter(|target| !self.visits.contains_key(target)));
+            self.pending.remove(&(shard, promise));
+            let stamp = row.cycle_state.as_ref().and_then(|state| state.stamp).unwrap_or(self.id);
+            let visit = Visit { stamp, reference_count: row.reference_count, edges };
+            self.visits.insert((shard, promise), visit);
         }
-        self.pending.extend(edges.iter().filter(|target| !self.visits.contains_key(target)));
-        self.pending.remove(&(shard, promise));
-        let stamp = *row.cycle_state.get_or_insert_default().stamp.get_or_insert(self.id);
-        let visit = Visit { stamp, reference_count: row.reference_count, edges };
-        self.visits.insert((shard, promise), visit);
+        self.remaining_edge_count = self.remaining_edge_count.saturating_sub(outcome_weight);
+        if self.remaining_edge_count == 0 {
+            self.pending.clear();
+        }
     }
 
     fn verify_row(&mut self, id: RowId, state: &mut CycleState) {
@@ -151,10 +159,14 @@ impl Promise {
 }
 
 impl Kernel {
+    fn get_cycle_state_mut(&mut self, promise: PromiseId) -> &mut CycleState {
+        self.get_promise_mut(promise).cycle_state.get_or_insert_default()
+    }
+
     /// `promise` has just been settled with an outcome that contains a promise.
     pub(super) fn check_new_value_cycle(&mut self, promise: PromiseId) {
         for contained in Vec::from_iter(iter_contained_promises(self.store.get_promise(promise))) {
-            self.get_promise_mut(contained).cycle_state.get_or_insert_default();
+            self.get_cycle_state_mut(contained);
         }
         let row = self.get_promise_mut(promise);
         // Otherwise no edge leads to the row.
@@ -175,7 +187,7 @@ impl Kernel {
     }
 
     fn start_cycle_search(&mut self, promise: PromiseId) {
-        self.get_promise_mut(promise).cycle_state.get_or_insert_default().has_search = true;
+        self.get_cycle_state_mut(promise).has_search = true;
         let (id, origin) = (self.names.allocate_promise(self.shard), (self.shard, promise));
         self.queue_garbage(Garbage::CycleSearch(Box::new(CycleSearch {
             id,
@@ -183,6 +195,7 @@ impl Kernel {
             phase: Phase::Trace,
             pending: [origin].into(),
             visits: BTreeMap::new(),
+            remaining_edge_count: MAX_EDGE_COUNT,
             has_changed: false,
         })));
     }
@@ -203,15 +216,26 @@ impl Kernel {
 
     fn visit_row(&mut self, search: &mut CycleSearch, id @ (_, promise): RowId) {
         self.store.add_cost(VISIT_COST_NS);
-        let Some(row) = self.store.get_mut(PromiseKey(promise)) else {
+        let Some(row) = self.store.get(PromiseKey(promise)) else {
             search.has_changed = true;
             return;
         };
         match search.phase {
-            Phase::Trace => search.trace_row(id, row),
-            Phase::Verify => search.verify_row(id, row.cycle_state.get_or_insert_default()),
+            // Only a known member is stamped, so tracing an acyclic stream writes none of its rows.
+            // A new member counts as changed, and the repeated search stamps it.
+            Phase::Trace => {
+                search.trace_row(id, row);
+                if row
+                    .cycle_state
+                    .as_ref()
+                    .is_some_and(|state| state.internal_count > 0 && state.stamp.is_none())
+                {
+                    self.get_cycle_state_mut(promise).stamp = Some(search.id);
+                }
+            }
+            Phase::Verify => search.verify_row(id, self.get_cycle_state_mut(promise)),
             Phase::Conclude => {
-                let state = row.cycle_state.get_or_insert_default();
+                let state = self.get_cycle_state_mut(promise);
                 search.verify_row(id, state);
                 state.has_search = false;
                 if search.has_changed && state.internal_count > 0 {

@@ -241,3 +241,27 @@ fn cycle_that_another_shard_holds_can_be_read_again() {
     assert_eq!(wait_for_outcome(&mut client, promise), Ok(to_value([promise])));
     assert_no_promise_remains(client);
 }
+
+/// Each value holds the next promise, so each read starts a search along the unread part.
+#[test]
+fn reading_a_stream_does_not_rewrite_its_unread_values() {
+    const VALUE_BYTES: usize = 20_000;
+    let (mut client, roots) = start_linkers(&[2]);
+    let nodes = create_nodes(&mut client, &roots, 100);
+    for pair in nodes.windows(2) {
+        let value = ("x".repeat(VALUE_BYTES), pair[1].promise);
+        client.call_method::<()>(pair[0].decider, "fulfill", value);
+    }
+    release_names(&mut client, nodes[1..].iter().map(|node| node.promise.0).collect());
+    client.run_until_idle();
+    let mut held = nodes[0].promise;
+    for _ in 0..3 {
+        let initial_bytes = client.traffic.write_bytes;
+        let (_, next): (String, Slot) = from_value(&wait_for_outcome(&mut client, held).unwrap());
+        release_names(&mut client, vec![std::mem::replace(&mut held, next).0]);
+        client.run_until_idle();
+        let written_bytes = (client.traffic.write_bytes - initial_bytes) as usize;
+        assert!(written_bytes < 15 * VALUE_BYTES, "written_bytes={written_bytes}");
+    }
+    assert_no_promise_remains(client);
+}
