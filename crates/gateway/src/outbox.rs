@@ -96,6 +96,7 @@ impl Outbox {
             self.node_queued_bytes.fetch_add(byte_count, Relaxed);
             self.responses.push_back((request_id, response));
         } else if !mem::replace(&mut self.has_overflowed, true) {
+            self.route_updates.clear();
             for shard in self.used_shards.keys().copied().collect::<Vec<_>>() {
                 self.reset_route(shard, leaders.get(&shard).copied());
             }
