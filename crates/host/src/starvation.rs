@@ -39,6 +39,8 @@ pub struct StarvationMeter {
     tick: TickMeasurement,
     /// The thread ran for over half of the previous tick.
     is_cpu_bound: bool,
+    /// Caps the samples of a loaded node. Without any, it would look healthier than its peers.
+    unloaded_round_trip_time: Duration,
     recent_lost_time: Duration,
     peak_lost_time: Duration,
 }
@@ -70,6 +72,7 @@ impl StarvationMeter {
             busy_ticks_left: 0,
             tick: TickMeasurement::default(),
             is_cpu_bound: false,
+            unloaded_round_trip_time: Duration::ZERO,
             recent_lost_time: Duration::ZERO,
             peak_lost_time: Duration::ZERO,
         }
@@ -109,11 +112,10 @@ impl StarvationMeter {
         self.recent_lost_time -= self.recent_lost_time / RECENT_TICK_COUNT;
         self.peak_lost_time -= self.peak_lost_time / PEAK_TICK_COUNT;
         if !self.is_cpu_bound && peer_bytes <= MAX_UNLOADED_BYTES {
-            self.add_lost_time(
-                round_trip_time.saturating_sub(TOLERATED_ROUND_TRIP),
-                "slow network",
-            );
+            self.unloaded_round_trip_time = round_trip_time;
         }
+        let network_time = round_trip_time.min(self.unloaded_round_trip_time);
+        self.add_lost_time(network_time.saturating_sub(TOLERATED_ROUND_TRIP), "slow network");
     }
 
     fn take_cpu_reading(&mut self, now: MonotonicTime) -> CpuReading {

@@ -142,3 +142,21 @@ fn a_leader_hands_over_only_if_its_network_is_slower_than_that_of_its_followers(
         cluster.wait_until_healthy();
     }
 }
+
+#[test]
+fn a_loaded_node_attracts_no_leadership_if_every_network_is_equally_slow() {
+    thread_local!(static CPU_TIME: Cell<Duration> = Cell::default());
+    let mut cluster = start_configured_cluster(3, |config| {
+        if config.node == NodeId(3) {
+            config.read_thread_cpu_time = || CPU_TIME.get();
+        }
+    });
+    let delays = [1, 2, 3].map(|node| (NodeId(node), Duration::from_millis(30)));
+    cluster.network.send_delays.extend(delays);
+    cluster.run_for(Duration::from_secs(5));
+    for _ in 0..2400 {
+        CPU_TIME.set(CPU_TIME.get() + Duration::from_millis(40));
+        cluster.run_for(Duration::from_millis(50));
+    }
+    assert_eq!(count_leader_changes(&cluster), 0, "leader={:?}", cluster.get_leader(SHARD));
+}
