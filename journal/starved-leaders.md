@@ -55,6 +55,7 @@ of the time moved nothing, although they set the p99. And a slow network was not
 
 A slow disk is not in the share, because a leader commits through its two followers without its own disk. The peak first halved in 15 s. In simulation, a
 node with stalls of 30 ms in every 200 then got its shard back between episodes 10 s apart, so it now halves in 30 s.
+A loaded node at first ignored its round trips. A review showed that it would then attract every leadership if all links were slow, so it now counts them up to their last unloaded value.
 
 Twelve nodes on an idle 32-core machine ran `vatwork bench call --rate 4000 --distribution uniform --duration 20`. One node, with a twelfth of the calls,
 got SIGSTOP and SIGCONT in three episodes of 2 s, 8 s apart. `1fc33d7` and `1c4198f` alternated three times, with the three faults on three clusters at once.
@@ -74,4 +75,6 @@ The checker passed. *Slow intervals* are those of 100 ms in which a call took ov
 - The new build also lets a new leader tell all of its node's clients, which before had to hear it from the starved node. That was not measured separately.
 - No node reported starvation or transferred a leadership from the start of the measurement to the end of the clean-up, in three runs of `settlement` at scale 1
   with 15 or 80 nodes on that machine.
+- Nor did any of 12 nodes in a minute of `call` at 1,500/s, on a 32-core machine with a load average of about 100.
+- A later failback could fall into a hub's upgrade, when [moving its shard is costly](degraded-machines.md). So a dedicated shard first finishes its sweeps. That gain was not measured.
 - The slow network is tested only in simulation, and **none of this has run on machines with real steal time**.

@@ -112,6 +112,10 @@ impl Leader {
         &mut self.machine
     }
 
+    pub fn has_pending_sweeps(&self) -> bool {
+        matches!(&self.machine, Machine::Kernel(kernel) if kernel.get_statistics().pending_sweep_count > 0)
+    }
+
     pub fn has_uncommitted_entries(&self) -> bool {
         !self.uncommitted_entries.is_empty()
     }

@@ -65,7 +65,7 @@ impl Worker {
 
     /// Transfers each leadership to any voter during a shutdown, and otherwise to its preferred node.
     pub(super) fn transfer_leaderships(&mut self, now: Now) {
-        for &shard in self.leaders.keys() {
+        for (&shard, leader) in &self.leaders {
             let replicator = &mut self.replicator;
             if self.is_shutting_down {
                 replicator.transfer_leadership(now.monotonic, shard, None);
@@ -74,7 +74,10 @@ impl Worker {
                     self.live_peers.get_key_value(&placement.preferred_leader)
             {
                 self.failback.handle_tick(shard, (node, boot_id), || {
-                    !replicator.has_live_learner(shard)
+                    // A successor with cold caches would be slow in a hub's retry storm and clean-up.
+                    let is_hub_busy = placement.is_dedicated && leader.has_pending_sweeps();
+                    !is_hub_busy
+                        && !replicator.has_live_learner(shard)
                         && !replicator.is_peer_starved(node)
                         && replicator.transfer_leadership(now.monotonic, shard, Some(node))
                 });

@@ -122,6 +122,11 @@ impl Counter {
         }
     }
 
+    pub fn close_session(self, cluster: &mut Cluster) {
+        let request_id = self.session.submit_operation(cluster, SessionOperation::Close);
+        assert_eq!(cluster.wait_for_response(request_id).0, Response::Done);
+    }
+
     pub fn submit_increment(&mut self, cluster: &mut Cluster) -> u64 {
         let arguments = encode_value(&BTreeMap::from([("amount", 1)])).unwrap();
         let request_id = self.session.submit_call(cluster, self.root, "increment", arguments);

@@ -12,7 +12,10 @@ use vatwork_types::{
     engine::{Engine, ModuleStatus},
 };
 
-use crate::{client::Counter, setup::start_cluster_with_engine};
+use crate::{
+    client::Counter,
+    setup::{start_cluster_with_engine, start_configured_cluster},
+};
 
 struct StallableEngine {
     inner: WasmtimeEngine,
@@ -135,4 +138,27 @@ fn a_drain_ends_with_another_successor_if_the_preferred_one_keeps_compiling() {
     cluster.wait_until(|cluster| cluster.get_statuses()[&NODE].replicas.is_empty());
     assert_ne!(cluster.get_leader(SHARD), Some(NodeId(4)));
     counter.verify_increments(&mut cluster);
+}
+
+#[test]
+fn a_dedicated_shard_returns_to_its_preferred_leader_only_after_its_sweep() {
+    let mut cluster = start_configured_cluster(3, |config| {
+        (config.kernel.min_cleanup_rate, config.kernel.max_cleanup_rate) = (500, 500);
+    });
+    let request = ControlRequest::AddShard { key: "hub".into(), is_dedicated: true };
+    cluster.execute_control(NodeId(1), request).unwrap();
+    let shard = ShardId(4);
+    let preferred_node = cluster.get_map().shards[&shard].preferred_leader;
+    let mut counter = Counter::deploy(&mut cluster, NodeId(preferred_node.0 % 3 + 1), shard, shard);
+    cluster.crash_node(preferred_node);
+    counter.verify_increments(&mut cluster);
+    counter.submit_increments(&mut cluster, 8000, Duration::from_micros(50));
+    counter.verify_increments(&mut cluster);
+    // Freeing the stored results takes 16 s.
+    counter.close_session(&mut cluster);
+
+    cluster.start_node(preferred_node);
+    cluster.run_for(Duration::from_secs(10));
+    assert_ne!(cluster.get_leader(shard).unwrap(), preferred_node);
+    cluster.wait_until(|cluster| cluster.get_leader(shard) == Some(preferred_node));
 }
