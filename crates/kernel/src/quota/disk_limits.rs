@@ -26,6 +26,8 @@ const MIN_GRANT_BYTES: u64 = 64 << 10;
 const SLOW_SPAWN_INTERVAL: Duration = Duration::from_millis(20);
 /// With more queued events in the shard, each retry of a spawn throttles its requester.
 const MAX_WAITING_SPAWN_COUNT: u64 = 16_384;
+/// A `start` that exceeds the quota throttles its requester once for each multiple of this.
+const GROWTH_BYTES_PER_THROTTLE: u64 = 64;
 const QUERY_INTERVAL: Duration = Duration::from_secs(1);
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
@@ -109,6 +111,23 @@ impl Kernel {
             self.disk_limits.granted_quotas.insert(component, granted_bytes);
         }
         self.disk_limits.warn_of_wait(now, component.to_component(self.shard));
+    }
+
+    /// A `start` neither waits nor fails for space, so a component that upgrades another in a loop
+    /// is slowed instead. `previous_bytes` is the state of `component` before the `start`.
+    pub(crate) fn throttle_excess_growth(
+        &mut self,
+        component: HolderId,
+        previous_bytes: u64,
+        requester: Sender,
+    ) {
+        let limit_bytes = previous_bytes.max(self.get_shard_quota());
+        let excess_bytes =
+            self.store.get_usage(component).get_state_bytes().saturating_sub(limit_bytes);
+        if excess_bytes > 0 && !requester.holder.is_session {
+            let weight = excess_bytes.div_ceil(GROWTH_BYTES_PER_THROTTLE);
+            self.throttle_sender(requester, weight.try_into().unwrap_or(u32::MAX));
+        }
     }
 
     /// Tells the shard of `sender` if its rows in this shard exceed the quota here.

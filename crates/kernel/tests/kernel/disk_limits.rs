@@ -272,3 +272,23 @@ fn upgrade_that_stores_much_succeeds_despite_full_disks() {
     let (module, arguments, options) = (Some(module), Value::null(), Default::default());
     client.try_call(admin, UPGRADE, UpgradeArguments { module, arguments, options }).unwrap();
 }
+
+#[test]
+fn component_whose_upgrades_exceed_the_quota_is_slowed_but_not_stopped() {
+    let mut client = Client::new(2);
+    let module = register_storing_module(&mut client, 10);
+    let target: Spawned = from_value(&client.try_spawn(SMALL_SHARD, module, ()).unwrap());
+    set_free_bytes(&mut client, SMALL_SHARD, [RESERVE_BYTES; 3]);
+    spawn_runaway(&mut client, 1, target.admin, move |target| {
+        let (module, arguments, options) = (Some(module), Value::null(), Default::default());
+        let arguments = to_value(UpgradeArguments { module, arguments, options });
+        Syscall::Send { target, method: UPGRADE.into(), arguments, reply: ReplyMode::OneWay }
+    });
+    let [first_incarnation, second_incarnation] = [2, 5].map(|duration_s| {
+        client.run_for(Duration::from_secs(duration_s));
+        client.inspect_owner(target.root).summary.incarnation
+    });
+    let upgrade_count = second_incarnation - first_incarnation;
+    assert!((5..=12).contains(&upgrade_count), "upgrade_count={upgrade_count}");
+    terminate_component(&mut client, target);
+}
