@@ -29,13 +29,13 @@ pub async fn replace_shards(
             .analyze_rows(|readers, scratch| {
                 plan_replacements(readers, lost_shards, scratch.sorter, unix_time_us)
             })?;
-    // The plan is wrong if one of the shards can serve. That one refuses, before any other finishes.
+    // The plan is wrong if one of the shards can serve. That one refuses before any stale replica is deleted.
     let restore = Restore { cluster, archive: rand::random() };
-    for &shard in lost_shards {
-        restore
-            .run_step(shard, RestoreStep::BeginReplacement)
-            .await
-            .with_context(|| format!("cannot replace shard={shard}"))?;
+    for step in [RestoreStep::CheckReplacement, RestoreStep::BeginReplacement] {
+        for &shard in lost_shards {
+            let result = restore.run_step(shard, step.clone()).await;
+            result.with_context(|| format!("cannot replace shard={shard}"))?;
+        }
     }
     for (shard, chunks) in chunks {
         for (chunk_index, chunk) in (0..).zip(chunks) {

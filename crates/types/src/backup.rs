@@ -54,6 +54,8 @@ pub enum RestoreStep {
     Begin {
         generation: u32,
     },
+    /// Refused if `BeginReplacement` would be. Changes nothing.
+    CheckReplacement,
     /// Like `Begin`, for a shard that cannot serve after a forced recovery. Its rows are deleted.
     /// The [`ArchiveId`] is random, and a later attempt supersedes an unfinished one.
     BeginReplacement,

@@ -105,6 +105,9 @@ fn replacing_a_stale_shard_keeps_the_data_of_the_others() {
 
     cluster
         .assert_failure("cluster replace-shards 1 2 --accept-data-loss", "cannot replace shard=1");
+    // A refusal must leave the stale replica of shard 2 for the report.
+    cluster
+        .assert_failure("cluster replace-shards 2 3 --accept-data-loss", "cannot replace shard=3");
     let report = cluster.run("cluster replace-shards 2 --accept-data-loss");
     assert_contains(&report, "batches that it acknowledged to shard 1");
     cluster.run("dead-letters c2.0.0");

@@ -29,7 +29,7 @@ impl Controller {
                 RestoreProgress::new(archive, generation)
             }
             (None, _)
-            | (_, RestoreStep::BeginReplacement)
+            | (_, RestoreStep::CheckReplacement | RestoreStep::BeginReplacement)
             | (Some(RestoreProgress { is_finished: true, .. }), RestoreStep::Begin { .. }) => {
                 let message = "the cluster is in use; restore into a new cluster".to_owned();
                 return Err(RequestError::Conflict { message });
@@ -52,7 +52,10 @@ impl Controller {
                 self.append_audit_record(RequestContext { now, reply_to, principal }, action);
                 progress.is_finished = true;
             }
-            RestoreStep::BeginReplacement | RestoreStep::Load { .. } | RestoreStep::Finish => {}
+            RestoreStep::CheckReplacement
+            | RestoreStep::BeginReplacement
+            | RestoreStep::Load { .. }
+            | RestoreStep::Finish => {}
         }
         Table::Restore.put_row(&mut self.state, &[], &progress);
         Ok(response)

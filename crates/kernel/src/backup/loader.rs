@@ -60,6 +60,9 @@ impl ShardLoader {
         step: RestoreStep,
     ) -> Result<Response, RequestError> {
         let mut progress = match (self.progress, &step) {
+            (_, RestoreStep::CheckReplacement) => {
+                return self.check_replacement().map(|()| Response::Done);
+            }
             (known, RestoreStep::BeginReplacement)
                 if known.is_none_or(|known| known.archive != archive) =>
             {
@@ -94,7 +97,10 @@ impl ShardLoader {
                 }
                 progress.is_finished = true;
             }
-            RestoreStep::BeginReplacement | RestoreStep::Load { .. } | RestoreStep::Finish => {}
+            RestoreStep::CheckReplacement
+            | RestoreStep::BeginReplacement
+            | RestoreStep::Load { .. }
+            | RestoreStep::Finish => {}
         }
         // This also replaces the row that the backup of a restored cluster holds.
         if self.progress.replace(progress) != Some(progress) {
@@ -103,8 +109,7 @@ impl ShardLoader {
         Ok(response)
     }
 
-    /// Keeps only the epoch, and the count by which the kernel knows that it must compare its channels.
-    fn begin_replacement(&mut self) -> Result<(), RequestError> {
+    fn check_replacement(&self) -> Result<(), RequestError> {
         let is_interrupted =
             self.progress.is_some_and(|known| known.is_replacement() && !known.is_finished);
         if !self.is_replaceable && !is_interrupted {
@@ -112,6 +117,12 @@ impl ShardLoader {
                 "only a shard that cannot serve after `cluster force-recover` can be replaced";
             return Err(RequestError::Conflict { message: message.to_owned() });
         }
+        Ok(())
+    }
+
+    /// Keeps only the epoch, and the count by which the kernel knows that it must compare its channels.
+    fn begin_replacement(&mut self) -> Result<(), RequestError> {
+        self.check_replacement()?;
         let (settlements, garbage, admin_records) = Default::default();
         let origin = ShardOrigin::UnverifiedReplacement;
         let header =
