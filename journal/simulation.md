@@ -107,6 +107,9 @@ is a last phase: the commit log is rewound to the survivor's state, the model st
 It found no fault in seeds 0 to 12,999, of which 264 replaced a shard, nor in 2,500 with further faults during the recovery. As a check
 of the check, we made the comparison of channels ignore lost inbound segments. The recount caught that within the 600 default seeds.
 
+Of seeds 20,000 to 27,999, one failed. In 26,818 a lost shard changed its leader just before its replacement began. The new one had yet to
+repeat the comparison, and refused as if the shard could serve. It now tells the client to retry.
+
 ## What was not a bug
 
 - A destroyed node was not replaced because every other candidate was draining or removed. The simulated operator now adds one.

@@ -86,9 +86,12 @@ impl Worker {
     ) {
         let leader = self.leaders.get_mut(&shard).expect("the caller found the leader");
         let mut loader = ShardLoader::new(self.state.create_reader(shard));
-        loader.is_replaceable =
-            matches!(leader.get_machine(), Machine::Kernel(kernel) if kernel.needs_replacement());
-        let result = loader.run_step(archive, step);
+        let Machine::Kernel(kernel) = leader.get_machine() else { return };
+        loader.is_replaceable = kernel.needs_replacement();
+        let is_undecided = !loader.is_replaceable && kernel.describe_forced_recovery().is_some();
+        let result = loader
+            .run_step(archive, step)
+            .map_err(|error| if is_undecided { OVERLOADED } else { error });
         if !loader.is_loading() {
             // The response waits for a commit, because a successor may have begun the restore.
             let response = result.unwrap_or_else(Response::Refused);

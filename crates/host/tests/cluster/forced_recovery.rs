@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
-use vatwork_sim::cluster::Cluster;
+use vatwork_sim::cluster::{Cluster, OPERATOR};
 use vatwork_types::{
     NodeId, ShardId,
+    backup::{BackupRequest, RestoreStep},
     control::ControlRequest,
-    request::{RequestError, Response},
+    request::{RequestBody, RequestError, Response},
     session::SessionOperation,
     status::ShardHealth,
 };
@@ -96,4 +97,21 @@ fn a_control_group_that_lost_map_changes_continues_from_the_newest_map() {
     cluster.wait_until(|cluster| {
         cluster.processes.values().all(|process| process.map.as_ref().unwrap().shards.len() == 9)
     });
+}
+
+/// Each new leader repeats the comparison, so an operator can have seen its result already.
+#[test]
+fn replacement_waits_until_the_leader_has_compared_its_channels() {
+    let mut cluster = start_cluster(6);
+    let mut counter = Counter::deploy(&mut cluster, NodeId(1), ShardId(1), ShardId(2));
+    cluster.isolate_node(NodeId(6));
+    counter.verify_increments(&mut cluster);
+    force_recovery(&mut cluster, 6, &[4, 6, 2]);
+    cluster.isolate_node(NodeId(6));
+    let begin = BackupRequest::Restore([1; 32], RestoreStep::BeginReplacement);
+    let request_id =
+        cluster.submit_request(NodeId(6), OPERATOR, RequestBody::Backup(ShardId(2), begin));
+    cluster.run_for(Duration::from_secs(1));
+    cluster.network.blocked_links.clear();
+    assert_eq!(cluster.wait_for_response(request_id).0, Response::Done);
 }
