@@ -42,7 +42,8 @@ pub struct Scenario {
     pub fault_weights: [u32; Fault::ALL.len()],
     /// Whether faults begin before the groups have formed.
     pub has_early_faults: bool,
-    /// Whether groups lose their majorities once the other faults are repaired.
+    /// Whether groups lose their majorities once the other faults are repaired. That stops the
+    /// model, so such a run has a teardown of its own, in addition to those that the model checks.
     pub has_data_loss: bool,
     /// Whether the run ends with the leak check.
     pub has_teardown: bool,
@@ -86,6 +87,7 @@ impl Scenario {
         // The model expects a redelivered dead letter that only the quota trapped in its old order.
         let has_quota = has_terminations && random.random_bool(0.25);
         let has_expiry = backup_step.is_none() && random.random_bool(0.3);
+        let has_teardown = random.random();
         Self {
             node_count: replica_count + choose_value(random, [0, 0, 1, 2, 3]),
             shard_count: choose_value(random, [1, 2, 3, 3, 4]),
@@ -112,7 +114,7 @@ impl Scenario {
             ),
             fault_weights: std::array::from_fn(|_| choose_value(random, [0, 0, 1, 4])),
             has_early_faults: random.random_bool(0.1),
-            has_teardown: random.random(),
+            has_teardown,
             backup_step,
             rollout_step,
             session_count: random.random_range(1..=3),
@@ -131,7 +133,10 @@ impl Scenario {
                 last_module_bytes: choose_value(random, [0, 0, 0, 0, CHUNK_BYTES, CHUNK_BYTES + 1]),
                 storage_quota_bytes: has_quota.then(|| choose_value(random, [3000, 8000, 30_000])),
             },
-            has_data_loss: backup_step.is_none() && !has_expiry && random.random_bool(0.3),
+            has_data_loss: !has_teardown
+                && backup_step.is_none()
+                && !has_expiry
+                && random.random_bool(0.6),
         }
     }
 

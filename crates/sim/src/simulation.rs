@@ -139,7 +139,7 @@ impl Simulation {
         {
             return false;
         }
-        if scenario.has_teardown {
+        if scenario.has_teardown || scenario.has_data_loss {
             self.tear_down();
         }
         self.wait_for_equal_replicas();
