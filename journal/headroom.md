@@ -85,7 +85,7 @@ deliveries. Here, once a shard began to shed, its goodput fell to between a quar
 | Largest node, MB | 273 | 244 |
 
 Run 3 lost a machine before its ramp and used 79. Its hub was on a VM with much stolen time, which was stopped for the audit. In both runs, the bad
-seconds before the upgrade are unexplained.
+seconds before the upgrade were probably those of the ramp, which that figure then included by mistake.
 
 Run 2 offered 250,000/s, partitioned, and **does not count**. It completed 236,000/s for 487 s. The hub delivered only 17,000/s and took
 500 to 1,000 retries a second, so the storm would have lasted most of an hour. We terminated the hub to end the run, which the checker rightly reported as unrequested.

@@ -49,6 +49,18 @@ None of the last five was kept.
 A busy VM stalled for 8 to 20 ms at a fixed phase of every 100 ms, which it counted as stolen time. That looks like its host's CPU quota, with the
 host's work on its packets included. The account's stolen time fell from 25% to below 10% when its packets did.
 
+## Through the upgrade
+
+One run near `4557365` had all 30 million references and 4 million promises, on four such machines. Its ramp reached 312,500 messages/s
+with a p99 of about 90 ms for single calls. The hub was then upgraded at 250,000.
+
+| p50 / p99, ms | Hub's callers | Account's shard | Trades |
+|---|---|---|---|
+| The two steps at 250,000 | 19 / 37; 20 / 84 | 28 / 53; 29 / 72 | 66 / 127; 60 / 115 |
+| The measured 381 s | 22 / 182 | 22 / 102 | 71 / 349 |
+
+Waiters resubscribed in 147 s, and the clean-up ended after 363 s. Once in the clean-up, the hub's callers waited 1.6 s. No slow step was logged then, and the cause is not known.
+
 ## A trade's eight commits
 
 Reasoned only. The commits are the contract, the registry, the contract, both locks, the contract, both debits, both credits and the contract.

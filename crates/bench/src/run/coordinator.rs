@@ -14,8 +14,12 @@ use crate::{
         timeline::BUCKET_US,
     },
     run::{
-        faults::inject_faults, forgery::probe_forged_names, ramp::RampResult,
-        remote_generators::RemoteGenerators, target::LocalTarget, worker_pool::WorkerPool,
+        faults::inject_faults,
+        forgery::probe_forged_names,
+        ramp::{RampResult, StepFigures},
+        remote_generators::RemoteGenerators,
+        target::LocalTarget,
+        worker_pool::WorkerPool,
     },
     workload::{Context, Figures, LoadOptions, Workload, context::Environment, recorder::History},
 };
@@ -75,6 +79,8 @@ impl<W: Workload> Coordinator<'_, W> {
         context.report_progress("Waiting for the last replies, then auditing");
         let mut measurement = pool.collect_measurements(schedule).await?;
         let remote_histories = remotes.collect_results(&mut measurement, self.directory).await?;
+        // The workload's figures must not include the steps.
+        let steps = ramp.take_steps(&mut measurement.timeline, &self.list_class_names());
         let figures = run_phase("audit", context, async {
             // The audit would wait for a cluster that has stopped answering.
             let count = measurement.unanswered_count;
@@ -88,7 +94,7 @@ impl<W: Workload> Coordinator<'_, W> {
         let checker = check_history(File::open(history.finish(remote_histories)?)?)?;
         self.create_report(
             context,
-            (measurement, ramp),
+            (measurement, steps, ramp.measured_rate),
             &usage,
             scenario_result.and(figures),
             checker,
@@ -119,19 +125,22 @@ impl<W: Workload> Coordinator<'_, W> {
         fault_result.and(scenario_result.context("the scenario failed"))
     }
 
+    fn list_class_names(&self) -> Vec<&'static str> {
+        [self.workload.get_class_names(), &["failed"]].concat()
+    }
+
     fn create_report(
         &self,
         context: &Context,
-        (mut measurement, ramp): (Measurement, RampResult),
+        (mut measurement, ramp, rate): (Measurement, Vec<StepFigures>, Option<f64>),
         usage: &ResourceUsage,
         figures: Result<Figures>,
         checker: CheckReport,
         plot_file: Option<File>,
     ) -> Result<Report> {
-        let class_names = &[self.workload.get_class_names(), &["failed"]].concat();
+        let class_names = &self.list_class_names();
         let all_classes: Vec<_> = (0..class_names.len()).collect();
-        let settings = Settings::new(self.workload.get_name(), context, ramp.measured_rate);
-        let ramp = ramp.take_steps(&mut measurement.timeline, class_names);
+        let settings = Settings::new(self.workload.get_name(), context, rate);
         let load = LoadFigures::new(&mut measurement, class_names, context.options.rate.is_some());
         let (timeline, markers) = (&measurement.timeline, &context.progress.finish());
         if let Some(mut file) = plot_file {

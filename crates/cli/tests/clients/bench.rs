@@ -207,3 +207,15 @@ fn terminating_the_settlement_hub_rejects_each_subscription_once() {
     assert_eq!(get_verdict(&report, "G6")["status"], "passed");
     assert_eq!(report["termination_rejection_count"], 1_000);
 }
+
+#[test]
+fn figures_before_the_upgrade_exclude_the_ramp() {
+    let directory = tempdir().unwrap();
+    let arguments =
+        format!("bench settlement {SMALL_RUN} --nodes 1 --ramp 100,200 --step-duration 2");
+    let report = parse_report(run_command(directory.path(), &arguments));
+    assert_eq!(report["ramp"][1]["offered_messages_per_second"], 200.0);
+    let [baseline_s, cleanup_s, duration_s] =
+        ["no_upgrade_period_s", "cleanup_s", "duration_s"].map(|key| report[key].as_f64().unwrap());
+    assert!(baseline_s + cleanup_s <= duration_s, "{report}");
+}
