@@ -69,7 +69,9 @@ That bound was not enough. A review found that a reader who lags behind an ordin
 wrote a stamp into each row ahead of it: 25.9 MB in one batch, with items of 100 KB. A trace now only reads, unless an earlier one has
 found the row on a cycle, and large values use up the bound sooner.
 
+A search can also be in a shard that is [lost](lost-shards.md). We first accepted that, but it leaked in 2 of 15,000 simulated seeds.
+A replacement now starts the survivors' searches again.
+
 ## What remains
 
-A cycle beyond that limit is not freed. Nor is one whose search was in a shard that was [lost](lost-shards.md). Both are charged to the
-storage quota, and `vatwork recount` lists them.
+A cycle beyond the bound is not freed. It is charged to the storage quota, and `vatwork recount` lists it.

@@ -142,7 +142,7 @@ impl Simulation {
         tracing::info!(?lost_shards, "replacing lost shards");
         let cluster = &mut self.workload.cluster;
         let plan = read_committed_shards(cluster, |shards| {
-            plan_replacements(shards, lost_shards, AuditScratch::default().sorter, 0)
+            plan_replacements(shards, lost_shards, AuditScratch::default().sorter, cluster.time.0)
         });
         let attempt = cluster.random.random();
         let create_steps =

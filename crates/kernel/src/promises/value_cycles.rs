@@ -76,6 +76,18 @@ pub struct CycleSearch {
 }
 
 impl CycleSearch {
+    pub fn new(id: SearchId, origin: RowId) -> Box<Self> {
+        Box::new(Self {
+            id,
+            origin,
+            phase: Phase::Trace,
+            pending: [origin].into(),
+            visits: BTreeMap::new(),
+            remaining_edge_count: MAX_EDGE_COUNT,
+            has_changed: false,
+        })
+    }
+
     fn iter_edges(&self) -> impl Iterator<Item = (RowId, RowId)> {
         let visits = self.visits.iter();
         visits.flat_map(|(&source, visit)| visit.edges.iter().map(move |&target| (source, target)))
@@ -153,6 +165,11 @@ fn iter_contained_promises(row: &Promise) -> impl Iterator<Item = PromiseId> {
 }
 
 impl Promise {
+    /// Whether the loss of a shard can have taken a search that the row depends on.
+    pub(crate) fn may_need_cycle_search(&self) -> bool {
+        self.cycle_state.as_ref().is_some_and(|state| state.has_search || self.contains_promise())
+    }
+
     pub(super) fn contains_promise(&self) -> bool {
         iter_contained_promises(self).next().is_some()
     }
@@ -189,15 +206,7 @@ impl Kernel {
     fn start_cycle_search(&mut self, promise: PromiseId) {
         self.get_cycle_state_mut(promise).has_search = true;
         let (id, origin) = (self.names.allocate_promise(self.shard), (self.shard, promise));
-        self.queue_garbage(Garbage::CycleSearch(Box::new(CycleSearch {
-            id,
-            origin,
-            phase: Phase::Trace,
-            pending: [origin].into(),
-            visits: BTreeMap::new(),
-            remaining_edge_count: MAX_EDGE_COUNT,
-            has_changed: false,
-        })));
+        self.queue_garbage(Garbage::CycleSearch(CycleSearch::new(id, origin)));
     }
 
     /// Continues `search` until it ends or needs only rows of other shards.

@@ -56,7 +56,7 @@ pub fn plan_replacements(
         reports.insert(shard, losses.report);
         messages.insert(shard, losses.messages);
     }
-    let mut replacements = Replacements::build(survey, lost_shards);
+    let mut replacements = Replacements::build(survey, lost_shards, unix_time_us);
     for (shard, messages) in messages {
         replacements.add_dead_letters(shard, messages, unix_time_us);
     }

@@ -15,7 +15,8 @@ use super::{
 };
 use crate::{
     channels::{MAX_SEGMENT_ITEM_COUNT, frame::Item},
-    identity::{HolderId, Identity, Sender},
+    identity::{HolderId, Identity, PromiseId, Sender},
+    promises::value_cycles::CycleSearch,
     storage::{Key, MAX_PAGE_BYTES, encode, rows::*, schema::*},
 };
 
@@ -30,7 +31,7 @@ pub struct Replacements {
 }
 
 impl Replacements {
-    pub fn build(survey: Survey, lost_shards: &BTreeSet<ShardId>) -> Self {
+    pub fn build(survey: Survey, lost_shards: &BTreeSet<ShardId>, unix_time_us: u64) -> Self {
         let rows = lost_shards.iter().map(|shard| (*shard, BTreeMap::new())).collect();
         let mut replacements = Self { rows, outboxes: BTreeMap::new() };
         let create_settlement = |promise| Item::Settle(promise, Err(create_loss_rejection()));
@@ -52,6 +53,11 @@ impl Replacements {
             let group = std::iter::from_fn(|| holdings.next_if(|(key, _)| key.0 == identity));
             replacements
                 .balance_counts(identity, group.map(|(key, holding)| (key.1, holding)).collect());
+        }
+        for (counter, origin @ (shard, _)) in (0..).zip(survey.search_origins) {
+            // No kernel allocates a search ID with `is_monitor`.
+            let id = PromiseId { shard, is_monitor: true, epoch: unix_time_us, counter };
+            replacements.send_item(shard, Item::CycleSearch(CycleSearch::new(id, origin)));
         }
         replacements.add_channels(&survey.channels);
         replacements

@@ -33,6 +33,8 @@ pub struct Survey {
     pub orphaned_promises: Vec<PromiseId>,
     /// The proxies that await an outcome from a lost shard.
     pub subscriptions: Vec<(PromiseId, ShardId)>,
+    /// The rows whose search for a cycle may have been in a lost shard.
+    pub search_origins: Vec<(ShardId, PromiseId)>,
     /// The messages that each lost shard has not acknowledged.
     pub unacknowledged_messages: BTreeMap<ShardId, Vec<Message>>,
 }
@@ -95,6 +97,7 @@ impl Survey {
         });
         visit_rows(reader, |PromiseKey(promise), row| {
             self.add_holding(Identity::Promise(promise), shard, row.exported_count, row.parent);
+            self.search_origins.extend(row.may_need_cycle_search().then_some((shard, promise)));
             self.subscriptions.extend(row.is_subscribed.then_some((promise, shard)));
         });
     }

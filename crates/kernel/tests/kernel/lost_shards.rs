@@ -17,7 +17,7 @@ fn lose_shard(client: &mut Client) {
     client.run_until(|cluster| !cluster.list_lost_shards().is_empty());
 }
 
-fn replace_shard(client: &mut Client) {
+pub fn replace_shard(client: &mut Client) {
     client.run_for(Duration::from_millis(200));
     for (shard, steps) in client.plan_replacement_steps() {
         client.load_replacement(shard, steps);

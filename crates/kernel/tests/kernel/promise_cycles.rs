@@ -265,3 +265,16 @@ fn reading_a_stream_does_not_rewrite_its_unread_values() {
     }
     assert_no_promise_remains(client);
 }
+
+/// The value also holds a promise of shard 3, so the search goes there.
+#[test]
+fn cycle_is_freed_although_its_search_was_sent_to_a_lost_shard() {
+    let (mut client, roots) = start_linkers(&[2, 3]);
+    let nodes = create_nodes(&mut client, &roots, 2);
+    client.run_until_idle();
+    client.force_recovery(3, Default::default());
+    client.call_method::<()>(nodes[0].decider, "fulfill", [nodes[0].promise, nodes[1].promise]);
+    client.run_for(Duration::from_secs(1));
+    crate::lost_shards::replace_shard(&mut client);
+    assert_no_promise_remains(client);
+}
