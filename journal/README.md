@@ -12,7 +12,7 @@ Its figures belong to the commit that it names. [Performance](../docs/performanc
 | Sandbox and SDK | [guest memory reset](guest-memory-reset.md), [guest memory](guest-memory.md), [body codec](body-codec.md), [delivery cost](delivery-cost.md), [SDK design](sdk-design.md), [SDK distribution](sdk-distribution.md) |
 | Storage | [kernel storage](kernel-storage.md), [RocksDB stores](rocksdb-stores.md), [segmented log](segmented-log.md), [state write buffer](state-write-buffer.md), [bounded scans](bounded-scans.md) |
 | Replication | [raft without ticks](raft-without-ticks.md), [recovery rule](recovery-rule.md), [replica membership](replica-membership.md), [replica moves](replica-moves.md), [adaptive batching](adaptive-batching.md) |
-| Node and cluster | [node threads](node-threads.md), [node memory](node-memory.md), [repeated runs](repeated-runs.md), [liveness and routing](liveness-and-routing.md), [placement and map distribution](placement-and-map-distribution.md) |
+| Node and cluster | [node threads](node-threads.md), [node memory](node-memory.md), [cache budget](cache-budget.md), [allocator](allocator.md), [repeated runs](repeated-runs.md), [liveness and routing](liveness-and-routing.md), [placement and map distribution](placement-and-map-distribution.md) |
 | Faults | [failover time](failover-time.md), [starved leaders](starved-leaders.md), [degraded machines](degraded-machines.md), [rolling restarts](rolling-restarts.md), [founding](founding.md), [lost shards](lost-shards.md) |
 | Clients | [client resending](client-resending.md), [client coalescing](client-coalescing.md), [session placement](session-placement.md), [HTTP API](http-api.md), [interface costs](interface-costs.md) |
 | Operations | [backup](backup.md), [recount](recount.md), [operator tools](operator-tools.md), [dashboard](dashboard.md) |

@@ -33,7 +33,30 @@ Twelve nodes on 2-core VMs held 48 to 76 MiB in all, a minute after a run at sca
 and free nothing that the operating system cannot already take, so it was not done. Of one node's remaining 61 MiB, 34 were mimalloc's, 14 glibc's
 and 5 machine code. How much of the first two is fragmentation is not known.
 
+### Small commits kept a node busy
+
+One node [kept its caches for 75 s](repeated-runs.md) while it made small commits. Their source was not identified, but the code has one: a shard with a pending timer commits its clock up to once a second, which alone reaches the limit.
+An interval of 5 s is now idle if it logs at most 32 KiB. The release comes after 10 s and whenever the idle time doubles, because compactions and reads fill the caches again.
+It also drops idle Wasm instances, and shrinks the scheduler's and the sessions' tables, which a heap profile showed at 2 MiB.
+
+With [jemalloc](allocator.md), nodes of one worker held 29 to 35 MiB of anonymous memory after three minutes of overload, and 59 to 68 after the [soak](repeated-runs.md#a-soak-after-the-fixes) with its 70 modules.
+Mapped files added 32 to 40, so **the target is still missed**. In the first case, one node's profile showed 5 MiB live. Another had 19 MiB of active pages, and used 0.5% of a core.
+
+### The control leader
+
+It idled at 74 MB among [996 nodes](thousand-machines.md), 40 above the median. Every node connects to it while the cluster forms. Those connections close after 60 s, which was after both releases.
+One run of each build, with 150 nodes on one machine, in MiB of anonymous memory:
+
+| | Median node | Largest node, with about 150 connections | Largest node, after they closed |
+|---|---|---|---|
+| mimalloc | 4.7 | 9.5 | 9.5 |
+| jemalloc, built with statistics and profiling, and the repeated release | 6.9 | 10.6 | 7.9 |
+
+The old excess is 33 KiB for each node, or about 34 MB at 996. Most of it now returns, but a new node takes 2 MiB more. This was not repeated at 996.
+
 ## Purging on a serving thread
+
+This purger went with mimalloc. jemalloc has a thread of its own.
 
 The [slow-step log](../docs/monitoring.md#slow-steps) of those six runs showed four to six steps of 12 to 39 ms in each upgrade. Nearly all were CPU time, on
 any thread and in any phase, and on one node they were often about 4 s apart. That is mimalloc's period for returning free pages, which it does in whichever

@@ -37,10 +37,23 @@ They were found by reading. Each kept an entry, an estimated 40 to 100 bytes, fo
 Starting a new epoch would also empty the serials, but it needs a commit and resets the shard's statistics. It was not tried. After an eviction, a forged timer, resolver
 or abandoned object name below that serial is treated as stale instead of trapping, as one of an earlier epoch already is. It carries no authority.
 
-## Not done
+## A soak after the fixes
 
-One budget for all row caches of a worker would make the plateau independent of the number of tables and of shards that the node leads.
-It needs a measurement of the hub's retry storm, which uses several tables at once.
+The caches now have [one budget](cache-budget.md), and the process has [one allocator](allocator.md). Three nodes with `core_count = 2` shared two cores of a loaded machine for 16 minutes.
+A round is `call`, `chain`, `hub`, `settlement --scale 0.02` and `call` by HTTP with idempotency keys, each for 6 s at several times the capacity, and then 1 MB payloads. Each run opens new connections and
+leaves its components behind. The round ends with five components that are deployed, upgraded to a new module and terminated. All 84 runs of 14 rounds passed the checker, and 23 million calls were dropped.
+
+| Maximum in the two minutes up to minute | 2 | 4 | 6 | 8 | 10 | 12 | 14 | 16 | Then 50 s idle |
+|---|---|---|---|---|---|---|---|---|---|
+| Node 1, which compiles and ran the heap profiler, MiB | 189 | 207 | 241 | 248 | 244 | 276 | 269 | 286 | 110 |
+| Node 2 | 134 | 180 | 215 | 225 | 202 | 211 | 196 | 224 | 93 |
+| Node 3 | 150 | 191 | 173 | 232 | 238 | 217 | 217 | 238 | 95 |
+| Node 1's log on disk | 137 | 145 | 146 | 154 | 154 | 145 | 153 | 153 | 129 |
+| Node 1's state on disk | 39 | 62 | 78 | 100 | 130 | 147 | 160 | 179 | 162 |
+
+Two nodes and the log are flat from minute 8. **Node 1 still rose.** Its live heap peaked at 131 MiB in the first half and 148 in the second. A sample of 105 MiB held 48 of block cache,
+23 of write buffers, 5 of memtables and about 15 of cached rows. The 70 modules' machine code, which is cached up to 64 MiB outside the heap, probably explains part of the rise; that was not measured.
+The state grows because components remain and keys are kept for 24 hours, so this soak cannot show its plateau.
 
 ## Profiles under overload
 

@@ -14,7 +14,8 @@ use std::{
 use tikv_jemallocator::Jemalloc;
 
 /// Each thread gets its own arena, so a serving thread does not wait for the lock of a preempted
-/// compiler or compaction. Free pages are returned within 10 s.
+/// compiler or compaction. Free pages are returned within 10 s. Huge pages would cost each thread
+/// 2 MiB.
 #[used]
 #[unsafe(export_name = "malloc_conf")]
 static JEMALLOC_OPTIONS: &u8 =
