@@ -123,3 +123,37 @@ Again by reading, by a model that wrote none of the changes. Each defect was rep
 | 96 initial memory pages instead of 64; `LoadShed` has a field; the code cache's tests | They follow a limit or an interface. |
 | 32999a5: four disk tests expect a wait instead of a trap | Same bounds on free space. They now also require no trap, no dead letter and completion in order. |
 | b20f19c | It changes the log, and no test. |
+
+## Third review: the changes after b2651d2
+
+A model that wrote none of them read each commit, except that moves, documents, the SDK's macros and the split of the load
+generator were only skimmed. No defect gave a wrong answer, and one lost data.
+
+| Defect | Evidence | Fix |
+|---|---|---|
+| The search for cycles of promises (113af22) was bounded in edges but not in bytes, and also ran along acyclic streams. | A reader 300 values of 100 KB behind wrote 25.9 MB at its first read. By calculation, values of 1 MiB would reach the limit of a packet. | 54e1217: 0.6 MB. Each read of a lagging reader still visits up to 256 rows. |
+| If every link was slow, a CPU-bound node stopped counting its round trips (b9da567), so it looked healthiest. | With 30 ms on every link, it took a peer's leadership within two simulated minutes. | cae5294 |
+| `replace-shards` with a healthy shard after a lost one deleted the lost one's stale replica and then failed, losing the messages that d3a2d24 saves. | The existing test listed the healthy shard first, and failed in the other order. | b1b0ab8 checks all shards first. An interruption between the deletion and the load still loses them, and the next attempt says so. |
+| A component that upgraded one in another shard in a loop filled that shard's disks. Each `start` could always add 1 MiB, and 59f9cee widened that. | A simulated disk of 32 MiB filled. | e6074f6 throttles the requester: 10 upgrades in 5 s instead of 5,002. That only delays a full disk. Stopping it needs a termination that can overtake waiting upgrades, which was not built. |
+| A leader hint for an unused shard (1c4198f) could replace the route reset after an overflow, so a client waited for its timeout. | Reading only. | 17b5710, without a test. |
+
+| Read without finding a defect | Why it holds |
+|---|---|
+| Founding without a minority | Only a node's first registered process accepts a majority, and it has cast no vote. A later process still needs every founder. In 800 random schedules of a late founder, restarts, partitions and wipes of that founder, every shard formed. Of 150 in which any one founder could be wiped, 10 waited, each with one founder missing and another wiped. |
+| Freeing a cycle | A record is freed only if every count is internal and no stamp changed between two visits. A proxy that can arrive again only becomes unsettled. |
+| Skipped reads of imports and elements | The delivered event holds one count and an entry would hold another. Only insertions raise a length. A scan flushes the cache first. |
+| Cache budget | Eviction changes costs, and so the ends of slices, but no row. Each simulated node has its own counters. |
+| One-pass scans | An incomplete scan's rows are discarded, at each layer. The in-memory store always declines it, so the simulator does not cover this path. |
+| Codecs | A truncated head falls back to the checked reader. The ASCII test covers every byte. Only guests use the decoder that trusts its input. |
+| Captures after a leadership | Only resumed cuts outlast it, and only for reading. |
+| Discards that overtake | They pass only commands whose sequence numbers are above their ranges. |
+| Token recovery, a dead letter's arguments | The derived token is an operator only in `PutToken`, and only at its node. A viewer is refused the arguments. |
+
+| Changed test | Verdict |
+|---|---|
+| eed5f03 replaced the pinned seed 93,736 with a scripted test | As strict: it fails with the fix of 8ce7ca3 reverted. |
+| 113af22 changed the quota test's workload, because its cycles are now freed | As strict: it fails without the charge for outcomes that hold promises. Both leak checks lost an exemption. |
+| 6202dc1 stopped the model before some teardowns | Weaker. **Restored** in d679577, which changed what each seed means. There are still 600. |
+| 412558f, 0a85c8a, 50d1414 | They follow a new interface or rule, and still compare exact values. |
+| 5cfd742 removed an option of the old allocator from the tests with capped memory | Same cap. |
+| 59f9cee, d3a2d24, 19748fd, d06a676, fabe0fd, f3ed21f | Shared helpers, new names or more assertions. |
