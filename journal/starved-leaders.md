@@ -54,7 +54,7 @@ of the time moved nothing, although they set the p99. And a slow network was not
 | One share from stalls and round trips, compared between nodes | Built: [the rule](../docs/control-plane.md#leadership). It replaces the cooldown, and adds 9 bytes to a packet. |
 
 A slow disk is not in the share, because a leader commits through its two followers without its own disk. The peak first halved in 15 s. In simulation, a
-node with stalls of 30 ms in every 200 then got its shard back between episodes 10 s apart, so it now halves in 30 s.
+node with stalls of 30 ms in every 200 then got its shard back between episodes 10 s apart, so the runs below used 30 s.
 A loaded node at first ignored its round trips. A review showed that it would then attract every leadership if all links were slow, so it now counts them up to their last unloaded value.
 
 Twelve nodes on an idle 32-core machine ran `vatwork bench call --rate 4000 --distribution uniform --duration 20`. One node, with a twelfth of the calls,
@@ -77,4 +77,20 @@ The checker passed. *Slow intervals* are those of 100 ms in which a call took ov
   with 15 or 80 nodes on that machine.
 - Nor did any of 12 nodes in a minute of `call` at 1,500/s, on a 32-core machine with a load average of about 100.
 - A later failback could fall into a hub's upgrade, when [moving its shard is costly](degraded-machines.md). So a dedicated shard first finishes its sweeps. That gain was not measured.
-- The slow network is tested only in simulation, and **none of this has run on machines with real steal time**.
+- The slow network is tested only in simulation.
+
+## Real steal time
+
+One run of `settlement` at scale 1 used 77 two-core VMs, which another cluster's set-up was loading too. Seven nodes reported starvation within 80 s. One was the
+hub's preferred leader.
+
+| The hub's leader | Hub callers' 1 s p99, ms |
+|---|---|
+| The preferred node, which had got the shard back 6 s after handing it over | 21 to 58, and 61 around its second handover |
+| Its successor, in the storm | 31 to 36 |
+| The same, in the clean-up | 10 to 15 |
+| The preferred node again, in the wave of other upgrades; it handed over after 3 s | 44 to 62 |
+
+So the share found the right node, but late, and the failback undid the gain. A node yields at 7%, and the leader's own peak can come within 4 points of that at
+any time. [Steal time also follows load](hot-nodes.md), so a node looks healthy once it has yielded. The failback now waits for 90 s after the last such difference,
+and the peak halves in 15 s again. Stalls count from 7 ms instead of 10, because a throttled VM stalls for 8 to 20 ms at a time. **These values were not measured separately.**

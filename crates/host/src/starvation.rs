@@ -15,17 +15,17 @@ use crate::{TICK_INTERVAL, count_ticks};
 const MIN_BUSY_INPUT_COUNT: u32 = 30;
 /// A host stays measured for this long, since its own stalls can reduce its inputs.
 const BUSY_TICK_COUNT: u32 = count_ticks(Duration::from_secs(1));
-const TURN_INTERVAL: Duration = Duration::from_millis(5);
+const TURN_INTERVAL: Duration = Duration::from_millis(4);
 /// Only the excess over these counts as lost time.
-const TOLERATED_STALL: Duration = Duration::from_millis(10);
+const TOLERATED_STALL: Duration = Duration::from_millis(7);
 const TOLERATED_ROUND_TRIP: Duration = Duration::from_millis(20);
 /// A single stall of any length must not cause a handover, which would gain nothing after it.
 const MAX_SAMPLE: Duration = Duration::from_millis(50);
 /// With more peer traffic in a tick, slow round trips are attributed to the node's own load.
 const MAX_UNLOADED_BYTES: usize = 1 << 20;
-/// The time constants with which the recent share and its peak decay. The peak halves in 30 s.
+/// The time constants with which the recent share and its peak decay. The peak halves in 15 s.
 const RECENT_TICK_COUNT: u32 = count_ticks(Duration::from_millis(1200));
-const PEAK_TICK_COUNT: u32 = count_ticks(Duration::from_secs(43));
+const PEAK_TICK_COUNT: u32 = count_ticks(Duration::from_secs(22));
 /// A node yields to a peer if its recent share is at least this plus twice the peer's peak.
 /// It exceeds the 4% of one [`MAX_SAMPLE`], by which the report of a peer with the same stalls can lag.
 const MIN_STARVED_PERCENT: u8 = 7;

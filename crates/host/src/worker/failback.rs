@@ -10,6 +10,8 @@ use crate::count_ticks;
 const INITIAL_DELAY_TICK_COUNT: u32 = count_ticks(Duration::from_secs(4));
 const MAX_DELAY_TICK_COUNT: u32 = count_ticks(Duration::from_secs(120));
 const POSTPONEMENT_TICK_COUNT: u32 = count_ticks(Duration::from_secs(1));
+/// Starvation tends to recur, and a follower's lighter load can hide it.
+const STARVATION_TICK_COUNT: u32 = count_ticks(Duration::from_secs(90));
 
 /// One process of a node.
 pub type Process = (NodeId, u64);
@@ -17,7 +19,7 @@ pub type Process = (NodeId, u64);
 struct Backoff {
     target: Process,
     delay_tick_count: u32,
-    elapsed_tick_count: u32,
+    remaining_tick_count: u32,
 }
 
 /// The delay doubles with each transfer to the same process, so a node that repeatedly fails to
@@ -31,8 +33,8 @@ impl Failback {
     /// Keeps each transfer to `node` at least [`POSTPONEMENT_TICK_COUNT`] away.
     pub fn postpone_transfers(&mut self, node: NodeId) {
         for backoff in self.shards.values_mut().filter(|backoff| backoff.target.0 == node) {
-            let max_tick_count = backoff.delay_tick_count - POSTPONEMENT_TICK_COUNT;
-            backoff.elapsed_tick_count = backoff.elapsed_tick_count.min(max_tick_count);
+            backoff.remaining_tick_count =
+                backoff.remaining_tick_count.max(POSTPONEMENT_TICK_COUNT);
         }
     }
 
@@ -42,21 +44,24 @@ impl Failback {
         &mut self,
         shard: ShardId,
         target: Process,
+        is_target_starved: bool,
         start_transfer: impl FnOnce() -> bool,
     ) {
         let create_backoff = || Backoff {
             target,
             delay_tick_count: INITIAL_DELAY_TICK_COUNT,
-            elapsed_tick_count: 0,
+            remaining_tick_count: INITIAL_DELAY_TICK_COUNT,
         };
         let backoff = self.shards.entry(shard).or_insert_with(create_backoff);
         if backoff.target != target {
             *backoff = create_backoff();
         }
-        backoff.elapsed_tick_count = backoff.elapsed_tick_count.saturating_add(1);
-        if backoff.elapsed_tick_count >= backoff.delay_tick_count && start_transfer() {
-            backoff.elapsed_tick_count = 0;
+        let min_tick_count = if is_target_starved { STARVATION_TICK_COUNT } else { 0 };
+        backoff.remaining_tick_count =
+            backoff.remaining_tick_count.saturating_sub(1).max(min_tick_count);
+        if backoff.remaining_tick_count == 0 && start_transfer() {
             backoff.delay_tick_count = (2 * backoff.delay_tick_count).min(MAX_DELAY_TICK_COUNT);
+            backoff.remaining_tick_count = backoff.delay_tick_count;
         }
     }
 }

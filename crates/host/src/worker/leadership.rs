@@ -73,14 +73,18 @@ impl Worker {
                 && let Some((&node, &boot_id)) =
                     self.live_peers.get_key_value(&placement.preferred_leader)
             {
-                self.failback.handle_tick(shard, (node, boot_id), || {
-                    // A successor with cold caches would be slow in a hub's retry storm and clean-up.
-                    let is_hub_busy = placement.is_dedicated && leader.has_pending_sweeps();
-                    !is_hub_busy
-                        && !replicator.has_live_learner(shard)
-                        && !replicator.is_peer_starved(node)
-                        && replicator.transfer_leadership(now.monotonic, shard, Some(node))
-                });
+                self.failback.handle_tick(
+                    shard,
+                    (node, boot_id),
+                    replicator.is_peer_starved(node),
+                    || {
+                        // A successor with cold caches would be slow in a hub's retry storm and clean-up.
+                        let is_hub_busy = placement.is_dedicated && leader.has_pending_sweeps();
+                        !is_hub_busy
+                            && !replicator.has_live_learner(shard)
+                            && replicator.transfer_leadership(now.monotonic, shard, Some(node))
+                    },
+                );
             }
         }
     }
