@@ -151,7 +151,7 @@ is ready. `478091b` removed only the last of the four waits. This also removes t
 | **`1c4198f`: the short turn** | 4.5; 4.5; 6.0 | 10.6; 10.7; 11.4 | 15.1; 15.1; 14.7 | 1.4; 1.5; 1.3 |
 | Also waiters' slices of 1.5 ms instead of 2.5 | 4.7; 6.5; 5.0 | 9.8; 8.7; 8.3 | 15.5; 14.7; 14.8 | 1.7; 1.5; 1.5 |
 
-The shorter slices were not kept. They gain 2 ms here, but they lengthened the recovery on small machines above, where each further frame costs the hub a packet.
+The shorter slices gain 2 ms here, but they had lengthened the recovery on 12 small machines. They were adopted once a run on 77 had recovered in 3.7 s, against a target of 5.
 
 ## Many nodes on one disk
 
