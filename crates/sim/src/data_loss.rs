@@ -75,7 +75,7 @@ impl Simulation {
         let placement = map.shards.values().choose(&mut cluster.random).expect("a group exists");
         let survivor =
             *placement.replicas.iter().choose(&mut cluster.random).expect("it has a replica");
-        let isolation_step = cluster.random.random_range(10..25);
+        let isolation_step = cluster.random.random_range(0..25);
         for step in 0..20 {
             if step == isolation_step {
                 self.workload.cluster.isolate_node(survivor);
