@@ -73,6 +73,22 @@ without LTO, so its gains include that of LTO:
 - **Scans in one pass.** A [bounded scan](bounded-scans.md) probed for tombstones and then read the same rows. It now probes only after meeting a long run of them.
 - **Cached scans.** Removing an element that the guest had just scanned read it from RocksDB again.
 
+## Three nodes on an idle machine
+
+`settlement --scale 1 --duration 8 --hub-references durable`, with plain builds in alternation. The checker passed in each run. The later build also has
+a cache budget, a new allocator and shorter turns.
+
+| | `b2651d2` | `3cdb364` |
+|---|---|---|
+| Waiters resubscribed, s | 4.6; 5.6; 6.2 | 6.9; 6.6; 5.6 |
+| Hub's callers, worst 1-second p99 in ms | 22; 21; 22 | 16; 15; 22 |
+| Exporting 3 million references, s | 14.2; 16.7; 17.9 | 10.3; 13.2; 11.1 |
+| Closing the contracts, s | 11.9; 12.4; 14.0 | 16.6; 16.1; 15.7 |
+
+No cost of durable references shows: an earlier build took 5.2 to 5.6 s with transient ones. **Closing became slower here, and the storm probably did.** Six
+shards hold all waiters, so we suspect the cache budget: in `vatwork-shard-bench`, one budget for all of the waiters' shards raised their cost by about a quarter.
+That was not isolated on real nodes.
+
 ## What grows faster than the state
 
 - **Exporting references.** Over five million, the hub's cost for each stayed between 6.0 and 7.6 µs. The holders' rose from 10 to 27 µs, two thirds of it

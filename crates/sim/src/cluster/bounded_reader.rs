@@ -27,11 +27,21 @@ impl StateReader for BoundedReader {
         self.inner.scan(start, end, visit);
     }
 
+    /// An interrupted scan visits one row, which the caller must discard.
+    fn try_scan(&self, (start, end): (&[u8], &[u8]), _: usize, visit: &mut RowVisitor<'_>) -> bool {
+        self.scan_count.update(|count| count + 1);
+        let is_complete = !self.scan_count.get().is_multiple_of(INTERRUPTION_PERIOD);
+        self.scan(start, end, &mut |key, value| {
+            visit(key, value)?;
+            if is_complete { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+        });
+        is_complete
+    }
+
     /// Ends the scan before the first row that follows `start`.
     fn find_scan_end(&self, start: &[u8], end: &[u8], _row_count: usize) -> Option<Vec<u8>> {
-        self.scan_count.update(|count| count + 1);
         let mut scan_end = None;
-        if start < end && self.scan_count.get().is_multiple_of(INTERRUPTION_PERIOD) {
+        if start < end {
             self.scan(&[start, &[0]].concat(), end, &mut |key, _| {
                 scan_end = Some(key.to_vec());
                 ControlFlow::Break(())

@@ -26,11 +26,15 @@ pub trait StateReader {
     /// The caller then discards the visited rows, and uses `find_scan_end`, which costs a second pass.
     fn try_scan(
         &self,
-        _range: (&[u8], &[u8]),
-        _row_count: usize,
-        _visit: &mut RowVisitor<'_>,
+        (start, end): (&[u8], &[u8]),
+        row_count: usize,
+        visit: &mut RowVisitor<'_>,
     ) -> bool {
-        false
+        let is_complete = self.find_scan_end(start, end, row_count).is_none();
+        if is_complete {
+            self.scan(start, end, visit);
+        }
+        is_complete
     }
 
     /// A key between `start` and `end` at which a scan of up to `row_count` rows should stop, if it
