@@ -143,7 +143,7 @@ generator were only skimmed. No defect gave a wrong answer, and one lost data.
 | Freeing a cycle | A record is freed only if every count is internal and no stamp changed between two visits. A proxy that can arrive again only becomes unsettled. |
 | Skipped reads of imports and elements | The delivered event holds one count and an entry would hold another. Only insertions raise a length. A scan flushes the cache first. |
 | Cache budget | Eviction changes costs, and so the ends of slices, but no row. Each simulated node has its own counters. |
-| One-pass scans | An incomplete scan's rows are discarded, at each layer. The in-memory store always declines it, so the simulator does not cover this path. |
+| One-pass scans | An incomplete scan's rows are discarded, at each layer. The simulator did not take this path until 962aef3. |
 | Codecs | A truncated head falls back to the checked reader. The ASCII test covers every byte. Only guests use the decoder that trusts its input. |
 | Captures after a leadership | Only resumed cuts outlast it, and only for reading. |
 | Discards that overtake | They pass only commands whose sequence numbers are above their ranges. |
@@ -157,3 +157,7 @@ generator were only skimmed. No defect gave a wrong answer, and one lost data.
 | 412558f, 0a85c8a, 50d1414 | They follow a new interface or rule, and still compare exact values. |
 | 5cfd742 removed an option of the old allocator from the tests with capped memory | Same cap. |
 | 59f9cee, d3a2d24, 19748fd, d06a676, fabe0fd, f3ed21f | Shared helpers, new names or more assertions. |
+| 1f548b3 isolates the survivor of a data loss earlier, after the test of seeds 0 to 149 had failed | Justified. With the old range, no seed violates a guarantee; that test fails because none reaches a required path. The new range includes the old one, and the seeds and assertions are the same. |
+| 962aef3 moved the simulator's interruptions to the one-pass scan | Stricter: same period, and it also abandons a page midway. |
+
+No test asserts the 90 s for which b1e9e5e keeps a starved node from leading.
