@@ -86,8 +86,9 @@ a cache budget, a new allocator and shorter turns.
 | Closing the contracts, s | 11.9; 12.4; 14.0 | 16.6; 16.1; 15.7 |
 
 No cost of durable references shows: an earlier build took 5.2 to 5.6 s with transient ones. **Closing became slower here, and the storm probably did.** Six
-shards hold all waiters, so we suspect the cache budget: in `vatwork-shard-bench`, one budget for all of the waiters' shards raised their cost by about a quarter.
-That was not isolated on real nodes.
+shards hold all waiters, so we suspected the cache budget: in `vatwork-shard-bench`, one budget for all of the waiters' shards raised their cost by about a quarter.
+On the loaded machine, real nodes did not confirm it. With `row_cache_mib` at 32 and 256 in alternation, the storm took 8.2; 6.0; 5.1 and 13.1; 5.0; 6.5 s, and closing
+16.6; 15.5; 16.3 and 13.3; 16.5; 14.2 s. The cause is unknown.
 
 ## What grows faster than the state
 
