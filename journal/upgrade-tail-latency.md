@@ -151,7 +151,21 @@ is ready. `478091b` removed only the last of the four waits. This also removes t
 | **`1c4198f`: the short turn** | 4.5; 4.5; 6.0 | 10.6; 10.7; 11.4 | 15.1; 15.1; 14.7 | 1.4; 1.5; 1.3 |
 | Also waiters' slices of 1.5 ms instead of 2.5 | 4.7; 6.5; 5.0 | 9.8; 8.7; 8.3 | 15.5; 14.7; 14.8 | 1.7; 1.5; 1.5 |
 
-The shorter slices gain 2 ms here, but they had lengthened the recovery on 12 small machines. They were adopted once a run on 77 had recovered in 3.7 s, against a target of 5.
+The shorter slices are `6cb5e06`, and were not kept. With them, one run on 80 machines recovered in 5.4 s, against 3.7 and 4.3 s without. Its hub's machine also seemed
+slow, so the cause is not established. But in one of the runs without them, the storm raised the bystanders' median p99 by only 1 ms.
+
+At scale 1 on the idle machine, `b2651d2` alternated with `1f548b3`, which has the shorter slices and many unrelated changes.
+
+| | `b2651d2` | `1f548b3` |
+|---|---|---|
+| Bystanders' median p99 in the storm, ms | 16.1; 15.5; 16.0 | 10.4; 11.9; 10.8 |
+| Their worst in the upgrade | 19.3; 23.1; 27.0 | 25.1; 90.5; 15.2 |
+| Their worst before it | 7.8; 8.0; 6.1 | 11.5; 14.4; 13.2 |
+| Hub callers' worst | 21.5; 28.4; 23.2 | 28.8; 43.8; 15.5 |
+| Recovery, s | 5.0; 5.2; 5.2 | 6.1; 7.0; 5.8 |
+
+**So the typical second of the storm improved, the worst did not, and the recovery is slower.** The 25.1 ms coincided with syncs of up to 19 ms on the shared disk. So did, with syncs
+of up to 9 ms, the new peak before the upgrade, which came about 3 s after the load began in every run. In the 90.5 ms run, calls took up to 157 ms without any long step or sync. That is unexplained.
 
 ## Many nodes on one disk
 

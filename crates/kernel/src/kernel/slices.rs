@@ -13,6 +13,8 @@ use crate::{forced_recovery::ForcedRecovery, names::NameAllocator};
 /// time. Unless foreground work is backlogged, it and the sweeper get longer slices, which amortize
 /// the packets of a turn. See `journal/row-pipeline.md`.
 const RETRY_DELIVERY_BUDGET_NS: u64 = 3_500_000;
+/// The same for a waiters' shard that has deferred segments.
+const STORM_DELIVERY_BUDGET_NS: u64 = 2_500_000;
 const SWEEP_BUDGET_NS: u64 = 800_000;
 /// Writes that no output depends on are committed at once above this size.
 const MAX_LAZY_BYTES: usize = 64 << 10;
@@ -93,9 +95,12 @@ impl LeaderStateMachine for Kernel {
         self.run_sweeper(if is_backlogged { TASK_BUDGET_NS } else { SWEEP_BUDGET_NS });
         self.apply_overdue_segments();
         self.run_settlements(TASK_BUDGET_NS);
-        let is_storm =
-            !is_backlogged && self.sweeper.is_rejecting() && self.deferred.get_item_count() > 0;
-        self.run_deliveries(if is_storm { RETRY_DELIVERY_BUDGET_NS } else { DELIVERY_BUDGET_NS });
+        let is_storm = !is_backlogged && self.deferred.get_item_count() > 0;
+        self.run_deliveries(match is_storm {
+            true if self.sweeper.is_rejecting() => RETRY_DELIVERY_BUDGET_NS,
+            true => STORM_DELIVERY_BUDGET_NS,
+            false => DELIVERY_BUDGET_NS,
+        });
         self.is_foreground_backlogged =
             self.scheduler.has_foreground_work() || !self.ingress.is_empty();
         if self.ingress.is_empty() && !self.scheduler.has_runnable_components() {
