@@ -72,6 +72,16 @@ let it wait as well, but requests to an `Admin` are served in order, so the term
 | Move its replicas | Does nothing for three nodes, and the operator can already drain it. |
 | After each wait, allow 1/1024 of its free space | Every delivery completes, and a component whose size only fluctuates stops waiting. By calculation, a runaway needs about an hour for the last GiB. |
 
+## A loop of upgrades
+
+Each `start` could add 1 MiB at any usage, so a component that upgraded another in a loop filled a simulated disk. Throttling the
+requester only delayed that. The allowance is now a total for the upgrades that components request. That alone would not protect a
+disk smaller than the configured quota, so below 0.75 reserves on a majority, such an upgrade fails if it grows its target.
+
+This is again an answer that depends on free space, but never on a minority's, and only after all other growth has stopped. The
+alternative was to let the loop continue to half a reserve, where every client is refused. Waiting instead of failing needs a
+termination that can overtake queued upgrades, which was not built.
+
 ## What remains
 
 Writing those rows at up to 140 MB/s left a backlog whose ordinary compaction needed 1.8 GB for a moment, which is more than

@@ -190,11 +190,10 @@ impl Kernel {
     }
 
     fn resume_delivery(&mut self, component: HolderId, mut delivery: ActiveDelivery) {
-        let configured_quota_bytes = self.config.storage_quota_bytes;
-        let quota_bytes = match delivery.purpose {
+        let [quota_bytes, trap_quota_bytes] = match delivery.purpose {
             // An upgrade that waited for disk space would block a termination behind it.
-            Purpose::Start(_) => configured_quota_bytes,
-            _ => self.get_storage_quota(component),
+            Purpose::Start(_) => [self.get_start_quota(component); 2],
+            _ => [self.get_storage_quota(component), self.config.storage_quota_bytes],
         };
         let mut scope = self.open_scope(&mut delivery.transaction);
         let (result, fuel_used) = match delivery.execution.resume(&mut scope) {
@@ -212,7 +211,7 @@ impl Kernel {
         let (result, is_disk_limited) = if let Ok(None) = result
             && let Err(message) = check_quota(quota_bytes)
         {
-            (Err(message), check_quota(configured_quota_bytes).is_ok())
+            (Err(message), check_quota(trap_quota_bytes).is_ok())
         } else {
             (result, false)
         };

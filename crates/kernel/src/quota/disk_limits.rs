@@ -3,8 +3,8 @@
 //! The quota is proportional to the space that remains. So the largest components stop growing
 //! first, and however many do, they leave space for the smaller ones. No sum over components or
 //! shards is needed. A delivery that exceeds only this lowered quota waits instead of trapping, so
-//! a shortage of space changes no outcome. The disks of a minority only slow growth, because the
-//! shard would survive their loss. See `journal/disk-limits.md`.
+//! a shortage of space changes no outcome, except as in [`Kernel::get_start_quota`]. The disks of a
+//! minority only slow growth, because the shard would survive their loss. See `journal/disk-limits.md`.
 
 use std::time::Duration;
 
@@ -113,8 +113,17 @@ impl Kernel {
         self.disk_limits.warn_of_wait(now, component.to_component(self.shard));
     }
 
-    /// A `start` neither waits nor fails for space, so a component that upgrades another in a loop
-    /// is slowed instead. `previous_bytes` is the state of `component` before the `start`.
+    /// A `start` cannot wait for space. So one that a component requests gets the lowered quota, and
+    /// can fail, shortly before clients would be [refused](Self::is_disk_exhausted).
+    pub(crate) fn get_start_quota(&mut self, component: HolderId) -> u64 {
+        let space = self.disk_limits.median;
+        let is_limited = space.get_free_bytes() < space.get_reserve_bytes() / 4 * 3
+            && !self.store.peek_message(component, Lane::Admin).sender.holder.is_session;
+        if is_limited { self.get_majority_quota() } else { self.config.storage_quota_bytes }
+    }
+
+    /// Slows a component whose upgrades grow `component` past the lowered quota. `previous_bytes` is
+    /// the state of `component` before the `start`.
     pub(crate) fn throttle_excess_growth(
         &mut self,
         component: HolderId,

@@ -17,7 +17,8 @@ use crate::{
     },
 };
 
-/// What a `start` can add at any usage, so that a component at its quota can be upgraded.
+/// Lets a component at its quota be upgraded. A client's `start` can add this at any usage. Those that
+/// components request share it, so that a loop of upgrades is bounded.
 const START_ALLOWANCE_BYTES: u64 = MAX_BODY_BYTES as u64;
 
 impl Scope<'_> {
@@ -36,7 +37,17 @@ impl Scope<'_> {
             return Ok(());
         }
         let credit_bytes = match purpose {
-            Purpose::Start(_) => START_ALLOWANCE_BYTES + transient_bytes,
+            Purpose::Start(_) => {
+                let allowance_bytes = match self.store.peek_message(self.holder, lane).sender {
+                    requester if requester.holder.is_session => START_ALLOWANCE_BYTES,
+                    // The disks are full, and one allowance for each of many targets would add up.
+                    _ if quota_bytes == 0 => 0,
+                    _ => {
+                        START_ALLOWANCE_BYTES.saturating_sub(used_bytes.saturating_sub(quota_bytes))
+                    }
+                };
+                allowance_bytes + transient_bytes
+            }
             _ => self.get_event_bytes(lane),
         };
         let growth_bytes = added_bytes.saturating_sub(self.count_replaced_bytes() + credit_bytes);

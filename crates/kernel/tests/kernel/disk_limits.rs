@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use vatwork_abi::{codec::Slot, services::*, *};
+use vatwork_kernel::KernelConfig;
 use vatwork_types::{
     DiskSpace,
     request::{RequestError, Response},
@@ -273,17 +274,23 @@ fn upgrade_that_stores_much_succeeds_despite_full_disks() {
     client.try_call(admin, UPGRADE, UpgradeArguments { module, arguments, options }).unwrap();
 }
 
-#[test]
-fn component_whose_upgrades_exceed_the_quota_is_slowed_but_not_stopped() {
-    let mut client = Client::new(2);
-    let module = register_storing_module(&mut client, 10);
+/// Each upgrade adds 500 KB to the returned component.
+fn start_upgrade_loop(client: &mut Client) -> (Spawned, ModuleHash) {
+    let module = register_storing_module(client, 10);
     let target: Spawned = from_value(&client.try_spawn(SMALL_SHARD, module, ()).unwrap());
-    set_free_bytes(&mut client, SMALL_SHARD, [RESERVE_BYTES; 3]);
-    spawn_runaway(&mut client, 1, target.admin, move |target| {
+    spawn_runaway(client, 1, target.admin, move |target| {
         let (module, arguments, options) = (Some(module), Value::null(), Default::default());
         let arguments = to_value(UpgradeArguments { module, arguments, options });
         Syscall::Send { target, method: UPGRADE.into(), arguments, reply: ReplyMode::OneWay }
     });
+    (target, module)
+}
+
+#[test]
+fn component_whose_upgrades_exceed_the_quota_is_slowed_but_not_stopped() {
+    let mut client = Client::new(2);
+    set_free_bytes(&mut client, SMALL_SHARD, [RESERVE_BYTES; 3]);
+    let (target, _) = start_upgrade_loop(&mut client);
     let [first_incarnation, second_incarnation] = [2, 5].map(|duration_s| {
         client.run_for(Duration::from_secs(duration_s));
         client.inspect_owner(target.root).summary.incarnation
@@ -291,4 +298,33 @@ fn component_whose_upgrades_exceed_the_quota_is_slowed_but_not_stopped() {
     let upgrade_count = second_incarnation - first_incarnation;
     assert!((5..=12).contains(&upgrade_count), "upgrade_count={upgrade_count}");
     terminate_component(&mut client, target);
+}
+
+#[test]
+fn upgrade_loop_stops_growing_before_clients_are_refused() {
+    let mut client = Client::new(2);
+    let (target, module) = start_upgrade_loop(&mut client);
+    let free_bytes = run_until_growth_ends(&mut client);
+    assert!(free_bytes > RESERVE_BYTES / 2, "free_bytes={free_bytes}");
+    assert_only_clients_can_upgrade(&mut client, target, module);
+}
+
+#[test]
+fn upgrade_loop_exceeds_the_configured_quota_by_one_allowance() {
+    let config = KernelConfig { storage_quota_bytes: 1 << 20, ..KernelConfig::default() };
+    let mut client = Client::with_config(2, config);
+    let (target, module) = start_upgrade_loop(&mut client);
+    client.run_for(Duration::from_secs(5));
+    let state_bytes = client.inspect_owner(target.root).storage.state_bytes;
+    assert!((3 << 19..=2 << 20).contains(&state_bytes), "state_bytes={state_bytes}");
+    assert_only_clients_can_upgrade(&mut client, target, module);
+}
+
+fn assert_only_clients_can_upgrade(client: &mut Client, target: Spawned, module: ModuleHash) {
+    let incarnation = client.inspect_owner(target.root).summary.incarnation;
+    client.run_for(Duration::from_secs(2));
+    let report: UpgradeReport =
+        client.call_method(target.admin, UPGRADE, create_upgrade(module, ()));
+    assert_eq!(report.incarnation, incarnation + 1);
+    terminate_component(client, target);
 }
