@@ -56,12 +56,25 @@ below its receiver's cursor was delivered, and is not reported.
 Senders could keep a copy until delivery instead of until the acknowledgement. That was only reasoned about: it needs a second
 acknowledgement on the hot path, for a loss beyond the group's tolerance. The distance between the two cursors is free, so the command prints that.
 
+## Surviving an interruption
+
+The command deleted the stale rows first, so until the load its memory held the only copy of their messages.
+
+| Option; only the last was built | Verdict |
+|---|---|
+| Save the plan in a local file | It is lost with the operator's machine, and a retry from another machine would not find it. |
+| Delete and load in one commit | The commit's size has no bound. |
+| Load the dead letters beside the stale rows, and then delete all others in one commit | Needs no new step or table. |
+
+That commit also advances the kernel's last dead-letter sequence number. An attempt ignores letters above it, so it duplicates none.
+A test interrupts after each step, in a shard that is lost twice.
+
 ## What remains
 
 - A shard without any surviving replica cannot be forced, so it cannot be replaced.
 - The lost components' state cannot be taken from the stale replica or from a backup.
 - One-way messages that existed only in the lost commits cannot be listed.
-- A command that is interrupted between deleting the stale rows and loading the new ones loses their dead letters. The next attempt says so.
+- A command that is interrupted after deleting the stale rows loses the list of their components. The next attempt says so.
 - A forced shard whose lost commits were seen only by clients, or only by another shard that lost them too, passes the
   comparison and serves its stale state, as before.
 - The command holds an entry for each reference between shards in memory. It was not run at full scale.

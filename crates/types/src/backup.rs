@@ -1,6 +1,7 @@
 //! Requests that copy a group's rows out of a cluster and into another. Operators only.
 //!
-//! A *chunk* is an encoded [`WriteSet`](crate::state::WriteSet) of puts.
+//! A *chunk* is an encoded [`WriteSet`](crate::state::WriteSet) of puts. One chunk of a replacement
+//! also deletes the stale replica.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -56,7 +57,7 @@ pub enum RestoreStep {
     },
     /// Refused if `BeginReplacement` would be. Changes nothing.
     CheckReplacement,
-    /// Like `Begin`, for a shard that cannot serve after a forced recovery. Its rows are deleted.
+    /// Like `Begin`, for a shard that cannot serve after a forced recovery. It deletes no row.
     /// The [`ArchiveId`] is random, and a later attempt supersedes an unfinished one.
     BeginReplacement,
     /// Has no effect if the chunk is loaded already.

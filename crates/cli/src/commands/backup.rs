@@ -96,7 +96,7 @@ fn describe_loss(text: &mut Text, shard: ShardId, report: &LossReport) {
     match report.has_stale_replica {
         true => text.add_line(format_args!("  Lost components: {}", format_list(&report.components))),
         false => text.add_line(
-            "  An earlier attempt deleted its stale replica, with any messages that it had yet to report.",
+            "  An earlier attempt saved its messages and deleted its stale replica, so its components are unknown.",
         ),
     }
     text.add_line(format_args!(

@@ -7,7 +7,7 @@ use vatwork_types::{
     MonotonicTime, Now,
     backup::{ArchiveId, BackupResponse, RestoreProgress, RestoreStep, decode_chunk},
     request::{ReplyAddress, RequestError, Response},
-    state::{Overlay, StateReader},
+    state::{Overlay, StateReader, Write, WriteSet},
     state_machine::{Batch, LeaderStateMachine, Output},
 };
 
@@ -15,7 +15,7 @@ use crate::{
     identity::HolderId,
     storage::{
         Key, KeyRange, decode, encode,
-        rows::{ShardHeader, ShardOrigin},
+        rows::ShardHeader,
         schema::{ComponentKey, HeaderKey, RestoreKey, SCHEMA_VERSION},
     },
 };
@@ -66,7 +66,7 @@ impl ShardLoader {
             (known, RestoreStep::BeginReplacement)
                 if known.is_none_or(|known| known.archive != archive) =>
             {
-                self.begin_replacement()?;
+                self.check_replacement()?;
                 RestoreProgress::new(archive, 0)
             }
             (Some(progress), _) => progress,
@@ -86,8 +86,12 @@ impl ShardLoader {
                 response = Response::Backup(BackupResponse::Generation(progress.generation));
             }
             RestoreStep::Load { chunk_index, chunk } if progress.is_next_chunk(chunk_index)? => {
-                for (key, value) in decode_chunk(&chunk)? {
-                    self.state.put(key, value);
+                if progress.is_replacement() {
+                    self.apply_replacement_chunk(&chunk)?;
+                } else {
+                    for (key, value) in decode_chunk(&chunk)? {
+                        self.state.put(key, value);
+                    }
                 }
                 progress.loaded_chunk_count += 1;
             }
@@ -120,15 +124,23 @@ impl ShardLoader {
         Ok(())
     }
 
-    /// Keeps only the epoch, and the count by which the kernel knows that it must compare its channels.
-    fn begin_replacement(&mut self) -> Result<(), RequestError> {
-        self.check_replacement()?;
-        let (settlements, garbage, admin_records) = Default::default();
-        let origin = ShardOrigin::UnverifiedReplacement;
-        let header =
-            ShardHeader { settlements, garbage, admin_records, origin, ..self.read_header() };
-        self.state.delete_range(&[], &[u8::MAX]);
-        self.state.put(&HeaderKey(()).to_bytes(), encode(&header));
+    /// Unlike a backup's chunk, it can delete rows. Writes nothing if `chunk` is malformed.
+    fn apply_replacement_chunk(&mut self, chunk: &[u8]) -> Result<(), RequestError> {
+        let mut writes = Vec::new();
+        WriteSet::visit_writes(chunk, |write| writes.push(write))
+            .map_err(|error| RequestError::Invalid { message: error.to_string() })?;
+        for write in writes {
+            match write {
+                Write::Put { key, value } | Write::Insert { key, value } => {
+                    self.state.put(key, value)
+                }
+                Write::Delete { key } => self.state.delete(key),
+                Write::DeleteRange { start, end } if start < end => {
+                    self.state.delete_range(start, end)
+                }
+                Write::DeleteRange { .. } => {}
+            }
+        }
         Ok(())
     }
 

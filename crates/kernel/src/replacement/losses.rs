@@ -11,7 +11,7 @@ use crate::{
     channels::frame::{Item, decode_items},
     identity::{HolderId, Message},
     storage::{
-        rows::{Event, ShardOrigin, Status},
+        rows::{Event, ShardHeader, ShardOrigin, Status},
         schema::*,
     },
 };
@@ -37,23 +37,33 @@ pub type LostMessage = (Message, String);
 pub struct Losses {
     pub report: LossReport,
     pub messages: Vec<LostMessage>,
+    pub stale_header: ShardHeader,
+    /// Of the kernel's own dead letters. Later ones are copies that an interrupted attempt loaded.
+    pub last_dead_letter_sequence: u64,
 }
 
 impl Losses {
     pub fn find(shard: ShardId, stale_replica: &dyn StateReader, survey: &mut Survey) -> Self {
         let mut losses = Self::default();
-        losses.report.has_stale_replica = true;
-        visit_rows(stale_replica, |HeaderKey(()), header| {
-            losses.report.has_stale_replica = header.origin != ShardOrigin::UnverifiedReplacement;
+        visit_rows(stale_replica, |HeaderKey(()), header| losses.stale_header = header);
+        losses.report.has_stale_replica =
+            losses.stale_header.origin != ShardOrigin::UnverifiedReplacement;
+        visit_rows(stale_replica, |UsageKey(holder), usage| {
+            if holder == HolderId::KERNEL {
+                losses.last_dead_letter_sequence = usage.last_dead_letter_sequence;
+            }
         });
         for message in survey.unacknowledged_messages.remove(&shard).unwrap_or_default() {
             losses.add_message(message, "unacknowledged");
         }
+        let unacknowledged_count = losses.messages.len();
         losses.read_dead_letters(shard, stale_replica);
         if losses.report.has_stale_replica {
             losses.read_queues(shard, stale_replica, survey);
             losses.describe_stale_replica(shard, stale_replica, survey);
         }
+        // Only these differ between attempts, so overlapping attempts give the others the same keys.
+        losses.messages.rotate_left(unacknowledged_count);
         losses.report.dead_letter_count = losses.messages.len();
         losses
     }
@@ -82,13 +92,14 @@ impl Losses {
             true => BTreeSet::new(),
             false => self.messages.iter().map(|(_, cause)| cause.clone()).collect(),
         };
-        visit_rows(reader, |DeadLetterKey(holder, _), letter| match letter.event {
+        visit_rows(reader, |DeadLetterKey(holder, sequence), letter| match letter.event {
             Event::Message(message) if holder != HolderId::KERNEL => {
                 self.add_message(
                     *message,
                     &format!("as a dead letter of {}", holder.to_component(shard)),
                 );
             }
+            _ if sequence > self.last_dead_letter_sequence => {}
             Event::Message(message) if !known_causes.contains(&letter.summary.cause) => {
                 self.messages.push((*message, letter.summary.cause));
             }

@@ -33,7 +33,7 @@ use crate::{
 };
 
 pub struct ReplacementPlan {
-    /// The rows of each replacement.
+    /// The writes that turn each stale replica into its replacement, in order.
     pub chunks: BTreeMap<ShardId, Vec<WriteSet>>,
     pub reports: BTreeMap<ShardId, LossReport>,
 }
@@ -50,17 +50,15 @@ pub fn plan_replacements(
         shards.iter().copied().partition(|(shard, _)| lost_shards.contains(shard));
     let mut survey = Survey::read_survivors(&survivors, lost_shards);
     survey.orphaned_promises.extend(list_orphaned_promises(&survivors, sorter));
-    let (mut reports, mut messages) = (BTreeMap::new(), BTreeMap::new());
-    for (shard, stale_replica) in stale_replicas {
-        let losses = Losses::find(shard, stale_replica, &mut survey);
-        reports.insert(shard, losses.report);
-        messages.insert(shard, losses.messages);
-    }
+    let find_losses = |(shard, replica)| (shard, Losses::find(shard, replica, &mut survey));
+    let all_losses = Vec::from_iter(stale_replicas.into_iter().map(find_losses));
     let mut replacements = Replacements::build(survey, lost_shards, unix_time_us);
-    for (shard, messages) in messages {
-        replacements.add_dead_letters(shard, messages, unix_time_us);
+    let (mut reports, mut chunks) = (BTreeMap::new(), BTreeMap::new());
+    for (shard, losses) in all_losses {
+        reports.insert(shard, losses.report.clone());
+        chunks.insert(shard, replacements.take_chunks(shard, losses, unix_time_us));
     }
-    ReplacementPlan { chunks: replacements.into_chunks(), reports }
+    ReplacementPlan { chunks, reports }
 }
 
 /// The rejection of whatever depended on a lost shard. Both its reason and its innermost cause, which

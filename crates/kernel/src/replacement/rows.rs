@@ -1,6 +1,9 @@
 //! Builds the rows of the replacements from a [`Survey`].
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
 use vatwork_types::{
     ShardId,
@@ -10,7 +13,7 @@ use vatwork_types::{
 
 use super::{
     create_loss_rejection,
-    losses::LostMessage,
+    losses::Losses,
     survey::{Holding, Survey},
 };
 use crate::{
@@ -156,30 +159,30 @@ impl Replacements {
         }
     }
 
-    pub fn add_dead_letters(
+    /// The dead letters come first, under unused keys. One chunk then deletes every other row and
+    /// counts them. So after any prefix of the chunks, another attempt finds each message once.
+    pub fn take_chunks(
         &mut self,
         shard: ShardId,
-        messages: Vec<LostMessage>,
+        losses: Losses,
         unix_time_us: u64,
-    ) {
-        let (holder, count) = (HolderId::KERNEL, messages.len() as u64);
-        for (sequence, (message, cause)) in (1..).zip(messages) {
+    ) -> Vec<WriteSet> {
+        let Losses { messages, stale_header, last_dead_letter_sequence, .. } = losses;
+        let (holder, first_sequence) = (HolderId::KERNEL, last_dead_letter_sequence + 1);
+        let sequences = first_sequence..first_sequence + messages.len() as u64;
+        let mut letters = BTreeMap::new();
+        for (sequence, (message, cause)) in sequences.clone().zip(messages) {
             let (trace, entry_point) = (message.trace, message.method.clone());
             let summary = DeadLetter { sequence, unix_time_us, trace, entry_point, cause };
             let event = Event::Message(message.remove_references(shard));
-            self.put_row(
-                shard,
-                DeadLetterKey(holder, sequence),
-                StoredDeadLetter { summary, event },
-            );
+            let letter = encode(&StoredDeadLetter { summary, event });
+            letters.insert(DeadLetterKey(holder, sequence).to_bytes(), letter);
         }
-        let usage = Usage {
-            dead_letter_count: count,
-            last_dead_letter_sequence: count,
-            ..Usage::default()
-        };
-        self.put_row(shard, UsageKey(holder), usage);
         self.put_row(shard, ComponentKey(holder), Component::create_kernel_row());
+        let mut chunks = split_into_chunks(&letters);
+        chunks.push(create_deletion_chunk(stale_header, sequences));
+        chunks.extend(split_into_chunks(&self.rows.remove(&shard).expect("shard is lost")));
+        chunks
     }
 
     /// Each channel continues where the survivor's end of it is.
@@ -208,10 +211,27 @@ impl Replacements {
             self.put_row(shard, ChannelKey(survivor), channel);
         }
     }
+}
 
-    pub fn into_chunks(self) -> BTreeMap<ShardId, Vec<WriteSet>> {
-        self.rows.into_iter().map(|(shard, rows)| (shard, split_into_chunks(&rows))).collect()
-    }
+/// Keeps only the kernel's dead letters with `sequences`, the epoch, and the count by which the kernel
+/// knows that it must compare its channels.
+fn create_deletion_chunk(stale_header: ShardHeader, sequences: Range<u64>) -> WriteSet {
+    let (settlements, garbage, admin_records) = Default::default();
+    let (schema_version, origin) = (SCHEMA_VERSION, ShardOrigin::UnverifiedReplacement);
+    let header =
+        ShardHeader { schema_version, settlements, garbage, admin_records, origin, ..stale_header };
+    let usage = Usage {
+        dead_letter_count: sequences.end - sequences.start,
+        last_dead_letter_sequence: sequences.end - 1,
+        ..Usage::default()
+    };
+    let encode_key = |sequence| DeadLetterKey(HolderId::KERNEL, sequence).to_bytes();
+    let mut chunk = WriteSet::default();
+    chunk.push(Write::DeleteRange { start: &[], end: &encode_key(sequences.start) });
+    chunk.push(Write::DeleteRange { start: &encode_key(sequences.end), end: &[u8::MAX] });
+    chunk.push(Write::Put { key: &HeaderKey(()).to_bytes(), value: &encode(&header) });
+    chunk.push(Write::Put { key: &UsageKey(HolderId::KERNEL).to_bytes(), value: &encode(&usage) });
+    chunk
 }
 
 fn split_into_chunks(rows: &BTreeMap<Vec<u8>, Vec<u8>>) -> Vec<WriteSet> {

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use vatwork_abi::{codec::Slot, services::*, *};
 use vatwork_types::{
-    ComponentId, Epoch, ShardId, inspect::DeadLetter, request::Response, session::*,
+    ComponentId, Epoch, ShardId, backup::RestoreStep, inspect::DeadLetter, request::Response,
+    session::*,
 };
 
 use crate::support::*;
@@ -152,4 +153,40 @@ fn stale_replica_reports_its_queued_and_unsent_messages_and_what_it_lacks() {
     let letters = list_lost_messages(&mut client);
     let count_causes = |text| letters.iter().filter(|letter| letter.cause.contains(text)).count();
     assert_eq!(["target's queue", "sender's outbox", ""].map(count_causes), [12, 3, 15]);
+}
+
+/// The second loss adds to the dead letters of the first, and each needs several chunks for them.
+#[test]
+fn replacement_that_is_interrupted_after_any_step_keeps_each_message_once() {
+    const MESSAGE_COUNT: usize = 2000;
+    for step_count in 1..=6 {
+        let mut client = Client::new(3);
+        let survivor = client.spawn_service(2).root;
+        for loss_count in 1..=2 {
+            let target = client.spawn_service(LOST_SHARD);
+            client.call_method::<()>(target.admin, SUSPEND, ());
+            client.call_method::<()>(survivor, "flood", (target.root, MESSAGE_COUNT));
+            client.run_until_idle();
+            let stale_state = client.copy_state(LOST_SHARD);
+            client.spawn_service(LOST_SHARD);
+            client.run_until_idle();
+            client.force_recovery(LOST_SHARD, stale_state);
+            client.run_until(|cluster| !cluster.list_lost_shards().is_empty());
+
+            let lost_shards = client.list_lost_shards();
+            let (_, mut steps) = client.plan_steps_for_shards(&lost_shards).remove(0);
+            assert_eq!(steps.pop(), Some(RestoreStep::Finish));
+            assert!((5..=6).contains(&steps.len()), "step_count must reach {}", steps.len());
+            steps.truncate(step_count);
+            client.run_replacement_steps(LOST_SHARD, steps);
+            client.advance_time(Duration::from_millis(1));
+            let (_, steps) = client.plan_steps_for_shards(&lost_shards).remove(0);
+            client.load_replacement(LOST_SHARD, steps);
+            client.run_until_idle();
+
+            let letter_count = client.audit_state().table_row_counts.get("dead_letters").copied();
+            let expected_count = (loss_count * MESSAGE_COUNT) as u64;
+            assert_eq!(letter_count, Some(expected_count), "step_count={step_count}");
+        }
+    }
 }

@@ -29,17 +29,27 @@ impl Cluster {
     }
 
     pub fn plan_replacements(&self) -> ReplacementPlan {
-        let lost_shards = self.list_lost_shards();
+        self.plan_for_shards(&self.list_lost_shards())
+    }
+
+    fn plan_for_shards(&self, lost_shards: &BTreeSet<ShardId>) -> ReplacementPlan {
         let states =
             self.shards.iter().map(|(id, shard)| (ShardId(*id), StateHandle(shard.state.clone())));
         let states: Vec<_> = states.collect();
         let readers: Vec<_> =
             states.iter().map(|(id, state)| (*id, state as &dyn StateReader)).collect();
-        plan_replacements(&readers, &lost_shards, AuditScratch::default().sorter, self.now.unix_us)
+        plan_replacements(&readers, lost_shards, AuditScratch::default().sorter, self.now.unix_us)
     }
 
     /// Returns the steps that replace each lost shard, from the present state of the others.
     pub fn plan_replacement_steps(&self) -> Vec<(u32, Vec<RestoreStep>)> {
+        self.plan_steps_for_shards(&self.list_lost_shards())
+    }
+
+    pub fn plan_steps_for_shards(
+        &self,
+        lost_shards: &BTreeSet<ShardId>,
+    ) -> Vec<(u32, Vec<RestoreStep>)> {
         let list_steps = |(shard, chunks): (ShardId, Vec<vatwork_types::state::WriteSet>)| {
             let loads = (0..).zip(chunks).map(|(chunk_index, chunk)| RestoreStep::Load {
                 chunk_index,
@@ -51,11 +61,16 @@ impl Cluster {
                 .chain([RestoreStep::Finish]);
             (shard.0, steps.collect())
         };
-        self.plan_replacements().chunks.into_iter().map(list_steps).collect()
+        self.plan_for_shards(lost_shards).chunks.into_iter().map(list_steps).collect()
+    }
+
+    pub fn load_replacement(&mut self, shard: u32, steps: Vec<RestoreStep>) {
+        self.run_replacement_steps(shard, steps);
+        self.restart_leader(shard);
     }
 
     /// Runs each step twice, as a client that resends does, and each time under a new leader.
-    pub fn load_replacement(&mut self, shard: u32, steps: Vec<RestoreStep>) {
+    pub fn run_replacement_steps(&mut self, shard: u32, steps: Vec<RestoreStep>) {
         let state = self.get_shard(shard).state.clone();
         let mut is_replaceable = self.get_shard(shard).kernel.needs_replacement();
         let attempt = vatwork_types::hash_module(&self.now.unix_us.to_le_bytes()).0;
@@ -70,6 +85,5 @@ impl Cluster {
                 &mut self.traffic,
             );
         }
-        self.restart_leader(shard);
     }
 }
