@@ -173,3 +173,27 @@ impl Outbox {
         self.responses.drain(..response_count).collect()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn shard_first_used_after_an_overflow_is_reset_despite_leader_hints() {
+        let (shard, leader, leaders) = (ShardId(1), NodeId(2), FxHashMap::default());
+        let mut outbox = Outbox::new(TokenId(1), Arc::default());
+        outbox.send_leader_hint(shard, leader);
+        while !outbox.has_overflowed {
+            outbox.push_response(1, Response::Done, &leaders);
+        }
+        outbox.send_leader_hint(shard, leader);
+        outbox.record_shard_use(Instant::now(), shard, Some(leader));
+        outbox.push_response(2, Response::Done, &leaders);
+
+        let mut route_updates = Vec::new();
+        while let Poll::Ready(frame) = outbox.poll_frame(&Context::from_waker(Waker::noop()), 0) {
+            route_updates.extend(frame.unwrap().route_updates);
+        }
+        assert_eq!(route_updates, [RouteUpdate { shard, leader: Some(leader), is_reset: true }]);
+    }
+}

@@ -53,6 +53,17 @@ fn a_starved_leader_hands_over_to_a_healthy_follower_and_leads_again_once_it_rec
 }
 
 #[test]
+fn a_starved_node_does_not_lead_for_90_seconds_after_it_recovers() {
+    let mut cluster = start_cluster(3);
+    let mut counter = start_load(&mut cluster);
+    stall_node_briefly(&mut cluster, &mut counter, LEADER);
+    cluster.run_for(Duration::from_secs(89));
+    assert_eq!(count_leader_changes(&cluster), 1);
+    cluster.run_for(Duration::from_secs(60));
+    assert_eq!((cluster.get_leader(SHARD), count_leader_changes(&cluster)), (Some(LEADER), 2));
+}
+
+#[test]
 fn a_leader_stays_if_its_followers_are_starved_too() {
     let mut cluster = start_cluster(3);
     let mut counter = start_load(&mut cluster);

@@ -66,18 +66,31 @@ pub fn run(Arguments { data_directory, output, mut connection }: Arguments) -> R
     }
     let node_timeout = Duration::from_secs(connection.timeout) / 2;
     connection.run_command(async |operator| {
-        let deadline = Instant::now() + ELECTION_TIMEOUT.min(node_timeout / 2);
-        let mut report = fetch_report(operator, node_timeout).await?;
-        while report.health == ShardHealth::Unavailable && Instant::now() < deadline {
-            sleep(POLL_INTERVAL).await;
-            report = fetch_report(operator, node_timeout).await?;
-        }
+        let election_timeout = ELECTION_TIMEOUT.min(node_timeout / 2);
+        let report = poll_until_available(election_timeout, async || {
+            fetch_report(operator, node_timeout).await
+        })
+        .await?;
         output.print_report(&report, |text| describe_cluster(text, &report))?;
         let shards = report.shards.iter().filter(|shard| shard.health == ShardHealth::Unavailable);
         let unavailable_shards = format_list(shards.map(|shard| shard.shard));
         ensure!(unavailable_shards.is_empty(), "unavailable shards: {unavailable_shards}");
         Ok(())
     })
+}
+
+/// Returns the first report without an unavailable shard, or the latest once `timeout` has passed.
+async fn poll_until_available(
+    timeout: Duration,
+    mut fetch_report: impl AsyncFnMut() -> Result<ClusterReport>,
+) -> Result<ClusterReport> {
+    let deadline = Instant::now() + timeout;
+    let mut report = fetch_report().await?;
+    while report.health == ShardHealth::Unavailable && Instant::now() < deadline {
+        sleep(POLL_INTERVAL).await;
+        report = fetch_report().await?;
+    }
+    Ok(report)
 }
 
 async fn fetch_report(operator: &Operator, node_timeout: Duration) -> Result<ClusterReport> {
@@ -180,4 +193,27 @@ fn describe_shard(text: &mut Text, summary: &ShardSummary) {
 
 fn format_health(health: ShardHealth) -> String {
     format!("{health:?}").to_lowercase()
+}
+
+#[cfg(test)]
+mod tests {
+    use ShardHealth::{Degraded, Healthy, Unavailable};
+
+    use super::*;
+
+    async fn poll_health(timeout: Duration, samples: &[ShardHealth]) -> ShardHealth {
+        let mut samples = samples.iter().copied();
+        let fetch_report = async || {
+            let health = samples.next().unwrap();
+            Ok(ClusterReport { health, map_version: 1, nodes: Vec::new(), shards: Vec::new() })
+        };
+        poll_until_available(timeout, fetch_report).await.unwrap().health
+    }
+
+    #[tokio::test]
+    async fn handover_is_reported_as_an_outage_only_if_it_outlasts_the_timeout() {
+        let samples = [Unavailable, Unavailable, Degraded, Healthy];
+        assert_eq!(poll_health(Duration::from_hours(1), &samples).await, Degraded);
+        assert_eq!(poll_health(Duration::ZERO, &samples).await, Unavailable);
+    }
 }
