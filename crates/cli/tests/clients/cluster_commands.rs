@@ -85,6 +85,13 @@ fn replacing_a_stale_shard_keeps_the_data_of_the_others() {
     let cluster = TestCluster::start(6);
     cluster.run("deploy kept counter_v1.wasm --shard 1");
     cluster.run("deploy lost counter_v1.wasm --shard 2");
+    cluster.run("deploy suspended counter_v1.wasm --shard 2");
+    cluster.run("suspend suspended");
+    // Without node 5, the commit needs the replica on node 6.
+    cluster.nodes.kill_node(NodeId(5)).unwrap();
+    cluster.run(r#"call suspended increment {"amount":7} --one-way"#);
+    cluster.nodes.start_node(NodeId(5)).unwrap();
+    wait_until(|| read_status(&cluster).contains("The cluster is healthy"));
     cluster.nodes.kill_node(NodeId(6)).unwrap();
     let call_across_shards = async || {
         let client = cluster.connect().await;
@@ -110,7 +117,8 @@ fn replacing_a_stale_shard_keeps_the_data_of_the_others() {
         .assert_failure("cluster replace-shards 2 3 --accept-data-loss", "cannot replace shard=3");
     let report = cluster.run("cluster replace-shards 2 --accept-data-loss");
     assert_contains(&report, "batches that it acknowledged to shard 1");
-    cluster.run("dead-letters c2.0.0");
+    let letters = cluster.run("dead-letters c2.0.0");
+    assert_eq!(letters.matches("in its target's queue").count(), 1, "letters={letters}");
     let error = runtime.block_on(call_across_shards()).unwrap_err();
     assert_contains(&error.to_string(), "a shard lost its state");
     cluster.assert_failure("call lost get", "was lost with the state of shard=2");

@@ -36,9 +36,10 @@ impl Worker {
 
     fn summarize_replica(&self, shard: ShardId) -> Option<ReplicaSummary> {
         let status = self.replicator.get_status(shard)?;
-        let kernel = match self.leaders.get(&shard).map(Leader::get_machine) {
-            Some(Machine::Kernel(kernel)) => Some(kernel),
-            _ => None,
+        let (kernel, recovery_status) = match self.leaders.get(&shard).map(Leader::get_machine) {
+            Some(Machine::Kernel(kernel)) => (Some(kernel), kernel.describe_forced_recovery()),
+            Some(Machine::Loader(loader)) => (None, loader.describe_replacement()),
+            _ => (None, None),
         };
         Some(ReplicaSummary {
             shard,
@@ -53,10 +54,7 @@ impl Worker {
             commit_index: status.commit_index,
             applied_index: status.applied_index,
             log_bytes: status.log_bytes,
-            waiting_for: status
-                .waiting_for
-                .map(|reason| reason.to_string())
-                .or_else(|| kernel?.describe_forced_recovery()),
+            waiting_for: status.waiting_for.map(|reason| reason.to_string()).or(recovery_status),
             statistics: kernel.map(|kernel| kernel.get_statistics()),
         })
     }

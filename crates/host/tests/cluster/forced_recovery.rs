@@ -114,4 +114,10 @@ fn replacement_waits_until_the_leader_has_compared_its_channels() {
     cluster.run_for(Duration::from_secs(1));
     cluster.network.blocked_links.clear();
     assert_eq!(cluster.wait_for_response(request_id).0, Response::Done);
+
+    // No further step follows, as after an interruption.
+    let summaries = cluster.get_shard_summaries();
+    let summary = summaries.iter().find(|summary| summary.shard == ShardId(2)).unwrap();
+    assert_eq!(summary.health, ShardHealth::Unavailable);
+    assert!(summary.waiting_for.concat().contains("replacement is unfinished"));
 }

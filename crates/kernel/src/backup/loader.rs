@@ -113,10 +113,19 @@ impl ShardLoader {
         Ok(response)
     }
 
+    /// Why the shard does not serve, if a replacement is the cause.
+    pub fn describe_replacement(&self) -> Option<String> {
+        let message = "its replacement is unfinished; if `vatwork cluster replace-shards` was \
+                       interrupted, run it again for all shards whose status asks for it";
+        self.has_unfinished_replacement().then(|| message.to_owned())
+    }
+
+    fn has_unfinished_replacement(&self) -> bool {
+        self.progress.is_some_and(|known| known.is_replacement() && !known.is_finished)
+    }
+
     fn check_replacement(&self) -> Result<(), RequestError> {
-        let is_interrupted =
-            self.progress.is_some_and(|known| known.is_replacement() && !known.is_finished);
-        if !self.is_replaceable && !is_interrupted {
+        if !self.is_replaceable && !self.has_unfinished_replacement() {
             let message =
                 "only a shard that cannot serve after `cluster force-recover` can be replaced";
             return Err(RequestError::Conflict { message: message.to_owned() });
