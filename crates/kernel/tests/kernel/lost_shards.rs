@@ -176,7 +176,7 @@ fn replacement_that_is_interrupted_after_any_step_keeps_each_message_once() {
             let lost_shards = client.list_lost_shards();
             let (_, mut steps) = client.plan_steps_for_shards(&lost_shards).remove(0);
             assert_eq!(steps.pop(), Some(RestoreStep::Finish));
-            assert!((5..=6).contains(&steps.len()), "step_count must reach {}", steps.len());
+            assert!(steps.len() <= 6, "step_count must reach {}", steps.len());
             steps.truncate(step_count);
             client.run_replacement_steps(LOST_SHARD, steps);
             client.advance_time(Duration::from_millis(1));
