@@ -160,4 +160,20 @@ generator were only skimmed. No defect gave a wrong answer, and one lost data.
 | 1f548b3 isolates the survivor of a data loss earlier, after the test of seeds 0 to 149 had failed | Justified. With the old range, no seed violates a guarantee; that test fails because none reaches a required path. The new range includes the old one, and the seeds and assertions are the same. |
 | 962aef3 moved the simulator's interruptions to the one-pass scan | Stricter: same period, and it also abandons a page midway. |
 
-No test asserts the 90 s for which b1e9e5e keeps a starved node from leading.
+## Fourth review: the third review's fixes
+
+Another model read b1b0ab8, f927bf0 and e6074f6. They only add tests and assertions. It then closed the gaps that they left.
+
+| Gap | Evidence | Fix |
+|---|---|---|
+| An interrupted `replace-shards` lost the stale replica's messages. | After its first step, 0 of 2,000 remained. | c563496; see [lost shards](lost-shards.md#surviving-an-interruption). |
+| `cluster status` showed a shard with an unfinished replacement as serving. | Reading only. | 1e3ed35 |
+| A throttled loop of upgrades still had no bound. | It filled a simulated disk, and reached 6.5 MB in 5 s under a quota of 1 MiB. | 613c124; see [disk limits](disk-limits.md#a-loop-of-upgrades). |
+| b1e9e5e, 17b5710 and 5d0b3b8 had no tests. | | 5ebd915. Each test fails with its fix disabled. That of `cluster status` covers the polling, not a real handover. |
+
+Three observations were left as they are:
+
+- If only one of two replacements finished, a second attempt for the other rejects some promises again. The recount finds two resolvers
+  for them until the rejections arrive. After that it was exact in 75 random runs.
+- By reading, naming the finished one as well ends in a timeout instead of a refusal, because it still awaits the other (f927bf0). Nothing is deleted.
+- Seed 75 of the kernel's random test of lost shards fails before any shard is lost, because the test accepts no `Overloaded` response. It did so before these fixes. The default seeds end at 39.
