@@ -26,11 +26,44 @@ injected fault, in order, over 37 minutes. Latencies are the worst 1-second p99 
   a node that leads nothing, such as a follower of the hub. In its three runs that phase was no worse than the one before the upgrade. Two of the four earlier
   runs did not show the effect either, so the gain is likely and not proven.
 
-## What limits the targets
+## The final build
 
-- **Bystanders.** On quiet VMs the worst second is 15 to 19 ms before any upgrade, and the storm adds up to 9. A longer time before leadership returns to a starved node,
-  and a lower threshold for leaving it, [came later](starved-leaders.md#a-share-of-lost-time).
-- **The storm.** About 1 s is compilation. The hub then serves about 30,000 waiters a second, and 5 s needs 50,000.
+`5ebd915` adds [profile-guided optimization](delivery-cost.md), [the starvation share](starved-leaders.md), [short turns](upgrade-tail-latency.md),
+[spaced frames](hot-nodes.md) and [jemalloc](allocator.md). It alternated with the plain build of `2d8c3eb` on 80 other VMs, with 4-core generators. These are all runs on those VMs, in order.
+
+| Build | Bystanders: before | Storm | Clean-up | Hub's callers: before | In the upgrade | Resubscribed, s | CPU µs per message | Largest node, MB |
+|---|---|---|---|---|---|---|---|---|
+| **Optimized** | 21 | 22 | 22 | 29 | 28 | 3.2 | 848 | 158 |
+| `2d8c3eb` | 24 | 24 | 26 | 14 | 31 | 4.7 | 1,029 | 203 |
+| **Optimized** | 21 | 21 | 21 | 23 | 35 | 4.1 | 837 | 159 |
+| `2d8c3eb` | 49 | 33 | 34 | 14 | 34 | 6.0 | 1,039 | 193 |
+| **Optimized** | 20 | 17 | 22 | 26 | 30 | 3.7 | 824 | 158 |
+| `2d8c3eb` | 24 | 21 | 29 | 14 | 34 | 5.6 | 1,018 | 192 |
+| Optimized, durable references | 24 | 22 | 18 | 25 | 41 | 4.3 | 830 | 156 |
+| Plain | 23 | 25 | 44 | 18 | 44 | 5.7 | 1,029 | 163 |
+| Optimized, a hub follower cut off | 22 | 23 | 24 | 40 | 45 | 4.4 | 842 | 147 |
+
+- **Part of the improvement is the VMs.** The same binary of `2d8c3eb` gave 26 to 34 ms and 4.7 to 6.0 s here, against 22 to 87 ms and 6.4 to 8.1 s above.
+- **Most of the rest is the compiler.** The one plain run has the old CPU cost and the old recovery time, and misses both targets. Its generators also lagged twice as much.
+  So on this workload, the source changes together gained memory and no measurable speed.
+- **The hub's callers got slower before the upgrade**, from 14 ms to 23 to 29 in the worst second, although their p99 over the whole run fell from 27 to 21 ms. The cause was not found.
+- The last run was meant to lose the hub's leader in the storm. That node had been starved during the set-up and had handed the shard over, so only a follower was cut off.
+  The last such run on 80 machines is still `2d8c3eb`'s, which served again after 0.86 s and had its normal p99 after 0.90 s.
+
+Three trial runs preceded these, with optimized builds on a third set of VMs. The first two had 77 nodes, and shared their machines with the set-up and the closing of a run at scale 10.
+
+| Build | Bystanders: before, in the upgrade | Hub's callers: the same | Resubscribed, s |
+|---|---|---|---|
+| `2b28250` | 33, 28 | 58, 62 | 3.7 |
+| `2b28250`, durable references | 64, 52 | 57, 41 | 4.3 |
+| `1f548b3` | 20, 21 | 35, 38 | 5.4 |
+
+In the first, the hub's shard returned twice to a starved node, which is why a failback now waits 90 s. The third had shorter slices on the waiters' shards, which were then reverted.
+
+## What limits the figures
+
+- **Bystanders.** A typical second has a p99 of 17 to 20 ms with or without an upgrade. That is the VMs' network and scheduling: on one machine it is several times lower.
+- **The storm.** About 0.7 s is compilation, and the hub then serves 60,000 to 80,000 waiters a second.
 
 ## Not built
 

@@ -1,7 +1,7 @@
 # Ten times the state and the load
 
-The goal is `settlement` at scale 10 and 250,000 messages/s with a p99 of 50 ms, on 80 two-core VMs. **It was missed.** The
-generators were four 8-core VMs with three threads each. Builds had no link-time optimisation, and read experimental settings from the
+The goal is `settlement` at scale 10 and 250,000 messages/s with a p99 of 50 ms, on 80 two-core VMs. **It was missed**: [the last run](#scale-10-again) reached the rate, at three to four times that latency. The
+generators were four 8-core VMs with three threads each. Earlier builds had no link-time optimisation, and read experimental settings from the
 environment. Every figure is one run. The VMs' speeds differ up to twofold, and each run had its busiest shards on other VMs, so
 small differences mean little. [Later changes](hot-nodes.md) were compared on fewer machines.
 
@@ -93,3 +93,22 @@ Run 2 offered 250,000/s, partitioned, and **does not count**. It completed 236,0
 The hub's one thread sets the length of a run. Creating the components took 30 s, the promises 95 s and the references 330 s, against 4, 6 and
 29 s at scale 1, and closing the contracts 217 s against 12. Three deployments were being set up on the machines at once. Profiles of these phases were flat.
 Checking 86 million events took less than 95 s.
+
+## Scale 10 again
+
+`2b28250` has the shedding fix, [fewer packets at the busiest nodes](hot-nodes.md) and [profile-guided optimization](delivery-cost.md). It ran once, not partitioned, on 80 new VMs,
+and passed the checker. This run does not separate those changes from each other or from the VMs. [The manual](../docs/performance.md#scale-10) has its figures.
+
+- **The collapse is gone.** Each 5 s step up to 280,000 messages/s completed what it was offered, and the hub fell behind at 312,500. The run then held 224,000/s for 439 s, at
+  170 µs, 0.51 packets and 0.20 syncs per message. 250,000/s was not tried through an upgrade, because the search chose 80% of the last rate that held.
+- **No rate has a p99 of 50 ms over all calls.** The trades' median was already 52 ms at 80,000/s. Single calls kept within 50 ms up to 120,000/s.
+- **The busiest account sets the bystanders' p99.** Its node served 13,400 messages/s with 73% of a core, and had a median of 15 to 30 ms against the typical node's 8.
+  The balancer moved both of its follower replicas away, which did not lower that.
+- **The hub's thread sets the storm.** Beside 22,000 calls/s it took 13,000 to 24,000 retries a second.
+- **Some seconds were far worse.** Just after the ramp's overload, the worst p99 was 3.6 s for bystanders and 5.7 s for the hub's callers, probably from calls that had been refused.
+  One second of the upgrade had 2.6 s for bystanders. No node logged a step of 0.3 s or more under load, and the generator's time series was not saved, so that is unexplained. Later, an idle
+  node's VM stalled for 3.7 s. The worst second over all calls had a p99 of 11.9 s, and there were 1.2 million refusals.
+
+The components took 18 s to create, the promises 50 s and the references 196 s. Closing the contracts took 98 s. Three minutes after that, the median node had 57 MB.
+
+To reach the latency, a trade needs fewer commits in sequence, or a network whose round trip is well below these VMs' 2 to 4 ms. [The options](hot-nodes.md#a-trades-eight-commits) were not built.
