@@ -107,3 +107,61 @@ CPU per message and memory are slightly above `baseline`'s. The run with 80 node
   1,000 calls/s on each connection.
 - **HTTP is as fast as gRPC once a node has called a component.** The first call also resolves the name and imports the root, and with a key it opens a session and
   imports the root again. That makes three or five commits instead of one. The comparison's 15,000 calls are spread over 18,000 pairs of node and component, so most are first calls.
+
+## Repeated at `5f8825f`
+
+Three more rounds ran on a fresh VM of the same kind, in the same order as at `5146915`. Both commits were built with `make build`, which has no
+profile-guided optimization. Every Vatwork run had a `violation_count` of 0. Restate returned no errors, and its counters had the expected sum.
+Its `hub` peaks lasted 3 s and used 8 and 256 clients; with 256, its p99 was already 1.3 to 1.5 s.
+
+| Peak calls/s | Restate | `grpc` | `http` | `http-keyed` | `baseline`, `grpc` |
+|---|---|---|---|---|---|
+| `call`, 3,072 clients | 7,074; 7,917; 6,441 | 261,766; 246,575; 285,655 | 122,977; 122,801; 123,583 | 99,002; 93,781; 91,500 | 114,774; 103,991; 109,056 |
+| `call`, 1,024 | 7,538; 7,049; 7,033 | | | | |
+| `chain`, 3,072 | 1,687; 1,570; 1,527 | 29,185; 35,085; 43,115 | 32,385; 41,442; 36,582 | 29,655; 32,352; 38,718 | 18,485; 17,393; 17,878 |
+| `chain`, 1,024 | 1,716; 1,600; 1,578 | | | | |
+| `hub`, 3,072 | | 141,344; 127,969; 143,086 | 83,991; 115,003; 112,666 | 62,564; 62,788; 71,921 | 40,788; 41,947; 44,221 |
+| `hub`, 256 | 201; 187; 220 | | | | |
+| `hub`, 8 | 207; 207; 232 | | | | |
+
+| p99 in ms, at half of Restate's peak | Restate | `grpc` | `http` | `http-keyed` |
+|---|---|---|---|---|
+| `call` at 3,769; 3,959; 3,517 calls/s | 71.1; 92.0; 75.6 | 2.3; 2.5; 2.4 | 7.4; 8.8; 7.4 | 13.3; 14.0; 14.0 |
+| `chain` at 858; 800; 789 calls/s | 269; 251; 233 | 7.6; 8.4; 7.5 | 10.7; 11.3; 10.3 | 15.5; 17.1; 13.7 |
+| `hub` at 104; 104; 116 calls/s | 10.0; 48.5; 44.5 | 2.9; 2.5; 2.1 | 2.8; 3.1; 2.4 | 3.2; 2.9; 2.7 |
+
+Each ratio is that of the worst round, against Restate's better client count in the same round.
+
+| Peak and p99, relative to Restate | `grpc` | `http` | `http-keyed` |
+|---|---|---|---|
+| `call` | 31.1× and 1/30 | 15.5× and 1/9.6 | 11.8× and 1/5.3 |
+| `chain` | 17.0× and 1/29 | 18.8× and 1/22 | 17.2× and 1/14 |
+| `hub` | 616× and 1/3.4 | 405× and 1/3.5 | 302× and 1/3.1 |
+
+The medians are 2.4, 2.0 and 3.4 times `baseline`'s on `call`, `chain` and `hub`. The p99 of `call` through `grpc` is back in the range of
+`9cbdc53`, which did not run here. Each `hub` p99 comes from fewer than 600 calls.
+
+### The hub upgrade at `5f8825f`
+
+`vatwork bench settlement --scale 1` on all 32 cores, and once with `--nodes 80`. Every run had 200,000 retries. Latencies are in ms.
+
+| | `5f8825f`, 3 nodes | `baseline`, 3 nodes | `5f8825f`, 80 nodes |
+|---|---|---|---|
+| Messages/s, of 25,000 offered | 25,028; 24,985; 24,977 | 24,963; 24,937; 25,108 | 24,947 |
+| p50 | 2.9; 3.4; 2.8 | 4.6; 4.8; 4.7 | 8.8 |
+| p99 | 40.6; 46.4; 41.7 | 156; 166; 110 | 70.1 |
+| Worst 1 s p99 in the upgrade, bystanders | 34.4; 15.8; 26.5 | 177; 232; 130 | 29.1 |
+| The same before the upgrade | 10.6; 13.3; 11.2 | 19.2; 24.8; 25.8 | 23.3 |
+| Worst 1 s p99 in the upgrade, hub callers | 29.9; 14.3; 36.7 | 475; 217; 178 | 40.1 |
+| Hub pause | 1.6; 1.9; 1.7 | 1.2; 1.4; 2.1 | 2.2 |
+| Upgrade answered, s | 0.19; 0.21; 0.18 | 0.68; 0.66; 0.66 | 0.74 |
+| Waiters resubscribed, s | 5.52; 6.45; 5.19 | 11.9; 12.7; 12.9 | 5.52 |
+| Entries cleaned, s | 21.5; 22.4; 21.1 | 27.8; 28.7; 29.0 | 21.7 |
+| CPU per message, µs | 420; 429; 408 | 411; 407; 406 | 747 |
+| Largest node, MB | 335; 334; 342 | 546; 530; 526 | 152 |
+
+On three nodes, resubscription misses its 5 s target in every run. Bystanders miss 25 ms in two runs, and twice their earlier p99 in the same
+two (3.3 and 2.4 times). The run that meets both has the slowest resubscription. Neither figure is better than at `5146915`, which ran on
+another VM. The largest node uses 41% less memory than it did then, but more than 256 MB. CPU per message is still slightly above `baseline`'s.
+
+The single run with 80 nodes misses 25 ms for bystanders and 5 s for resubscription. Its bystanders' figure was 252 ms at `5146915`.
