@@ -20,6 +20,16 @@ Every command derives the same batch from the cursor. Whoever loses the race get
 to tell the rollout's upgrade from another one. The same path recovers a batch that was performed and never recorded. State changes carry a
 revision, because a resent `Resume` would otherwise end a later halt.
 
+## Late outcomes and the failure limit
+
+Simulation seed 56869 at 5ebd915 ran a rollout past `max_failure_count`. One command's attempt on the canary failed, and the halt was
+resumed. A second command's attempt on the same canary then succeeded, which began the soak while the next canary's batch was in flight.
+That batch failed, but the limit was checked only in `Running`. It is now also checked in `Soaking`.
+
+The trace showed a second fault, which the simulation's check does not detect: the success lowered `failed_count` but not
+`accepted_failure_count`, so one later failure would have been accepted in advance. Both now decrease. The controller does not store which
+failures were accepted, so if the replaced one was not, a resumed rollout halts one failure early rather than late.
+
 ## Counting traps
 
 The first plan was to subtract a baseline from the component's total. A baseline read before the upgrade blames the new version for the old

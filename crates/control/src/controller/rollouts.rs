@@ -123,7 +123,7 @@ impl Controller {
         Ok(rollout)
     }
 
-    /// Accepted in every state, since a batch can be in flight when the rollout halts or is aborted.
+    /// Accepted in every state, since a batch can be in flight when another client changes the state.
     fn record_outcomes(
         &mut self,
         context: RequestContext,
@@ -141,7 +141,7 @@ impl Controller {
         for (index, outcome) in (first_index..stored_count).zip(outcomes) {
             self.record_outcome(&mut rollout, index, outcome);
         }
-        if rollout.state != RolloutState::Running {
+        if !matches!(rollout.state, RolloutState::Running | RolloutState::Soaking) {
             return Ok(rollout);
         }
         let RolloutProgress { failed_count, accepted_failure_count, .. } = rollout.progress;
@@ -164,6 +164,8 @@ impl Controller {
             (None, _) => {}
             (Some(TargetOutcome::Failed { .. }), TargetOutcome::Upgraded) => {
                 progress.failed_count -= 1;
+                // A `Resume` may have accepted this failure, which must not cover a later one.
+                progress.accepted_failure_count = progress.accepted_failure_count.saturating_sub(1);
             }
             (Some(_), _) => return,
         }

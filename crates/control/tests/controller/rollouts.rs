@@ -108,6 +108,28 @@ fn success_replaces_a_recorded_failure_but_not_the_reverse() {
 }
 
 #[test]
+fn failure_recorded_during_the_soak_halts_the_rollout() {
+    let mut fixture = start_rollout();
+    assert_eq!(fixture.record_outcomes(0, vec![Upgraded]).unwrap().state, RolloutState::Soaking);
+    let halted = fixture.record_outcomes(1, vec![Failed { cause: "trap".into() }]).unwrap();
+    assert!(matches!(halted.state, RolloutState::Halted { .. }), "{halted:?}");
+    let resumed = fixture.apply_transition(halted.revision, Transition::Resume { trap_count: 0 });
+    assert_eq!(resumed.state, RolloutState::Soaking);
+}
+
+#[test]
+fn accepted_failure_replaced_by_a_success_does_not_raise_the_failure_limit() {
+    let mut fixture = start_rollout();
+    let failure = Failed { cause: "trap".into() };
+    let halted = fixture.record_outcomes(0, vec![failure.clone()]).unwrap();
+    fixture.apply_transition(halted.revision, Transition::Resume { trap_count: 0 });
+    let soaking = fixture.record_outcomes(0, vec![Upgraded]).unwrap();
+    fixture.apply_transition(soaking.revision, Transition::EndSoak);
+    let rollout = fixture.record_outcomes(1, vec![failure]).unwrap();
+    assert!(matches!(rollout.state, RolloutState::Halted { .. }), "{rollout:?}");
+}
+
+#[test]
 fn batch_in_flight_is_recorded_without_ending_an_abort() {
     let mut fixture = start_rollout();
     fixture.apply_transition(0, Transition::Abort);
