@@ -87,8 +87,32 @@ a cache budget, a new allocator and shorter turns.
 
 No cost of durable references shows: an earlier build took 5.2 to 5.6 s with transient ones. **Closing became slower here, and the storm probably did.** Six
 shards hold all waiters, so we suspected the cache budget: in `vatwork-shard-bench`, one budget for all of the waiters' shards raised their cost by about a quarter.
-On the loaded machine, real nodes did not confirm it. With `row_cache_mib` at 32 and 256 in alternation, the storm took 8.2; 6.0; 5.1 and 13.1; 5.0; 6.5 s, and closing
-16.6; 15.5; 16.3 and 13.3; 16.5; 14.2 s. The cause is unknown.
+On the loaded machine, the wall times of real nodes did not confirm it. With `row_cache_mib` at 32 and 256 in alternation, the storm took 8.2; 6.0; 5.1 and 13.1; 5.0; 6.5 s, and closing
+16.6; 15.5; 16.3 and 13.3; 16.5; 14.2 s.
+
+### The cache budget slows closing
+
+So we profiled two clusters at the same time on the same 14 cores, without LTO, at `--rate 5000`. Figures are the CPU seconds of all workers. Each pair is one
+such run. The machine's load varied, so compare only within a pair. The two versions reached a phase up to 20 s apart.
+
+| First/second of each pair | Storm | Closing | Of closing, in RocksDB | Largest node, MB |
+|---|---|---|---|---|
+| `b2651d2`/`5ebd915` | 26/28 | 92/88 | 40/40 | 510/370 |
+| The same, after 20/28 s of warm-up instead of 1 | 34/31; 43/44; 31/31 | 128/134; 124/137; 111/125 | 54/62; 52/66; 45/59 | 533/375; 513/353; 516/359 |
+| `5ebd915`, `row_cache_mib` of 32/256 | 60/55; 27/27 | 137/106; 98/82 | 65/45; 45/34 | 359/364; 368/394 |
+| `5ebd915`, without/with huge pages | 35/32; 37/36 | 119/111; 128/119 | 52/48; 58/54 | 363/463; 345/448 |
+
+Closing's extra time is in RocksDB's reads, on the six busiest workers. In two runs, a budget of 256 MiB saved 16 and 23% of the phase's CPU time, which exceeds the regression.
+It cost little memory, probably because the 4 MiB of each table then set the limit. The default stays, since a node that leads more shards could fill it all. No value between was tried.
+
+**The storm's slowdown is still unexplained.** Its CPU time shows no consistent change at this rate. One pair at the default rate, with `e4b9bd9` as the later
+build, took 54/95 s, but its storms were 24 s apart on an overloaded machine. Two candidates remain, and neither was isolated:
+
+- The short turns may give calls a larger share of the waiters' threads, which would show only at a high rate.
+- Exporting ends sooner, so more of its compactions overlap the storm. They had used 19 to 46 CPU seconds by its end, against 41 to 62 in the old build.
+
+We first guessed that jemalloc had lost mimalloc's huge pages, but the old build had none either. Allocation takes no longer than before. Page faults grew up to
+3.4 times, without a consistent rise of the workers' time in Linux. No commit was reverted by itself.
 
 ## What grows faster than the state
 
