@@ -1,6 +1,6 @@
 # Independent audit
 
-Three audits asked whether what clients see under faults matches what the documents promise. Each was made by a model that
+Four audits asked whether what clients see under faults matches what the documents promise. Each was made by a model that
 wrote none of the code and fixed none of it. The project's checker was written with the product, so it was not accepted as
 the only evidence.
 
@@ -8,12 +8,14 @@ the only evidence.
 |---|---|---|---|---|
 | First | 1 to 5 | 6e083da to d172551 | 5 | 3,000 |
 | Second, after the fixes | 6 to 9 | 23cba45, afd6110 and finally 6dfad3f | 24 | 25,000, and overload |
-| Third, after further features | 10 to 15 | c2f70d4, d8dee3f and finally **1bbc895** | 9 | 10,000 |
+| Third, after further features | 10 to 15 | c2f70d4, d8dee3f and finally 1bbc895 | 9 | 10,000 |
+| Fourth, after the work on speed and repairs | 16 and 17 | e4b9bd9, 5ebd915 and finally **13711bc** | 9 | 10,000 |
 
 Within the documented tolerance, no run lost or repeated a message, reused a name or showed a false
 termination. The first audit found one loss of messages beyond that tolerance, and ten other [defects](#findings). The
 second found two more, which only cause delays. The third found eight. In the worst, since fixed, a temporary shortage of disk
-space turned acknowledged messages into dead letters, which later messages overtook.
+space turned acknowledged messages into dead letters, which later messages overtook. The fourth found two defects in
+`replace-shards`, both fixed, and two kinds of slow recovery, both open.
 
 ## Promises
 
@@ -24,7 +26,7 @@ space turned acknowledged messages into dead letters, which later messages overt
 | G3: only the upgraded decider's promises are rejected, with the ended incarnation | guarantees, upgrades | Calls held for 3 s, with durable and ordinary resolvers, against the decider's incarnation at both ends. |
 | G4: an upgrade is atomic and gets one answer | guarantees, upgrades | Every entry has its incarnation and version. Messages from a failed `start` or a dry run never arrive. |
 | G6: only termination gives a proof, and after the final messages | guarantees | Mutual monitors never fire. Short-lived children send a message and exit. |
-| G7: only given references work | guarantees | Forged names from sessions. |
+| G7: only given references work | guarantees | Forged names from sessions and from components. |
 | An error or trap rolls back; a timer fires once; a send to a promise keeps its order | sdk, guarantees | One kind of call for each. |
 | A held object is not freed; a transient one is `Abandoned` after an upgrade | upgrades | An object passes through three shards and is called 3 s later. `vatwork recount` on backups. |
 | An idempotency key runs once, and each repeat gets its outcome | http-api | Resends at other nodes, and random repeats of earlier keys. |
@@ -42,6 +44,14 @@ space turned acknowledged messages into dead letters, which later messages overt
 | Replacing lost shards gives no proof, and keeps the others' data | operations | The surviving witnesses' logs, and a recount. |
 | A shortage of disk space changes no message's outcome | limits | The witness check while another program fills the disks. |
 | A node can be stopped while every shard is healthy | operations | Stopping one as soon as the status allows. |
+| A collection holds what was committed, whatever the caches evict | sdk | Each result of random operations, against a model in the client. |
+| A holder has one name for each object | guarantees | Batches of 40 objects reach a component by two routes, and return to their owner. |
+| Promises whose values contain each other are freed, but not while one is held | limits | Two references traverse each ring from shard to shard. A recount follows. |
+| A starved node hands its leaderships over, and a backup survives that | control-plane, backup | Leaders before and after the fault; recounts and restores of backups taken during it. |
+| A cluster forms without a founder, and no shard forms twice | deployment, control-plane | [Local scenarios](#fourth-audit). |
+| A stale replica's one-way messages become dead letters, even if its replacement is interrupted | operations | A count of the messages queued for a suspended component. |
+| A node's own key recovers an operator token | access-control | The right key, another node's key, and no quorum. |
+| A rollout upgrades no component twice | rollouts | Each incarnation, and the audit log. |
 
 ## Method
 
@@ -121,10 +131,61 @@ These scenarios used local processes. The figures are for 1bbc895.
 | 55,000 sessions open in a witness's shard, enough to evict its name counter twice | The witness check passed. |
 | 30 commands and requests with each of four kinds of token | Only what the documents grant succeeded. |
 
+### Fourth audit
+
+It added the collection model, batches of objects, rings of values and forged names to the witnesses, and made any dead letter a
+violation. The check failed on all of seven corrupted records. It also failed on 5cfd742, for exactly the defects known at that commit:
+finding 21, and the leaked rings. The build of 13711bc was profile-guided. The load was that of the third audit, and each run was made once.
+
+| Run | Faults | Witness calls | Checker's events | Both checks |
+|---|---|---|---|---|
+| 16 | Silent loss of the hub's leader during its rejections, and later of another leader; power loss of one node, then of all; a pause; a wiped disk; a partition of 3 nodes from 6; one-way partitions in each direction | 21,044 | 3,150,303 | Passed |
+| 17 | The two silent losses and one of the one-way partitions again | 11,005 | 2,563,845 | Passed |
+
+Each hub upgrade caused exactly 200,000 rejections and 200,000 retries. Across 140 upgrades of witnesses, none of 15,580 logged names
+was reused, all 318 interrupted calls got `Upgraded` with the right incarnation, and no monitor fired. All 795,899 collection operations
+matched the model. A recount of the 9.3 million rows left by run 16 found no mismatch and no leaked cycle.
+
+All 26 local scenarios passed at 13711bc. Their complete witness checks cover 39,237 calls and 211 upgrades.
+
+| Scenario | Result |
+|---|---|
+| 13 kinds of fault in random order: on one of three nodes, with a row cache of 1 MiB; and on two of five at a time, with five replicas | The witness check passed. Nodes that were stopped for 70% of the time, or whose packets were delayed by 150 ms, lost all their leaderships. |
+| Eight backups at 1 MiB/s during those faults, and one during a drain | All completed. The three that were restored passed the witness check. |
+| Collections of up to 14,556 rows with runs of up to 2,500 deletions, across eight leader restarts | 338,163 operations matched the model. |
+| One of 3, 5 or 20 founders is missing | The cluster formed in 11 to 27 s. The first two needed `vouch`, as documented. |
+| That founder starts while one peer is paused and the other has a new disk | Their shards waited. After `force-recover` from the paused peer, every log was intact. |
+| A follower, then every node, is short of disk space; then one disk is full | No spawn failed, and there was no dead letter. |
+| `replace-shards` names a serving shard, or is killed before or after it deletes the stale replica | Each of 20 or 80 queued messages was counted once among the dead letters. |
+| `chain --rate 400000` overloads the witnesses' shards, with four leader faults | Both checks passed. |
+| The third audit's overloading clients | 169,638 calls ran once. None of the 341,587 refused ones ran. |
+| A rollout and rollback of 40 components, and ten redeliveries of 60 dead letters, across 14 leader kills | One upgrade and one audit record each. The dead letters kept their number and order. |
+| A component upgrades another 200 times, adding 500 KB each time to a quota of 8 MiB | 18 committed, and an operator's upgrade still worked. |
+| `token recover` | It worked after the control leader was killed, and failed with another node's key or without a quorum. |
+| The third audit's other scenarios; `settlement` and `chain` with all five kinds of fault | Passed. |
+
 ## Times
 
 Each figure is the longest wait of a call that was due within 0.5 s of the stall's start, as the benchmark reports it.
 A normal p99 is at most twice the run's median one, which is lenient in a run with many faults.
+
+### At 10,000 messages/s, on 13711bc
+
+The witnesses' load was heavier than in the third audit, so the two tables do not compare the commits. The busiest node used 89 to 94% of its cores.
+
+| Fault | Run | Time to serve, s | To normal p99, s |
+|---|---|---|---|
+| The hub's leader is lost silently during its rejections | 16, 17 | below the stall threshold | not reported |
+| Another leader's machine is lost silently | 16, 17 | **1.53, 2.08** | 1.53, 2.10 |
+| A leader loses power | 16 | **1.54** | 1.54 |
+| A leader is paused for 3 s | 16 | 1.20 | 1.20 |
+| A leader restarts with an empty disk | 16 | 1.43 | 1.43 |
+| A leader cannot send for 4 s | 16 | 1.02 | 1.20 |
+| A leader cannot receive for 4 s; for 7 s | 16; 17 | 4.03; 1.14 | not before the next stall; 1.20 |
+| A partition of 3 nodes from 6 for 4 s; its end | 16 | 2.01; 1.82 | the same |
+| Every node loses power for about 1 s | 16 | 4.79 | 5.70 |
+
+When the hub's leader was lost, its callers had a worst 1-second p99 of 0.79 and 0.73 s. Their slowest call in run 17 took 0.74 s.
 
 ### At 10,000 messages/s, on 1bbc895
 
@@ -198,7 +259,11 @@ clock jumps caused no stall. The destroyed machine's replicas were rebuilt withi
 | 17 | Medium | `cluster status` reported a shard as healthy while a wiped replica was still a learner. Stopping another node then, as the manual allowed, stopped the shard in 4 of 4 tries. | Fixed in 58afc81. It served in 4 of 4. |
 | 16 | Low | A monitoring token could open sessions, which count toward no quota. | Fixed in 82561da and rechecked. |
 | 18 | Low | Each new leader queued another second of an overload. With a fault about every 5 s, accepted calls took 19 s at the median. | Fixed in 3fbc417: 0.09 to 0.12 s. The first second's calls still waited up to 10.5 s, as documented. |
-| 21 | Low | One nearly full follower fails components' spawns into its shards, and by reading also pauses a growing component of over 512 MiB. The witness check counts a failed spawn as a violation: one in run 13, and two in run 15. | Open, and [documented](../docs/limits.md#disk-space). |
+| 21 | Low | One nearly full follower fails components' spawns into its shards, and by reading also pauses a growing component of over 512 MiB. The witness check counts a failed spawn as a violation: one in run 13, and two in run 15. | Fixed in 59f9cee: spawns [wait](disk-limits.md). 981 spawns failed at 5cfd742, and none at 13711bc. |
+| 22 | Medium | A refused `replace-shards` that also named a serving shard had already deleted the stale replicas. The corrected command reported none of 20 queued messages. A code review found it independently. | Fixed in b1b0ab8 and rechecked. |
+| 23 | Low | After `replace-shards` was killed, `cluster status` showed the shard as degraded although it answered no call, in 5 of 5 tries at 5ebd915. | Already fixed in 1e3ed35, and rechecked. |
+| 24 | Medium | Three losses of a leader other than the hub's missed the target of 1.5 s. The new leaders were elected within 0.9 s. | Open. Each time, one busy node took over both of the lost node's shards, which is the probable cause. |
+| 25 | Low | In run 16, some calls waited out a one-way partition of 4 s, although new leaders were elected within 1 s. A stall of 1.8 s followed the failback. | Open and unexplained. Neither recurred in run 17. |
 | 14, 15, 20 | Low | An outdated statement on limits, a missing section on compilation, and references to four missing journal pages. | Fixed in the manual and the journal. |
 
 ## Changed tests
@@ -217,6 +282,9 @@ covers the others. Four permit something new:
 The third audit accepted the four tests that 32999a5 changed. They expected the trap of finding 19. They keep their bounds on
 free space, and now require that nothing traps.
 
+The fourth audit accepted the changes to tests in 613c124, c563496, 1e3ed35 and 79d179a. The last drops a lower bound on a plan's number
+of steps, so the test no longer notices if its dead letters fit in one chunk. It still counts them after every interruption.
+
 ## Wrong guesses and limits
 
 - An HTTP call that returns another component's root looked able to release that root in the shared session. It does not.
@@ -233,10 +301,13 @@ free space, and now require that nothing traps.
   and its wave of upgrades. Run 14 had none like them.
 - Not repeated on 1bbc895: more than 9 machines or 10,000 messages/s, five replicas, one-way partitions, damaged store files and the
   bad-input requests. Overload, restore and shard replacement ran only on local processes.
-- Not tried: rollouts, expired certificates, a component that fills a real disk by itself, forged names from inside a component,
-  names from uncommitted transactions, and torn sectors.
+- A cluster that stayed unavailable after its last founder started looked like a formation bug. The audit had also wiped a peer,
+  which made two faults among three replicas.
+- Not repeated on 13711bc: more than 9 machines, slow disks, clock skew, damaged store files and the bad-input requests. Its local
+  scenarios kill processes, so they lose no unsynced write.
+- Not tried: expired certificates, a component that fills a real disk by itself, names from uncommitted transactions, and torn sectors.
 
-## The last two fixes
+## Two fixes after the third audit
 
 Another model that wrote none of the code read 8ce7ca3 and 2d8c3eb, and repeated the affected checks on local processes. It found no violation.
 
