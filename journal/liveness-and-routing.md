@@ -61,3 +61,13 @@ replaced a planned "connection lost" input, which would have had to reach both e
 Heartbeats come from the host's thread so that a busy worker thread does not look dead. Review showed the
 converse: a worker blocked on its disk would look alive and keep its leaderships indefinitely. The host now
 stops sending when a worker has not read its queue for 3 s.
+
+## A route that carries only replies
+
+Simulator seeds 53,865 and 73,677 on `5ebd915` never finished a forced recovery. A restarted node guessed a destroyed node as the forced
+shard's leader, and sent it only answers. Those expect no reply, so it never probed that node, and each answer kept the route from
+being evicted. By reasoning, acknowledgements have the same fault after an ordinary failover whose announcement is missed.
+
+Now a frame that expects a reply, and does not come from the next hop toward its shard, makes that hop owe a reply. This costs no
+packet while both directions use the same link. Invalidating routes when the map marks a node as down was only reasoned about: it
+would depend on the control group.

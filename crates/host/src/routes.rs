@@ -35,7 +35,7 @@ pub enum Target {
 }
 
 impl Target {
-    fn get_next_hop(self) -> Option<NodeId> {
+    pub fn get_next_hop(self) -> Option<NodeId> {
         match self {
             Self::Direct(node) | Self::Relay(node) => Some(node),
             Self::Unresolved | Self::Local => None,

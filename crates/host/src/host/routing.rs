@@ -145,6 +145,13 @@ impl Host {
                 return self.send_response(now, request.reply_to, Response::Refused(error));
             }
         }
+        // An acknowledgement expects no reply, so it would not reveal that `next_hop` is down.
+        if let LeaderInput::Frame { source, expects_reply: true, .. } = input
+            && let Some(next_hop) = self.routes.get_target(source).get_next_hop()
+            && next_hop != from
+        {
+            self.peers.expect_reply(next_hop);
+        }
         if self.routes.get_target(shard) == Target::Local {
             self.deliver_input(now, shard, input);
         } else if may_relay && let Some((leader, _)) = self.find_live_leader(shard) {

@@ -121,3 +121,26 @@ fn replacement_waits_until_the_leader_has_compared_its_channels() {
     assert_eq!(summary.health, ShardHealth::Unavailable);
     assert!(summary.waiting_for.concat().contains("replacement is unfinished"));
 }
+
+/// The map does not list the preferred leaders as down yet, so the first answers go to them.
+#[test]
+fn answers_reach_a_forced_shard_whose_preferred_leader_is_down() {
+    let mut cluster = start_cluster(12);
+    // Idle peers get no announcement of a new leader.
+    cluster.run_for(Duration::from_secs(90));
+    let node = NodeId(6);
+    let boot_id = cluster.get_statuses()[&node].boot_id;
+    let map = cluster.get_map();
+    cluster.crash_node(NodeId(4));
+    cluster.crash_node(NodeId(5));
+    cluster.wait_until(|cluster| {
+        cluster.get_statuses()[&node].replicas.iter().all(|replica| replica.leader.is_none())
+    });
+    for shard in map.iter_node_shards(node) {
+        cluster.commit_log.lock().accept_data_loss(shard);
+        let request = ControlRequest::ForceSoleVoter { node, boot_id, shard };
+        cluster.execute_control(node, request).unwrap();
+    }
+    assert!(cluster.get_map().down_nodes.is_empty());
+    cluster.wait_until_healthy();
+}
