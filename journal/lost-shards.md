@@ -69,8 +69,20 @@ The command deleted the stale rows first, so until the load its memory held the 
 That commit also advances the kernel's last dead-letter sequence number. An attempt ignores letters above it, so it duplicates none.
 A test interrupts after each step, in a shard that is lost twice.
 
+## A survivor that has diverged
+
+The comparison assumed that the survivor's log is a prefix of the group's. In simulator seed 18447 (at 5ebd915), the survivor was an isolated
+leader, and forcing committed its uncommitted segments. Its successor had sent different ones with the same sequence numbers. The cursors
+agreed, so the shard served, a peer dropped a segment as a duplicate, and the recount found two wrong counts and a promise without a resolver.
+
+A peer already stores the latest epoch from which it accepted a segment. An epoch that the survivor lacks is now a conflict. This is
+conservative: the successor may only have retransmitted a segment that the survivor has too. A running checksum of each channel would be exact,
+but would hash every segment on the hot path; it was only reasoned about.
+
 ## What remains
 
+- A diverged survivor still passes if it was elected again, and proposed but never replicated the epoch number that its successor then took.
+  This was reasoned about, not observed.
 - A shard without any surviving replica cannot be forced, so it cannot be replaced.
 - The lost components' state cannot be taken from the stale replica or from a backup.
 - One-way messages that existed only in the lost commits cannot be listed.

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use vatwork_types::{MonotonicTime, ShardId, state_machine::Output};
 
 use crate::{
-    CutError, Kernel,
+    Kernel,
     backup::check_channel,
     storage::{
         encode,
@@ -34,7 +34,7 @@ enum Comparison {
 pub struct ForcedRecovery {
     nonce: u64,
     consistent_peers: BTreeSet<ShardId>,
-    conflict: Option<CutError>,
+    conflict: Option<String>,
     /// The highest sequence number of this shard's epochs that a peer has seen.
     known_epoch: u32,
     query_time: MonotonicTime,
@@ -103,6 +103,7 @@ impl Kernel {
     pub(crate) fn receive_comparison(&mut self, peer: ShardId, payload: &[u8]) -> bool {
         let Some(encoded) = payload.strip_prefix(&[COMPARISON_VERSION]) else { return false };
         let own_channel = self.read_channel(peer);
+        let outbox_epoch = self.find_outbox_epoch();
         match (postcard::from_bytes(encoded), &mut self.forced_recovery) {
             (Ok(Comparison::Query { nonce }), _) => {
                 self.send_comparison(peer, Comparison::Answer { nonce, channel: own_channel });
@@ -115,13 +116,28 @@ impl Kernel {
                 let is_behind = own_channel.outbox.end < channel.next_inbound_sequence
                     || own_channel.next_inbound_sequence < channel.outbox.start;
                 match check_channel((self.shard, &own_channel), (peer, &channel)) {
-                    Err(conflict) if is_behind => recovery.conflict = Some(conflict),
+                    Err(conflict) if is_behind => recovery.conflict = Some(conflict.to_string()),
+                    // Forcing commits a deposed leader's segments. Its successor can have sent
+                    // different ones with the same sequence numbers, so the cursors prove nothing.
+                    _ if outbox_epoch.is_some_and(|epoch| epoch < channel.peer_epoch) => {
+                        recovery.conflict = Some(format!(
+                            "shard={peer} received a segment from the lost epoch={}",
+                            channel.peer_epoch
+                        ));
+                    }
                     _ => _ = recovery.consistent_peers.insert(peer),
                 }
             }
             _ => {}
         }
         true
+    }
+
+    /// The sequence number of the last epoch that can have written to the outboxes. `None` for a
+    /// replacement, whose channels were computed from those of its peers.
+    fn find_outbox_epoch(&mut self) -> Option<u32> {
+        let header = self.store.get(HeaderKey(()))?;
+        (header.origin != ShardOrigin::UnverifiedReplacement).then_some(header.epoch as u32)
     }
 
     /// Received segments that still wait in memory count as having taken effect.

@@ -121,6 +121,34 @@ fn replacement_does_not_serve_if_a_frame_of_the_lost_shard_arrived_after_the_cut
     client.spawn_service(LOST_SHARD);
 }
 
+/// Both leaders send one segment to shard 2, so every cursor matches the forced replica's.
+#[test]
+fn deposed_leader_does_not_serve_if_its_successor_reused_a_sequence_number() {
+    let mut client = Client::new(3);
+    let [sender, target] = [1, 2].map(|shard| client.spawn_service(shard).root);
+    client.run_until_idle();
+    let committed_state = client.copy_state(1);
+    client.broken_links.insert((1, 2));
+    client.call_method::<()>(sender, "flood", (target, 3));
+    let deposed_state = client.copy_state(1);
+
+    client.frames.clear();
+    client.broken_links.clear();
+    client.get_shard(1).state = committed_state;
+    client.next_sequence -= 1;
+    client.restart_leader(1);
+    client.call_method::<()>(sender, "flood", (target, 5));
+    client.run_until_idle();
+
+    client.force_recovery(1, deposed_state);
+    client.run_for(Duration::from_secs(1));
+    assert_eq!(client.list_lost_shards(), [ShardId(1)].into());
+    let conflict = client.get_shard(1).kernel.describe_forced_recovery().unwrap();
+    assert!(conflict.contains("shard=2 received a segment from the lost epoch"), "{conflict}");
+    replace_shard(&mut client);
+    assert_eq!(client.get_shard(1).kernel.describe_forced_recovery(), None);
+}
+
 #[test]
 fn stale_replica_reports_its_queued_and_unsent_messages_and_what_it_lacks() {
     let mut client = Client::new(3);
