@@ -148,6 +148,12 @@ On `1bbc895`, one of seeds 0 to 99,999 failed. In 93,736, an idle shard refused 
 refusal made the client resend the call with the large requests that followed it, which made its session's queue long enough to shed from. A request that
 finds its session's queue empty is now never shed at the ingress. With that fix all 100,000 pass, 169 of them for safety only.
 
+On `5ebd915`, which simulates forced recovery, four of those seeds failed. All were faults in the system, and 15,000 seeds of an earlier commit had missed them.
+
+- 18,447: a forced replica [served although a lost leader had sent other segments](lost-shards.md).
+- 53,865 and 73,677: answers [followed a route to a dead node](liveness-and-routing.md) for ever.
+- 56,869: a rollout [ignored its failure limit during a soak](rollouts.md).
+
 ## Cost
 
 The aim was 50 ms of CPU time for a seed. The first version took 69 to 87 ms, and 100 ms once it had long promise queues and slow
