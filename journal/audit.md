@@ -9,7 +9,7 @@ the only evidence.
 | First | 1 to 5 | 6e083da to d172551 | 5 | 3,000 |
 | Second, after the fixes | 6 to 9 | 23cba45, afd6110 and finally 6dfad3f | 24 | 25,000, and overload |
 | Third, after further features | 10 to 15 | c2f70d4, d8dee3f and finally 1bbc895 | 9 | 10,000 |
-| Fourth, after the work on speed and repairs | 16 and 17 | e4b9bd9, 5ebd915 and finally **13711bc** | 9 | 10,000 |
+| Fourth, after the work on speed and repairs | 16 and 17 | 13711bc; locally also e4b9bd9, 5ebd915 and finally **f410a50** | 9 | 10,000 |
 
 Within the documented tolerance, no run lost or repeated a message, reused a name or showed a false
 termination. The first audit found one loss of messages beyond that tolerance, and ten other [defects](#findings). The
@@ -164,6 +164,10 @@ All 26 local scenarios passed at 13711bc. Their complete witness checks cover 39
 | `token recover` | It worked after the control leader was killed, and failed with another node's key or without a quorum. |
 | The third audit's other scenarios; `settlement` and `chain` with all five kinds of fault | Passed. |
 
+Three fixes of simulator failures followed: 06338da, 875fdcb and f410a50. All 26 scenarios passed again at **f410a50**, with 39,432 witness
+calls, 215 upgrades and 1,021,416 collection operations. No scenario reproduces those three failures, so this shows only that the fixes broke
+nothing else that is checked here. That commit did not run on separate machines.
+
 ## Times
 
 Each figure is the longest wait of a call that was due within 0.5 s of the stall's start, as the benchmark reports it.
@@ -284,6 +288,7 @@ free space, and now require that nothing traps.
 
 The fourth audit accepted the changes to tests in 613c124, c563496, 1e3ed35 and 79d179a. The last drops a lower bound on a plan's number
 of steps, so the test no longer notices if its dead letters fit in one chunk. It still counts them after every interruption.
+The last three fixes only add tests, and change neither the simulator nor the checker.
 
 ## Wrong guesses and limits
 
@@ -305,7 +310,8 @@ of steps, so the test no longer notices if its dead letters fit in one chunk. It
   which made two faults among three replicas.
 - Not repeated on 13711bc: more than 9 machines, slow disks, clock skew, damaged store files and the bad-input requests. Its local
   scenarios kill processes, so they lose no unsynced write.
-- Not tried: expired certificates, a component that fills a real disk by itself, names from uncommitted transactions, and torn sectors.
+- Not tried: forcing a [survivor that has diverged](lost-shards.md#a-survivor-that-has-diverged), a rollout that halts, expired certificates,
+  a component that fills a real disk by itself, names from uncommitted transactions, and torn sectors.
 
 ## Two fixes after the third audit
 
