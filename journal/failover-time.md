@@ -36,3 +36,16 @@ A power loss of nine VMs stalled calls for 2.87 s:
 | about 1 | until the busiest shard had served the calls that had queued. The hub's callers were served after 1.7 s in all. |
 
 The second scan could save 0.1 s, and was left. The audit's 4 s were on 24 machines at 2.5 times the load, so the two are not comparable.
+
+## On a nearly saturated cluster
+
+[The fourth audit](audit.md) measured 1.5 to 2.1 s, although the elections took under 0.9 s. To look for a regression, nine local nodes ran `settlement --scale 0.3 --rate 10000 --faults pause,partition`
+alternately. Times are the seconds until calls were served.
+
+| | A leader is paused | It is cut off from its peers |
+|---|---|---|
+| `2d8c3eb` | 0.70; 0.71; 0.70 | 1.04; 1.09; 1.08 |
+| `f410a50`, optimized | 0.71; 0.76; 0.76 | 1.11; 0.80; 0.84 |
+
+So there is none with CPU time to spare. While compilers saturated the machine, a pause took 0.7 to 1.2 s with `2d8c3eb` and 0.8 to 3.2 s with `13711bc`. The audit's 2.08 s ended within 0.1 s of
+the node being marked down in the map, which suggests a stale route, but its other two ended 0.7 s before that. The cause is still unknown.

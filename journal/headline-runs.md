@@ -60,6 +60,15 @@ Three trial runs preceded these, with optimized builds on a third set of VMs. Th
 
 In the first, the hub's shard returned twice to a starved node, which is why a failback now waits 90 s. The third had shorter slices on the waiters' shards, which were then reverted.
 
+Four small fixes followed `5ebd915`, up to `f410a50`. The two optimized builds alternated on three nodes of one shared machine, three pairs in each order. Every run passed the checker.
+
+| | Bystanders, as a pair's first | As its second | Resubscribed in s, first | Second |
+|---|---|---|---|---|
+| `5ebd915` | 15; 26; 19 | 44; 29 | 3.3; 3.2; 3.8 | 4.3; 3.2 |
+| `f410a50` | 25; 24; 16 | 25; 81; 167 | 3.6; 2.7; 3.2 | 3.7; 4.0; 4.0 |
+
+The first three pairs looked like a regression, so the order was reversed and the disk synced before each run. The 81 and 167 ms did not recur, and their cause is unknown.
+
 ## What limits the figures
 
 - **Bystanders.** A typical second has a p99 of 17 to 20 ms with or without an upgrade. That is the VMs' network and scheduling: on one machine it is several times lower.
