@@ -64,7 +64,7 @@ Four small fixes followed `5ebd915`, up to `f410a50`. The two optimized builds a
 
 | | Bystanders, as a pair's first | As its second | Resubscribed in s, first | Second |
 |---|---|---|---|---|
-| `5ebd915` | 15; 26; 19 | 44; 29 | 3.3; 3.2; 3.8 | 4.3; 3.2 |
+| `5ebd915` | 15; 26; 19 | 44; 29; 16 | 3.3; 3.2; 3.8 | 4.3; 3.2; 2.9 |
 | `f410a50` | 25; 24; 16 | 25; 81; 167 | 3.6; 2.7; 3.2 | 3.7; 4.0; 4.0 |
 
 The first three pairs looked like a regression, so the order was reversed and the disk synced before each run. The 81 and 167 ms did not recur, and their cause is unknown.
