@@ -7,7 +7,7 @@ use vatwork_types::{
     ComponentId, NodeId, TokenId,
     abi::limits::MAX_MODULE_BYTES,
     cluster_map::{Grant, TokenRecord},
-    control::{ActionBatch, ControlRequest, ControlResponse},
+    control::{ActionBatch, AuditRecord, ControlRequest, ControlResponse},
     hash_module,
     module_chunks::MAX_CHUNK_COUNT,
     request::{Principal, Response},
@@ -23,6 +23,18 @@ fn create_fixture() -> Fixture {
 fn assert_refused(response: Response, expected_text: &str) {
     let Response::Refused(error) = response else { panic!("unexpected response={response:?}") };
     assert!(error.to_string().contains(expected_text), "error={error}");
+}
+
+fn list_audit_records(fixture: &mut Fixture) -> Vec<AuditRecord> {
+    let Response::Control(response) =
+        fixture.execute_request(ControlRequest::ListAuditRecords { after: None, limit: 10 })
+    else {
+        panic!("expected a control response")
+    };
+    let ControlResponse::AuditRecords(records) = *response else {
+        panic!("expected audit records")
+    };
+    records
 }
 
 #[test]
@@ -108,14 +120,7 @@ fn a_repeated_request_is_audited_once() {
         );
         fixture.replace_leader();
     }
-    let Response::Control(response) =
-        fixture.execute_request(ControlRequest::ListAuditRecords { after: None, limit: 10 })
-    else {
-        panic!("expected a control response")
-    };
-    let ControlResponse::AuditRecords(records) = *response else {
-        panic!("expected audit records")
-    };
+    let records = list_audit_records(&mut fixture);
     let rows: Vec<_> = records
         .iter()
         .map(|record| (record.sequence, &*record.token_label, &*record.action))
@@ -167,14 +172,7 @@ fn overlapping_batches_audit_each_action_once_in_order() {
     }
     let response = fixture.execute_request(build_request(0..ActionBatch::MAX_LENGTH + 1));
     assert!(format!("{response:?}").contains("action_count=257"), "{response:?}");
-    let Response::Control(response) =
-        fixture.execute_request(ControlRequest::ListAuditRecords { after: None, limit: 10 })
-    else {
-        panic!("expected a control response")
-    };
-    let ControlResponse::AuditRecords(records) = *response else {
-        panic!("expected audit records")
-    };
+    let records = list_audit_records(&mut fixture);
     let actions: Vec<_> = records.iter().map(|record| &*record.action).collect();
     assert_eq!(actions, ["0", "1", "2", "3", "4"]);
 }
