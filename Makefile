@@ -1,4 +1,4 @@
-.PHONY: build components demo dist optimized test lint
+.PHONY: build components demo dist optimized test lint audit model-check
 
 # Leaves target/release/vatwork and the example modules in target/components/.
 build: components
@@ -25,6 +25,14 @@ test: components
 	cargo test --workspace --doc
 	scripts/check-python test
 	scripts/test-tutorial
+
+audit: build
+	scripts/audit planted safety clients
+
+# The model checks with large state spaces. `make test` runs the others.
+model-check:
+	scripts/setup --tests
+	cargo nextest run --release --package vatwork-replication --test recovery_model --run-ignored only
 
 lint:
 	scripts/setup --linters

@@ -1,7 +1,6 @@
 //! Exhaustive checks of the recovery rule, and counterexamples for weaker rules.
 //!
-//! The ignored tests take minutes and gigabytes each:
-//! `cargo test --release -p vatwork-replication --test recovery_model -- --ignored --nocapture`
+//! The ignored tests take minutes and gigabytes each. `make model-check` runs them.
 
 mod consensus;
 mod model;
@@ -19,7 +18,8 @@ use state::Group;
 use stateright::{Checker, HasDiscoveries, Model};
 use symmetry::{find_representative, hash_equivalence_class};
 
-const THREAD_COUNT: usize = 2;
+/// Several checks run at a time, so each starts one thread for this many cores.
+const CORES_PER_THREAD: usize = 4;
 
 const THREE_VOTERS: RecoveryModel = RecoveryModel {
     rule: Rule::Complete,
@@ -41,7 +41,8 @@ const CHANGING_MEMBERSHIP: RecoveryModel =
 
 /// Prints the number of states explored, and any counterexample to one of `properties`.
 fn has_counterexample(model: RecoveryModel, properties: &[&'static str]) -> bool {
-    let mut builder = model.checker().threads(THREAD_COUNT);
+    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+    let mut builder = model.checker().threads((core_count / CORES_PER_THREAD).max(2));
     // The reduction merges followers' commit indexes, and so can miss a log that is truncated
     // below one. Only the models that are too large without it use it.
     if model.max_membership_changes == 0 && model.voter_count == FIVE_VOTERS.replica_count {

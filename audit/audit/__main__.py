@@ -1,0 +1,62 @@
+"""Runs scenarios on local clusters. The last line of output is the number of violations."""
+
+import argparse
+import functools
+import inspect
+import json
+import os
+import sys
+from concurrent.futures import ProcessPoolExecutor
+from pathlib import Path
+
+from audit.context import SCENARIOS
+from audit.modules import prepare_modules
+from audit.runner import RunSettings, run_scenario
+
+CORES_PER_JOB = 6
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(prog="scripts/audit", description=__doc__)
+    parser.add_argument("selectors", nargs="+", metavar="SCENARIO", help="a scenario, a group, `all`, or `list`")
+    parser.add_argument("--binary", type=Path, default=Path("target/release/vatwork"), help="default: %(default)s")
+    parser.add_argument("--seed", type=int, default=1, help="fixes the choices of requests and faults")
+    parser.add_argument(
+        "--jobs",
+        type=int,
+        default=max(len(os.sched_getaffinity(0)) // CORES_PER_JOB, 1),
+        help=f"scenarios at a time; default: one for every {CORES_PER_JOB} cores",
+    )
+    parser.add_argument("--work-directory", type=Path, required=True, help="for modules and evidence")
+    arguments = parser.parse_args()
+    known_selectors = {"all", "list", *SCENARIOS, *(scenario.group for scenario in SCENARIOS.values())}
+    if unknown_selectors := sorted(set(arguments.selectors) - known_selectors):
+        parser.error(f"unknown scenarios or groups {unknown_selectors}; `list` prints them")
+    return arguments
+
+
+def main() -> int:
+    arguments = parse_arguments()
+    if "list" in arguments.selectors:
+        for name, scenario in SCENARIOS.items():
+            print(f"{scenario.group:13}{name:28}{(inspect.getdoc(scenario.run) or '').splitlines()[0]}")
+        return 0
+    names = [name for name, scenario in SCENARIOS.items() if {name, scenario.group, "all"} & {*arguments.selectors}]
+    binary, work_directory = arguments.binary.resolve(strict=True), arguments.work_directory.resolve()
+    output_directory = work_directory / "runs"
+    output_directory.mkdir(parents=True, exist_ok=True)
+    settings = RunSettings(binary, prepare_modules(binary, work_directory), output_directory, arguments.seed)
+    # Each scenario gets a new process, because gRPC's threads outlive their channels.
+    with ProcessPoolExecutor(arguments.jobs, max_tasks_per_child=1) as executor:
+        summaries = list(executor.map(functools.partial(run_scenario, settings=settings), names))
+    for summary in summaries:
+        print(json.dumps(summary))
+    violation_count = sum(summary["violation_counts"].total() for summary in summaries)
+    print(f"operations checked: {sum(summary['evidence']['operations'] for summary in summaries)}")
+    print(f"faults injected: {sum(summary['fault_count'] for summary in summaries)}")
+    print(f"violations: {violation_count}")
+    return int(violation_count > 0)
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,62 @@
+"""A client of the HTTP API that repeats keyed requests as docs/http-api.md prescribes."""
+
+import asyncio
+import json
+import random
+import ssl
+from typing import Any
+
+import aiohttp
+
+from audit.cluster import CLIENT_PORT, Cluster
+
+TRANSPORT_ERRORS = (aiohttp.ClientError, TimeoutError, OSError)
+
+
+class HttpClient:
+    def __init__(self, cluster: Cluster) -> None:
+        self.cluster = cluster
+        self.tls_context = ssl.create_default_context(cafile=cluster.directory / "ca.pem")
+        self.refusal_count = 0
+        self._generator = random.Random(0)
+        self._session = aiohttp.ClientSession(
+            connector=aiohttp.TCPConnector(ssl=self.tls_context, limit=0),
+            headers={"Authorization": f"Bearer {cluster.token}"},
+        )
+
+    async def close(self) -> None:
+        await self._session.close()
+
+    async def send_once(
+        self, path: str, body: object = None, key: str | None = None, timeout_s: float = 1, node: int | None = None
+    ) -> tuple[int, dict]:
+        """Returns `(status, body)` of one attempt at `node`, by default a random one. Status 0 is a transport error."""
+        node = node or self._generator.choice(self.cluster.list_reachable_nodes() or self.cluster.nodes)
+        try:
+            async with self._session.post(
+                f"https://{self.cluster.get_host(node)}:{CLIENT_PORT}/v1/{path}",
+                data=None if body is None else json.dumps(body),
+                headers={"Idempotency-Key": key} if key else {},
+                timeout=aiohttp.ClientTimeout(total=timeout_s),
+            ) as response:
+                return response.status, json.loads(await response.read() or "{}")
+        except TRANSPORT_ERRORS as error:
+            return 0, {"error": {"kind": "transport", "message": repr(error)}}
+
+    async def send_until_answered(
+        self, path: str, body: object = None, key: str | None = None, timeout_s: float = 1
+    ) -> tuple[int, dict]:
+        while True:
+            status, response = await self.send_once(path, body, key, timeout_s)
+            if status not in (0, 429, 503):
+                return status, response
+            self.refusal_count += status == 429
+            await asyncio.sleep(response["error"].get("retry_after_ms", 50) / 1000)
+
+    async def call_method(self, component: str, method: str, **arguments: object) -> Any:
+        """Calls a method that is safe to repeat, and returns its result."""
+        path = f"components/{component}/call/{method}"
+        status, response = await self.send_until_answered(path, arguments, timeout_s=10)
+        if status != 200:
+            raise RuntimeError(f"{path} returned status={status}: {response}")
+        return response["result"]
