@@ -118,13 +118,7 @@ impl WorkerPool {
     /// Merges the workers' summaries. Counters of worker threads are up to one tick old.
     pub fn get_summary(&self) -> WorkerSummary {
         let mut summary = self.inline_worker.get_summary();
-        for thread in &self.threads {
-            summary.replicas.extend_from_slice(&thread.summary.replicas);
-            summary.monitored_peers.extend(&thread.summary.monitored_peers);
-            summary.is_compiling |= thread.summary.is_compiling;
-            summary.proposed_entry_count += thread.summary.proposed_entry_count;
-            summary.proposed_bytes += thread.summary.proposed_bytes;
-        }
+        self.threads.iter().for_each(|thread| summary.merge(&thread.summary));
         summary.replicas.sort_by_key(|replica| replica.shard);
         summary
     }

@@ -128,3 +128,24 @@ pub struct WorkerSummary {
     pub proposed_entry_count: u64,
     pub proposed_bytes: u64,
 }
+
+impl WorkerSummary {
+    /// Adds the summary of another worker. The pattern is exhaustive, so a new field that is not
+    /// merged fails to compile.
+    pub fn merge(&mut self, other: &Self) {
+        let Self {
+            replicas,
+            monitored_peers,
+            is_compiling,
+            is_catching_up,
+            proposed_entry_count,
+            proposed_bytes,
+        } = other;
+        self.replicas.extend_from_slice(replicas);
+        self.monitored_peers.extend(monitored_peers);
+        self.is_compiling |= is_compiling;
+        self.is_catching_up |= is_catching_up;
+        self.proposed_entry_count += proposed_entry_count;
+        self.proposed_bytes += proposed_bytes;
+    }
+}

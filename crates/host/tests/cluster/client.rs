@@ -17,9 +17,13 @@ use vatwork_types::{
     session::{Capability, Command, CommandId, SessionOperation},
 };
 
-pub fn upload_counter(cluster: &mut Cluster, node: NodeId) -> ModuleHash {
+pub fn read_counter_module() -> Vec<u8> {
     let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../target/components/counter_v1.wasm");
-    let wasm = std::fs::read(path).expect("run scripts/build-components first");
+    std::fs::read(path).expect("run scripts/build-components first")
+}
+
+pub fn upload_counter(cluster: &mut Cluster, node: NodeId) -> ModuleHash {
+    let wasm = read_counter_module();
     let module = hash_module(&wasm);
     cluster.execute_control(node, ControlRequest::PutModule { wasm: wasm.into() }).unwrap();
     module

@@ -3,17 +3,18 @@
 use std::{cell::Cell, rc::Rc, time::Duration};
 
 use bytes::Bytes;
-use vatwork_engine::WasmtimeEngine;
-use vatwork_sim::cluster::Cluster;
+use vatwork_engine::{CompileMode, ModuleCache, WasmtimeEngine};
+use vatwork_sim::cluster::{Cluster, ClusterConfig, Delay, Timing};
 use vatwork_types::{
     NodeId, ShardId,
     abi::ModuleHash,
     control::ControlRequest,
     engine::{Engine, ModuleStatus},
+    hash_module,
 };
 
 use crate::{
-    client::Counter,
+    client::{Counter, Session, read_counter_module},
     setup::{start_cluster_with_engine, start_configured_cluster},
 };
 
@@ -72,6 +73,42 @@ fn a_restarted_node_neither_leads_nor_is_ready_until_its_modules_are_compiled() 
         cluster.wait_until(|cluster| cluster.get_leader(SHARD) == Some(NODE));
         assert!(cluster.get_statuses()[&NODE].is_ready);
     }
+}
+
+#[test]
+fn a_restarted_node_is_not_ready_while_a_worker_thread_applies_its_backlog() {
+    let mut cluster = Cluster::new(ClusterConfig {
+        seed: 1,
+        node_count: 3,
+        shard_count: 3,
+        replica_count: 3,
+        // A turn applies 256 KiB, so the backlog lasts much longer than the recovery.
+        timing: Timing { turn: Delay::from_micros(10_000, 10_000), ..Timing::default() },
+        configure_host: Box::new(|config| config.worker_count = 2),
+        create_engine: Box::new(|| {
+            Rc::new(WasmtimeEngine::new(ModuleCache::new(CompileMode::Blocking)))
+        }),
+    });
+    cluster.wait_until_healthy();
+    let mut session = Session::open(&mut cluster, NodeId(1), SHARD);
+    for index in 0..8 {
+        // A custom section of 1 MiB with an empty name makes each module distinct and large.
+        let section = [&[0, 0x80, 0x80, 0x40, 0][..], &vec![index; (1 << 20) - 1]].concat();
+        let wasm = Bytes::from([read_counter_module(), section].concat());
+        let module = hash_module(&wasm);
+        cluster.execute_control(NodeId(1), ControlRequest::PutModule { wasm }).unwrap();
+        session.spawn_component(&mut cluster, module, SHARD).unwrap();
+    }
+    let get_applied_index = |cluster: &Cluster| {
+        let replicas = cluster.get_statuses().remove(&NodeId(3)).unwrap().replicas;
+        replicas.into_iter().find(|replica| replica.shard == SHARD).unwrap().applied_index
+    };
+    let final_index = get_applied_index(&cluster);
+    cluster.crash_node(NodeId(3));
+    cluster.start_node(NodeId(3));
+    cluster.wait_until(|cluster| cluster.get_statuses()[&NodeId(3)].is_ready);
+    let applied_index = get_applied_index(&cluster);
+    assert!(applied_index > final_index * 5 / 6, "ready at index={applied_index} of {final_index}");
 }
 
 #[test]
