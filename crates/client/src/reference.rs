@@ -9,6 +9,7 @@ use std::{
 
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de, de::DeserializeOwned, ser};
+pub use vatwork_abi::codec::NoArguments;
 use vatwork_abi::{
     LocalName, Value,
     codec::{self, Slot},
@@ -23,10 +24,6 @@ use crate::{
     Error, Pending, Result, Session,
     pending::{decode_done, decode_result},
 };
-
-/// The arguments of a method without parameters.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct NoArguments {}
 
 /// An object, promise, component name or termination proof that one session holds. It can be a
 /// field of that session's arguments and results; encoding it for another session fails.

@@ -122,11 +122,11 @@ impl Function {
             let wire_name = wire_name.strip_prefix('_').unwrap_or(&wire_name);
             quote!(#[serde(rename = #wire_name)] #name: #value_type)
         });
-        let strictness = (!self.role.is_continuation())
-            .then(|| quote!(#[serde(deny_unknown_fields, expecting = "a map of named arguments")]));
+        let expectation = (!self.role.is_continuation())
+            .then(|| quote!(#[serde(expecting = "a map of named arguments")]));
         let definition = expand_attribute(
             self.option_tokens.clone(),
-            parse_quote!(#strictness #[allow(non_camel_case_types)] struct #name { #fields }),
+            parse_quote!(#expectation #[allow(non_camel_case_types)] struct #name { #fields }),
         );
         let conditions = &self.conditions;
         quote!(#conditions #definition)

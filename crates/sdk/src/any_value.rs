@@ -6,7 +6,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
 use serde_bytes::ByteBuf;
 use vatwork_abi::{
     Value,
-    codec::{CodecError, Slot, decode_value, encode_value},
+    codec::{CodecError, Slot, VERBATIM_TYPE_NAME, decode_value, encode_value},
 };
 
 use crate::{Data, data::implement_named_data, record::encode};
@@ -90,7 +90,7 @@ fn serialize_entries<S: Serializer>(
 
 impl<'de> Deserialize<'de> for Item {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_any(ItemVisitor)
+        deserializer.deserialize_newtype_struct(VERBATIM_TYPE_NAME, ItemVisitor)
     }
 }
 
@@ -119,6 +119,11 @@ impl<'de> de::Visitor<'de> for ItemVisitor {
         visit_i128(i128) => Signed,
         visit_f64(f64) => Float,
         visit_str(&str) => Text,
+    }
+
+    /// Serde's buffers do not recognize `VERBATIM_TYPE_NAME`.
+    fn visit_newtype_struct<D: Deserializer<'de>>(self, deserializer: D) -> Result<Item, D::Error> {
+        deserializer.deserialize_any(self)
     }
 
     fn visit_bytes<E>(self, bytes: &[u8]) -> Result<Item, E> {

@@ -1,4 +1,9 @@
-//! Reads untrusted CBOR into serde's data model. Time and memory are linear in the input.
+//! Reads untrusted CBOR into serde's data model.
+
+use std::{
+    any::type_name,
+    collections::{BTreeMap, BTreeSet},
+};
 
 use cbor4ii::core::{
     major,
@@ -6,8 +11,13 @@ use cbor4ii::core::{
 };
 use serde::de::{self, DeserializeSeed, Deserializer, Expected, Visitor};
 
-use super::{CodecError, token::Token};
-use crate::limits::MAX_NESTING_DEPTH;
+use super::{
+    CodecError, VERBATIM_TYPE_NAME,
+    items::check_unique_keys,
+    round_trip::{CheckRoundTrip, check_round_trip},
+    token::Token,
+};
+use crate::{LocalName, limits::MAX_NESTING_DEPTH};
 
 type Result<T> = std::result::Result<T, CodecError>;
 
@@ -26,16 +36,70 @@ fn convert_ascii(bytes: &[u8]) -> Option<&str> {
     (bits & 0x8080_8080_8080_8080 == 0).then(|| unsafe { str::from_utf8_unchecked(bytes) })
 }
 
+/// Whether `T` is the generic type `Instance` with any parameters. Serde's data model does not
+/// distinguish a set from a sequence. The compiler evaluates this.
+#[inline(always)]
+fn is_instance_of<T, Instance>(parameters: &str) -> bool {
+    let name = type_name::<Instance>().as_bytes();
+    type_name::<T>().as_bytes().starts_with(&name[..name.len() - parameters.len()])
+}
+
 pub(super) struct Decoder<'de> {
     input: &'de [u8],
     depth: usize,
     /// `input.len()` at the start of the latest map key.
     input_length_at_key: usize,
+    /// Whether a map key was an enum. With `alias` or `other`, two such keys can name one variant.
+    has_enum_key: bool,
+    /// The value's slots, if input that the type would drop or round is an error.
+    strict_slots: Option<&'de [LocalName]>,
+    /// Set when a type may drop input unobserved. It is a pointer so that only the modules that
+    /// have such a type link the function.
+    round_trip_check: Option<CheckRoundTrip>,
 }
 
 impl<'de> Decoder<'de> {
     pub(super) fn new(input: &'de [u8]) -> Self {
-        Self { input, depth: 0, input_length_at_key: 0 }
+        Self {
+            input,
+            depth: 0,
+            input_length_at_key: 0,
+            has_enum_key: false,
+            strict_slots: None,
+            round_trip_check: None,
+        }
+    }
+
+    pub(super) fn new_strict(input: &'de [u8], slots: &'de [LocalName]) -> Self {
+        Self { strict_slots: Some(slots), ..Self::new(input) }
+    }
+
+    pub(super) fn get_round_trip_check(&self) -> Option<CheckRoundTrip> {
+        self.round_trip_check
+    }
+
+    /// `container` starts with the map or the set that has just been decoded.
+    #[inline(never)]
+    fn check_collection(&mut self, container: &[u8], is_map: bool) -> Result<()> {
+        if let Some(slots) = self.strict_slots
+            && (!check_unique_keys(container, is_map, slots)? || self.has_enum_key)
+        {
+            self.round_trip_check = Some(check_round_trip);
+        }
+        Ok(())
+    }
+
+    #[inline(never)]
+    fn read_float_token(&mut self, is_f32: bool) -> Result<Token<'de>> {
+        let token = self.read_token()?;
+        if self.strict_slots.is_some() {
+            token.check_float_conversion(is_f32)?;
+        }
+        Ok(token)
+    }
+
+    fn is_at_key(&self) -> bool {
+        self.input.len() == self.input_length_at_key
     }
 
     pub(super) fn check_end(&self) -> Result<()> {
@@ -123,9 +187,14 @@ impl<'de> Decoder<'de> {
     /// Like `read_token`, but parses a map key in decimal text: JSON has no integer keys.
     #[inline(never)]
     fn read_integer_token(&mut self) -> Result<Token<'de>> {
-        let is_key = self.input.len() == self.input_length_at_key;
+        let is_key = self.is_at_key();
+        let parse_decimal = if self.strict_slots.is_some() {
+            Token::from_canonical_decimal
+        } else {
+            Token::from_decimal
+        };
         Ok(match self.read_token()? {
-            token @ Token::Text(text) if is_key => Token::from_decimal(text).unwrap_or(token),
+            token @ Token::Text(text) if is_key => parse_decimal(text).unwrap_or(token),
             token => token,
         })
     }
@@ -135,42 +204,10 @@ impl<'de> Decoder<'de> {
             return Err(CodecError::from_excess_nesting());
         }
         self.depth += 1;
-        Ok(Elements { decoder: self, length, read_count: 0, key_input: &[] })
+        Ok(Elements { decoder: self, length, read_count: 0, key_input: &[], field_names: &[] })
     }
 
-    /// Never inlined, so that a module has one copy for each type, however many fields have it.
-    #[inline(never)]
-    fn read_value<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<S::Value> {
-        seed.deserialize(self)
-    }
-}
-
-/// Defines `Deserializer` methods that accept the listed tokens only, which keeps the code that is
-/// instantiated for each visitor small.
-macro_rules! accept_tokens {
-    ($method:ident$(($($ignored:ty),*))?: |$decoder:ident.$read:ident, $visitor:ident| { $($arms:tt)* }) => {
-        fn $method<V: Visitor<'de>>(self, $($(_: $ignored,)*)? $visitor: V) -> Result<V::Value> {
-            let $decoder = self;
-            match $decoder.$read()? {
-                $($arms)*
-                token => Err(token.into_type_error(&$visitor)),
-            }
-        }
-    };
-}
-
-macro_rules! forward_methods {
-    ($target:ident: $($method:ident$(($($ignored:ty),*))?),*) => {$(
-        fn $method<V: Visitor<'de>>(self, $($(_: $ignored,)*)? visitor: V) -> Result<V::Value> {
-            self.$target(visitor)
-        }
-    )*};
-}
-
-impl<'de> Deserializer<'de> for &mut Decoder<'de> {
-    type Error = CodecError;
-
-    fn deserialize_any<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value> {
+    fn visit_item<V: Visitor<'de>>(&mut self, visitor: V) -> Result<V::Value> {
         match self.read_token()? {
             Token::Null => visitor.visit_unit(),
             Token::Bool(value) => visitor.visit_bool(value),
@@ -190,6 +227,44 @@ impl<'de> Deserializer<'de> for &mut Decoder<'de> {
         }
     }
 
+    /// Never inlined, so that a module has one copy for each type, however many fields have it.
+    #[inline(never)]
+    fn read_value<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<S::Value> {
+        seed.deserialize(self)
+    }
+}
+
+/// Defines `Deserializer` methods that accept the listed tokens only, which keeps the code that is
+/// instantiated for each visitor small.
+macro_rules! accept_tokens {
+    ($method:ident$(($($ignored:ty),*))?: |$decoder:ident.$read:ident$(($argument:expr))?, $visitor:ident| { $($arms:tt)* }) => {
+        fn $method<V: Visitor<'de>>(self, $($(_: $ignored,)*)? $visitor: V) -> Result<V::Value> {
+            let $decoder = self;
+            match $decoder.$read($($argument)?)? {
+                $($arms)*
+                token => Err(token.into_type_error(&$visitor)),
+            }
+        }
+    };
+}
+
+macro_rules! forward_methods {
+    ($target:ident: $($method:ident$(($($ignored:ty),*))?),*) => {$(
+        fn $method<V: Visitor<'de>>(self, $($(_: $ignored,)*)? visitor: V) -> Result<V::Value> {
+            self.$target(visitor)
+        }
+    )*};
+}
+
+impl<'de> Deserializer<'de> for &mut Decoder<'de> {
+    type Error = CodecError;
+
+    /// Serde buffers values with this, and later drops their unknown fields unobserved.
+    fn deserialize_any<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value> {
+        self.round_trip_check = Some(check_round_trip);
+        self.visit_item(visitor)
+    }
+
     fn deserialize_unit<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value> {
         if self.skip_byte_if(NULL) {
             visitor.visit_unit()
@@ -204,20 +279,36 @@ impl<'de> Deserializer<'de> for &mut Decoder<'de> {
     }
 
     fn deserialize_seq<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value> {
-        self.read_container(major::ARRAY, &visitor)?.visit_all(|array| visitor.visit_seq(array))
+        let container = self.input;
+        let value = self
+            .read_container(major::ARRAY, &visitor)?
+            .visit_all(|array| visitor.visit_seq(array))?;
+        if is_instance_of::<V::Value, BTreeSet<u8>>("u8>") {
+            self.check_collection(container, false)?;
+        }
+        Ok(value)
     }
 
     fn deserialize_map<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value> {
-        self.read_container(major::MAP, &visitor)?.visit_all(|map| visitor.visit_map(map))
+        let container = self.input;
+        let value =
+            self.read_container(major::MAP, &visitor)?.visit_all(|map| visitor.visit_map(map))?;
+        if is_instance_of::<V::Value, BTreeMap<u8, u8>>("u8, u8>") {
+            self.check_collection(container, true)?;
+        }
+        Ok(value)
     }
 
     fn deserialize_struct<V: Visitor<'de>>(
         self,
         _: &str,
-        _: &[&str],
+        field_names: &'static [&'static str],
         visitor: V,
     ) -> Result<V::Value> {
-        self.read_container(major::MAP, &visitor)?.visit_all(|map| visitor.visit_map(Fields(map)))
+        self.read_container(major::MAP, &visitor)?.visit_all(|map| {
+            map.field_names = field_names;
+            visitor.visit_map(Fields(map))
+        })
     }
 
     fn deserialize_u64<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value> {
@@ -240,7 +331,12 @@ impl<'de> Deserializer<'de> for &mut Decoder<'de> {
         Token::WideUnsigned(value) => visitor.visit_u128(value),
         Token::WideSigned(value) => visitor.visit_i128(value),
     });
-    accept_tokens!(deserialize_f64: |decoder.read_token, visitor| {
+    accept_tokens!(deserialize_f32: |decoder.read_float_token(true), visitor| {
+        Token::Unsigned(value) => visitor.visit_u64(value),
+        Token::Signed(value) => visitor.visit_i64(value),
+        Token::Float(value) => visitor.visit_f64(value),
+    });
+    accept_tokens!(deserialize_f64: |decoder.read_float_token(false), visitor| {
         Token::Unsigned(value) => visitor.visit_u64(value),
         Token::Signed(value) => visitor.visit_i64(value),
         Token::Float(value) => visitor.visit_f64(value),
@@ -248,29 +344,56 @@ impl<'de> Deserializer<'de> for &mut Decoder<'de> {
     accept_tokens!(deserialize_bytes: |decoder.read_token, visitor| {
         Token::Bytes(value) => visitor.visit_borrowed_bytes(value),
     });
-    accept_tokens!(deserialize_enum(&str, &[&str]): |decoder.read_token, visitor| {
-        Token::Text(variant) => visitor.visit_enum(de::value::BorrowedStrDeserializer::new(variant)),
-        Token::Map(length) => decoder.begin_container(length)?.visit_all(|map| {
-            visitor.visit_enum(de::value::MapAccessDeserializer::new(map))
-        }),
-    });
 
     forward_methods!(deserialize_u64: deserialize_u8, deserialize_u16, deserialize_u32);
     forward_methods!(deserialize_u64: deserialize_i8, deserialize_i16, deserialize_i32, deserialize_i64);
     forward_methods!(deserialize_u128: deserialize_i128);
-    forward_methods!(deserialize_f64: deserialize_f32);
     forward_methods!(deserialize_str: deserialize_char, deserialize_string, deserialize_identifier);
     forward_methods!(deserialize_bytes: deserialize_byte_buf);
     forward_methods!(deserialize_unit: deserialize_unit_struct(&str));
     forward_methods!(deserialize_seq: deserialize_tuple(usize), deserialize_tuple_struct(&str, usize));
-    forward_methods!(deserialize_any: deserialize_ignored_any);
+
+    fn deserialize_enum<V: Visitor<'de>>(
+        self,
+        _: &str,
+        _: &[&str],
+        visitor: V,
+    ) -> Result<V::Value> {
+        self.has_enum_key |= self.is_at_key();
+        match self.read_token()? {
+            Token::Text(variant) => {
+                visitor.visit_enum(de::value::BorrowedStrDeserializer::new(variant))
+            }
+            Token::Map(length) => self
+                .begin_container(length)?
+                .visit_all(|map| visitor.visit_enum(de::value::MapAccessDeserializer::new(map))),
+            token => Err(token.into_type_error(&visitor)),
+        }
+    }
+
+    /// A struct's visitor calls this for the value of an unknown field.
+    fn deserialize_ignored_any<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value> {
+        if self.strict_slots.is_some() && self.input.first() != Some(&NULL) {
+            return Err(CodecError::from_unknown_field());
+        }
+        self.visit_item(visitor)
+    }
 
     fn deserialize_option<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value> {
         if self.skip_byte_if(NULL) { visitor.visit_none() } else { visitor.visit_some(self) }
     }
 
-    fn deserialize_newtype_struct<V: Visitor<'de>>(self, _: &str, visitor: V) -> Result<V::Value> {
-        visitor.visit_newtype_struct(self)
+    #[inline(always)]
+    fn deserialize_newtype_struct<V: Visitor<'de>>(
+        self,
+        name: &str,
+        visitor: V,
+    ) -> Result<V::Value> {
+        if name == VERBATIM_TYPE_NAME {
+            self.visit_item(visitor)
+        } else {
+            visitor.visit_newtype_struct(self)
+        }
     }
 
     fn is_human_readable(&self) -> bool {
@@ -286,6 +409,8 @@ struct Elements<'a, 'de> {
     read_count: usize,
     /// The input from the current key on, to name the field in an error.
     key_input: &'de [u8],
+    /// A struct's fields, to list them in an error.
+    field_names: &'static [&'static str],
 }
 
 impl<'de> Elements<'_, 'de> {
@@ -343,11 +468,7 @@ impl<'de> Elements<'_, 'de> {
     #[cold]
     #[inline(never)]
     fn locate_error(&self, error: CodecError) -> CodecError {
-        match Decoder::new(self.key_input).read_token() {
-            Ok(Token::Text(key)) => error.prepend_path(format_args!(".{key}")),
-            Ok(Token::Unsigned(key)) => error.prepend_path(format_args!(".{key}")),
-            _ => error.prepend_path(format_args!("[{}]", self.read_count - 1)),
-        }
+        error.add_field_names(self.field_names).prepend_entry(self.key_input, self.read_count - 1)
     }
 }
 

@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use super::token::Token;
 use crate::limits::MAX_NESTING_DEPTH;
 
 /// A body does not match the Rust type, or the type cannot be encoded. The text starts with the
@@ -12,13 +13,19 @@ pub struct CodecError(Box<Details>);
 #[derive(Clone, Debug, PartialEq, Eq)]
 struct Details {
     path: String,
+    /// For an unknown field, the text that follows its path.
     message: String,
+    is_unknown_field: bool,
 }
 
 impl CodecError {
     #[cold]
     pub(super) fn new(message: &dyn fmt::Display) -> Self {
-        Self(Box::new(Details { path: String::new(), message: message.to_string() }))
+        Self(Box::new(Details {
+            path: String::new(),
+            message: message.to_string(),
+            is_unknown_field: false,
+        }))
     }
 
     #[cold]
@@ -27,16 +34,56 @@ impl CodecError {
     }
 
     #[cold]
-    pub(super) fn prepend_path(mut self, segment: fmt::Arguments<'_>) -> Self {
-        self.0.path = format!("{segment}{}", self.0.path);
+    pub(super) fn from_duplicate(is_map: bool) -> Self {
+        Self::new(&if is_map { "duplicate map key" } else { "duplicate set element" })
+    }
+
+    #[cold]
+    pub(super) fn from_unknown_field() -> Self {
+        let mut error = Self::new(&"");
+        error.0.is_unknown_field = true;
+        error
+    }
+
+    pub(super) fn is_unknown_field(&self) -> bool {
+        self.0.is_unknown_field
+    }
+
+    /// Lists a struct's `field_names`, if the error is an unknown field of that struct.
+    #[cold]
+    pub(super) fn add_field_names(mut self, field_names: &[&str]) -> Self {
+        if self.0.is_unknown_field && self.0.path.is_empty() {
+            for (index, name) in field_names.iter().enumerate() {
+                let separator = match index {
+                    0 => ", expected ",
+                    _ if index + 1 == field_names.len() => " or ",
+                    _ => ", ",
+                };
+                self.0.message += &format!("{separator}`{name}`");
+            }
+        }
+        self
+    }
+
+    /// Prepends the key with which `key_input` starts, or else `index`, to the path.
+    #[cold]
+    pub(super) fn prepend_entry(mut self, mut key_input: &[u8], index: usize) -> Self {
+        let path = &self.0.path;
+        self.0.path = match Token::read(&mut key_input) {
+            Ok(Token::Text(key)) => format!(".{key}{path}"),
+            Ok(Token::Unsigned(key)) => format!(".{key}{path}"),
+            Ok(Token::Signed(key)) => format!(".{key}{path}"),
+            _ => format!("[{index}]{path}"),
+        };
         self
     }
 }
 
 impl fmt::Display for CodecError {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Details { path, message } = &*self.0;
+        let Details { path, message, is_unknown_field } = &*self.0;
         match path.strip_prefix('.').unwrap_or(path) {
+            path if *is_unknown_field => write!(formatter, "unknown field `{path}`{message}"),
             "" => formatter.write_str(message),
             path => write!(formatter, "{path}: {message}"),
         }

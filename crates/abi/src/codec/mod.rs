@@ -8,14 +8,26 @@
 mod decoder;
 mod encoder;
 mod error;
+mod items;
+mod round_trip;
 mod token;
 
 use std::{cell::RefCell, fmt};
 
-use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
+use cbor4ii::core::{major, marker};
+use serde::{
+    Deserialize, Deserializer, Serialize, Serializer,
+    de::{self, DeserializeOwned},
+    ser,
+};
 
 use crate::{LocalName, Value};
+use decoder::Decoder;
 pub use error::CodecError;
+
+/// A type that keeps every item of its input passes this name to `deserialize_newtype_struct`. That
+/// acts as `deserialize_any`, but spares [`decode_arguments`] a search for dropped input.
+pub const VERBATIM_TYPE_NAME: &str = "$vatwork::Verbatim";
 
 thread_local! {
     /// The slots of the value being encoded or decoded. Serde has no other channel for context.
@@ -81,9 +93,37 @@ pub fn encode_value<T: Serialize + ?Sized>(source: &T) -> Result<Value, CodecErr
 
 /// Decodes `value`, looking up each [`Slot`] in `value.slots`.
 pub fn decode_value<'de, T: Deserialize<'de>>(value: &'de Value) -> Result<T, CodecError> {
-    let outer_slots = ACTIVE_SLOTS.replace(Some(value.slots.clone()));
-    let mut decoder = decoder::Decoder::new(&value.body);
-    let decoded = T::deserialize(&mut decoder);
+    run_decoder(&mut Decoder::new(&value.body), &value.slots)
+}
+
+/// The arguments of a method that has no parameters.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[serde(expecting = "no arguments")]
+pub struct NoArguments {}
+
+/// Decodes a call's named arguments, for which `null` stands for the empty map. Unlike
+/// [`decode_value`], this refuses input that `T` would lose, at any depth: an unknown field whose
+/// value is not `null`, a duplicate map key or set element, and a number that a float cannot hold.
+pub fn decode_arguments<T: Serialize + DeserializeOwned>(
+    arguments: &Value,
+) -> Result<T, CodecError> {
+    const EMPTY_MAP: &[u8] = &[major::MAP << 5];
+    let body = if arguments.body == [marker::NULL] { EMPTY_MAP } else { &arguments.body };
+    let mut decoder = Decoder::new_strict(body, &arguments.slots);
+    let decoded: T = run_decoder(&mut decoder, &arguments.slots)?;
+    if let Some(check_round_trip) = decoder.get_round_trip_check() {
+        let reencode = |edited: &Value| encode_value(&decode_value::<T>(edited).ok()?).ok();
+        check_round_trip(arguments, &encode_value(&decoded)?, &reencode)?;
+    }
+    Ok(decoded)
+}
+
+fn run_decoder<'de, T: Deserialize<'de>>(
+    decoder: &mut Decoder<'de>,
+    slots: &[LocalName],
+) -> Result<T, CodecError> {
+    let outer_slots = ACTIVE_SLOTS.replace(Some(slots.to_vec()));
+    let decoded = T::deserialize(&mut *decoder);
     ACTIVE_SLOTS.set(outer_slots);
     decoded.and_then(|decoded| decoder.check_end().map(|()| decoded))
 }

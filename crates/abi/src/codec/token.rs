@@ -71,6 +71,37 @@ impl<'de> Token<'de> {
         text.parse().map(Self::from_unsigned).or_else(|_| text.parse().map(Self::from_signed)).ok()
     }
 
+    /// Refuses a plus sign, leading zeros and `-0`, so that each integer has one text.
+    pub(super) fn from_canonical_decimal(text: &str) -> Option<Self> {
+        match text.as_bytes() {
+            b"0" | [b'1'..=b'9', ..] | [b'-', b'1'..=b'9', ..] => Self::from_decimal(text),
+            _ => None,
+        }
+    }
+
+    /// Fails if converting to `f32` or `f64` would round an integer, or make a float infinite or 0.
+    #[inline(never)]
+    pub(super) fn check_float_conversion(self, is_f32: bool) -> Result<(), CodecError> {
+        let (name, digit_count) =
+            if is_f32 { ("f32", f32::MANTISSA_DIGITS) } else { ("f64", f64::MANTISSA_DIGITS) };
+        let is_exact = |magnitude: u64| {
+            magnitude.leading_zeros() + magnitude.trailing_zeros() + digit_count >= u64::BITS
+        };
+        let is_representable = match self {
+            Self::Unsigned(integer) => is_exact(integer),
+            Self::Signed(integer) => is_exact(integer.unsigned_abs()),
+            Self::Float(wide) if is_f32 => {
+                let narrow = wide as f32;
+                narrow.is_finite() == wide.is_finite() && (narrow == 0.0) == (wide == 0.0)
+            }
+            _ => true,
+        };
+        match is_representable {
+            true => Ok(()),
+            false => Err(CodecError::new(&format_args!("{name} cannot represent the number"))),
+        }
+    }
+
     #[cold]
     pub(super) fn into_type_error(self, expected: &dyn de::Expected) -> CodecError {
         let actual = match self {

@@ -4,7 +4,7 @@
 use serde::{Serialize, de::DeserializeOwned};
 use vatwork_abi::{
     LocalName, NameKind, Outcome, Reason, Rejection, Value,
-    codec::{Slot, decode_value, encode_value},
+    codec::{self, NoArguments, Slot, encode_value},
     services::{self, DeadLetterArguments, ServiceError, TerminateArguments},
 };
 
@@ -24,11 +24,18 @@ pub fn get_slot_indexes(value: Value) -> Value<usize> {
     map_value(value, |name| name.counter as usize)
 }
 
-/// Names in the result come from [`create_index_slot`].
-pub fn decode_arguments<T: DeserializeOwned>(message: &Message) -> Result<T, Rejection<Identity>> {
+/// The names in the result come from [`create_index_slot`].
+pub fn get_indexed_arguments(message: &Message) -> Value {
     let slots =
         (0..message.arguments.slots.len()).map(|index| create_index_slot(index).0).collect();
-    decode_value(&Value { body: message.arguments.body.clone(), slots }).map_err(|error| {
+    Value { body: message.arguments.body.clone(), slots }
+}
+
+/// Names in the result come from [`create_index_slot`].
+pub fn decode_arguments<T: Serialize + DeserializeOwned>(
+    message: &Message,
+) -> Result<T, Rejection<Identity>> {
+    codec::decode_arguments(&get_indexed_arguments(message)).map_err(|error| {
         Reason::InvalidArguments { message: truncate_text(error.to_string()) }.into()
     })
 }
@@ -53,25 +60,30 @@ impl Kernel {
             }
             (Status::Terminated { .. }, _) => Err(create_failure(&ServiceError::AlreadyTerminated)),
             (_, services::UPGRADE) => return self.prepare_upgrade(component),
-            (_, services::MIGRATE) => return self.begin_migration(component),
+            (_, services::MIGRATE) => match self.check_no_arguments(component) {
+                Ok(()) => return self.begin_migration(component),
+                refusal => refusal,
+            },
             (_, services::TERMINATE) => {
                 let request = self.store.peek_message(component, Lane::Admin);
                 decode_arguments(request).map(|TerminateArguments { reason }| {
                     self.terminate_component(component, truncate_text(reason));
                 })
             }
-            (_, services::SUSPEND) => {
+            (_, services::SUSPEND) => self.check_no_arguments(component).map(|()| {
                 let reason = "suspended by its Admin".to_owned();
                 self.set_status(component, Status::Suspended { reason, is_caused_by_trap: false });
-                Ok(())
-            }
-            (_, services::RESUME) => {
-                self.set_status(component, Status::Running);
-                Ok(())
-            }
+            }),
+            (_, services::RESUME) => self
+                .check_no_arguments(component)
+                .map(|()| self.set_status(component, Status::Running)),
             _ => Err(create_no_such_method("Admin", &method)),
         };
         self.answer_admin_request(component, result.map(|()| Value::null()));
+    }
+
+    fn check_no_arguments(&mut self, component: HolderId) -> Result<(), Rejection<Identity>> {
+        decode_arguments(self.store.peek_message(component, Lane::Admin)).map(|NoArguments {}| ())
     }
 
     fn handle_dead_letter_request(

@@ -9,7 +9,7 @@ use vatwork_abi::{
 };
 use vatwork_types::ShardId;
 
-use super::admin::{create_no_such_method, decode_arguments};
+use super::admin::{create_no_such_method, decode_arguments, get_indexed_arguments};
 use crate::{
     Kernel,
     delivery::routing::create_failure,
@@ -104,7 +104,9 @@ impl Kernel {
         if !self.admit_spawn(component, requester) {
             return;
         }
-        let request = decode_spawn_request(self.store.peek_message(component, Lane::Admin));
+        // Not strict: a stored request may have been admitted by a build that ignored unknown fields.
+        let request = get_indexed_arguments(self.store.peek_message(component, Lane::Admin));
+        let request = vatwork_abi::codec::decode_value(&request);
         let SpawnArguments { module, arguments, .. } = request.expect("request was validated");
         self.prepare_start(component, module, arguments, &UpgradeOptions::default());
     }

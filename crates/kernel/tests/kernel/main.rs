@@ -14,6 +14,7 @@ mod random_guest;
 mod rejections;
 mod scans;
 mod scheduling;
+mod service_arguments;
 mod sessions;
 mod storage_quota;
 mod support;

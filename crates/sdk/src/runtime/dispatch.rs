@@ -1,7 +1,10 @@
 //! Routes a delivery to the author's code.
 
-use serde::de::DeserializeOwned;
-use vatwork_abi::{Completion, Delivery, Event, LocalName, Record, Value, codec::decode_value};
+use serde::{Serialize, de::DeserializeOwned};
+use vatwork_abi::{
+    Completion, Delivery, Event, LocalName, Record, Value,
+    codec::{self, NoArguments},
+};
 
 use super::{
     component::{Component, DeliveryResult},
@@ -40,20 +43,12 @@ impl Component {
     }
 }
 
-/// Decodes a map of named arguments. `null` stands for the empty map.
-pub fn decode_arguments<T: DeserializeOwned>(arguments: &Value) -> DeliveryResult<T> {
-    const NULL_BODY: [u8; 1] = [0xf6];
-    const EMPTY_MAP_BODY: [u8; 1] = [0xa0];
-    let empty_map = (arguments.body == NULL_BODY)
-        .then(|| Value { body: EMPTY_MAP_BODY.to_vec(), slots: Vec::new() });
-    decode_value(empty_map.as_ref().unwrap_or(arguments))
+pub fn decode_arguments<T: Serialize + DeserializeOwned>(arguments: &Value) -> DeliveryResult<T> {
+    codec::decode_arguments(arguments)
         .map_err(|error| Completion::InvalidArguments { message: error.to_string() })
 }
 
 pub fn check_no_arguments(arguments: &Value) -> DeliveryResult<()> {
-    #[derive(serde::Deserialize)]
-    #[serde(deny_unknown_fields, expecting = "no arguments")]
-    struct NoArguments {}
     decode_arguments(arguments).map(|NoArguments {}| ())
 }
 

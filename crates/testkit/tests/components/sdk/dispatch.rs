@@ -44,6 +44,13 @@ fn argument_errors_name_the_parameter() {
 }
 
 #[test]
+fn unknown_argument_whose_value_is_null_is_ignored() {
+    let (mut cluster, counter) = create_counter();
+    let arguments = arguments! { amount: 2, note: None::<String> };
+    assert_eq!(cluster.call(AnyRef::from(counter).invoke::<u64>("increment", &arguments)), Ok(2));
+}
+
+#[test]
 fn name_of_the_wrong_kind_is_an_argument_error() {
     let mut cluster = TestCluster::new(1);
     let bank: BankRef = cluster.spawn("test_bank", &arguments! { balance: 1 });
