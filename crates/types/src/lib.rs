@@ -12,6 +12,7 @@ pub mod inspect;
 pub mod latency;
 pub mod manifest;
 pub mod module_chunks;
+pub mod progress;
 pub mod request;
 pub mod rollout;
 pub mod session;

@@ -10,6 +10,7 @@ use crate::{
     cluster_map::{ClusterMap, ShardPlacement},
     inspect::ShardStatistics,
     latency::LatencyHistogram,
+    progress::Stall,
 };
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -19,8 +20,14 @@ pub struct NodeStatus {
     pub boot_id: u64,
     pub uptime_ms: u64,
     pub is_ready: bool,
+    /// One sentence for each reason why `is_ready` is false.
+    #[serde(default)]
+    pub unready_reasons: Vec<String>,
     pub is_shutting_down: bool,
     pub map_version: u64,
+    /// The groups in the node's cluster map that have had a leader, the control group included.
+    #[serde(default)]
+    pub shard_count: usize,
     pub replicas: Vec<ReplicaSummary>,
     /// Peers with recent traffic, and whether packets pass in both directions.
     pub peers: BTreeMap<NodeId, bool>,
@@ -112,16 +119,29 @@ pub struct ReplicaSummary {
     pub log_bytes: u64,
     /// Why the replica does not take part in its group yet.
     pub waiting_for: Option<String>,
+    /// The work that does not advance. A follower reports only its thread.
+    #[serde(default)]
+    pub stalls: Vec<Stall>,
     /// Present where a kernel runs.
     pub statistics: Option<ShardStatistics>,
+}
+
+impl ReplicaSummary {
+    /// Whether the replica, if it leads, serves its shard.
+    fn can_serve(&self) -> bool {
+        self.waiting_for.is_none()
+            && self.stalls.iter().all(|stall| stall.queue.get_destination().is_some())
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ShardHealth {
     Healthy,
-    /// The shard serves, but a replica is unreachable, recovering, catching up or moving.
+    /// The shard serves, but a replica is unreachable, recovering, catching up or moving, or a
+    /// channel to another shard is stalled.
     Degraded,
+    /// The shard has no leader, or its leader's work does not advance.
     Unavailable,
 }
 
@@ -168,6 +188,7 @@ fn summarize_shard(
         };
         waiting_for
             .extend(replica.waiting_for.iter().map(|reason| format!("node={node}: {reason}")));
+        waiting_for.extend(replica.stalls.iter().map(|stall| format!("node={node}: {stall}")));
         replicas.insert(node, replica);
     }
     if placement.is_moving() {
@@ -185,7 +206,7 @@ fn summarize_shard(
     }
     let health = match leader {
         Some(_) if waiting_for.is_empty() => ShardHealth::Healthy,
-        Some(leader) if replicas[&leader].waiting_for.is_some() => ShardHealth::Unavailable,
+        Some(leader) if !replicas[&leader].can_serve() => ShardHealth::Unavailable,
         Some(_) => ShardHealth::Degraded,
         None => {
             waiting_for.push("no reachable replica is the leader".to_owned());

@@ -1,20 +1,18 @@
 //! What an operator asks of one node: its status, a graceful shutdown, and recovery overrides.
 
+mod readiness;
+
 use std::{collections::BTreeSet, time::Duration};
 
 use vatwork_types::{
     MonotonicTime, NodeId, Now, ShardId,
     control::{ControlRequest, ControlResponse},
     request::{Request, RequestBody, RequestError, Response},
-    status::{NodeCounters, NodeStatus, ReplicaRole, ReplicaSummary},
+    status::{NodeCounters, NodeStatus},
 };
 
 use super::Host;
-use crate::{
-    routes::Target,
-    wire::PeerMessage,
-    worker::{Command, WorkerSummary},
-};
+use crate::{routes::Target, wire::PeerMessage, worker::Command};
 
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long a node that is shutting down keeps serving, because a successor would have to wait for
@@ -38,13 +36,17 @@ impl Host {
 
     pub fn get_status(&self, now: Now) -> NodeStatus {
         let summary = self.workers.get_summary();
+        let unready_reasons = self.list_unready_reasons(&summary);
+        let map = self.map_cache.get_map();
         NodeStatus {
             node: self.config.node,
             boot_id: self.config.boot_id,
             uptime_ms: now.monotonic.duration_since(self.start_time).as_millis() as u64,
-            is_ready: self.is_ready_with(&summary),
+            is_ready: unready_reasons.is_empty(),
+            unready_reasons,
             is_shutting_down: self.shutdown.is_some(),
-            map_version: self.map_cache.get_map().version,
+            map_version: map.version,
+            shard_count: map.shards.values().filter(|placement| !placement.is_forming()).count(),
             replicas: summary.replicas.into_iter().chain(self.summarize_witness_wait()).collect(),
             peers: self.peers.iter_active_peers().collect(),
             counters: NodeCounters {
@@ -54,32 +56,6 @@ impl Host {
             },
             ..NodeStatus::default()
         }
-    }
-
-    /// Whether the node is in the map, and every replica placed on it is a voter that has caught up
-    /// and knows a leader, with its modules compiled. A rolling restart can then proceed.
-    pub fn is_ready(&self) -> bool {
-        self.is_ready_with(&self.workers.get_summary())
-    }
-
-    fn is_ready_with(&self, summary: &WorkerSummary) -> bool {
-        let (node, map) = (self.config.node, self.map_cache.get_map());
-        let is_serving = |replica: &ReplicaSummary| {
-            matches!(replica.role, ReplicaRole::Leader | ReplicaRole::Follower)
-                && replica.leader.is_some()
-                && replica.waiting_for.is_none()
-        };
-        let mut placed_shards =
-            map.shards.iter().filter(|(_, placement)| placement.replicas.contains(&node));
-        self.shutdown.is_none()
-            // An upgrade makes all nodes compile at once, and must not make them all unready.
-            && (self.has_been_ready || !(summary.is_compiling || summary.is_catching_up))
-            && !self.workers.has_stalled_thread()
-            && self.map_cache.has_stored_map()
-            && map.nodes.contains_key(&node)
-            && placed_shards.all(|(&shard, _)| {
-                summary.replicas.iter().any(|replica| replica.shard == shard && is_serving(replica))
-            })
     }
 
     /// Transfers every leadership, once no peer is compiling. The driver runs turns until

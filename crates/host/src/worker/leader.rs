@@ -120,6 +120,11 @@ impl Leader {
         !self.uncommitted_entries.is_empty()
     }
 
+    /// The index of the log entry that the oldest withheld batch waits for.
+    pub fn get_awaited_index(&self) -> Option<u64> {
+        self.uncommitted_entries.front().map(|entry| entry.index)
+    }
+
     /// Returns a refusal if the input is a request that the machine cannot be given.
     pub fn handle_input(&mut self, now: Now, input: LeaderInput) -> Option<Output> {
         if self.unsealed_input_bytes > MAX_UNSEALED_INPUT_BYTES

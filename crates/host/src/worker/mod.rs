@@ -10,6 +10,7 @@ mod leadership;
 mod module_observer;
 mod protocol;
 mod saturation;
+mod stalls;
 mod summary;
 
 use std::{
@@ -31,6 +32,7 @@ use leadership::set_kernel_shards;
 use module_observer::ModuleObserver;
 pub(crate) use protocol::{Command, Event, WorkerSummary};
 pub use protocol::{WorkerInput, WorkerOutput};
+use stalls::StallDetector;
 use vatwork_kernel::{Kernel, visit_stored_modules};
 use vatwork_replication::{Event as ReplicationEvent, Replicator};
 use vatwork_storage::StateStore;
@@ -69,6 +71,7 @@ pub struct Worker {
     /// The previous turn ended with a full slice of this shard's background work, and left its batch open.
     background_shard: Option<ShardId>,
     failback: Failback,
+    stalls: StallDetector,
     is_shutting_down: bool,
     is_saturated: bool,
     events: Vec<Event>,
@@ -108,6 +111,7 @@ impl Worker {
             last_scheduled_shard: ShardId::default(),
             background_shard: None,
             failback: Failback::default(),
+            stalls: StallDetector::default(),
             is_shutting_down: false,
             is_saturated: false,
             events: Vec::new(),
@@ -215,6 +219,7 @@ impl Worker {
                 iter_kernels(&mut self.leaders).for_each(Kernel::evict_rows);
                 self.uncompiled_modules.retain(|&module| is_compiling(&*self.engine, module));
                 self.expire_cuts(now);
+                self.sample_queue_heads();
                 self.transfer_leaderships(now);
                 self.is_summary_stale = true;
             }

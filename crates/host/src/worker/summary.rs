@@ -1,6 +1,9 @@
 //! Describes a worker's replicas to the host.
 
-use vatwork_types::{ShardId, status::ReplicaSummary};
+use vatwork_types::{
+    ShardId,
+    status::{ReplicaRole, ReplicaSummary},
+};
 
 use super::{Event, Leader, Machine, Worker, WorkerSummary};
 
@@ -41,6 +44,7 @@ impl Worker {
             Some(Machine::Loader(loader)) => (None, loader.describe_replacement()),
             _ => (None, None),
         };
+        let is_leader = status.role == ReplicaRole::Leader;
         Some(ReplicaSummary {
             shard,
             role: status.role,
@@ -55,6 +59,7 @@ impl Worker {
             applied_index: status.applied_index,
             log_bytes: status.log_bytes,
             waiting_for: status.waiting_for.map(|reason| reason.to_string()).or(recovery_status),
+            stalls: if is_leader { self.stalls.list_stalls(shard) } else { Vec::new() },
             statistics: kernel.map(|kernel| kernel.get_statistics()),
         })
     }

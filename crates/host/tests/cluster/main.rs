@@ -12,4 +12,5 @@ mod founding;
 mod membership;
 mod requests;
 mod setup;
+mod stalls;
 mod starvation;

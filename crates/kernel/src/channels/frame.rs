@@ -100,6 +100,8 @@ pub struct Signals {
     /// The sender discarded segments that arrived ahead of `next_inbound_sequence`.
     pub has_gap: bool,
     pub needs_prompt_ack: bool,
+    /// The sender has the next segment and defers it, so the channel is not stalled.
+    pub has_deferred_segments: bool,
     /// The sender's storage quota, for each component whose rows there exceed it. `None` ends that.
     pub exceeded_quotas: BTreeMap<HolderId, Option<u64>>,
     /// The components for which the sender requests an element of `exceeded_quotas`.

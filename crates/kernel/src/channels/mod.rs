@@ -58,6 +58,10 @@ struct Link {
     in_transit: VecDeque<usize>,
     in_transit_bytes: usize,
     retransmit_time: Option<MonotonicTime>,
+    /// Whether a sent segment is unacknowledged. A retransmission does not change this.
+    awaits_acknowledgement: bool,
+    /// The frames in which the peer acknowledged or deferred the oldest segment.
+    progress_count: u64,
     /// Received since the last acknowledgement.
     unacknowledged_bytes: usize,
     /// The inbound sequence number whose absence was last reported.
@@ -92,6 +96,12 @@ impl Channels {
 
     pub fn get_deadline(&self) -> Option<MonotonicTime> {
         self.next_tick
+    }
+
+    /// Each peer that owes an acknowledgement, with a number that changes when its channel advances.
+    pub fn iter_heads(&self) -> impl Iterator<Item = (ShardId, u64)> {
+        let links = self.links.iter().filter(|(_, link)| link.awaits_acknowledgement);
+        links.map(|(&peer, link)| (peer, link.progress_count))
     }
 
     pub fn schedule_urgent_frame(&mut self, peer: ShardId) {
@@ -279,8 +289,10 @@ impl Kernel {
             link.in_transit_bytes += segment.payload.len() + SEGMENT_OVERHEAD_BYTES;
             segments.push(segment.payload.clone());
         }
-        let signals = std::mem::take(&mut link.signals);
+        let has_deferred_segments = self.deferred.get_segment_count(peer) > 0;
+        let signals = Signals { has_deferred_segments, ..std::mem::take(&mut link.signals) };
         if !segments.is_empty() {
+            link.awaits_acknowledgement = true;
             link.retransmit_time.get_or_insert(self.now.monotonic + self.config.retransmit_timeout);
             self.schedule_channel_tick();
         }
@@ -314,6 +326,8 @@ impl Kernel {
         self.channels.outbox_item_count -= item_count;
 
         let link = self.channels.get_link_mut(peer);
+        link.awaits_acknowledgement = acknowledged_end < outbox.end;
+        link.progress_count += 1;
         let retransmit_time = self.now.monotonic + self.config.retransmit_timeout;
         link.retransmit_time = (!link.in_transit.is_empty()).then_some(retransmit_time);
         if acknowledged_end + (link.in_transit.len() as u64) < outbox.end {

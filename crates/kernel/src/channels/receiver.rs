@@ -21,6 +21,9 @@ impl Kernel {
             return;
         }
         self.receive_acknowledgement(peer, frame.next_inbound_sequence);
+        if frame.signals.has_deferred_segments {
+            self.channels.get_link_mut(peer).progress_count += 1;
+        }
         if frame.signals.has_gap {
             self.channels.restart_transmission(peer);
         }

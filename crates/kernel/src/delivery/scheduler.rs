@@ -5,8 +5,11 @@
 //! rejections, retries, migrations and long deliveries) gets one turn in [`BACKGROUND_PERIOD`] while
 //! foreground work waits, so it neither delays that work much nor starves.
 
+mod rounds;
+
 use std::{collections::BTreeSet, ops::Bound};
 
+use rounds::{Rounds, WaitStart};
 use rustc_hash::FxHashMap;
 use vatwork_types::MonotonicTime;
 
@@ -70,6 +73,8 @@ struct Inbox {
     holds: Holds,
     /// The run queue that holds this component.
     priority: Option<Priority>,
+    /// Background work may wait for any number of rounds.
+    foreground_wait: WaitStart,
 }
 
 impl Inbox {
@@ -101,6 +106,7 @@ pub struct Scheduler {
     /// Only non-empty inboxes.
     inboxes: FxHashMap<HolderId, Inbox>,
     run_queues: [RoundRobin<HolderId>; 2],
+    rounds: Rounds,
     wake_times: BTreeSet<(MonotonicTime, HolderId)>,
     turn: u64,
     event_count: u64,
@@ -131,7 +137,7 @@ impl Scheduler {
         if let Some(new) = new {
             inbox.lanes[new as usize].members.insert(lane);
         }
-        update_run_queues(&mut self.run_queues, component, inbox);
+        update_run_queues(&mut self.run_queues, &mut self.rounds, component, inbox);
         if inbox.event_count == 0 {
             self.inboxes.remove(&component);
         }
@@ -141,7 +147,7 @@ impl Scheduler {
     pub fn update_holds(&mut self, component: HolderId, update: impl FnOnce(&mut Holds)) {
         if let Some(inbox) = self.inboxes.get_mut(&component) {
             update(&mut inbox.holds);
-            update_run_queues(&mut self.run_queues, component, inbox);
+            update_run_queues(&mut self.run_queues, &mut self.rounds, component, inbox);
         }
     }
 
@@ -206,7 +212,19 @@ impl Scheduler {
             0 => [Priority::Background, Priority::Foreground],
             _ => [Priority::Foreground, Priority::Background],
         };
-        order.into_iter().find_map(|priority| self.run_queues[priority as usize].select_next())
+        let component = order
+            .into_iter()
+            .find_map(|priority| self.run_queues[priority as usize].select_next())?;
+        self.rounds.record_turn(|| {
+            let inbox = self.inboxes.get_mut(&component).expect("runnable component has an inbox");
+            &mut inbox.foreground_wait
+        });
+        Some(component)
+    }
+
+    /// A number that stays the same while a runnable component gets no turn. `None` if idle.
+    pub fn sample_round(&mut self) -> Option<u64> {
+        self.has_runnable_components().then(|| self.rounds.advance_round())
     }
 
     /// `component` must be runnable and not executing.
@@ -247,6 +265,7 @@ impl Scheduler {
 
 fn update_run_queues(
     queues: &mut [RoundRobin<HolderId>; 2],
+    rounds: &mut Rounds,
     component: HolderId,
     inbox: &mut Inbox,
 ) {
@@ -254,6 +273,7 @@ fn update_run_queues(
     if priority == inbox.priority {
         return;
     }
+    rounds.restart_wait(&mut inbox.foreground_wait, priority == Some(Priority::Foreground));
     if let Some(old) = std::mem::replace(&mut inbox.priority, priority) {
         queues[old as usize].members.remove(&component);
     }

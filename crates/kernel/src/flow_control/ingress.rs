@@ -97,6 +97,8 @@ pub struct Ingress {
     queues: FxHashMap<QueueKey, SessionQueue>,
     /// The keys of `queues`, in the order of their turns.
     turns: VecDeque<QueueKey>,
+    /// The number of requests that have left `queues`.
+    popped_count: u64,
     byte_count: usize,
     /// What is left of [`GUARANTEED_REQUEST_COUNT`].
     credit: usize,
@@ -111,6 +113,11 @@ pub struct Ingress {
 impl Ingress {
     pub fn is_empty(&self) -> bool {
         self.turns.is_empty()
+    }
+
+    /// A number that changes whenever a waiting request is admitted. `None` if none waits.
+    pub fn get_head(&self) -> Option<u64> {
+        (!self.is_empty()).then_some(self.popped_count)
     }
 
     pub fn begin_slice(&mut self) {
@@ -143,6 +150,7 @@ impl Ingress {
     /// Also returns the arrival time, unless the rest of the session's queue is short.
     fn pop_request(&mut self) -> Option<(WaitingRequest, Option<Duration>)> {
         let key = self.turns.pop_front()?;
+        self.popped_count += 1;
         let queue = self.queues.get_mut(&key).expect("each turn has a queue");
         let (request, arrival_time) = queue.requests.pop_front().expect("no queue is empty");
         queue.byte_count -= request.estimate_size();

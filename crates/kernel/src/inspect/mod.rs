@@ -1,6 +1,7 @@
 //! Answers operators' queries. Each answer reads one bounded page.
 
 mod dead_letter;
+mod queue_heads;
 mod trace;
 
 use std::collections::BTreeMap;

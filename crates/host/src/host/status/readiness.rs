@@ -1,0 +1,70 @@
+//! Whether this node does its part, so that a rolling restart can proceed.
+//!
+//! A load balancer may drop each node that is not ready, so a stall makes only the node that causes
+//! it unready, and never all those that send to a stopped shard.
+
+use vatwork_types::{
+    ShardId,
+    status::{ReplicaRole, ReplicaSummary},
+};
+
+use crate::{Host, routes::Target, worker::WorkerSummary};
+
+impl Host {
+    /// Whether the node is in the map, and every replica placed on it is a voter that has caught up
+    /// and knows a leader, with its modules compiled and its work advancing.
+    pub fn is_ready(&self) -> bool {
+        self.list_unready_reasons(&self.workers.get_summary()).is_empty()
+    }
+
+    pub(super) fn list_unready_reasons(&self, summary: &WorkerSummary) -> Vec<String> {
+        let (node, map) = (self.config.node, self.map_cache.get_map());
+        let is_member = self.map_cache.has_stored_map() && map.nodes.contains_key(&node);
+        // An upgrade makes all nodes compile at once, and must not make them all unready.
+        let is_starting = !self.has_been_ready;
+        let conditions = [
+            (self.shutdown.is_some(), "the node is shutting down"),
+            (!is_member, "the node is not a member of the cluster"),
+            (is_starting && summary.is_compiling, "the node is compiling modules"),
+            (is_starting && summary.is_catching_up, "the node is applying its backlog"),
+            (self.workers.has_stalled_thread(), "a worker thread is blocked"),
+        ];
+        let conditions = conditions.into_iter().filter(|&(is_true, _)| is_true);
+        let mut reasons = Vec::from_iter(conditions.map(|(_, reason)| reason.to_owned()));
+        for (&shard, placement) in &map.shards {
+            if placement.replicas.contains(&node) {
+                let replica = summary.replicas.iter().find(|replica| replica.shard == shard);
+                let reason = self.describe_unready_replica(replica);
+                reasons.extend(reason.map(|reason| format!("shard={shard}: {reason}")));
+            }
+        }
+        reasons
+    }
+
+    fn describe_unready_replica(&self, replica: Option<&ReplicaSummary>) -> Option<String> {
+        let Some(replica) = replica else { return Some("the node has no replica yet".to_owned()) };
+        if replica.waiting_for.is_some() {
+            replica.waiting_for.clone()
+        } else if replica.leader.is_none() {
+            Some("the replica knows no leader".to_owned())
+        } else if !matches!(replica.role, ReplicaRole::Leader | ReplicaRole::Follower) {
+            Some("the replica is not a voter yet".to_owned())
+        } else {
+            let mut stalls = replica.stalls.iter();
+            let stall = stalls.find(|stall| {
+                stall.queue.get_destination().is_none_or(|shard| self.is_partitioned_from(shard))
+            });
+            stall.map(ToString::to_string)
+        }
+    }
+
+    /// Whether this node cannot reach a replica of `shard` that the control group reaches.
+    fn is_partitioned_from(&self, shard: ShardId) -> bool {
+        let map = self.map_cache.get_map();
+        // Without a control leader, `down_nodes` can lack nodes that have failed.
+        self.routes.get_target(ShardId::CONTROL) != Target::Unresolved
+            && map.shards.get(&shard).is_some_and(|placement| {
+                placement.replicas.difference(&map.down_nodes).any(|&node| self.peers.is_down(node))
+            })
+    }
+}
