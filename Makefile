@@ -24,6 +24,7 @@ test: components
 	cargo nextest run --workspace
 	cargo test --workspace --doc
 	scripts/check-python test
+	scripts/test-alerts
 	scripts/test-tutorial
 
 audit: build

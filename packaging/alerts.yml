@@ -2,12 +2,46 @@
 groups:
   - name: vatwork
     rules:
+      - alert: VatworkClusterDown
+        expr: max by (job) (up{job="vatwork"}) == 0 or absent(up{job="vatwork"})
+        for: 15s
+        labels: { severity: critical }
+        annotations:
+          summary: "No node answers."
+      # A shard whose replicas are all down has no samples, so this remembers it for an hour.
       - alert: VatworkShardHasNoLeader
-        expr: max by (job, shard) (vatwork_replica_is_leader) == 0
+        expr: |
+          max by (job, shard) (vatwork_replica_is_leader) == 0
+          or max by (job, shard) (max_over_time(vatwork_replica_is_leader[1h])) == 1
+            unless on (job, shard) vatwork_replica_is_leader
         for: 15s
         labels: { severity: critical }
         annotations:
           summary: "Shard {{ $labels.shard }} does not serve. Run `vatwork cluster status`."
+      # This needs no history, but cannot name the shard.
+      - alert: VatworkShardsMissing
+        expr: |
+          max by (job) (vatwork_node_shard_count)
+            - (count by (job) (group by (job, shard) (vatwork_replica_is_leader)) or 0 * max by (job) (up))
+            > 0
+        for: 15s
+        labels: { severity: critical }
+        annotations:
+          summary: "Every replica of {{ $value }} shards is down. Run `vatwork cluster status`."
+      - alert: VatworkShardStalled
+        expr: |
+          vatwork_replica_stall_age_ms{queue!="channel"}
+          and on (job, instance, shard) vatwork_replica_is_leader == 1
+        for: 15s
+        labels: { severity: critical }
+        annotations:
+          summary: "The {{ $labels.queue }} queue of shard {{ $labels.shard }} on {{ $labels.instance }} does not advance."
+      - alert: VatworkChannelStalled
+        expr: count by (job, destination) (vatwork_replica_stall_age_ms{queue="channel"})
+        for: 15s
+        labels: { severity: critical }
+        annotations:
+          summary: "Messages from {{ $value }} shards do not reach shard {{ $labels.destination }}. Run `vatwork cluster status`."
       - alert: VatworkNodeNotReady
         expr: up{job="vatwork"} == 0 or vatwork_node_is_ready == 0
         for: 1m
@@ -26,8 +60,13 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "Shard {{ $labels.shard }} refuses requests. `vatwork list --problems` shows the queues."
+      # A shard's counters start at zero with each leader, and `increase` misses what precedes the first
+      # scrape. So the alerts on rare events also match a new series, and one whose epoch has changed.
       - alert: VatworkFalseChannelItems
-        expr: increase(vatwork_shard_refused_item_count[10m]) > 0
+        expr: |
+          increase(vatwork_shard_refused_item_count[10m]) > 0
+          or max_over_time(vatwork_shard_refused_item_count[10m]) > 0 unless vatwork_shard_refused_item_count offset 10m
+          or vatwork_shard_refused_item_count > 0 and changes(vatwork_shard_epoch[10m]) > 0
         labels: { severity: critical }
         annotations:
           summary: "Shard {{ $labels.shard }} refused data from a defective shard, which its log names. Run `vatwork recount`."
@@ -37,12 +76,18 @@ groups:
         annotations:
           summary: "A replica of shard {{ $labels.shard }} is short of disk space, which has halved the storage quota."
       - alert: VatworkTraps
-        expr: increase(vatwork_shard_trap_count[10m]) > 0
+        expr: |
+          increase(vatwork_shard_trap_count[10m]) > 0
+          or max_over_time(vatwork_shard_trap_count[10m]) > 0 unless vatwork_shard_trap_count offset 10m
+          or vatwork_shard_trap_count > 0 and changes(vatwork_shard_epoch[10m]) > 0
         labels: { severity: warning }
         annotations:
           summary: "A component in shard {{ $labels.shard }} trapped. `vatwork list --problems` shows which."
       - alert: VatworkDeadLetters
-        expr: increase(vatwork_shard_dead_letter_count[10m]) > 0
+        expr: |
+          increase(vatwork_shard_dead_letter_count[10m]) > 0
+          or max_over_time(vatwork_shard_dead_letter_count[10m]) > 0 unless vatwork_shard_dead_letter_count offset 10m
+          or vatwork_shard_dead_letter_count > 0 and changes(vatwork_shard_epoch[10m]) > 0
         labels: { severity: warning }
         annotations:
           summary: "Shard {{ $labels.shard }} stored a dead letter. `vatwork list --problems` shows whose."

@@ -77,7 +77,8 @@ fn dead_letter_appears_in_the_problem_list_and_in_the_metrics_of_the_alerts() {
     let fetch_metrics = || HttpClient::new(&cluster, 1).send_request("GET", "../metrics", &[]).1;
     wait_until(|| fetch_metrics().contains(r#"vatwork_shard_dead_letter_count{shard="1"} 1"#));
     let metrics = fetch_metrics();
-    let words = include_str!("../../../../packaging/alerts.yml").split([' ', '(', ')', '[']);
+    let words = include_str!("../../../../packaging/alerts.yml")
+        .split(|character: char| !character.is_alphanumeric() && character != '_');
     for name in words.filter(|word| word.starts_with("vatwork_")) {
         assert_contains(&metrics, &format!("# TYPE {name} "));
     }

@@ -1,6 +1,6 @@
 //! What the node supplies to the gateway: its backend, and the monitoring routes.
 
-use std::pin::Pin;
+use std::{collections::BTreeSet, pin::Pin};
 
 use axum::{
     Router,
@@ -13,7 +13,7 @@ use vatwork_gateway::{Backend, RequestBatch};
 use vatwork_types::status::NodeStatus;
 
 use crate::{
-    monitoring::metrics::render_metrics,
+    monitoring::metrics::{CONTENT_TYPE, render_metrics},
     threads::event::{Event, EventSender},
 };
 
@@ -43,16 +43,20 @@ async fn report_health(State(events): State<EventSender>) -> &'static str {
     "ok\n"
 }
 
+/// The body also lists the stalls that leave the node ready, because their cause is elsewhere.
 async fn report_readiness(State(events): State<EventSender>) -> impl IntoResponse {
     let status = events.fetch_status().await;
-    if status.is_ready && !status.is_shutting_down {
-        (StatusCode::OK, "ready\n")
-    } else {
-        (StatusCode::SERVICE_UNAVAILABLE, "not ready\n")
-    }
+    let (code, verdict) = match status.is_ready {
+        true => (StatusCode::OK, "ready"),
+        false => (StatusCode::SERVICE_UNAVAILABLE, "not ready"),
+    };
+    let stalls = status.replicas.iter().flat_map(|replica| {
+        replica.stalls.iter().map(|stall| format!("shard={}: {stall}", replica.shard))
+    });
+    let causes = BTreeSet::from_iter(stalls.chain(status.unready_reasons));
+    (code, causes.iter().fold(format!("{verdict}\n"), |body, cause| body + cause + "\n"))
 }
 
 async fn report_metrics(State(events): State<EventSender>) -> impl IntoResponse {
-    let text = render_metrics(&events.fetch_status().await);
-    ([(header::CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")], text)
+    ([(header::CONTENT_TYPE, CONTENT_TYPE)], render_metrics(events.fetch_status().await))
 }

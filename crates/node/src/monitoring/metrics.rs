@@ -1,97 +1,176 @@
-//! Renders a status report in Prometheus's text format.
-//!
-//! Every numeric field becomes a metric, so a new counter in the host or kernel needs no code here.
-//! Labels hold only numbers and the version, so nothing needs escaping.
+//! Turns a status report into Prometheus metrics.
 
-use std::collections::BTreeMap;
+use std::fmt;
 
-use serde::Serialize;
-use serde_json::{Value, json};
+use prometheus_client::{
+    collector::Collector,
+    encoding::{DescriptorEncoder, NoLabelSet, text::encode},
+    metrics::MetricType::{self, Counter, Gauge, Histogram},
+    registry::Registry,
+};
 use vatwork_types::{
-    latency::{BUCKET_BOUNDS_US, LatencyHistogram},
-    status::{NodeStatus, ReplicaRole},
+    inspect::ShardStatistics,
+    latency::BUCKET_BOUNDS_US,
+    progress::WorkQueue,
+    status::{NodeStatus, ReplicaRole, ReplicaSummary},
 };
 
-#[derive(Clone, Copy)]
-enum MetricKind {
-    Counter,
-    Gauge,
+/// Prometheus's own text format. OpenMetrics would add a suffix to the names of shards' counters.
+pub(crate) const CONTENT_TYPE: &str = "text/plain; version=0.0.4; charset=utf-8";
+
+/// The name after the prefix `vatwork_`, the type, the value in a `Source`, and the help text.
+type Metric<Source> = (&'static str, MetricType, fn(&Source) -> u64, &'static str);
+type Labels = Vec<(&'static str, String)>;
+
+#[rustfmt::skip]
+const NODE_METRICS: &[Metric<NodeStatus>] = &[
+    ("node_is_ready", Gauge, |node| node.is_ready.into(), "1 if /readyz succeeds."),
+    ("node_uptime_ms", Gauge, |node| node.uptime_ms, "Time since the process started."),
+    ("node_certificate_expiry_unix_s", Gauge, |node| node.installation.certificate_expiry_unix_s, "When the node's certificate chain expires."),
+    ("node_map_version", Gauge, |node| node.map_version, "Version of the node's cluster map."),
+    ("node_shard_count", Gauge, |node| node.shard_count as u64, "Shards of the cluster that should have a leader, the control group included."),
+    ("node_unreachable_peer_count", Gauge, |node| node.peers.values().filter(|&&is_up| !is_up).count() as u64, "Peers that do not answer this node."),
+    ("node_turn_count_total", Counter, |node| node.counters.turn_count, "Iterations of the event loop."),
+    ("node_sent_packet_count_total", Counter, |node| node.counters.sent_packet_count, "Packets sent to peers."),
+    ("node_sent_heartbeat_count_total", Counter, |node| node.counters.sent_heartbeat_count, "Sent packets that held no message."),
+    ("node_sent_bytes_total", Counter, |node| node.counters.sent_bytes, "Bytes sent to peers."),
+    ("node_received_packet_count_total", Counter, |node| node.counters.received_packet_count, "Packets received from peers."),
+    ("node_received_bytes_total", Counter, |node| node.counters.received_bytes, "Bytes received from peers."),
+    ("node_request_count_total", Counter, |node| node.counters.request_count, "Requests from this node's clients."),
+    ("node_forwarded_request_count_total", Counter, |node| node.counters.forwarded_request_count, "Clients' requests forwarded to another node."),
+    ("node_route_reset_count_total", Counter, |node| node.counters.route_reset_count, "Times that requests to a shard had to be resent."),
+    ("node_proposed_entry_count_total", Counter, |node| node.counters.proposed_entry_count, "Log entries proposed by this node's leaders."),
+    ("node_proposed_bytes_total", Counter, |node| node.counters.proposed_bytes, "Bytes of proposed log entries."),
+    ("process_rss_bytes", Gauge, |node| node.process.gauges.rss_bytes, "Resident memory."),
+    ("process_peak_rss_bytes", Gauge, |node| node.process.gauges.peak_rss_bytes, "Most resident memory since the process started."),
+    ("process_peer_connection_count", Gauge, |node| node.process.gauges.peer_connection_count as u64, "Connections to peers."),
+    ("process_cpu_us_total", Counter, |node| node.process.counters.cpu_us, "CPU time of all threads."),
+    ("process_fsync_count_total", Counter, |node| node.process.counters.fsync_count, "Syncs of the log."),
+    ("process_log_bytes_total", Counter, |node| node.process.counters.log_bytes, "Bytes written to the log."),
+    ("process_log_write_us_total", Counter, |node| node.process.counters.log_write_us, "Time spent writing and syncing the log."),
+    ("process_dropped_packet_count_total", Counter, |node| node.process.counters.dropped_packet_count, "Packets dropped because a peer's queue was full or its address unknown."),
+];
+
+#[rustfmt::skip]
+const REPLICA_METRICS: &[Metric<ReplicaSummary>] = &[
+    ("replica_is_leader", Gauge, |replica| (replica.role == ReplicaRole::Leader).into(), "1 if the replica leads its shard."),
+    ("replica_has_leader", Gauge, |replica| replica.leader.is_some().into(), "1 if the replica knows a leader."),
+    ("replica_is_waiting", Gauge, |replica| replica.waiting_for.is_some().into(), "1 while the replica recovers or cannot serve."),
+    ("replica_term", Gauge, |replica| replica.term, "Raft term."),
+    ("replica_commit_index", Gauge, |replica| replica.commit_index, "Index of the last committed log entry."),
+    ("replica_applied_index", Gauge, |replica| replica.applied_index, "Index of the last applied log entry."),
+    ("replica_log_bytes", Gauge, |replica| replica.log_bytes, "Size of the retained log entries."),
+];
+
+#[rustfmt::skip]
+const SHARD_METRICS: &[Metric<ShardStatistics>] = &[
+    ("shard_epoch", Gauge, |shard| shard.epoch, "Changes whenever the shard's counters restart from zero."),
+    ("shard_message_count", Counter, |shard| shard.message_count, "Method deliveries."),
+    ("shard_notification_count", Counter, |shard| shard.notification_count, "Deliveries to handlers."),
+    ("shard_trap_count", Counter, |shard| shard.trap_count, "Deliveries that trapped."),
+    ("shard_dead_letter_count", Counter, |shard| shard.dead_letter_count, "Events that became dead letters."),
+    ("shard_upgrade_count", Counter, |shard| shard.upgrade_count, "Upgrade attempts, failed ones included."),
+    ("shard_upgrade_rejection_count", Counter, |shard| shard.upgrade_rejection_count, "Promises rejected by upgrades."),
+    ("shard_overload_refusal_count", Counter, |shard| shard.overload_refusal_count, "Requests refused because of overload."),
+    ("shard_retry_count", Counter, |shard| shard.retry_count, "Delivered messages that were sent in response to a rejection."),
+    ("shard_delayed_rejection_count", Counter, |shard| shard.delayed_rejection_count, "Rejections withheld by back-off."),
+    ("shard_throttled_message_count", Counter, |shard| shard.throttled_message_count, "Messages above their sender's quota."),
+    ("shard_refused_item_count", Counter, |shard| shard.refused_item_count, "Items from other shards that contradicted this shard's state."),
+    ("shard_queued_event_count", Gauge, |shard| shard.queued_event_count, "Events in components' inboxes."),
+    ("shard_outbox_row_count", Gauge, |shard| shard.outbox_row_count, "Items that other shards have not acknowledged."),
+    ("shard_pending_sweep_count", Gauge, |shard| shard.pending_sweep_count, "Unfinished sweeper jobs and steps of garbage collection."),
+    ("shard_storage_quota_bytes", Gauge, |shard| shard.storage_quota_bytes, "What each component can store at present."),
+];
+
+pub(crate) fn render_metrics(status: NodeStatus) -> String {
+    let mut registry = Registry::with_prefix("vatwork");
+    registry.register_collector(Box::new(StatusCollector(status)));
+    let mut text = String::new();
+    encode(&mut text, &registry).expect("writing to a string cannot fail");
+    text
 }
 
-/// The text of each metric by name. The format requires a metric's samples to be adjacent.
-#[derive(Default)]
-struct MetricFamilies(BTreeMap<String, String>);
+#[derive(Debug)]
+struct StatusCollector(NodeStatus);
 
-impl MetricFamilies {
-    fn add_fields(&mut self, kind: MetricKind, prefix: &str, labels: &str, record: impl Serialize) {
-        let Ok(Value::Object(fields)) = serde_json::to_value(record) else { return };
-        let (type_name, suffix) = match kind {
-            MetricKind::Counter => ("counter", "_total"),
-            MetricKind::Gauge => ("gauge", ""),
-        };
-        for (field, value) in fields {
-            let number = match value {
-                Value::Number(number) => number,
-                Value::Bool(flag) => u8::from(flag).into(),
-                _ => continue,
-            };
-            let name = format!("vatwork_{prefix}{field}{suffix}");
-            let sample = format!("{name}{labels} {number}\n");
-            self.0
-                .entry(name)
-                .or_insert_with_key(|name| format!("# TYPE {name} {type_name}\n"))
-                .push_str(&sample);
+impl Collector for StatusCollector {
+    fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
+        let (node, encoder) = (&self.0, &mut encoder);
+        for (name, kind, get_value, help) in NODE_METRICS {
+            encoder.encode_descriptor(name, help, None, *kind)?.encode_gauge(&get_value(node))?;
         }
+        let version = vec![("version", node.installation.version.clone())];
+        encode_family(encoder, "build_info", Gauge, "Always 1.", [(version, 1)])?;
+        for (name, kind, get_value, help) in REPLICA_METRICS {
+            let replicas = node.replicas.iter();
+            let samples = replicas.map(|replica| (create_labels(replica), get_value(replica)));
+            encode_family(encoder, name, *kind, help, samples)?;
+        }
+        for (name, kind, get_value, help) in SHARD_METRICS {
+            let samples = node.replicas.iter().filter_map(|replica| {
+                Some((create_labels(replica), get_value(replica.statistics.as_ref()?)))
+            });
+            encode_family(encoder, name, *kind, help, samples)?;
+        }
+        encode_stalls(encoder, node)?;
+        encode_call_latency(encoder, node)
     }
 }
 
-pub(crate) fn render_metrics(node: &NodeStatus) -> String {
-    let mut families = MetricFamilies::default();
-    let node_gauges = json!({
-        "is_ready": node.is_ready,
-        "uptime_ms": node.uptime_ms,
-        "certificate_expiry_unix_s": node.installation.certificate_expiry_unix_s,
-        "map_version": node.map_version,
-        "unreachable_peer_count": node.peers.values().filter(|&&is_reachable| !is_reachable).count(),
+fn create_labels(replica: &ReplicaSummary) -> Labels {
+    vec![("shard", replica.shard.to_string())]
+}
+
+/// `encode_gauge` writes a sample under exactly `name`, which suits a counter too.
+fn encode_family(
+    encoder: &mut DescriptorEncoder,
+    name: &str,
+    kind: MetricType,
+    help: &str,
+    samples: impl IntoIterator<Item = (Labels, u64)>,
+) -> fmt::Result {
+    let mut family = encoder.encode_descriptor(name, help, None, kind)?;
+    samples
+        .into_iter()
+        .try_for_each(|(labels, value)| family.encode_family(&labels)?.encode_gauge(&value))
+}
+
+fn encode_stalls(encoder: &mut DescriptorEncoder, node: &NodeStatus) -> fmt::Result {
+    let samples = node.replicas.iter().flat_map(|replica| {
+        replica.stalls.iter().map(|stall| {
+            let queue = match stall.queue {
+                WorkQueue::Thread => "thread",
+                WorkQueue::Commits => "commits",
+                WorkQueue::Requests => "requests",
+                WorkQueue::Deliveries => "deliveries",
+                WorkQueue::Channel(_) => "channel",
+            };
+            let mut labels = create_labels(replica);
+            labels.push(("queue", queue.to_owned()));
+            let destination = stall.queue.get_destination();
+            labels.extend(destination.map(|shard| ("destination", shard.to_string())));
+            (labels, stall.age_ms)
+        })
     });
-    families.add_fields(MetricKind::Gauge, "node_", "", node_gauges);
-    let version_label = format!("{{version=\"{}\"}}", node.installation.version);
-    families.add_fields(MetricKind::Gauge, "build_", &version_label, json!({"info": 1}));
-    families.add_fields(MetricKind::Counter, "node_", "", &node.counters);
-    families.add_fields(MetricKind::Gauge, "process_", "", &node.process.gauges);
-    families.add_fields(MetricKind::Counter, "process_", "", &node.process.counters);
-    for replica in &node.replicas {
-        let labels = format!("{{shard=\"{}\"}}", replica.shard);
-        let replica_gauges = json!({
-            "is_leader": replica.role == ReplicaRole::Leader,
-            "has_leader": replica.leader.is_some(),
-            "is_waiting": replica.waiting_for.is_some(),
-            "term": replica.term,
-            "commit_index": replica.commit_index,
-            "applied_index": replica.applied_index,
-            "log_bytes": replica.log_bytes,
-        });
-        families.add_fields(MetricKind::Gauge, "replica_", &labels, replica_gauges);
-        families.add_fields(MetricKind::Gauge, "shard_", &labels, &replica.statistics);
-    }
-    families.0.into_values().chain([render_call_latency(&node.call_latency)]).collect()
+    let help = "How long a stalled queue has not advanced. Absent while it advances.";
+    encode_family(encoder, "replica_stall_age_ms", Gauge, help, samples)
 }
 
-fn render_call_latency(histogram: &LatencyHistogram) -> String {
-    const NAME: &str = "vatwork_call_latency_seconds";
-    let bounds = BUCKET_BOUNDS_US.map(|bound_us| (bound_us as f64 / 1e6).to_string());
-    let bounds = bounds.iter().map(String::as_str).chain(["+Inf"]);
-    let (mut text, mut total_count) = (format!("# TYPE {NAME} histogram\n"), 0);
-    for (bound, count) in bounds.zip(&histogram.bucket_counts) {
-        total_count += count;
-        text += &format!("{NAME}_bucket{{le=\"{bound}\"}} {total_count}\n");
-    }
-    text + &format!("{NAME}_sum {}\n{NAME}_count {total_count}\n", histogram.sum_us as f64 / 1e6)
+fn encode_call_latency(encoder: &mut DescriptorEncoder, node: &NodeStatus) -> fmt::Result {
+    let histogram = &node.call_latency;
+    let bounds = BUCKET_BOUNDS_US.iter().map(|&bound_us| bound_us as f64 / 1e6);
+    let bounds = bounds.chain([f64::INFINITY]);
+    let buckets = Vec::from_iter(bounds.zip(histogram.bucket_counts.iter().copied()));
+    let (sum, count) = (histogram.sum_us as f64 / 1e6, histogram.get_total_count());
+    let help = "Time from accepting a call until its outcome is committed.";
+    encoder
+        .encode_descriptor("call_latency_seconds", help, None, Histogram)?
+        .encode_histogram::<NoLabelSet>(sum, count, &buckets, None)
 }
 
 #[cfg(test)]
 mod tests {
-    use vatwork_types::{ShardId, status::ReplicaSummary};
+    use vatwork_types::{ShardId, progress::Stall};
 
     use super::*;
 
@@ -101,10 +180,10 @@ mod tests {
         for latency_us in [150, 151, 100_000_000] {
             report.call_latency.record_latency(std::time::Duration::from_micros(latency_us));
         }
-        let text = render_metrics(&report);
+        let text = render_metrics(report);
         for sample in [
             r#"bucket{le="0.00015"} 1"#,
-            r#"bucket{le="80"} 2"#,
+            r#"bucket{le="80.0"} 2"#,
             r#"bucket{le="+Inf"} 3"#,
             "sum 100.000301",
             "count 3",
@@ -114,18 +193,28 @@ mod tests {
     }
 
     #[test]
-    fn samples_of_one_metric_follow_a_single_type_line() {
+    fn samples_of_one_metric_follow_its_help_text_and_type() {
         let mut report = NodeStatus::default();
         report.counters.turn_count = 9;
         for (shard, role) in [(ShardId(1), ReplicaRole::Leader), (ShardId(2), ReplicaRole::Learner)]
         {
             report.replicas.push(ReplicaSummary { shard, role, ..Default::default() });
         }
-        let text = render_metrics(&report);
-        let expected = "# TYPE vatwork_replica_is_leader gauge\n\
+        report.replicas[0].statistics =
+            Some(ShardStatistics { trap_count: 4, ..Default::default() });
+        report.replicas[0].stalls =
+            vec![Stall { queue: WorkQueue::Channel(ShardId(3)), age_ms: 6000 }];
+        let text = render_metrics(report);
+        for expected in [
+            "# HELP vatwork_replica_is_leader 1 if the replica leads its shard.\n\
+            # TYPE vatwork_replica_is_leader gauge\n\
             vatwork_replica_is_leader{shard=\"1\"} 1\n\
-            vatwork_replica_is_leader{shard=\"2\"} 0\n";
-        assert!(text.contains(expected), "{text}");
-        assert!(text.contains(" counter\nvatwork_node_turn_count_total 9\n"), "{text}");
+            vatwork_replica_is_leader{shard=\"2\"} 0\n",
+            " counter\nvatwork_node_turn_count_total 9\n",
+            " counter\nvatwork_shard_trap_count{shard=\"1\"} 4\n#",
+            "\nvatwork_replica_stall_age_ms{shard=\"1\",queue=\"channel\",destination=\"3\"} 6000\n",
+        ] {
+            assert!(text.contains(expected), "{text}");
+        }
     }
 }
