@@ -6,7 +6,7 @@ use vatwork_types::{
     backup::BackupResponse,
     control::ControlResponse,
     request::{RequestBody, Response, ShardRequest},
-    session::SessionOperation,
+    session::{RequestOptions, SessionOperation},
 };
 
 /// Most requests in one [`ClientFrame`].
@@ -55,9 +55,17 @@ pub struct RouteUpdate {
 
 impl ClientRequest {
     pub fn from_operation(session: SessionId, operation: SessionOperation) -> Self {
+        Self::with_options(session, RequestOptions::default(), operation)
+    }
+
+    pub fn with_options(
+        session: SessionId,
+        options: RequestOptions,
+        operation: SessionOperation,
+    ) -> Self {
         Self::Routed(RequestBody::Shard(
             session.shard,
-            ShardRequest::Session { session, operation },
+            ShardRequest::Session { session, options, operation },
         ))
     }
 

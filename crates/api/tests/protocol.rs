@@ -53,6 +53,8 @@ fn list_operations() -> Vec<SessionOperation> {
         SessionOperation::DiscardResults(vec![1..4, 9..10]),
         SessionOperation::KeepAlive,
         SessionOperation::Close,
+        SessionOperation::TakeOver { previous_owner: vatwork_types::ProcessId(6) },
+        SessionOperation::ForceClose { discards_keys: true },
     ];
     operations.extend(commands.map(|command| SessionOperation::Submit {
         id: CommandId::Sequence(u64::MAX),
@@ -68,7 +70,12 @@ fn every_request_survives_encoding() {
     let bodies = [
         RequestBody::Shard(
             ShardId(2),
-            ShardRequest::OpenSession { key: "k".into(), idle_timeout_s: 9, sheds_load: true },
+            ShardRequest::OpenSession {
+                key: "k".into(),
+                idle_timeout_s: 9,
+                sheds_load: true,
+                process: vatwork_types::ProcessId(8),
+            },
         ),
         RequestBody::Shard(ShardId(3), ShardRequest::Inspect(Query::Statistics)),
         RequestBody::Control(ControlRequest::PutModule { wasm: vec![0, 255].into() }),
@@ -107,6 +114,7 @@ fn every_response_survives_encoding() {
     let errors = [
         RequestError::Overloaded { retry_after_ms: 0 },
         RequestError::OutOfSequence { expected: 2 },
+        RequestError::SessionFenced { session },
         RequestError::LoadShed { retry_after_ms: 50 },
         RequestError::UnknownSession { session },
         RequestError::NoStoredResult,
@@ -117,7 +125,7 @@ fn every_response_survives_encoding() {
     ];
     let responses = [
         Response::Done,
-        Response::SessionOpened { session, next_sequence: 7 },
+        Response::SessionOpened { session, next_sequence: 7, owner: vatwork_types::ProcessId(8) },
         Response::Imported(name),
         Response::Identified(parse_id("c1.2.3")),
         Response::Accepted { promise: None },

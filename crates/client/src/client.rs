@@ -81,8 +81,12 @@ impl Client {
         let key = options.key.unwrap_or_else(generate_key);
         check_limit("key_bytes", key.len(), MAX_IDENTIFIER_BYTES)?;
         let idle_timeout_s = options.idle_timeout.as_secs().clamp(1, u32::MAX.into()) as u32;
-        let request =
-            ShardRequest::OpenSession { key, idle_timeout_s, sheds_load: options.sheds_load };
+        let request = ShardRequest::OpenSession {
+            key,
+            idle_timeout_s,
+            sheds_load: options.sheds_load,
+            process: Default::default(),
+        };
         let body = RequestBody::Shard(shard, request);
         let response = self.send_request(ClientRequest::Routed(body)).await?;
         let keep_alive_interval = Duration::from_secs(idle_timeout_s.into()) / 5;

@@ -92,7 +92,7 @@ impl Session {
         keep_alive_interval: Duration,
         limiter: Option<Arc<Limiter>>,
     ) -> Result<Self> {
-        let Response::SessionOpened { session: id, next_sequence } = response else {
+        let Response::SessionOpened { session: id, next_sequence, .. } = response else {
             return Err(Error::from_unexpected_response(response));
         };
         let (drop_sender, drop_receiver) = oneshot::channel();

@@ -90,6 +90,7 @@ impl Kernels {
             key: "key".into(),
             idle_timeout_s: 3600,
             sheds_load: false,
+            process: Default::default(),
         };
         kernels.send_request(SHARDS[0], request);
         kernels.run_rounds(3);
@@ -123,7 +124,11 @@ impl Kernels {
     pub fn send_operation(&mut self, operation: SessionOperation) {
         self.send_request(
             SHARDS[0],
-            ShardRequest::Session { session: self.session.unwrap(), operation },
+            ShardRequest::Session {
+                session: self.session.unwrap(),
+                options: Default::default(),
+                operation,
+            },
         );
     }
 

@@ -54,7 +54,12 @@ pub fn capture_packets() -> Vec<Vec<u8>> {
             1 => RequestBody::Control(ControlRequest::ResolveName { name: key }),
             remainder => RequestBody::Shard(
                 ShardId(remainder - 1),
-                ShardRequest::OpenSession { key, idle_timeout_s: 60, sheds_load: false },
+                ShardRequest::OpenSession {
+                    key,
+                    idle_timeout_s: 60,
+                    sheds_load: false,
+                    process: Default::default(),
+                },
             ),
         };
         cluster.run_for(Duration::from_millis(37));

@@ -88,10 +88,10 @@ async fn run_backend(config_sender: oneshot::Sender<ClientConfig>) {
 
 fn echo_request(request: Request) -> Response {
     match request.body {
-        RequestBody::Shard(shard, ShardRequest::OpenSession { .. }) => {
+        RequestBody::Shard(shard, ShardRequest::OpenSession { process, .. }) => {
             let session =
                 SessionId { shard, epoch: Epoch(1), counter: request.reply_to.request_id };
-            Response::SessionOpened { session, next_sequence: 1 }
+            Response::SessionOpened { session, next_sequence: 1, owner: process }
         }
         RequestBody::Shard(
             _,

@@ -55,7 +55,9 @@ pub(crate) fn admit_request(
         }
         RequestBody::Shard(
             _,
-            ShardRequest::Session { session, operation: SessionOperation::Import(capability) },
+            ShardRequest::Session {
+                session, operation: SessionOperation::Import(capability), ..
+            },
         ) => {
             let is_root = matches!(capability, Capability::Root(_));
             if !is_root || origin == Origin::Client {
@@ -93,5 +95,8 @@ pub(crate) async fn prepare_import(
         }
     };
     let operation = SessionOperation::Import(capability);
-    Ok(RequestBody::Shard(session.shard, ShardRequest::Session { session, operation }))
+    Ok(RequestBody::Shard(
+        session.shard,
+        ShardRequest::Session { session, options: Default::default(), operation },
+    ))
 }

@@ -6,7 +6,7 @@ use axum::http::{HeaderMap, header::AUTHORIZATION};
 use tonic::Status;
 use vatwork_api::token::hash_token;
 use vatwork_types::{
-    TokenId,
+    ClientId, TokenId,
     backup::BackupRequest,
     cluster_map::{ClusterMap, Grant},
     control::ControlRequest,
@@ -32,8 +32,8 @@ pub(crate) struct Caller {
 }
 
 impl Caller {
-    fn new(token: TokenId, grant: Grant) -> Self {
-        let principal = Principal { token, is_operator: grant == Grant::Operator };
+    fn new(token: TokenId, client: ClientId, grant: Grant) -> Self {
+        let principal = Principal { token, client, is_operator: grant == Grant::Operator };
         let body_budget = tokio::sync::Semaphore::new(MAX_BUFFERED_BODY_BYTES);
         Self { principal, grant, body_budget, local_client: Default::default() }
     }
@@ -125,7 +125,9 @@ impl CallerTable {
             let caller = self.0.remove(&record.secret_hash);
             let caller = caller
                 .filter(|caller| caller.principal.token == token && caller.grant == record.grant)
-                .unwrap_or_else(|| Arc::new(Caller::new(token, record.grant.clone())));
+                .unwrap_or_else(|| {
+                    Arc::new(Caller::new(token, record.get_client_id(), record.grant.clone()))
+                });
             (record.secret_hash, caller)
         });
         let callers = Vec::from_iter(callers);
@@ -134,7 +136,8 @@ impl CallerTable {
     }
 
     pub fn add_recovery_token(&mut self, text: &str) {
-        let caller = Caller::new(TokenId::NODE, Grant::Roots(Default::default()));
+        let caller =
+            Caller::new(TokenId::NODE, ClientId::default(), Grant::Roots(Default::default()));
         self.0.insert(hash_token(text), Arc::new(caller));
     }
 

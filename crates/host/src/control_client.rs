@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
 use vatwork_types::{
-    MonotonicTime, NodeId, ShardId, TokenId,
+    ClientId, MonotonicTime, NodeId, ShardId, TokenId,
     abi::ModuleHash,
     control::{ActionBatch, ControlRequest, ControlResponse},
     module_chunks::{get_next_chunk_index, is_last_chunk},
@@ -13,7 +13,8 @@ use vatwork_types::{
 
 /// The connection ID in the reply address of these requests. No client connection has it.
 pub const HOST_CONNECTION_ID: u64 = u64::MAX;
-const HOST_PRINCIPAL: Principal = Principal { token: TokenId::NODE, is_operator: true };
+const HOST_PRINCIPAL: Principal =
+    Principal { token: TokenId::NODE, client: ClientId(0), is_operator: true };
 /// A fallback: a loss normally causes a route reset.
 const RESEND_TIMEOUT: Duration = Duration::from_secs(5);
 

@@ -7,7 +7,7 @@ use vatwork_abi::ModuleHash;
 use vatwork_engine::{CompileMode, ModuleCache};
 use vatwork_sdk::{AnyRef, Call, Data, HandlerInput, Outcome, Reference};
 use vatwork_types::{
-    MonotonicTime, NodeId, Now, SessionId, ShardId, TokenId, TraceId, hash_module,
+    ClientId, MonotonicTime, NodeId, Now, SessionId, ShardId, TokenId, TraceId, hash_module,
     request::{Principal, ReplyAddress, Response, ShardRequest},
     session::{Capability, Command, CommandId, SessionOperation},
     state_machine::Output,
@@ -17,7 +17,7 @@ use crate::node::{Node, NodeThread};
 
 /// The session's shard, which the measured node leads.
 pub const FIRST_SHARD: ShardId = ShardId(1);
-const OPERATOR: Principal = Principal { token: TokenId(1), is_operator: true };
+const OPERATOR: Principal = Principal { token: TokenId(1), client: ClientId(0), is_operator: true };
 const ROUND_TIME: Duration = Duration::from_millis(1);
 
 enum Input {
@@ -69,8 +69,15 @@ impl Cluster {
             responses: Vec::new(),
         };
         let (key, idle_timeout_s) = ("benchmark".to_owned(), u32::MAX);
-        cluster
-            .send_request(0, ShardRequest::OpenSession { key, idle_timeout_s, sheds_load: false });
+        cluster.send_request(
+            0,
+            ShardRequest::OpenSession {
+                key,
+                idle_timeout_s,
+                sheds_load: false,
+                process: Default::default(),
+            },
+        );
         let Response::SessionOpened { session, .. } = cluster.wait_for_response() else {
             panic!("the session did not open");
         };
@@ -114,7 +121,10 @@ impl Cluster {
 
     fn send_operation(&mut self, request_id: u64, operation: SessionOperation) {
         let session = self.session.expect("the session is open");
-        self.send_request(request_id, ShardRequest::Session { session, operation });
+        self.send_request(
+            request_id,
+            ShardRequest::Session { session, options: Default::default(), operation },
+        );
     }
 
     fn wait_for_response(&mut self) -> Response {

@@ -3,14 +3,14 @@
 use std::collections::BTreeMap;
 
 use vatwork_types::{
-    NodeId, SessionId, TokenId, TraceId,
+    ClientId, NodeId, SessionId, TokenId, TraceId,
     request::{Principal, ReplyAddress, RequestError, Response, ShardRequest},
     session::{Command, CommandId, SessionOperation},
 };
 
 use crate::TestCluster;
 
-const OPERATOR: Principal = Principal { token: TokenId(1), is_operator: true };
+const OPERATOR: Principal = Principal { token: TokenId(1), client: ClientId(0), is_operator: true };
 
 #[derive(Default)]
 pub(crate) struct Session {
@@ -34,6 +34,7 @@ impl TestCluster {
             key: "testkit".into(),
             idle_timeout_s: u32::MAX,
             sheds_load: false,
+            process: Default::default(),
         };
         let request_id = self.run_session_request(request);
         match self.session.responses.remove(&request_id) {
@@ -63,7 +64,11 @@ impl TestCluster {
 
     fn start_operation(&mut self, operation: SessionOperation) -> u64 {
         let session = self.session.id.expect("the session is open");
-        self.run_session_request(ShardRequest::Session { session, operation })
+        self.run_session_request(ShardRequest::Session {
+            session,
+            options: Default::default(),
+            operation,
+        })
     }
 
     pub(crate) fn run_operation(&mut self, operation: SessionOperation) -> Option<Response> {

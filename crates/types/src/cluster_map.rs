@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{NodeId, ShardId, TokenId};
+use crate::{ClientId, NodeId, ShardId, TokenId};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterMap {
@@ -108,6 +108,26 @@ pub struct TokenRecord {
     /// BLAKE3 hash of the token's text.
     pub secret_hash: [u8; 32],
     pub grant: Grant,
+}
+
+impl TokenRecord {
+    /// Equal for tokens with the same label and grant, in any cluster. Shards store the result, so
+    /// this function is part of the disk format.
+    pub fn get_client_id(&self) -> ClientId {
+        let (kind, names) = match &self.grant {
+            Grant::Operator => ("operator", None),
+            Grant::Roots(names) => ("roots", Some(names)),
+            Grant::Viewer => ("viewer", None),
+            Grant::Backup => ("backup", None),
+        };
+        let names = names.into_iter().flatten().map(String::as_str);
+        let mut hasher = blake3::Hasher::new();
+        for text in [self.label.as_str(), kind].into_iter().chain(names) {
+            hasher.update(&(text.len() as u64).to_le_bytes()).update(text.as_bytes());
+        }
+        let prefix = hasher.finalize().as_bytes().first_chunk().copied();
+        ClientId(u64::from_le_bytes(prefix.expect("a hash has 32 bytes")))
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -38,6 +38,15 @@ define_integer_id! {
     TokenId(u64)
 }
 define_integer_id! {
+    /// The application or person that holds a token. It outlasts the token, so that sessions and
+    /// idempotency keys survive a rotation. See `TokenRecord::get_client_id`.
+    ClientId(u64)
+}
+define_integer_id! {
+    /// One process's use of a session, chosen at random. 0 stands for a client that sends none.
+    ProcessId(u64)
+}
+define_integer_id! {
     /// A rollout. Consecutive from 1.
     RolloutId(u64)
 }

@@ -7,17 +7,18 @@ use serde::{Deserialize, Serialize};
 use vatwork_abi::{LocalName, Outcome};
 
 use crate::{
-    ComponentId, NodeId, SessionId, ShardId, TokenId,
+    ClientId, ComponentId, NodeId, ProcessId, SessionId, ShardId, TokenId,
     backup::{BackupRequest, BackupResponse},
     control::{ControlRequest, ControlResponse},
     inspect::{Query, Report},
-    session::SessionOperation,
+    session::{RequestOptions, SessionOperation},
 };
 
 /// The authenticated caller, set by the node that accepted the connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Principal {
     pub token: TokenId,
+    pub client: ClientId,
     pub is_operator: bool,
 }
 
@@ -68,12 +69,13 @@ impl RequestBody {
 /// A request to one shard's kernel.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ShardRequest {
-    /// Opens a session, or returns the live one that this token opened with the same `key`.
+    /// Opens a session, or returns the one that this client opened with the same `key`.
     /// With `sheds_load`, a numbered message to an overloaded target gets `LoadShed` instead of
-    /// `Overloaded`, and so delays no later command. A live session keeps its settings.
-    OpenSession { key: String, idle_timeout_s: u32, sheds_load: bool },
-    /// Only the token that opened `session` can use it.
-    Session { session: SessionId, operation: SessionOperation },
+    /// `Overloaded`, and so delays no later command. An existing session keeps its settings.
+    /// `process` owns a new session, and must send `TakeOver` to own an existing one.
+    OpenSession { key: String, idle_timeout_s: u32, sheds_load: bool, process: ProcessId },
+    /// Only the client that opened `session` can use it.
+    Session { session: SessionId, options: RequestOptions, operation: SessionOperation },
     /// Operators only.
     Inspect(Query),
 }
@@ -97,6 +99,8 @@ pub enum Response {
     SessionOpened {
         session: SessionId,
         next_sequence: u64,
+        /// The only process that can submit numbered commands.
+        owner: ProcessId,
     },
     Imported(LocalName),
     Identified(ComponentId),
@@ -137,4 +141,7 @@ pub enum RequestError {
     /// The sequence number is consumed and a resend gets the same error.
     #[error("overloaded, so the message was not sent: retry_after_ms={retry_after_ms}")]
     LoadShed { retry_after_ms: u32 },
+    /// An earlier attempt of the request may have been admitted before the takeover.
+    #[error("another process has taken over session={session}")]
+    SessionFenced { session: SessionId },
 }

@@ -8,7 +8,25 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use vatwork_abi::{LocalName, Value};
 
-use crate::{ComponentId, TraceId};
+use crate::{ComponentId, ProcessId, TraceId};
+
+/// Starts a key that only deduplicates the resends of one request. Nobody repeats it later, so it
+/// does not keep an idle session from expiring.
+pub const SINGLE_USE_KEY_PREFIX: &str = "\0";
+
+/// How the kernel treats one request of a session. A resend may differ in these.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RequestOptions {
+    /// Unless it is the session's owner, the request is refused as `SessionFenced`. With 0, only
+    /// the operations that [require the owner](SessionOperation::requires_owner) are checked.
+    pub process: ProcessId,
+    /// The message follows every sequential one to the same component that was answered before it
+    /// was sent, whichever sessions sent them. It has no order with unanswered ones.
+    pub is_sequential: bool,
+    /// The target is the cached binding of a name. If it has terminated or is lost, the name may
+    /// have moved, so a new message is refused as `NotFound`. Only the gateway sets this.
+    pub is_target_cached: bool,
+}
 
 /// Each variant names its `Response`. Every operation restarts the idle timeout.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,9 +49,26 @@ pub enum SessionOperation {
     /// Releases everything that the session holds. Saved messages are still delivered. Returns
     /// `Done`.
     Close,
+    /// Makes the request's process the owner, if `previous_owner` still is. A delayed duplicate
+    /// therefore has no effect. Returns `SessionOpened`.
+    TakeOver { previous_owner: ProcessId },
+    /// Operators only, for a session of any client. Like `Close`, but idempotency keys stay until
+    /// they expire, unless `discards_keys` is set. Returns `Done`.
+    ForceClose { discards_keys: bool },
 }
 
 impl SessionOperation {
+    /// Whether the operation uses sequence numbers or ends the session.
+    pub fn requires_owner(&self) -> bool {
+        matches!(
+            self,
+            Self::Submit { id: CommandId::Sequence(_), .. }
+                | Self::Fetch(CommandId::Sequence(_))
+                | Self::DiscardResults(_)
+                | Self::Close
+        )
+    }
+
     pub(crate) fn get_payload_size(&self) -> usize {
         let get_id_size = |id: &CommandId| if let CommandId::Key(key) = id { key.len() } else { 0 };
         match self {

@@ -1,9 +1,10 @@
 //! Frames from a client.
 
 use vatwork_types::{
-    SessionId, ShardId,
+    ProcessId, SessionId, ShardId,
     control::ControlRequest,
     request::{RequestBody, ShardRequest},
+    session::RequestOptions,
 };
 
 use super::{
@@ -44,15 +45,26 @@ impl TryFrom<proto::ClientFrame> for ClientFrame {
 impl From<ClientRequest> for Body {
     fn from(request: ClientRequest) -> Self {
         match request {
-            ClientRequest::ImportName { session, name } => {
-                encode_session_request(session, Operation::ImportName(name))
-            }
+            ClientRequest::ImportName { session, name } => encode_session_request(
+                session,
+                RequestOptions::default(),
+                Operation::ImportName(name),
+            ),
             ClientRequest::Routed(RequestBody::Shard(ShardId(shard), request)) => match request {
-                ShardRequest::OpenSession { key, idle_timeout_s, sheds_load } => {
-                    Self::OpenSession(proto::OpenSession { shard, key, idle_timeout_s, sheds_load })
-                }
-                ShardRequest::Session { session, operation } => {
-                    encode_session_request(session, operation.into())
+                ShardRequest::OpenSession {
+                    key,
+                    idle_timeout_s,
+                    sheds_load,
+                    process: ProcessId(process),
+                } => Self::OpenSession(proto::OpenSession {
+                    shard,
+                    key,
+                    idle_timeout_s,
+                    sheds_load,
+                    process,
+                }),
+                ShardRequest::Session { session, options, operation } => {
+                    encode_session_request(session, options, operation.into())
                 }
                 ShardRequest::Inspect(query) => {
                     Self::Inspect(proto::Inspect { shard, query_json: encode_json(&query) })
@@ -69,10 +81,16 @@ impl From<ClientRequest> for Body {
     }
 }
 
-fn encode_session_request(session: SessionId, operation: Operation) -> Body {
+fn encode_session_request(
+    session: SessionId,
+    options: RequestOptions,
+    operation: Operation,
+) -> Body {
     Body::Session(proto::SessionRequest {
         session: Some(session.into()),
         operation: Some(operation),
+        process: options.process.0,
+        is_sequential: options.is_sequential,
     })
 }
 
@@ -82,12 +100,21 @@ impl TryFrom<Body> for ClientRequest {
     fn try_from(body: Body) -> Result<Self> {
         Ok(Self::Routed(match body {
             Body::Session(request) => return request.try_into(),
-            Body::OpenSession(proto::OpenSession { shard, key, idle_timeout_s, sheds_load }) => {
-                RequestBody::Shard(
-                    ShardId(shard),
-                    ShardRequest::OpenSession { key, idle_timeout_s, sheds_load },
-                )
-            }
+            Body::OpenSession(proto::OpenSession {
+                shard,
+                key,
+                idle_timeout_s,
+                sheds_load,
+                process,
+            }) => RequestBody::Shard(
+                ShardId(shard),
+                ShardRequest::OpenSession {
+                    key,
+                    idle_timeout_s,
+                    sheds_load,
+                    process: ProcessId(process),
+                },
+            ),
             Body::Inspect(proto::Inspect { shard, query_json }) => {
                 let query = decode_json(&query_json, "Inspect.query_json")?;
                 RequestBody::Shard(ShardId(shard), ShardRequest::Inspect(query))

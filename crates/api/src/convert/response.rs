@@ -1,7 +1,7 @@
 //! Frames from a node.
 
 use vatwork_types::{
-    NodeId, ShardId,
+    NodeId, ProcessId, ShardId,
     control::ControlResponse,
     request::{RequestError, Response},
 };
@@ -56,9 +56,9 @@ impl From<Response> for Body {
     fn from(response: Response) -> Self {
         match response {
             Response::Done => Self::Done(Empty {}),
-            Response::SessionOpened { session, next_sequence } => {
+            Response::SessionOpened { session, next_sequence, owner } => {
                 let session = Some(session.into());
-                Self::SessionOpened(proto::SessionOpened { session, next_sequence })
+                Self::SessionOpened(proto::SessionOpened { session, next_sequence, owner: owner.0 })
             }
             Response::Imported(name) => Self::Imported(name.into()),
             Response::Identified(component) => Self::Identified(component.into()),
@@ -87,6 +87,7 @@ impl TryFrom<Body> for Response {
             Body::SessionOpened(opened) => Self::SessionOpened {
                 session: require_field(opened.session, "SessionOpened.session")?.into(),
                 next_sequence: opened.next_sequence,
+                owner: ProcessId(opened.owner),
             },
             Body::Imported(name) => Self::Imported(name.try_into()?),
             Body::Identified(component) => Self::Identified(component.into()),
@@ -114,6 +115,7 @@ impl From<RequestError> for Kind {
             }
             RequestError::OutOfSequence { expected } => Self::OutOfSequenceExpected(expected),
             RequestError::UnknownSession { session } => Self::UnknownSession(session.into()),
+            RequestError::SessionFenced { session } => Self::SessionFenced(session.into()),
             RequestError::NoStoredResult => Self::NoStoredResult(Empty {}),
             RequestError::LoadShed { retry_after_ms } => Self::LoadShedRetryAfterMs(retry_after_ms),
             RequestError::Invalid { message } => Self::Invalid(message),
@@ -130,6 +132,7 @@ impl From<Kind> for RequestError {
             Kind::OverloadedRetryAfterMs(retry_after_ms) => Self::Overloaded { retry_after_ms },
             Kind::OutOfSequenceExpected(expected) => Self::OutOfSequence { expected },
             Kind::UnknownSession(session) => Self::UnknownSession { session: session.into() },
+            Kind::SessionFenced(session) => Self::SessionFenced { session: session.into() },
             Kind::NoStoredResult(_) => Self::NoStoredResult,
             Kind::LoadShedRetryAfterMs(retry_after_ms) => Self::LoadShed { retry_after_ms },
             Kind::Invalid(message) => Self::Invalid { message },

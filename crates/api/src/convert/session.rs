@@ -2,8 +2,8 @@
 
 use vatwork_abi::{LocalName, Value};
 use vatwork_types::{
-    TraceId,
-    session::{Capability, Command, CommandId, SessionOperation},
+    ProcessId, TraceId,
+    session::{Capability, Command, CommandId, RequestOptions, SessionOperation},
 };
 
 use super::{
@@ -36,6 +36,12 @@ impl From<SessionOperation> for Operation {
             }
             SessionOperation::KeepAlive => Self::KeepAlive(Empty {}),
             SessionOperation::Close => Self::Close(Empty {}),
+            SessionOperation::TakeOver { previous_owner: ProcessId(previous_owner) } => {
+                Self::TakeOver(proto::TakeOver { previous_owner })
+            }
+            SessionOperation::ForceClose { discards_keys } => {
+                Self::ForceClose(proto::ForceClose { discards_keys })
+            }
         }
     }
 }
@@ -62,8 +68,19 @@ impl TryFrom<proto::SessionRequest> for ClientRequest {
             ),
             Operation::KeepAlive(_) => SessionOperation::KeepAlive,
             Operation::Close(_) => SessionOperation::Close,
+            Operation::TakeOver(proto::TakeOver { previous_owner }) => {
+                SessionOperation::TakeOver { previous_owner: ProcessId(previous_owner) }
+            }
+            Operation::ForceClose(proto::ForceClose { discards_keys }) => {
+                SessionOperation::ForceClose { discards_keys }
+            }
         };
-        Ok(Self::from_operation(session, operation))
+        let options = RequestOptions {
+            process: ProcessId(request.process),
+            is_sequential: request.is_sequential,
+            is_target_cached: false,
+        };
+        Ok(Self::with_options(session, options, operation))
     }
 }
 

@@ -7,7 +7,7 @@ use vatwork_control::{
 };
 use vatwork_storage::{AppliedState, MemoryState, StateStore};
 use vatwork_types::{
-    NodeId, Now, ShardId, TokenId,
+    ClientId, NodeId, Now, ShardId, TokenId,
     cluster_map::{ClusterMap, Grant, NodeDescriptor, ShardPlacement, TokenRecord},
     control::ControlRequest,
     module_chunks::MAX_CHUNK_COUNT,
@@ -15,7 +15,8 @@ use vatwork_types::{
     state_machine::{LeaderStateMachine, Output},
 };
 
-pub const OPERATOR: Principal = Principal { token: TokenId(1), is_operator: true };
+pub const OPERATOR: Principal =
+    Principal { token: TokenId(1), client: ClientId(0), is_operator: true };
 const STEP_DURATION: Duration = Duration::from_millis(100);
 
 pub fn create_descriptor(domain: u32) -> NodeDescriptor {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use vatwork_types::{
-    ComponentId, NodeId, TokenId,
+    ClientId, ComponentId, NodeId, TokenId,
     abi::limits::MAX_MODULE_BYTES,
     cluster_map::{Grant, TokenRecord},
     control::{ActionBatch, AuditRecord, ControlRequest, ControlResponse},
@@ -76,7 +76,10 @@ fn a_client_token_can_only_resolve_names() {
     let mut fixture = create_fixture();
     let mut execute_request = |request| {
         fixture
-            .execute_request_as(Principal { token: TokenId(2), is_operator: false }, request)
+            .execute_request_as(
+                Principal { token: TokenId(2), client: ClientId(0), is_operator: false },
+                request,
+            )
             .unwrap()
     };
     assert_refused(

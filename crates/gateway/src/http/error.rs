@@ -44,9 +44,9 @@ impl From<RequestError> for ApiError {
             RequestError::Invalid { .. } => (StatusCode::BAD_REQUEST, "invalid_request"),
             RequestError::NotFound { .. } => (StatusCode::NOT_FOUND, "not_found"),
             RequestError::PermissionDenied { .. } => (StatusCode::FORBIDDEN, "permission_denied"),
-            RequestError::Conflict { .. } | RequestError::OutOfSequence { .. } => {
-                (StatusCode::CONFLICT, "conflict")
-            }
+            RequestError::Conflict { .. }
+            | RequestError::OutOfSequence { .. }
+            | RequestError::SessionFenced { .. } => (StatusCode::CONFLICT, "conflict"),
         };
         Self::new(status, kind, error)
     }

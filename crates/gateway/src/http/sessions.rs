@@ -38,8 +38,12 @@ pub(super) async fn open_session(
         None => context.gateway.get_topology().choose_shard()?,
     };
     let idle_timeout_s = idle_timeout_s.unwrap_or(DEFAULT_IDLE_TIMEOUT_S);
-    let request =
-        ShardRequest::OpenSession { key: generate_key(), idle_timeout_s, sheds_load: true };
+    let request = ShardRequest::OpenSession {
+        key: generate_key(),
+        idle_timeout_s,
+        sheds_load: true,
+        process: Default::default(),
+    };
     perform_request(&context, ClientRequest::Routed(RequestBody::Shard(shard, request)), None).await
 }
 

@@ -42,6 +42,7 @@ impl Session {
             sheds_load: false,
             key: cluster.random.random::<u64>().to_string(),
             idle_timeout_s: 3600,
+            process: Default::default(),
         };
         match cluster.execute_request(node, OPERATOR, RequestBody::Shard(shard, request)) {
             Response::SessionOpened { session, .. } => Self { node, id: session, last_sequence: 0 },
@@ -50,7 +51,8 @@ impl Session {
     }
 
     pub fn submit_operation(&self, cluster: &mut Cluster, operation: SessionOperation) -> u64 {
-        let request = ShardRequest::Session { session: self.id, operation };
+        let request =
+            ShardRequest::Session { session: self.id, options: Default::default(), operation };
         cluster.submit_request(self.node, OPERATOR, RequestBody::Shard(self.id.shard, request))
     }
 

@@ -43,8 +43,12 @@ fn wiped_founders_that_reach_only_each_other_do_not_recreate_their_groups() {
 #[test]
 fn cluster_that_is_installed_again_issues_other_names() {
     let open_session = |cluster: &mut Cluster| {
-        let request =
-            ShardRequest::OpenSession { key: "key".into(), idle_timeout_s: 60, sheds_load: false };
+        let request = ShardRequest::OpenSession {
+            key: "key".into(),
+            idle_timeout_s: 60,
+            sheds_load: false,
+            process: Default::default(),
+        };
         cluster.execute_request(NodeId(1), OPERATOR, RequestBody::Shard(ShardId(1), request))
     };
     for node_count in [1, 3] {

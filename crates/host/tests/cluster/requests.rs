@@ -7,7 +7,7 @@ use vatwork_host::{Host, PacketError, StartError};
 use vatwork_sim::cluster::{Cluster, OPERATOR};
 use vatwork_storage::StateStore;
 use vatwork_types::{
-    NodeId, ShardId, TokenId,
+    ClientId, NodeId, ShardId, TokenId,
     abi::{ModuleHash, Reason, codec::decode_value, services::ServiceError},
     cluster_map::{Grant, TokenRecord},
     control::{ControlRequest, ControlResponse},
@@ -127,7 +127,7 @@ fn a_revoked_token_is_refused_by_every_node() {
     let record =
         TokenRecord { label: "second".into(), secret_hash: [1; 32], grant: Grant::Operator };
     cluster.execute_control(NodeId(9), ControlRequest::PutToken { token, record }).unwrap();
-    let principal = Principal { token, is_operator: true };
+    let principal = Principal { token, client: ClientId(0), is_operator: true };
     let body = RequestBody::Shard(ShardId(2), ShardRequest::Inspect(Query::Statistics));
     assert!(matches!(
         cluster.execute_request(NodeId(9), principal, body.clone()),

@@ -70,10 +70,10 @@ impl Kernel {
         let RequestContext { reply_to, principal, .. } = context;
         self.store.add_cost(REQUEST_COST_NS);
         let result = match request {
-            ShardRequest::OpenSession { key, idle_timeout_s, sheds_load } => {
+            ShardRequest::OpenSession { key, idle_timeout_s, sheds_load, .. } => {
                 self.open_session(principal, key, idle_timeout_s, sheds_load).map(Some)
             }
-            ShardRequest::Session { session, operation } => self
+            ShardRequest::Session { session, operation, .. } => self
                 .authorize_session(principal, session)
                 .and_then(|session| self.run_operation(context, session, operation)),
             ShardRequest::Inspect(query) => require_operator(principal, "inspection")
@@ -125,7 +125,11 @@ impl Kernel {
 
     fn describe_session(&mut self, session: HolderId) -> Response {
         let next_sequence = self.get_session(session).next_sequence;
-        Response::SessionOpened { session: session.to_session(self.shard), next_sequence }
+        Response::SessionOpened {
+            session: session.to_session(self.shard),
+            next_sequence,
+            owner: Default::default(),
+        }
     }
 
     fn get_session(&mut self, session: HolderId) -> &Session {
@@ -177,6 +181,9 @@ impl Kernel {
             SessionOperation::Fetch(id) => self.repeat_result(reply_to, session, id).map(|()| None),
             SessionOperation::DiscardResults(ranges) => {
                 self.discard_results(session, ranges).map(|()| Some(Response::Done))
+            }
+            SessionOperation::TakeOver { .. } | SessionOperation::ForceClose { .. } => {
+                Err(create_invalid_error("the operation is not supported".to_owned()))
             }
             SessionOperation::KeepAlive => Ok(Some(self.describe_session(session))),
             SessionOperation::Close => {

@@ -26,8 +26,12 @@ fn flooding_session_is_refused_while_another_is_served_at_once() {
     let mut client = Client::new(1);
     let counter = client.spawn_service(1).root;
     let flood = submit_additions(&mut client, counter, 100_000);
-    let request =
-        ShardRequest::OpenSession { key: "other".into(), idle_timeout_s: 60, sheds_load: false };
+    let request = ShardRequest::OpenSession {
+        key: "other".into(),
+        idle_timeout_s: 60,
+        sheds_load: false,
+        process: Default::default(),
+    };
     let request_id = client.send_request(1, OPERATOR, request);
     client.run_round();
 

@@ -23,8 +23,12 @@ struct Caller {
 
 impl Caller {
     fn open(client: &mut Client, key: &str, counter: Slot) -> Self {
-        let request =
-            ShardRequest::OpenSession { key: key.into(), idle_timeout_s: 600, sheds_load: true };
+        let request = ShardRequest::OpenSession {
+            key: key.into(),
+            idle_timeout_s: 600,
+            sheds_load: true,
+            process: Default::default(),
+        };
         let (Response::SessionOpened { session, .. }, Response::Identified(component)) = (
             client.run_request(1, request),
             client.run_operation(SessionOperation::Identify(counter.0)),
@@ -32,9 +36,10 @@ impl Caller {
             panic!("the session did not open");
         };
         let operation = SessionOperation::Import(Capability::Root(component));
-        let Response::Imported(name) =
-            client.run_request(1, ShardRequest::Session { session, operation })
-        else {
+        let Response::Imported(name) = client.run_request(
+            1,
+            ShardRequest::Session { session, options: Default::default(), operation },
+        ) else {
             panic!("the counter was not imported");
         };
         let (send_times, results) = Default::default();
@@ -60,7 +65,11 @@ impl Caller {
             let (id, command) =
                 (CommandId::Sequence(self.sent_count), create_call(self.counter, "add", 1));
             let operation = SessionOperation::Submit { id, trace: TraceId(0), command };
-            let request = ShardRequest::Session { session: self.session, operation };
+            let request = ShardRequest::Session {
+                session: self.session,
+                options: Default::default(),
+                operation,
+            };
             self.send_times.insert(client.send_request(1, OPERATOR, request), client.now.monotonic);
         }
     }

@@ -91,7 +91,11 @@ fn other_tokens_get_neither_the_session_nor_the_spawner() {
         ),
     ];
     for (principal, operation) in cases {
-        let request = ShardRequest::Session { session: client.session, operation };
+        let request = ShardRequest::Session {
+            session: client.session,
+            options: Default::default(),
+            operation,
+        };
         let request_id = client.send_request(1, principal, request);
         let response = client.wait_for_response(request_id);
         assert!(
@@ -233,8 +237,12 @@ fn jump_of_the_wall_clock_does_not_expire_an_idempotency_key() {
 fn shed_call_delays_no_later_command_and_is_never_delivered() {
     let config = KernelConfig { max_component_queue_length: 1, ..Default::default() };
     let mut client = Client::with_config(1, config);
-    let request =
-        ShardRequest::OpenSession { key: "shed".into(), idle_timeout_s: 3600, sheds_load: true };
+    let request = ShardRequest::OpenSession {
+        key: "shed".into(),
+        idle_timeout_s: 3600,
+        sheds_load: true,
+        process: Default::default(),
+    };
     let Response::SessionOpened { session, .. } = client.run_request(1, request) else {
         panic!("the session did not open");
     };
@@ -277,8 +285,12 @@ fn every_request_that_waits_for_one_key_is_answered_after_the_idle_timeout() {
     let Spawned { root, admin } = client.spawn_service(1);
     let component = client.inspect_owner(root).summary.component;
     client.call_method::<()>(admin, SUSPEND, ());
-    let request =
-        ShardRequest::OpenSession { key: "short".into(), idle_timeout_s: 2, sheds_load: false };
+    let request = ShardRequest::OpenSession {
+        key: "short".into(),
+        idle_timeout_s: 2,
+        sheds_load: false,
+        process: Default::default(),
+    };
     let Response::SessionOpened { session, .. } = client.run_request(1, request) else { panic!() };
     let first_session = std::mem::replace(&mut client.session, session);
     let Response::Imported(root) =

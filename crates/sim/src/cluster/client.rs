@@ -7,14 +7,15 @@ use std::{collections::BTreeMap, mem, time::Duration};
 
 use vatwork_abi::LocalName;
 use vatwork_types::{
-    MonotonicTime, NodeId, ShardId, TokenId,
+    ClientId, MonotonicTime, NodeId, ShardId, TokenId,
     control::{ControlRequest, ControlResponse},
     request::{Principal, ReplyAddress, Request, RequestBody, RequestError, Response},
 };
 
 use super::{Cluster, process::Input};
 
-pub const OPERATOR: Principal = Principal { token: TokenId(7), is_operator: true };
+pub const OPERATOR: Principal =
+    Principal { token: TokenId(7), client: ClientId(0), is_operator: true };
 
 /// All maps are keyed by request ID.
 #[derive(Default)]

@@ -362,10 +362,18 @@ pub fn create_opening(
 ) -> RequestBody {
     RequestBody::Shard(
         shard,
-        ShardRequest::OpenSession { key: key.to_string(), idle_timeout_s, sheds_load },
+        ShardRequest::OpenSession {
+            key: key.to_string(),
+            idle_timeout_s,
+            sheds_load,
+            process: Default::default(),
+        },
     )
 }
 
 pub fn create_session_request(session: SessionId, operation: SessionOperation) -> RequestBody {
-    RequestBody::Shard(session.shard, ShardRequest::Session { session, operation })
+    RequestBody::Shard(
+        session.shard,
+        ShardRequest::Session { session, options: Default::default(), operation },
+    )
 }

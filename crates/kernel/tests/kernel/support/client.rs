@@ -82,8 +82,10 @@ impl Client {
             key: "test".into(),
             idle_timeout_s: 3600,
             sheds_load: false,
+            process: Default::default(),
         };
-        let Response::SessionOpened { session, next_sequence } = cluster.run_request(1, request)
+        let Response::SessionOpened { session, next_sequence, .. } =
+            cluster.run_request(1, request)
         else {
             panic!("the session did not open");
         };
@@ -94,7 +96,7 @@ impl Client {
         self.cluster.send_request(
             1,
             OPERATOR,
-            ShardRequest::Session { session: self.session, operation },
+            ShardRequest::Session { session: self.session, options: Default::default(), operation },
         )
     }
 
