@@ -77,6 +77,11 @@ impl Routes {
         self.routes.get(&shard).map_or(Target::Unresolved, |route| route.target)
     }
 
+    /// Whether this node has needed the leader of `shard` and does not know it.
+    pub fn is_resolving(&self, shard: ShardId) -> bool {
+        self.routes.get(&shard).is_some_and(|route| route.target == Target::Unresolved)
+    }
+
     /// Returns the target for one input. Without a route, `guess_leader` supplies one.
     pub fn use_route(
         &mut self,

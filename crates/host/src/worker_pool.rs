@@ -64,7 +64,7 @@ impl WorkerPool {
     }
 
     pub fn has_stalled_thread(&self) -> bool {
-        self.threads.iter().any(|thread| thread.backlog.is_stalled())
+        self.threads.iter().any(|thread| thread.backlog.find_stall().is_some())
     }
 
     /// Sends `command` to the worker of `shard`.
@@ -118,7 +118,13 @@ impl WorkerPool {
     /// Merges the workers' summaries. Counters of worker threads are up to one tick old.
     pub fn get_summary(&self) -> WorkerSummary {
         let mut summary = self.inline_worker.get_summary();
-        self.threads.iter().for_each(|thread| summary.merge(&thread.summary));
+        for thread in &self.threads {
+            let first_index = summary.replicas.len();
+            summary.merge(&thread.summary);
+            for replica in &mut summary.replicas[first_index..] {
+                replica.stalls.extend(thread.backlog.find_stall());
+            }
+        }
         summary.replicas.sort_by_key(|replica| replica.shard);
         summary
     }

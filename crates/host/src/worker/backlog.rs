@@ -6,7 +6,9 @@ use std::{
     time::Duration,
 };
 
-use super::Command;
+use vatwork_types::progress::{Stall, WorkQueue};
+
+use super::{Command, stalls::create_stall};
 use crate::count_ticks;
 
 const MAX_QUEUED_BYTES: usize = 32 << 20;
@@ -39,7 +41,8 @@ impl Backlog {
         self.byte_count.load(Relaxed) > MAX_QUEUED_BYTES
     }
 
-    pub fn is_stalled(&self) -> bool {
-        self.tick_count.load(Relaxed) >= STALL_TICK_COUNT
+    pub fn find_stall(&self) -> Option<Stall> {
+        let tick_count = self.tick_count.load(Relaxed);
+        (tick_count >= STALL_TICK_COUNT).then(|| create_stall(WorkQueue::Thread, tick_count))
     }
 }

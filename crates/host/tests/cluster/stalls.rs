@@ -5,7 +5,10 @@ use std::time::Duration;
 use vatwork_sim::cluster::Cluster;
 use vatwork_types::{NodeId, ShardId, status::ShardHealth};
 
-use crate::{client::Counter, setup::start_cluster};
+use crate::{
+    client::Counter,
+    setup::{start_cluster, start_configured_cluster},
+};
 
 const STALL_DURATION: Duration = Duration::from_secs(8);
 
@@ -87,4 +90,18 @@ fn nodes_that_send_to_a_shard_that_is_down_stay_ready() {
     counter.submit_increments(&mut cluster, 1, STALL_DURATION);
     assert_health(&cluster, source, ShardHealth::Degraded, "has not been acknowledged");
     assert_eq!(list_unready_nodes(&cluster), []);
+}
+
+#[test]
+fn blocked_worker_thread_is_named_in_the_health_of_its_shards() {
+    let mut cluster = start_configured_cluster(3, |config| config.worker_count = 2);
+    cluster.processes.get_mut(&NodeId(2)).unwrap().are_workers_blocked = true;
+    cluster.run_for(STALL_DURATION);
+    assert_health(
+        &cluster,
+        ShardId(2),
+        ShardHealth::Degraded,
+        "node=2: the worker thread has been blocked",
+    );
+    assert_eq!(list_unready_nodes(&cluster), [NodeId(2)]);
 }

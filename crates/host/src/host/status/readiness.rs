@@ -8,7 +8,7 @@ use vatwork_types::{
     status::{ReplicaRole, ReplicaSummary},
 };
 
-use crate::{Host, routes::Target, worker::WorkerSummary};
+use crate::{Host, worker::WorkerSummary};
 
 impl Host {
     /// Whether the node is in the map, and every replica placed on it is a voter that has caught up
@@ -58,11 +58,13 @@ impl Host {
         }
     }
 
-    /// Whether this node cannot reach a replica of `shard` that the control group reaches.
+    /// Whether this node has no route to `shard`, not even through a relay, and cannot reach one of
+    /// its replicas that the control group reaches.
     fn is_partitioned_from(&self, shard: ShardId) -> bool {
         let map = self.map_cache.get_map();
         // Without a control leader, `down_nodes` can lack nodes that have failed.
-        self.routes.get_target(ShardId::CONTROL) != Target::Unresolved
+        !self.routes.is_resolving(ShardId::CONTROL)
+            && self.routes.is_resolving(shard)
             && map.shards.get(&shard).is_some_and(|placement| {
                 placement.replicas.difference(&map.down_nodes).any(|&node| self.peers.is_down(node))
             })
