@@ -183,6 +183,14 @@ mod tests {
     }
 
     #[test]
+    fn encodings_are_pinned() {
+        let mut pins = vatwork_pins::Pins::default();
+        pins.add_stored::<Record>("record");
+        pins.add_bytes("checksum", &chain_checksum(&[1; 32], b"payload"));
+        pins.assert_pinned("archive");
+    }
+
+    #[test]
     fn archive_round_trips() {
         assert_eq!(read_chunks(&create_archive()).unwrap(), create_chunks());
     }

@@ -5,8 +5,11 @@ mod backup;
 mod bootstrap;
 mod config;
 mod controller;
+mod conversions;
 mod map_delta;
 mod node_health;
+#[cfg(test)]
+mod pins;
 mod placement;
 mod planner;
 mod report;
@@ -18,6 +21,7 @@ pub use bootstrap::{
 };
 pub use config::ControlConfig;
 pub use controller::Controller;
+pub use conversions::CONTROL_FORMAT;
 pub use map_delta::MapDelta;
 pub use report::{MembershipReport, NodeReport};
 

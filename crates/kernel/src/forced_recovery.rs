@@ -25,7 +25,7 @@ use crate::{
 const COMPARISON_VERSION: u8 = 0x81;
 
 #[derive(Serialize, Deserialize)]
-enum Comparison {
+pub enum Comparison {
     Query { nonce: u64 },
     Answer { nonce: u64, channel: Channel },
 }

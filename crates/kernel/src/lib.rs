@@ -49,4 +49,4 @@ pub use lifecycle::module_rows::{
     ModuleWrite, parse_module_write, read_stored_module, visit_stored_modules,
 };
 pub use replacement::{LossReport, ReplacementPlan, plan_replacements};
-pub use storage::CacheUsage;
+pub use storage::{CacheUsage, conversions::SHARD_FORMAT};

@@ -68,3 +68,18 @@ pub(crate) fn decode_applied_state(
     let (term, membership) = decode_value(shard, &applied.metadata)?;
     Ok(StateDescriptor { position: Position { term, index: applied.index }, membership })
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn encodings_are_pinned() {
+        let mut pins = vatwork_pins::Pins::default();
+        let applied = encode_applied_state(Position { term: 3, index: 4 }, &Membership::default());
+        pins.add_bytes("applied metadata", &applied.metadata);
+        pins.add_stored::<ReplicaRecord>("replica record");
+        pins.add_stored::<Membership>("membership entry");
+        pins.assert_pinned("replication");
+    }
+}

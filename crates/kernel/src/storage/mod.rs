@@ -5,10 +5,13 @@
 
 mod budget;
 mod cache;
+pub mod conversions;
 mod counts;
 mod empty_ranges;
 mod key;
 mod key_filter;
+#[cfg(test)]
+mod pins;
 pub mod rows;
 pub mod schema;
 

@@ -76,6 +76,15 @@ macro_rules! define_tables {
             }
         }
 
+        #[cfg(test)]
+        pub(super) fn add_table_pins(pins: &mut vatwork_pins::Pins) {$(
+            #[derive(serde::Deserialize)]
+            #[expect(dead_code, reason = "it is only traced")]
+            struct $key { $($part: $part_type),+ }
+            pins.add_stored::<$key>(concat!("table ", $tag, " key"));
+            pins.add_stored::<$row>(concat!("table ", $tag, " row"));
+        )+}
+
         /// One cache for each table.
         #[derive(Default)]
         pub struct Caches {

@@ -107,3 +107,24 @@ pub(super) fn decode_frame(
 pub(super) fn contains_frame_start(bytes: &[u8], salt: u64) -> bool {
     memchr::memmem::find(bytes, &salt.to_le_bytes()).is_some()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn encodings_are_pinned() {
+        let mut pins = vatwork_pins::Pins::default();
+        let mut frame = vec![7; HEADER_BYTES + 2];
+        encode_header(
+            &mut frame,
+            3,
+            4,
+            FrameHeader { first_segment_number: 5, ends_segment: true },
+        );
+        pins.add_bytes("log frame", &frame);
+        pins.add_stored::<Operation<Bytes>>("log operation");
+        pins.add_stored::<crate::AppliedState>("applied state");
+        pins.assert_pinned("storage");
+    }
+}

@@ -1,0 +1,8 @@
+//! How the rows of earlier versions become those of [`crate::schema`]. See `docs/formats.md`.
+
+use vatwork_types::format::GroupFormat;
+
+use crate::schema::Table;
+
+pub const CONTROL_FORMAT: GroupFormat =
+    GroupFormat { version_key: &[Table::SchemaVersion as u8], conversions: &[] };
