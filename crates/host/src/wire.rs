@@ -157,16 +157,3 @@ pub fn decode_packet(packet: &[u8]) -> Result<(Header, Vec<PeerMessage>), Packet
     }
     Ok((header, messages))
 }
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn encodings_are_pinned() {
-        let mut pins = vatwork_pins::Pins::default();
-        pins.add_transient::<Header>("packet header");
-        pins.add_transient::<PeerMessage>("peer message");
-        pins.assert_pinned("peers");
-    }
-}

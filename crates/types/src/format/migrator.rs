@@ -158,3 +158,63 @@ impl LeaderStateMachine for Migrator {
         self.state.handle_applied(batch_number);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::format::{Conversion, Rows, memory_rows::MemoryRows};
+
+    const V3: FormatVersion = FormatVersion(3);
+    const ROW_COUNT: u16 = 3000;
+    /// No conversion is idempotent, and the second one reads the results of the first.
+    const FORMAT: GroupFormat = GroupFormat {
+        version_key: &[0],
+        conversions: &[
+            Conversion::from_values(V3, 2, |value| [value, b"!"].concat()),
+            Conversion::from_values(FormatVersion::V2, 1, |value| value.repeat(2)),
+            Conversion::from_rows(FormatVersion::V2, 1, |state, key, value| {
+                state.delete(key);
+                state.put(&[&[2], &key[1..]].concat(), value.repeat(100));
+            }),
+        ],
+    };
+
+    fn create_rows(version: u8, table: u8, create_value: impl Fn(&[u8]) -> Vec<u8>) -> Rows {
+        let suffixes = (0..ROW_COUNT).map(u16::to_be_bytes);
+        let rows = suffixes.map(|suffix| ([&[table][..], &suffix].concat(), create_value(&suffix)));
+        rows.chain([(vec![0], vec![version, 7]), (vec![3], vec![8])]).collect()
+    }
+
+    #[test]
+    fn migration_resumes_after_any_entry_and_bounds_each_one() {
+        let expected = create_rows(3, 2, |suffix| [&suffix.repeat(200)[..], b"!"].concat());
+        let now = Now { monotonic: MonotonicTime::default(), unix_us: 0 };
+        for committed_count in 1..4 {
+            let store = MemoryRows::default();
+            store.0.replace(create_rows(1, 1, <[u8]>::to_vec));
+            while let Some(mut migrator) = Migrator::new(FORMAT, Box::new(store.clone()), V3) {
+                // The leader runs ahead, and loses its last entries.
+                let batches = (0..committed_count + 2).filter_map(|_| {
+                    migrator.run_slice(now);
+                    migrator.take_batch(now)
+                });
+                for batch in Vec::from_iter(batches).into_iter().take(committed_count) {
+                    assert!(batch.write_set.as_bytes().len() < 2 * MAX_STEP_BYTES);
+                    store.apply_write_set(&batch.write_set);
+                }
+            }
+            assert!(store.0.take() == expected, "committed_count={committed_count}");
+        }
+    }
+
+    #[test]
+    fn unfinished_migration_is_completed_by_a_leader_with_an_older_target() {
+        let store = MemoryRows::default();
+        store.0.replace(create_rows(1, 1, <[u8]>::to_vec));
+        let mut migrator = Migrator::new(FORMAT, Box::new(store.clone()), V3).unwrap();
+        migrator.run_step();
+        store.apply_write_set(&migrator.state.seal_batch(1));
+        let rows = FORMAT.migrate_rows(store.0.take(), FormatVersion::V1);
+        assert!(rows == create_rows(2, 2, |suffix| suffix.repeat(200)));
+    }
+}

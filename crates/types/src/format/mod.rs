@@ -2,11 +2,13 @@
 //! `docs/formats.md`.
 
 mod conversion;
+mod memory_rows;
 mod migrator;
 
 use std::fmt;
 
 pub use conversion::{Conversion, GroupFormat, convert_value};
+pub use memory_rows::Rows;
 pub use migrator::Migrator;
 use serde::{Deserialize, Serialize};
 

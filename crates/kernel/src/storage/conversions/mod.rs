@@ -1,8 +1,11 @@
 //! How the rows of earlier versions become those of [`super::schema`]. See `docs/formats.md`.
 
-use vatwork_types::format::GroupFormat;
+use vatwork_types::format::{Conversion, GroupFormat};
 
 use super::{Key, schema::HeaderKey};
 
+/// [`super::rows::ShardHeader::schema_version`] must stay the header's first field.
 pub const SHARD_FORMAT: GroupFormat =
-    GroupFormat { version_key: &[HeaderKey::TAG], conversions: &[] };
+    GroupFormat { version_key: &[HeaderKey::TAG], conversions: CONVERSIONS };
+
+const CONVERSIONS: &[Conversion] = &[];
