@@ -45,5 +45,9 @@ pub use value::*;
 /// The Wasm import module. Its suffix is the ABI version.
 pub const IMPORT_MODULE: &str = "vatwork_v1";
 
+/// The handler that the kernel notifies, with a null context and no outcomes, before a component's
+/// first event in a new generation. It is optional.
+pub const RESTORE_HANDLER: &str = "vatwork:on_restore";
+
 /// Number of a component's version: 1 after spawn, plus 1 for each committed upgrade.
 pub type Incarnation = u32;

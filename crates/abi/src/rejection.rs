@@ -2,7 +2,10 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Incarnation, LocalName, Value, limits::MAX_CAUSE_COUNT};
+use crate::{Incarnation, LocalName, Value, codec::decode_value, limits::MAX_CAUSE_COUNT};
+
+/// Starts the text of a `Failed` cause which reports that a call's result had an unexpected type.
+pub const INVALID_RESULT_PREFIX: &str = "vatwork.invalid_result: ";
 
 /// How a promise settled.
 pub type Outcome<N = LocalName> = Result<Value<N>, Rejection<N>>;
@@ -68,6 +71,22 @@ impl<N> Reason<N> {
         }
     }
 
+    /// Whether a call that ended for this reason may have taken effect.
+    pub fn is_outcome_unknown(&self) -> bool {
+        match self {
+            Self::Upgraded { .. } | Self::ResolverDropped | Self::Terminated { .. } => true,
+            Self::Failed { error } => {
+                decode_value::<&str>(&Value { body: error.body.clone(), slots: Vec::new() })
+                    .is_ok_and(|text| text.starts_with(INVALID_RESULT_PREFIX))
+            }
+            Self::Trapped { .. }
+            | Self::Abandoned { .. }
+            | Self::Revoked
+            | Self::NoSuchMethod { .. }
+            | Self::InvalidArguments { .. } => false,
+        }
+    }
+
     /// Every name in this reason.
     pub fn get_slots(&self) -> &[N] {
         match self {
@@ -102,10 +121,41 @@ impl<N> Reason<N> {
     }
 }
 
+/// The upgrade that led to a rejection.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Upgrade<'a, N> {
+    /// The upgraded component, which need not be the one that was called.
+    pub component: &'a N,
+    /// The incarnation that ended.
+    pub incarnation: Incarnation,
+    /// Whether the marker is a cause, which a guest can supply, and not the kernel's reason.
+    pub is_cause: bool,
+}
+
 impl<N> Rejection<N> {
+    /// The reason, then its causes.
+    pub fn iter_reasons(&self) -> impl Iterator<Item = &Reason<N>> {
+        std::iter::once(&self.reason).chain(&self.causes)
+    }
+
+    /// Whether the call may have taken effect, according to the reason or any cause.
+    pub fn is_outcome_unknown(&self) -> bool {
+        self.iter_reasons().any(Reason::is_outcome_unknown)
+    }
+
+    /// The outermost `Upgraded` among the reason and its causes.
+    pub fn get_upgrade(&self) -> Option<Upgrade<'_, N>> {
+        self.iter_reasons().enumerate().find_map(|(index, reason)| match *reason {
+            Reason::Upgraded { ref component, incarnation } => {
+                Some(Upgrade { component, incarnation, is_cause: index > 0 })
+            }
+            _ => None,
+        })
+    }
+
     /// Every name in the reason and its causes.
     pub fn iter_slots(&self) -> impl Iterator<Item = &N> {
-        std::iter::once(&self.reason).chain(&self.causes).flat_map(Reason::get_slots)
+        self.iter_reasons().flat_map(Reason::get_slots)
     }
 
     /// Translates every name, stopping at the first error.

@@ -122,6 +122,14 @@ pub enum Syscall {
         level: LogLevel,
         message: String,
     },
+
+    /// Returns `Count`: the generation, which changes whenever the state may have been rewound.
+    GetGeneration,
+    /// Returns `Flag`: whether `component`, from an upgrade marker, is the owner of `object`.
+    CheckOwner {
+        component: LocalName,
+        object: LocalName,
+    },
 }
 
 /// Where the result of a [`Syscall::Send`] goes.

@@ -73,6 +73,11 @@ impl NameAllocator {
         self.epoch
     }
 
+    /// The high half of the epoch.
+    pub fn get_generation(&self) -> u32 {
+        (self.epoch >> 32) as u32
+    }
+
     pub fn needs_new_epoch(&self) -> bool {
         self.needs_new_epoch
     }

@@ -86,6 +86,17 @@ pub fn generate_handler_entry(
     }
 }
 
+pub fn generate_restore_entry(object_type: &Ident, hook: &Function) -> Option<TokenStream> {
+    let Function { role: Role::OnRestore, conditions, access, .. } = hook else { return None };
+    let body = generate_fallible_invocation(object_type, hook, quote!(()));
+    Some(quote! {
+        #conditions
+        ::vatwork_sdk::private::HandlerEntry::from_restore_hook(|_, _| {
+            ::vatwork_sdk::private::run_handler::<#object_type>(None, #access, |state| #body)
+        })
+    })
+}
+
 /// The method of `<Type>Handlers` that takes the handler's context.
 pub fn generate_handler_builder(kind_name: &str, handler: &Function) -> TokenStream {
     let (name, input_type) = (get_handler_name(kind_name, handler), &handler.input_type);

@@ -16,6 +16,7 @@ pub enum Role {
     Timer,
     Init,
     OnUpgrade,
+    OnRestore,
 }
 
 impl Role {
@@ -26,6 +27,7 @@ impl Role {
             "timer" => Self::Timer,
             "init" => Self::Init,
             "on_upgrade" => Self::OnUpgrade,
+            "on_restore" => Self::OnRestore,
             _ => return None,
         })
     }
@@ -71,6 +73,9 @@ impl Function {
             .iter()
             .filter_map(|input| if let FnArg::Typed(input) = input { Some(input) } else { None })
             .collect();
+        if let (Role::OnRestore, Some(input)) = (role, inputs.first()) {
+            return Err(Error::new_spanned(input, "#[on_restore] takes no parameter but `self`"));
+        }
         let input_type = match role {
             Role::Handler => inputs.pop().map(|input| (*input.ty).clone()).ok_or_else(|| {
                 Error::new_spanned(

@@ -51,6 +51,7 @@ impl ObjectDefinition {
         let (functions, function_errors) = parse_functions(block, &object_type);
         check_unique(&functions, Role::Init, "#[init]")?;
         check_unique(&functions, Role::OnUpgrade, "#[on_upgrade]")?;
+        check_unique(&functions, Role::OnRestore, "#[on_restore]")?;
         Ok(Self { object_type, kind_name, durability, functions, function_errors })
     }
 
@@ -114,6 +115,9 @@ impl ObjectDefinition {
         let handlers = self
             .iter_handlers()
             .map(|handler| dispatch::generate_handler_entry(object_type, kind_name, handler));
+        let restore_hooks =
+            functions.iter().filter_map(|hook| dispatch::generate_restore_entry(object_type, hook));
+        let handlers = handlers.chain(restore_hooks);
         quote! {
             ::vatwork_sdk::private::Kind {
                 name: #kind_name,

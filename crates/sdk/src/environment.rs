@@ -2,9 +2,9 @@
 
 use std::cell::Cell;
 
-use vatwork_abi::{Incarnation, LocalName, LogLevel, Syscall};
+use vatwork_abi::{Incarnation, LocalName, LogLevel, Syscall, SyscallResult};
 
-use crate::runtime::host::invoke_syscall;
+use crate::runtime::host::{invoke_syscall, report_abi_mismatch};
 
 #[derive(Clone, Copy)]
 pub(crate) struct Environment {
@@ -31,6 +31,15 @@ pub(crate) fn get_environment() -> Environment {
 /// 1 after spawn, plus 1 for each upgrade.
 pub fn get_incarnation() -> Incarnation {
     get_environment().incarnation
+}
+
+/// Changes whenever this component's state may have been rewound: by a restore from a backup, or by
+/// a forced recovery of its shard. Compare generations only for equality.
+pub fn get_generation() -> u32 {
+    let SyscallResult::Count(generation) = invoke_syscall(Syscall::GetGeneration) else {
+        report_abi_mismatch()
+    };
+    generation as u32
 }
 
 /// The leader's wall clock when this delivery began. It can move backwards between deliveries.

@@ -72,7 +72,7 @@ pub mod prelude {
         component,
         data::Data,
         debug,
-        environment::{exit, get_incarnation, get_unix_time_us},
+        environment::{exit, get_generation, get_incarnation, get_unix_time_us},
         error,
         error::{Error, Result},
         handler::{Handler, Timer, join, set_timer},

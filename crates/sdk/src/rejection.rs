@@ -3,11 +3,13 @@
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use vatwork_abi::{self as abi, Incarnation, NameKind, codec::decode_value};
+use vatwork_abi::{
+    self as abi, INVALID_RESULT_PREFIX, Incarnation, NameKind, Syscall, codec::decode_value,
+};
 
 use crate::{
     AnyValue, Data, Error, PlainData, Reference, SchemaCollector, Termination,
-    data::implement_named_data, name::Name, record::encode,
+    data::implement_named_data, name::Name, record::encode, runtime::host::request_flag,
 };
 
 /// How a promise settled.
@@ -70,6 +72,15 @@ pub struct ComponentName(Name<{ NameKind::Component as u8 }>);
 
 implement_named_data!(Reason, UpgradeMarker, ComponentName);
 
+impl UpgradeMarker {
+    /// Whether the component that was upgraded is the owner of `reference`.
+    #[must_use]
+    pub fn is_from_owner_of(self, reference: impl Reference) -> bool {
+        let (component, object) = (self.component.0.0, reference.get_local_name());
+        request_flag(Syscall::CheckOwner { component, object })
+    }
+}
+
 impl Rejection {
     pub(crate) fn new(reason: Reason, causes: Vec<Reason>) -> Self {
         let chain = ReasonChain { reason, causes };
@@ -89,10 +100,18 @@ impl Rejection {
         &self.get_chain().reason
     }
 
-    /// The incarnation that ended, if the reason is `Upgraded`.
+    /// Whether the call may have taken effect.
+    pub fn is_outcome_unknown(&self) -> bool {
+        matches!(self, Self::OutcomeUnknown(_))
+    }
+
+    /// The outermost `Upgraded` among the reason and its causes. Only the reason is certain to come
+    /// from the kernel.
     pub fn get_upgrade(&self) -> Option<UpgradeMarker> {
-        let Reason::Upgraded(marker) = self.get_reason() else { return None };
-        Some(*marker)
+        self.get_chain().iter().find_map(|reason| match reason {
+            Reason::Upgraded(marker) => Some(*marker),
+            _ => None,
+        })
     }
 
     /// The application error, if the reason is `Failed` and it is an `E`.
@@ -147,9 +166,6 @@ impl From<abi::Rejection> for Rejection {
         Self::new(reason.into(), causes.into_iter().map(Reason::from).collect())
     }
 }
-
-/// The ABI has no `InvalidResult`. As a cause, it is a `Failed` whose text has this prefix.
-const INVALID_RESULT_PREFIX: &str = "vatwork.invalid_result: ";
 
 impl From<abi::Reason> for Reason {
     fn from(reason: abi::Reason) -> Self {

@@ -3,7 +3,7 @@
 use vatwork_abi::{NameKind, Outcome, Record, ReplyMode};
 
 use crate::{
-    AnyValue, Handler, Promise, Rejection, Resolver, Result, UpgradeMarker,
+    AnyValue, Handler, Promise, Reason, Rejection, Resolver, Result, UpgradeMarker,
     call::Message,
     create_promise,
     prelude::data,
@@ -58,7 +58,10 @@ fn handle_outcome(context: &Record, mut outcomes: Vec<Outcome>) -> Result<()> {
             handled.component != upgrade.component || handled.incarnation < upgrade.incarnation
         })
     };
-    if let Some(upgrade) = rejection.and_then(|rejection| rejection.get_upgrade()).filter(is_new) {
+    // A marker among the causes is ignored: a callee could supply a new one for every attempt.
+    if let Some(&Reason::Upgraded(upgrade)) = rejection.as_ref().map(Rejection::get_reason)
+        && is_new(&upgrade)
+    {
         handled_upgrades.retain(|handled| handled.component != upgrade.component);
         handled_upgrades.push(upgrade);
         send_attempt(message, resolver, handled_upgrades);

@@ -220,13 +220,15 @@ impl Scope<'_> {
         Ok(SyscallResult::Name(self.import_identity(Identity::Promise(promise))))
     }
 
-    pub(super) fn check_proof(
+    /// Whether `name`, which must be of `kind`, designates the owner of `object`.
+    pub(super) fn check_owner(
         &mut self,
-        proof: LocalName,
+        name: LocalName,
+        kind: NameKind,
         object: LocalName,
     ) -> Result<SyscallResult, Trap> {
-        let proof = self.export_name_of_kind(proof, &[NameKind::Proof])?;
+        let subject = self.export_name_of_kind(name, &[kind])?;
         let object = self.export_name_of_kind(object, &[NameKind::Object])?;
-        Ok(SyscallResult::Flag(proof.get_component() == object.get_component()))
+        Ok(SyscallResult::Flag(subject.get_component() == object.get_component()))
     }
 }

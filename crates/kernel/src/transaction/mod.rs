@@ -24,7 +24,7 @@ pub use translation::{
     check_method_name, check_name_kind, check_value_size, describe_unknown_name,
 };
 use vatwork_abi::{
-    Incarnation, LocalName, LogLevel, Manifest, Outcome, Record, SchemaOwner, Syscall,
+    Incarnation, LocalName, LogLevel, Manifest, NameKind, Outcome, Record, SchemaOwner, Syscall,
     SyscallResult,
 };
 use vatwork_types::{
@@ -286,7 +286,13 @@ impl<'a> Scope<'a> {
             }
             Syscall::CancelTimer { timer } => self.cancel_timer(timer),
             Syscall::Monitor { object } => self.monitor_object(object),
-            Syscall::CheckProof { proof, object } => self.check_proof(proof, object),
+            Syscall::CheckProof { proof, object } => {
+                self.check_owner(proof, NameKind::Proof, object)
+            }
+            Syscall::CheckOwner { component, object } => {
+                self.check_owner(component, NameKind::Component, object)
+            }
+            Syscall::GetGeneration => Ok(SyscallResult::Count(self.names.get_generation().into())),
             Syscall::Exit { reason } => {
                 self.transaction.changes.exit_reason.get_or_insert(truncate_text(reason));
                 Ok(SyscallResult::Done)
@@ -321,6 +327,8 @@ fn is_read_only(syscall: &Syscall) -> bool {
             | Syscall::ScanEntries { .. }
             | Syscall::CountEntries { .. }
             | Syscall::CheckProof { .. }
+            | Syscall::CheckOwner { .. }
+            | Syscall::GetGeneration
     )
 }
 

@@ -1,7 +1,8 @@
 //! The constant tables that the macros build, and the manifest derived from them.
 
 use vatwork_abi::{
-    Completion, KindSpec, LocalName, Manifest, MethodSpec, Outcome, Record, SchemaOwner, Value,
+    Completion, KindSpec, LocalName, Manifest, MethodSpec, Outcome, RESTORE_HANDLER, Record,
+    SchemaOwner, Value,
 };
 pub use vatwork_abi::{Durability, TrapPolicy};
 
@@ -80,6 +81,13 @@ pub struct HandlerEntry {
     pub invoke: fn(&Record, Vec<Outcome>) -> Result<()>,
 }
 
+impl HandlerEntry {
+    /// The entry of an `#[on_restore]` function.
+    pub const fn from_restore_hook(invoke: fn(&Record, Vec<Outcome>) -> Result<()>) -> Self {
+        Self { name: RESTORE_HANDLER, context: RecordType::of::<()>(), invoke }
+    }
+}
+
 impl Component {
     pub fn write_manifest(&self) {
         host::install_panic_hook();
@@ -101,8 +109,11 @@ impl Component {
         }
     }
 
+    /// Like `#[on_upgrade]`, `#[on_restore]` applies only where its kind is the root.
     fn iter_handlers(&self) -> impl Iterator<Item = &HandlerEntry> {
-        self.kinds.iter().flat_map(|kind| kind.handlers).chain([&RETRY_HANDLER])
+        let other_handlers = self.kinds[1..].iter().flat_map(|kind| kind.handlers);
+        let other_handlers = other_handlers.filter(|handler| handler.name != RESTORE_HANDLER);
+        self.kinds[0].handlers.iter().chain(other_handlers).chain([&RETRY_HANDLER])
     }
 
     pub(super) fn find_kind(&self, name: &str) -> Option<&Kind> {
