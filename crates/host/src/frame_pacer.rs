@@ -78,7 +78,7 @@ mod tests {
     use super::*;
     use crate::{
         peers::Peers,
-        wire::{LeaderInput, PeerMessage, decode_packet},
+        wire::{HEADER_BYTES, LeaderInput, PeerMessage, decode_messages},
     };
 
     fn send_frame(peers: &mut Peers, node: u32) {
@@ -91,7 +91,10 @@ mod tests {
     /// The number of messages in each packet that leaves.
     fn take_message_counts(peers: &mut Peers, now: MonotonicTime) -> Vec<usize> {
         let packets = peers.take_packets(now, 1, 1);
-        packets.iter().map(|(_, packet)| decode_packet(packet).unwrap().1.len()).collect()
+        packets
+            .iter()
+            .map(|(_, packet)| decode_messages(&packet[HEADER_BYTES..]).unwrap().len())
+            .collect()
     }
 
     fn run_ticks(peers: &mut Peers, now: &mut MonotonicTime, tick_count: u32, peer_count: u32) {

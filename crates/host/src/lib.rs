@@ -7,6 +7,7 @@
 mod config;
 mod control_client;
 mod delivery_rates;
+mod fragments;
 mod frame_pacer;
 mod host;
 mod map_cache;
@@ -21,6 +22,7 @@ mod worker_pool;
 use std::time::Duration;
 
 pub use config::{HostConfig, StartError, Stores};
+pub use fragments::is_continuation;
 pub use host::{Host, Outputs};
 pub use vatwork_control::{
     BootstrapConfig, BootstrapError, ControlConfig, get_default_shard_count,

@@ -15,9 +15,10 @@ use vatwork_types::{DiskSpace, MonotonicTime, NodeId};
 
 use crate::{
     TICK_INTERVAL, count_ticks,
+    fragments::{FragmentPosition, seal_packets},
     frame_pacer::FramePacer,
     round_trips::RoundTripMeter,
-    wire::{HEADER_BYTES, Header, LeaderInput, PeerMessage},
+    wire::{HEADER_BYTES, Header, LeaderInput, MAX_PACKET_BYTES, PeerMessage},
 };
 
 /// A peer is probed after 300 to 450 ms of silence, which is longer than a kernel delays an
@@ -26,7 +27,8 @@ const PROBE_TICK_COUNT: u32 = 3;
 /// A peer is down after 600 to 750 ms of silence.
 const TIMEOUT_TICK_COUNT: u32 = 5;
 const IDLE_TICK_COUNT: u32 = count_ticks(Duration::from_secs(60));
-const TARGET_PACKET_BYTES: usize = 1 << 20;
+/// Leaves room for one more full append, so that ordinary packets are not fragmented.
+const TARGET_PACKET_BYTES: usize = MAX_PACKET_BYTES / 4;
 const INITIAL_PACKET_CAPACITY: usize = 1024;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -287,11 +289,10 @@ impl Peers {
                 starvation_percent: self.own_starvation_percent,
                 requests_reply: mem::take(&mut peer.requests_reply),
                 is_receiver_timed_out: peer.is_timed_out(),
+                fragment: FragmentPosition::Whole,
             };
-            for mut packet in peer.packets.drain(..) {
-                header.sequence += 1;
-                header.write_to(&mut packet);
-                packets.push((node, packet.into()));
+            for buffer in peer.packets.drain(..) {
+                seal_packets(&mut header, buffer, |packet| packets.push((node, packet)));
             }
             peer.sent_sequence = header.sequence;
             peer.last_send_time = now;

@@ -14,11 +14,11 @@ use vatwork_types::{
     request::{ReplyAddress, Request, RequestBody, Response},
 };
 
-use crate::round_trips::Timestamps;
+use crate::{fragments::FragmentPosition, round_trips::Timestamps};
 
-/// No packet is larger. One exceeds 1 MiB only by its last message.
-pub const MAX_PACKET_BYTES: usize = 256 << 20;
-pub const HEADER_BYTES: usize = 43;
+/// No packet is larger. Messages that do not fit are [fragmented](crate::fragments).
+pub const MAX_PACKET_BYTES: usize = 1 << 20;
+pub const HEADER_BYTES: usize = 44;
 /// The versions of this format and of the replication messages in it.
 const VERSIONS: [u8; 2] = [1, vatwork_replication::PROTOCOL_VERSION];
 
@@ -49,6 +49,7 @@ pub struct Header {
     pub requests_reply: bool,
     /// The sender's timeout for the receiver has expired. This reveals a one-way partition.
     pub is_receiver_timed_out: bool,
+    pub fragment: FragmentPosition,
 }
 
 impl Header {
@@ -143,17 +144,21 @@ impl LeaderInput {
     }
 }
 
-pub fn decode_packet(packet: &[u8]) -> Result<(Header, Vec<PeerMessage>), PacketError> {
+/// Returns the header of `packet`, and the payload after it.
+pub fn decode_header(packet: &[u8]) -> Result<(Header, &[u8]), PacketError> {
     let (versions, remainder) = postcard::take_from_bytes(packet)?;
     if versions != VERSIONS {
         return Err(PacketError::UnsupportedVersion(versions));
     }
-    let (header, mut remainder) = postcard::take_from_bytes(remainder)?;
+    Ok(postcard::take_from_bytes(remainder)?)
+}
+
+pub fn decode_messages(mut remainder: &[u8]) -> Result<Vec<PeerMessage>, PacketError> {
     let mut messages = Vec::new();
     while !remainder.is_empty() {
         let message;
         (message, remainder) = postcard::take_from_bytes(remainder)?;
         messages.push(message);
     }
-    Ok((header, messages))
+    Ok(messages)
 }

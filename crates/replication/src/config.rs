@@ -29,6 +29,8 @@ pub struct ReplicationConfig {
     pub recovery_timeout: Duration,
     /// The size after which an append or a snapshot chunk takes no further entry or row.
     pub max_message_bytes: usize,
+    /// A larger write set spans several entries.
+    pub max_entry_bytes: usize,
     /// Per group: the size of the uncommitted entries above which the group is congested.
     pub max_uncommitted_bytes: u64,
     /// Per group: the size of the unsynced entries above which a replica accepts no more.
@@ -57,6 +59,7 @@ impl Default for ReplicationConfig {
             disk_stall_timeout: Duration::from_secs(2),
             recovery_timeout: Duration::from_secs(10),
             max_message_bytes: 256 << 10,
+            max_entry_bytes: 512 << 10,
             max_uncommitted_bytes: 8 * MIB,
             max_unsynced_bytes: 64 * MIB,
             max_cache_bytes: 4 * MIB,

@@ -15,6 +15,7 @@ use crate::{
     membership::{Membership, Position},
     raft_message::convert_to_raft_entry,
     record::decode_value,
+    spanning::PartRuns,
     validation::check_entry,
 };
 
@@ -49,6 +50,7 @@ pub(crate) struct EntryLog {
     cache: VecDeque<LogEntry>,
     cached_bytes: u64,
     memberships: Vec<Membership>,
+    pub part_runs: PartRuns,
 }
 
 fn get_entry_size(entry: &LogEntry) -> u64 {
@@ -71,6 +73,7 @@ impl EntryLog {
             cache: VecDeque::new(),
             cached_bytes: 0,
             memberships: Vec::new(),
+            part_runs: PartRuns::default(),
         }
     }
 
@@ -154,8 +157,12 @@ impl EntryLog {
             if self.end.offset - last_checkpoint.offset >= self.checkpoint_interval {
                 self.checkpoints.push_back(self.end);
             }
-            if entry.kind == EntryKind::Membership {
-                self.memberships.push(decode_value(self.shard, &entry.payload)?);
+            match entry.kind {
+                EntryKind::WriteSet => {}
+                EntryKind::WriteSetPart => self.part_runs.push_index(self.end.index),
+                EntryKind::Membership => {
+                    self.memberships.push(decode_value(self.shard, &entry.payload)?)
+                }
             }
             self.cache.push_back(entry.clone());
             self.cached_bytes += size;
@@ -171,6 +178,7 @@ impl EntryLog {
         self.checkpoints.retain(|checkpoint| checkpoint.index <= last_index);
         self.term_starts.retain(|start| start.index <= last_index);
         self.memberships.retain(|membership| membership.position.index <= last_index);
+        self.part_runs.truncate_suffix(last_index);
     }
 
     /// Makes the entry at `index` the base.
@@ -183,6 +191,7 @@ impl EntryLog {
         self.checkpoints.retain(|checkpoint| checkpoint.index > index);
         self.checkpoints.push_front(checkpoint);
         self.memberships.retain(|membership| membership.position.index > index);
+        self.part_runs.truncate_prefix(index);
     }
 
     /// Evicts entries up to `last_index`, which must be durable, until at most `max_bytes` remain.

@@ -18,6 +18,7 @@ mod record;
 mod replica;
 mod replicator;
 mod slot;
+mod spanning;
 mod status;
 mod validation;
 

@@ -1,5 +1,6 @@
 //! A compact form of the raft-rs messages that cross the network.
 
+use bytes::Bytes;
 use raft::{
     CAMPAIGN_TRANSFER,
     eraftpb::{self, Entry, EntryType, MessageType},
@@ -53,17 +54,21 @@ pub(crate) enum VoteKind {
 }
 
 pub(crate) fn convert_to_log_entry(entry: &Entry) -> LogEntry {
-    let is_normal = entry.entry_type == EntryType::EntryNormal;
-    let kind = if is_normal { EntryKind::WriteSet } else { EntryKind::Membership };
+    let kind = match entry.entry_type {
+        EntryType::EntryNormal if entry.context.is_empty() => EntryKind::WriteSet,
+        EntryType::EntryNormal => EntryKind::WriteSetPart,
+        _ => EntryKind::Membership,
+    };
     LogEntry { term: entry.term, kind, payload: entry.data.clone() }
 }
 
 pub(crate) fn convert_to_raft_entry((index, entry): (u64, LogEntry)) -> Entry {
-    let entry_type = match entry.kind {
-        EntryKind::WriteSet => EntryType::EntryNormal,
-        EntryKind::Membership => EntryType::EntryConfChangeV2,
+    let (entry_type, context) = match entry.kind {
+        EntryKind::WriteSet => (EntryType::EntryNormal, Bytes::new()),
+        EntryKind::WriteSetPart => (EntryType::EntryNormal, Bytes::from_static(b"part")),
+        EntryKind::Membership => (EntryType::EntryConfChangeV2, Bytes::new()),
     };
-    Entry { entry_type, term: entry.term, index, data: entry.payload, ..Entry::default() }
+    Entry { entry_type, context, term: entry.term, index, data: entry.payload, ..Entry::default() }
 }
 
 impl RaftMessage {

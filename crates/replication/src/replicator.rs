@@ -246,10 +246,13 @@ impl Replicator {
         }
     }
 
-    /// Appends the encoded `write_set`, which may be empty, and returns its log index.
+    /// Appends the encoded `write_set`, of any size, and returns the index at which it takes effect.
     pub fn propose(&mut self, shard: ShardId, write_set: Bytes) -> Result<u64, NotLeader> {
         let replica = self.slots.get_mut(&shard).and_then(Slot::get_replica_mut);
-        replica.and_then(|replica| replica.propose_write_set(write_set)).ok_or(NotLeader { shard })
+        let config = &self.environment.config;
+        replica
+            .and_then(|replica| replica.propose_write_set(config, write_set))
+            .ok_or(NotLeader { shard })
     }
 
     /// Whether the host should stop proposing for now, to keep memory bounded.

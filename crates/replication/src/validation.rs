@@ -31,7 +31,7 @@ fn is_valid_term(term: u64) -> bool {
     (1..=MAX_COUNTER).contains(&term)
 }
 
-fn is_valid_write_set(encoded: &[u8]) -> bool {
+pub(crate) fn is_valid_write_set(encoded: &[u8]) -> bool {
     let mut is_ordered = true;
     let result = WriteSet::visit_writes(encoded, |write| {
         is_ordered &= !matches!(write, Write::DeleteRange { start, end } if start > end);
@@ -82,6 +82,8 @@ pub(crate) fn check_entry(
     let position = Position { term: entry.term, index: previous.index + 1 };
     let has_valid_payload = match entry.kind {
         EntryKind::WriteSet => is_valid_write_set(&entry.payload),
+        // The parts are checked together, when they are applied.
+        EntryKind::WriteSetPart => true,
         EntryKind::Membership => decode_value::<Membership>(shard, &entry.payload)
             .is_ok_and(|membership| membership.is_valid() && membership.position == position),
     };

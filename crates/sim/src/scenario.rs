@@ -217,7 +217,7 @@ fn generate_kernel_config(random: &mut impl Rng) -> KernelConfig {
 
 fn generate_replication_config(random: &mut impl Rng) -> ReplicationConfig {
     let defaults = ReplicationConfig::default();
-    ReplicationConfig {
+    let mut config = ReplicationConfig {
         election_jitter: choose_duration(random, [40, 150]),
         spare_append_delay: choose_duration(random, [0, 0, 15]),
         recovery_timeout: choose_duration(random, [500, 10_000]),
@@ -230,5 +230,8 @@ fn generate_replication_config(random: &mut impl Rng) -> ReplicationConfig {
         max_retained_bytes: choose_value(random, [4096, defaults.max_retained_bytes]),
         snapshot_bytes_per_second: choose_value(random, [200_000, 32 << 20]),
         ..defaults
-    }
+    };
+    // With the smallest messages, most write sets span entries.
+    config.max_entry_bytes = config.max_entry_bytes.min(config.max_message_bytes / 2);
+    config
 }

@@ -14,6 +14,9 @@ pub struct LogSequence(pub u64);
 pub enum EntryKind {
     WriteSet,
     Membership,
+    /// Consecutive bytes of a write set that spans entries. They take effect with the next entry of
+    /// another kind, and only if that entry has the same term.
+    WriteSetPart,
 }
 
 /// One Raft log entry. Its index follows from its position.

@@ -5,6 +5,7 @@ mod compilation;
 mod crashes;
 mod disks;
 mod fixture;
+mod large_entries;
 mod load;
 mod membership;
 mod network;

@@ -27,11 +27,12 @@ use crate::{
     HostConfig, PacketError, StartError, Stores, TICK_INTERVAL,
     control_client::ControlClient,
     delivery_rates::RateMeter,
+    fragments::Reassembler,
     map_cache::MapCache,
     peers::{Liveness, PeerEvent, Peers},
     routes::Routes,
     starvation::StarvationMeter,
-    wire::{HEADER_BYTES, PeerMessage, decode_packet},
+    wire::{HEADER_BYTES, PeerMessage, decode_header, decode_messages},
     worker::{Command, Event, Worker, WorkerInput, WorkerOutput},
     worker_pool::WorkerPool,
 };
@@ -56,6 +57,7 @@ pub struct Host {
     config: HostConfig,
     workers: WorkerPool,
     peers: Peers,
+    reassembler: Reassembler,
     routes: Routes,
     map_cache: MapCache,
     control_client: ControlClient,
@@ -108,6 +110,7 @@ impl Host {
                 map_cache.get_map().clone(),
             ),
             peers: Peers::default(),
+            reassembler: Reassembler::default(),
             routes: Routes::default(),
             founding: founding::Founding::new(&config, map_cache.get_map()),
             map_cache,
@@ -150,7 +153,8 @@ impl Host {
         if from == self.config.node {
             return Err(PacketError::DuplicateNode(from));
         }
-        let (header, messages) = decode_packet(&packet)?;
+        let (header, payload) = decode_header(&packet)?;
+        let messages = decode_messages(&self.reassembler.add_packet(from, &header, payload))?;
         self.counters.received_packet_count += 1;
         self.counters.received_bytes += packet.len() as u64;
         self.starvation.count_input();

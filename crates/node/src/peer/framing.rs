@@ -2,7 +2,10 @@
 
 use std::{
     io::{self, IoSlice},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
 };
 
 use bytes::Bytes;
@@ -36,12 +39,6 @@ impl ByteBudget {
         Self { semaphore: Arc::new(Semaphore::new(limit_bytes as usize)), limit_bytes }
     }
 
-    /// `None` if the budget is exhausted.
-    pub(super) fn try_admit_packet(&self, bytes: Bytes) -> Option<QueuedPacket> {
-        let permit = self.semaphore.clone().try_acquire_many_owned(self.get_cost(&bytes)).ok()?;
-        Some(QueuedPacket { bytes, _permit: permit })
-    }
-
     async fn admit_packet(&self, bytes: Bytes) -> QueuedPacket {
         let permit = self.semaphore.clone().acquire_many_owned(self.get_cost(&bytes)).await;
         QueuedPacket { bytes, _permit: permit.expect("the semaphore is never closed") }
@@ -49,6 +46,46 @@ impl ByteBudget {
 
     fn get_cost(&self, bytes: &Bytes) -> u32 {
         (bytes.len() + PACKET_OVERHEAD_BYTES).min(self.limit_bytes as usize) as u32
+    }
+}
+
+/// Bounds an outgoing queue to its limit plus one payload, whose fragments are admitted together.
+pub(super) struct OutgoingBudget {
+    queued_bytes: Arc<AtomicUsize>,
+    limit_bytes: usize,
+    is_previous_admitted: bool,
+}
+
+/// A packet that counts against an [`OutgoingBudget`] until it is dropped.
+pub(super) struct OutgoingPacket {
+    bytes: Bytes,
+    queued_bytes: Arc<AtomicUsize>,
+}
+
+impl Drop for OutgoingPacket {
+    fn drop(&mut self) {
+        self.queued_bytes.fetch_sub(self.bytes.len() + PACKET_OVERHEAD_BYTES, Relaxed);
+    }
+}
+
+impl OutgoingBudget {
+    pub(super) fn new(limit_bytes: usize) -> Self {
+        Self { queued_bytes: Arc::default(), limit_bytes, is_previous_admitted: false }
+    }
+
+    /// `None` if the packet is to be dropped.
+    pub(super) fn try_admit_packet(
+        &mut self,
+        bytes: Bytes,
+        is_continuation: bool,
+    ) -> Option<OutgoingPacket> {
+        if !is_continuation {
+            self.is_previous_admitted = self.queued_bytes.load(Relaxed) < self.limit_bytes;
+        }
+        self.is_previous_admitted.then(|| {
+            self.queued_bytes.fetch_add(bytes.len() + PACKET_OVERHEAD_BYTES, Relaxed);
+            OutgoingPacket { bytes, queued_bytes: self.queued_bytes.clone() }
+        })
     }
 }
 
@@ -78,7 +115,7 @@ pub(super) async fn read_packets(
 /// Writes everything that is queued at once, until `queue` is closed and empty.
 pub(super) async fn write_packets(
     mut writer: impl AsyncWrite + Unpin,
-    queue: &mut UnboundedReceiver<QueuedPacket>,
+    queue: &mut UnboundedReceiver<OutgoingPacket>,
 ) -> io::Result<()> {
     let mut packets = Vec::new();
     while queue.recv_many(&mut packets, MAX_PACKETS_PER_WRITE).await > 0 {
@@ -90,7 +127,7 @@ pub(super) async fn write_packets(
 
 async fn write_batch(
     writer: &mut (impl AsyncWrite + Unpin),
-    packets: &[QueuedPacket],
+    packets: &[OutgoingPacket],
 ) -> io::Result<()> {
     let headers: Vec<_> =
         packets.iter().map(|packet| (packet.bytes.len() as u32).to_be_bytes()).collect();
@@ -113,11 +150,12 @@ mod tests {
 
     #[tokio::test]
     async fn packets_survive_partial_reads_and_writes() {
-        let budget = ByteBudget::new(1 << 20);
+        let (budget, mut outgoing_budget) =
+            (ByteBudget::new(1 << 20), OutgoingBudget::new(1 << 20));
         let expected = [0, 1, 70_000, 3, 0].map(|length| Bytes::from(vec![length as u8; length]));
         let (sender, mut queue) = tokio::sync::mpsc::unbounded_channel();
         for packet in &expected {
-            sender.send(budget.try_admit_packet(packet.clone()).unwrap()).unwrap();
+            sender.send(outgoing_budget.try_admit_packet(packet.clone(), false).unwrap()).unwrap();
         }
         drop(sender);
         let (writer, reader) = tokio::io::duplex(3);
@@ -135,10 +173,21 @@ mod tests {
 
     #[test]
     fn exhausted_budget_refuses_packets_until_one_is_dropped() {
-        let budget = ByteBudget::new(1000);
-        let large_packet = budget.try_admit_packet(vec![0; 5000].into()).unwrap();
-        assert!(budget.try_admit_packet(Bytes::new()).is_none());
+        let mut budget = OutgoingBudget::new(1000);
+        let large_packet = budget.try_admit_packet(vec![0; 5000].into(), false).unwrap();
+        assert!(budget.try_admit_packet(Bytes::new(), false).is_none());
         drop(large_packet);
-        assert!(budget.try_admit_packet(Bytes::new()).is_some());
+        assert!(budget.try_admit_packet(Bytes::new(), false).is_some());
+    }
+
+    #[test]
+    fn fragments_of_a_payload_above_the_limit_are_admitted_or_refused_together() {
+        let mut budget = OutgoingBudget::new(1000);
+        let mut admit_packet =
+            |is_continuation| budget.try_admit_packet(vec![0; 600].into(), is_continuation);
+        let packets = [false, false, true, true].map(|flag| admit_packet(flag).unwrap());
+        assert!(admit_packet(false).is_none());
+        drop(packets);
+        assert!(admit_packet(true).is_none());
     }
 }

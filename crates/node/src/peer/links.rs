@@ -18,7 +18,7 @@ use vatwork_types::NodeId;
 
 use super::{
     authenticator::{Authenticator, PeerStream},
-    framing::{ByteBudget, QueuedPacket, read_packets, write_packets},
+    framing::{ByteBudget, OutgoingBudget, OutgoingPacket, read_packets, write_packets},
 };
 use crate::{
     code_exchange::CodeServer,
@@ -26,7 +26,7 @@ use crate::{
 };
 
 /// Per peer. Packets beyond it are dropped.
-const OUTGOING_LIMIT_BYTES: u32 = 32 << 20;
+const OUTGOING_LIMIT_BYTES: usize = 32 << 20;
 /// For all peers together. Beyond it, sockets are not read.
 const INCOMING_LIMIT_BYTES: u32 = 16 << 20;
 const MIN_DIAL_INTERVAL: Duration = Duration::from_millis(50);
@@ -45,8 +45,8 @@ pub(crate) enum LinkEvent {
 
 struct Link {
     id: u64,
-    queue: UnboundedSender<QueuedPacket>,
-    budget: ByteBudget,
+    queue: UnboundedSender<OutgoingPacket>,
+    budget: OutgoingBudget,
     phase: LinkPhase,
     task: JoinHandle<()>,
 }
@@ -112,9 +112,10 @@ impl PeerLinks {
         if !self.links.contains_key(&peer) {
             self.dial_peer(peer, address);
         }
-        let link = self.links.get(&peer);
-        let queued =
-            link.and_then(|link| link.queue.send(link.budget.try_admit_packet(packet)?).ok());
+        let is_continuation = vatwork_host::is_continuation(&packet);
+        let queued = self.links.get_mut(&peer).and_then(|link| {
+            link.queue.send(link.budget.try_admit_packet(packet, is_continuation)?).ok()
+        });
         self.dropped_packet_count += u64::from(queued.is_none());
     }
 
@@ -207,8 +208,13 @@ impl PeerLinks {
             let result = context.run_connection(peer, link_id, source, receiver).await;
             context.events.send(Event::Link(LinkEvent::Closed { peer, link_id, result }));
         });
-        let link =
-            Link { id: link_id, queue, budget: ByteBudget::new(OUTGOING_LIMIT_BYTES), phase, task };
+        let link = Link {
+            id: link_id,
+            queue,
+            budget: OutgoingBudget::new(OUTGOING_LIMIT_BYTES),
+            phase,
+            task,
+        };
         if let Some(replaced_link) = self.links.insert(peer, link) {
             replaced_link.task.abort();
         }
@@ -253,7 +259,7 @@ impl TaskContext {
         peer: NodeId,
         link_id: u64,
         source: StreamSource,
-        mut queue: UnboundedReceiver<QueuedPacket>,
+        mut queue: UnboundedReceiver<OutgoingPacket>,
     ) -> io::Result<()> {
         let stream = match source {
             StreamSource::Accepted(stream) => stream,

@@ -1,6 +1,7 @@
 //! Applies committed entries to the state store, whether or not they are durable locally.
 
-use vatwork_storage::EntryKind;
+use bytes::Bytes;
+use vatwork_storage::{EntryKind, LogEntry};
 
 use super::Replica;
 use crate::{
@@ -9,6 +10,8 @@ use crate::{
     membership::{Membership, Position},
     message::Body,
     record::{decode_value, encode_applied_state},
+    spanning::join_parts,
+    validation::is_valid_write_set,
 };
 
 const MAX_APPLIED_BYTES_PER_STEP: u64 = 256 << 10;
@@ -17,22 +20,57 @@ const MAX_BACKLOG_BYTES: u64 = 4 * MAX_APPLIED_BYTES_PER_STEP;
 
 impl Replica {
     pub fn is_catching_up(&self) -> bool {
-        let log = &self.raft.raft_log;
-        let backlog_bytes = self.get_bytes_after(log.applied) - self.get_bytes_after(log.committed);
+        let backlog_bytes = self.get_bytes_after(self.raft.raft_log.applied)
+            - self.get_bytes_after(self.get_applicable_index());
         (!self.has_state && self.get_leader().is_some()) || backlog_bytes > MAX_BACKLOG_BYTES
     }
 
-    pub(super) fn apply_committed_entries(&mut self, environment: &mut Environment) {
+    /// The commit index, without the parts of a write set whose end is not committed.
+    pub(super) fn get_applicable_index(&self) -> u64 {
         let log = &self.raft.raft_log;
-        if log.applied == log.committed {
+        log.store
+            .part_runs
+            .find_run(log.committed)
+            .map_or(log.committed, |run| log.applied.max(run.start - 1))
+    }
+
+    /// The next entries to apply. The last one is not a part.
+    fn read_applicable_entries(&self) -> Vec<LogEntry> {
+        let (log, first_index) = (self.raft.store(), self.raft.raft_log.applied + 1);
+        let mut entries = log
+            .read_entries(first_index..self.get_applicable_index() + 1, MAX_APPLIED_BYTES_PER_STEP);
+        let next_index = first_index + entries.len() as u64;
+        if let Some(run) = log.part_runs.find_run(next_index - 1) {
+            entries.extend(log.read_entries(next_index..run.end + 1, u64::MAX));
+        }
+        entries
+    }
+
+    /// The write set that takes effect after `parts`, with an entry of `end_term`.
+    fn complete_write_set(&self, parts: &[LogEntry], end_term: u64) -> Option<Bytes> {
+        // Without state, the log can begin within a run.
+        let write_set = join_parts(parts, end_term).filter(|_| self.has_state)?;
+        if !is_valid_write_set(&write_set) {
+            tracing::error!(shard = %self.shard, end_term, "skipped an invalid write set");
+            return None;
+        }
+        Some(write_set)
+    }
+
+    pub(super) fn apply_committed_entries(&mut self, environment: &mut Environment) {
+        let mut position = Position { term: 0, index: self.raft.raft_log.applied };
+        if position.index >= self.get_applicable_index() {
             return;
         }
-        let entries =
-            log.store.read_entries(log.applied + 1..log.committed + 1, MAX_APPLIED_BYTES_PER_STEP);
-        let mut position = Position { term: 0, index: log.applied };
-        let mut write_sets = Vec::with_capacity(entries.len());
+        let entries = self.read_applicable_entries();
+        let (mut write_sets, mut parts) = (Vec::with_capacity(entries.len()), Vec::new());
         for entry in entries {
             position = Position { term: entry.term, index: position.index + 1 };
+            if entry.kind == EntryKind::WriteSetPart {
+                parts.push(entry);
+                continue;
+            }
+            write_sets.extend(self.complete_write_set(&std::mem::take(&mut parts), entry.term));
             if entry.kind == EntryKind::WriteSet {
                 write_sets.push(entry.payload);
                 continue;
@@ -49,7 +87,7 @@ impl Replica {
             environment.state.apply_write_sets(self.shard, &write_sets, &applied);
             self.report_applied_entries(environment, position);
         }
-        if position.index < self.raft.raft_log.committed {
+        if position.index < self.get_applicable_index() {
             self.schedule_immediate_step();
         }
     }

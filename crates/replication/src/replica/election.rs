@@ -246,7 +246,7 @@ impl Replica {
     }
 
     fn seek_leader(&mut self, environment: &mut Environment) {
-        if self.can_campaign() && self.raft.raft_log.applied == self.raft.raft_log.committed {
+        if self.can_campaign() && self.raft.raft_log.applied == self.get_applicable_index() {
             self.step_raft(raft::eraftpb::Message {
                 msg_type: MessageType::MsgHup,
                 ..Default::default()

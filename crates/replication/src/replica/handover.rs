@@ -21,8 +21,8 @@ pub(super) struct Handover {
     deadline: MonotonicTime,
     /// When to send the next `TimeoutNow`, provided that the successor has the whole log.
     request_time: MonotonicTime,
-    /// Proposals since the handover began. They are appended if it fails.
-    pub deferred_write_sets: Vec<Bytes>,
+    /// The entries proposed since the handover began. They are appended if it fails.
+    pub deferred_entries: Vec<(EntryKind, Bytes)>,
 }
 
 impl Replica {
@@ -66,7 +66,7 @@ impl Replica {
             successor,
             deadline: environment.now + environment.config.transfer_timeout,
             request_time: environment.now,
-            deferred_write_sets: Vec::new(),
+            deferred_entries: Vec::new(),
         });
         self.schedule_immediate_step();
         true
@@ -138,8 +138,8 @@ impl Replica {
             tracing::warn!(shard = %self.shard, "leadership transfer timed out");
             self.leadership.next_handover_time =
                 now + environment.config.transfer_timeout * RETRY_INTERVAL_FACTOR;
-            for write_set in handover.deferred_write_sets {
-                self.append_entry(EntryKind::WriteSet, write_set);
+            for (kind, payload) in handover.deferred_entries {
+                self.append_entry(kind, payload);
             }
             self.schedule_immediate_step();
         }

@@ -19,6 +19,7 @@ use crate::{
     environment::Environment,
     membership::{Address, Position},
     raft_message::{RaftBody, RaftMessage, convert_to_raft_entry},
+    spanning::split_write_set,
 };
 
 pub(super) const MAX_INFLIGHT_APPENDS: usize = 256;
@@ -63,6 +64,10 @@ pub(super) struct Follower {
     stalled_interval_count: u32,
 }
 
+fn get_window_bytes(config: &ReplicationConfig) -> usize {
+    MAX_INFLIGHT_FULL_APPENDS * config.max_message_bytes
+}
+
 impl Replica {
     pub(super) fn get_progress(&self, follower: Address) -> &Progress {
         self.raft.prs().get(follower.to_raft_id()).expect("raft-rs tracks every member")
@@ -105,18 +110,27 @@ impl Replica {
         environment.events.push_back(event);
     }
 
-    /// Returns the entry's index, or `None` unless this replica is a ready leader.
-    pub fn propose_write_set(&mut self, write_set: Bytes) -> Option<u64> {
+    /// Returns the index of its last entry, or `None` unless this replica is a ready leader.
+    pub fn propose_write_set(
+        &mut self,
+        config: &ReplicationConfig,
+        write_set: Bytes,
+    ) -> Option<u64> {
         if !self.leadership.is_ready {
             return None;
         }
-        if let Some(handover) = &mut self.leadership.handover {
-            handover.deferred_write_sets.push(write_set);
-            return Some(
-                self.raft.raft_log.last_index() + handover.deferred_write_sets.len() as u64,
-            );
+        if write_set.len() > get_window_bytes(config) {
+            for follower in self.leadership.followers.keys() {
+                self.raft
+                    .adjust_max_inflight_msgs(follower.to_raft_id(), MAX_INFLIGHT_FULL_APPENDS);
+            }
         }
-        self.append_entry(EntryKind::WriteSet, write_set);
+        let entries = split_write_set(write_set, config.max_entry_bytes);
+        if let Some(handover) = &mut self.leadership.handover {
+            handover.deferred_entries.extend(entries);
+            return Some(self.raft.raft_log.last_index() + handover.deferred_entries.len() as u64);
+        }
+        entries.for_each(|(kind, payload)| self.append_entry(kind, payload));
         self.schedule_immediate_step();
         Some(self.raft.raft_log.last_index())
     }
@@ -146,6 +160,11 @@ impl Replica {
         }
     }
 
+    /// Whether the entries after `index` exceed a window of full appends.
+    fn is_lagging(&self, config: &ReplicationConfig, index: u64) -> bool {
+        self.get_bytes_after(index) > get_window_bytes(config) as u64
+    }
+
     /// Adjusts the progress of `sender` before raft-rs handles its response.
     pub(super) fn observe_append_response(
         &mut self,
@@ -160,11 +179,17 @@ impl Replica {
         follower.fault = None;
         match response.body {
             RaftBody::AppendAck { index } => {
-                let window_bytes = (MAX_INFLIGHT_FULL_APPENDS * config.max_message_bytes) as u64;
-                let is_lagging = self.get_bytes_after(index) > window_bytes;
+                let is_lagging = self.is_lagging(config, index);
                 let window =
                     if is_lagging { MAX_INFLIGHT_FULL_APPENDS } else { MAX_INFLIGHT_APPENDS };
                 self.raft.adjust_max_inflight_msgs(sender.to_raft_id(), window);
+                // raft-rs ignores the answer to an empty probe if it confirms nothing new.
+                let progress = self.get_progress_mut(sender);
+                if is_lagging && progress.state == ProgressState::Probe && index == progress.matched
+                {
+                    progress.become_replicate();
+                    self.raft.send_append(sender.to_raft_id());
+                }
             }
             // The follower lacks entries that it has acknowledged: its disk was rolled back, or
             // this rejection is outdated. Lowering a match index is safe in either case.
@@ -219,7 +244,13 @@ impl Replica {
     fn send_probe(&mut self, environment: &Environment, follower: Address) {
         let (progress, log) = (self.get_progress(follower), &self.raft.raft_log);
         let index = progress.next_idx - 1;
-        if progress.state == ProgressState::Replicate && index >= log.store.get_base().index {
+        let is_empty = match progress.state {
+            ProgressState::Replicate => true,
+            // The next entry may be in transit for a long time: format version 1 did not bound it.
+            ProgressState::Probe => self.is_lagging(&environment.config, index),
+            ProgressState::Snapshot => false,
+        };
+        if is_empty && index >= log.store.get_base().index {
             // An empty append after the last one sent. A follower that is merely slow receives
             // nothing twice; one that has missed an append rejects this one.
             let previous = Position { term: log.term(index).expect("index is in the log"), index };

@@ -7,3 +7,4 @@ mod randomized;
 mod recovery;
 mod replication;
 mod snapshots;
+mod spanning;

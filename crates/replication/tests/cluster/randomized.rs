@@ -14,7 +14,7 @@ use rand::{
 };
 use vatwork_types::{NodeId, ShardId};
 
-use crate::harness::{Cluster, Disk, create_small_config};
+use crate::harness::{Cluster, Disk, VALUE_SIZE, create_small_config};
 
 const DEFAULT_SEEDS: Range<u64> = 0..100;
 const SHARD_COUNT: u32 = 2;
@@ -36,6 +36,9 @@ impl Scenario {
     fn new(seed: u64) -> Self {
         let replica_count = if seed % 4 == 3 { 5 } else { 3 };
         let mut config = create_small_config();
+        if seed % 3 == 1 {
+            config.max_entry_bytes = VALUE_SIZE / 2;
+        }
         let has_two_unreliable_disks = seed % 8 == 7;
         config.recovery_timeout =
             if has_two_unreliable_disks { Duration::MAX } else { Duration::from_secs(1) };

@@ -50,6 +50,7 @@ impl Network {
         arrival_time: MonotonicTime,
         random: &mut impl Rng,
     ) {
+        assert!(packet.payload.len() <= vatwork_host::MAX_PACKET_BYTES, "a peer would refuse it");
         let PacketFaults { loss, duplication, reordering } = self.packet_faults;
         if random.random_bool(loss) {
             return;
