@@ -25,6 +25,14 @@ def test_failed_calls_raise_their_kind(cluster, session):
         escrow.call("close")
 
 
+def test_unknown_nested_field_is_refused_unless_it_is_none(cluster, session):
+    catalog = session.import_name(cluster.deploy_component("test_catalog"))
+    key = {"symbol": "A", "side": "Buy", "price": 1}
+    with pytest.raises(errors.InvalidArgumentsError, match=r"unknown field `key\.prise`"):
+        catalog.call("insert_order", key=key | {"prise": 2}, quantity=1)
+    assert catalog.call("insert_order", key=key | {"expiry": None}, quantity=1)
+
+
 def test_upgrade_is_distinct_from_termination(cluster, session):
     name = cluster.deploy_component("test_probe")
     probe = session.import_name(name)

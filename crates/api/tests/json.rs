@@ -13,7 +13,9 @@ use vatwork_abi::{
     codec::{Slot, decode_value, encode_value},
     limits::{MAX_BODY_BYTES, MAX_NESTING_DEPTH, MAX_SLOT_COUNT},
 };
-use vatwork_api::json::{JsonBody, JsonRejection, parse_json};
+use vatwork_api::json::{
+    JsonBody, JsonRejection, TranscodeError, parse_canonical_json, parse_json,
+};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 enum Sample {
@@ -82,7 +84,8 @@ proptest! {
     #[test]
     fn arbitrary_body_is_refused_or_rendered_as_valid_json(body in any::<Vec<u8>>()) {
         if let Ok(json) = JsonBody::from_value(&Value { body, slots: vec![create_name(1)] }) {
-            prop_assert!(parse_json(json.to_string().as_bytes()).is_ok());
+            let result = parse_json(json.to_string().as_bytes());
+            prop_assert!(matches!(result, Ok(_) | Err(TranscodeError::DuplicateKey { .. })), "{result:?}");
         }
     }
 }
@@ -103,6 +106,21 @@ fn integers_are_exact_at_every_width_boundary() {
     assert_refused("340282366920938463463374607431768211456", "exceeds 128 bits");
     assert_refused("-170141183460469231731687303715884105729", "exceeds 128 bits");
     assert_refused("1e999", "range of a 64-bit float");
+    assert_refused(r#"{"$float": "1e999"}"#, "range of a 64-bit float");
+}
+
+#[test]
+fn duplicate_key_is_refused_with_its_path() {
+    for (json, expected) in [
+        (r#"{"a": 1, "b": 2, "a": 1}"#, "duplicate key `a`"),
+        (r#"{"legs": [{}, {"fees": {"x": 1, "\u0078": null}}]}"#, "duplicate key `legs[1].fees.x`"),
+        (r#"{"a": {"$map": [[1, 1], [2, 2], [1, 3]]}}"#, "duplicate key `a[2]`"),
+    ] {
+        for parse_document in [parse_json, parse_canonical_json] {
+            assert_eq!(parse_document(json.as_bytes()).unwrap_err().to_string(), expected);
+        }
+    }
+    parse_json(br#"{"a": {"a": 1}, "b": {"a": 1}}"#).unwrap();
 }
 
 #[test]

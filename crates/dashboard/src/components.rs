@@ -51,7 +51,7 @@ impl ComponentRow {
 }
 
 #[derive(Default, Deserialize)]
-#[serde(default)]
+#[serde(default, deny_unknown_fields)]
 pub struct SearchParameters {
     /// Every word must occur in the ID, name, status, module hash or labels, in any case.
     query: String,

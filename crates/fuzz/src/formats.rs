@@ -3,13 +3,13 @@
 use prost::Message;
 use vatwork_abi::{
     LocalName, NameKind, Value,
-    codec::{decode_value, encode_value},
+    codec::{decode_arguments, decode_value, encode_value},
     limits::MAX_NESTING_DEPTH,
     services::SpawnArguments,
 };
 use vatwork_api::{
     ClientFrame, ClientRequest, ServerFrame,
-    json::{JsonBody, parse_json},
+    json::{JsonBody, TranscodeError, parse_json},
     proto,
 };
 use vatwork_types::{
@@ -27,8 +27,12 @@ fn render_json<N: std::fmt::Display>(value: &Value<N>) -> Option<String> {
 }
 
 fn check_rendered_json(json: String) {
-    let value = parse_json(json.as_bytes()).unwrap_or_else(|error| panic!("json={json}: {error}"));
-    assert_eq!(render_json(&value), Some(json));
+    match parse_json(json.as_bytes()) {
+        Ok(value) => assert_eq!(render_json(&value), Some(json)),
+        // A result is rendered as it is, even if one of its maps repeats a key.
+        Err(TranscodeError::DuplicateKey { .. }) => {}
+        Err(error) => panic!("json={json}: {error}"),
+    }
 }
 
 pub fn transcode_json(input: &[u8]) {
@@ -52,6 +56,9 @@ pub fn transcode_cbor(input: &[u8]) {
     }
     if let Ok(document) = decode_value::<serde_json::Value>(&value) {
         assert_eq!(decode_value(&encode_value(&document).unwrap()).ok(), Some(document));
+    }
+    if let Ok(document) = decode_arguments::<serde_json::Value>(&value) {
+        assert!(decode_value::<()>(&value).is_ok() || decode_value(&value).ok() == Some(document));
     }
     // Only parsing enforces the nesting limit.
     let is_shallow = |json: &String| json.matches(['[', '{']).count() <= MAX_NESTING_DEPTH;

@@ -1,6 +1,6 @@
 //! Values of unknown type.
 
-use std::fmt;
+use std::{collections::BTreeMap, fmt};
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
 use serde_bytes::ByteBuf;
@@ -26,13 +26,25 @@ impl AnyValue {
     pub fn decode<T: Data>(&self) -> Result<T, CodecError> {
         decode_value(&self.0)
     }
+
+    #[doc(hidden)]
+    #[track_caller]
+    pub fn collect_arguments<const COUNT: usize>(
+        entries: [(&str, Self); COUNT],
+    ) -> BTreeMap<&str, Self> {
+        let mut arguments = BTreeMap::new();
+        for (name, value) in entries {
+            assert!(arguments.insert(name, value).is_none(), "arguments! repeats `{name}`");
+        }
+        arguments
+    }
 }
 
 /// Builds named arguments for `spawn`, `upgrade` or `invoke`: `arguments! { amount: 5, note: "a" }`.
 #[macro_export]
 macro_rules! arguments {
     ($($name:ident: $value:expr),* $(,)?) => {
-        ::std::collections::BTreeMap::<&str, $crate::AnyValue>::from([
+        $crate::AnyValue::collect_arguments([
             $((stringify!($name), $crate::AnyValue::new(&$value))),*
         ])
     };

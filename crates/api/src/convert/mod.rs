@@ -7,6 +7,7 @@ mod topology;
 mod value;
 
 use serde::{Serialize, de::DeserializeOwned};
+use serde_json::Value as JsonValue;
 
 /// A message that the `.proto` files do not allow.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -38,6 +39,65 @@ fn encode_json(source: &impl Serialize) -> String {
     serde_json::to_string(source).expect("operator messages have text or integer map keys")
 }
 
+/// Like [`decode_json`], but refuses an unknown field unless its value is null.
+fn decode_request_json<T: Serialize + DeserializeOwned>(text: &str, name: &str) -> Result<T> {
+    let request = decode_json(text, name)?;
+    let known_text = encode_json(&request);
+    if known_text != text {
+        let known = decode_json(&known_text, name)?;
+        if let Some(path) = find_unknown_field(&decode_json(text, name)?, &known) {
+            return Err(MalformedMessage(format!(
+                "field {name}: unknown field `{}`",
+                path.trim_start_matches('.')
+            )));
+        }
+    }
+    Ok(request)
+}
+
+/// The path of a field that is not null in `given` and is absent from `known`.
+fn find_unknown_field(given: &JsonValue, known: &JsonValue) -> Option<String> {
+    match (given, known) {
+        (JsonValue::Object(given), JsonValue::Object(known)) => {
+            given.iter().find_map(|(key, value)| {
+                let path = match known.get(key) {
+                    Some(known) => find_unknown_field(value, known)?,
+                    None => (!value.is_null()).then(String::new)?,
+                };
+                Some(format!(".{key}{path}"))
+            })
+        }
+        (JsonValue::Array(given), JsonValue::Array(known)) => {
+            given.iter().zip(known).enumerate().find_map(|(index, (given, known))| {
+                Some(format!("[{index}]{}", find_unknown_field(given, known)?))
+            })
+        }
+        _ => None,
+    }
+}
+
 fn decode_json<T: DeserializeOwned>(text: &str, name: &str) -> Result<T> {
     serde_json::from_str(text).map_err(|error| MalformedMessage(format!("field {name}: {error}")))
+}
+
+#[cfg(test)]
+mod tests {
+    use vatwork_types::control::ControlRequest;
+
+    use crate::{ClientRequest, proto::request::Body};
+
+    #[test]
+    fn unknown_field_of_an_operator_request_is_refused_unless_it_is_null() {
+        let decode = |field: &str| {
+            let text = format!(r#"{{"list_names": {{"limit": 5, {field}}}}}"#);
+            ClientRequest::try_from(Body::ControlJson(text))
+        };
+        let error = decode(r#""afterr": "a""#).unwrap_err().to_string();
+        assert!(error.ends_with("unknown field `list_names.afterr`"), "{error}");
+        let expected = ControlRequest::ListNames { after: None, limit: 5 };
+        assert_eq!(
+            decode(r#""afterr": null"#),
+            Ok(ClientRequest::Routed(vatwork_types::request::RequestBody::Control(expected)))
+        );
+    }
 }

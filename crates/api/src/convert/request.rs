@@ -8,7 +8,7 @@ use vatwork_types::{
 };
 
 use super::{
-    MalformedMessage, Result, convert_field, decode_json, decode_postcard, encode_json,
+    MalformedMessage, Result, convert_field, decode_postcard, decode_request_json, encode_json,
     encode_postcard,
 };
 use crate::{
@@ -116,7 +116,7 @@ impl TryFrom<Body> for ClientRequest {
                 },
             ),
             Body::Inspect(proto::Inspect { shard, query_json }) => {
-                let query = decode_json(&query_json, "Inspect.query_json")?;
+                let query = decode_request_json(&query_json, "Inspect.query_json")?;
                 RequestBody::Shard(ShardId(shard), ShardRequest::Inspect(query))
             }
             Body::Backup(bytes) => {
@@ -125,7 +125,7 @@ impl TryFrom<Body> for ClientRequest {
             }
             Body::PutModule(wasm) => RequestBody::Control(ControlRequest::PutModule { wasm }),
             Body::ControlJson(text) => {
-                RequestBody::Control(decode_json(&text, "Request.control_json")?)
+                RequestBody::Control(decode_request_json(&text, "Request.control_json")?)
             }
         }))
     }

@@ -33,6 +33,9 @@ const MAP_MARKER: &str = "$map";
 pub enum TranscodeError {
     #[error("invalid JSON: {0}")]
     InvalidJson(String),
+    /// Refused here, because a component built with an older SDK would keep the last value.
+    #[error("duplicate key `{}`", .path.strip_prefix('.').unwrap_or(.path))]
+    DuplicateKey { path: String },
     #[error("invalid CBOR body: {0}")]
     InvalidBody(String),
     #[error("message is too large: {parameter}={value} exceeds limit={limit}")]

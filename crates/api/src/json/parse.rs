@@ -1,5 +1,7 @@
 //! JSON to CBOR.
 
+use std::{fmt, ops::Range};
+
 use base64::Engine;
 use cbor4ii::core::{
     enc::Encode,
@@ -14,7 +16,7 @@ use vatwork_abi::{
 
 use super::{
     BASE64, BYTES_MARKER, FLOAT_MARKER, MAP_MARKER, MAX_JSON_BYTES, REFERENCE_MARKER,
-    TranscodeError::{self, InvalidJson},
+    TranscodeError::{self, DuplicateKey, InvalidJson},
 };
 
 type Result<T = ()> = std::result::Result<T, TranscodeError>;
@@ -52,6 +54,7 @@ fn check_limit(parameter: &'static str, value: usize, limit: usize) -> Result {
     Ok(())
 }
 
+const FLOAT_RANGE_ERROR: &str = "a number exceeds the range of a 64-bit float";
 const INFALLIBLE_WRITE: &str = "writing to memory does not fail";
 
 /// `depth` is the number of arrays and maps around the item being written.
@@ -85,13 +88,16 @@ impl Encoder {
             }
             JsonValue::Float(float) if float.is_finite() => self.write_scalar(float),
             JsonValue::Float(_) => {
-                return Err(InvalidJson("a number exceeds the range of a 64-bit float".into()));
+                return Err(InvalidJson(FLOAT_RANGE_ERROR.into()));
             }
             JsonValue::Str(text) => self.write_scalar(&**text),
             JsonValue::Array(elements) => {
                 check_limit("nesting_depth", depth + 1, MAX_NESTING_DEPTH)?;
                 Array::bounded(elements.len(), &mut self.body).expect(INFALLIBLE_WRITE);
-                elements.iter().try_for_each(|element| self.write_value(element, depth + 1))?;
+                for (index, element) in elements.iter().enumerate() {
+                    self.write_value(element, depth + 1)
+                        .map_err(|error| prepend_path(error, format_args!("[{index}]")))?;
+                }
             }
             JsonValue::Object(entries) => match entries.as_slice() {
                 [(key, content)] if is_marker(key) => self.write_marker(key, content, depth)?,
@@ -108,10 +114,30 @@ impl Encoder {
 
     fn write_object(&mut self, entries: &[(impl AsRef<str>, JsonValue)], depth: usize) -> Result {
         self.begin_map(entries.len(), depth)?;
-        entries.iter().try_for_each(|(key, value)| {
-            self.write_scalar(unescape_key(key.as_ref())?);
+        let mut key_ranges = Vec::with_capacity(entries.len());
+        for (key, value) in entries {
+            let (key, start) = (key.as_ref(), self.body.buffer().len());
+            self.write_scalar(unescape_key(key)?);
+            key_ranges.push(start..self.body.buffer().len());
             self.write_value(value, depth + 1)
-        })
+                .map_err(|error| prepend_path(error, format_args!(".{key}")))?;
+        }
+        self.check_unique_keys(key_ranges, |index| format!(".{}", entries[index].0.as_ref()))
+    }
+
+    /// `key_ranges` locates the keys of one map in the body.
+    fn check_unique_keys(
+        &self,
+        key_ranges: Vec<Range<usize>>,
+        format_path: impl Fn(usize) -> String,
+    ) -> Result {
+        let mut keys: Vec<_> =
+            key_ranges.into_iter().map(|range| &self.body.buffer()[range]).zip(0..).collect();
+        keys.sort_unstable();
+        match keys.array_windows().find(|[left, right]| left.0 == right.0) {
+            Some([_, (_, index)]) => Err(DuplicateKey { path: format_path(*index) }),
+            None => Ok(()),
+        }
     }
 
     fn write_marker(&mut self, marker: &str, content: &JsonValue, depth: usize) -> Result {
@@ -129,7 +155,13 @@ impl Encoder {
                 self.write_scalar(Bytes(bytes.as_slice()));
             }
             (FLOAT_MARKER, JsonValue::Str(text)) => {
-                self.write_scalar(text.parse::<f64>().map_err(|error| describe_error(&error))?);
+                let float: f64 = text.parse().map_err(|error| describe_error(&error))?;
+                if float.is_infinite()
+                    && text.contains(|character: char| character.is_ascii_digit())
+                {
+                    return Err(describe_error(&FLOAT_RANGE_ERROR));
+                }
+                self.write_scalar(float);
             }
             (MAP_MARKER, JsonValue::Array(pairs)) => self.write_pairs(pairs, depth)?,
             (REFERENCE_MARKER | BYTES_MARKER | FLOAT_MARKER, _) => {
@@ -143,12 +175,26 @@ impl Encoder {
 
     fn write_pairs(&mut self, pairs: &[JsonValue], depth: usize) -> Result {
         self.begin_map(pairs.len(), depth)?;
-        pairs.iter().try_for_each(|pair| match pair {
-            JsonValue::Array(pair) if pair.len() == 2 => {
-                pair.iter().try_for_each(|element| self.write_value(element, depth + 1))
-            }
-            _ => Err(InvalidJson(format!("{MAP_MARKER}: expected [key, value] pairs"))),
-        })
+        let mut key_ranges = Vec::with_capacity(pairs.len());
+        for (index, pair) in pairs.iter().enumerate() {
+            let pair = if let JsonValue::Array(pair) = pair { pair.as_slice() } else { &[] };
+            let [key, value] = pair else {
+                return Err(InvalidJson(format!("{MAP_MARKER}: expected [key, value] pairs")));
+            };
+            let locate_error = |error| prepend_path(error, format_args!("[{index}]"));
+            let start = self.body.buffer().len();
+            self.write_value(key, depth + 1).map_err(locate_error)?;
+            key_ranges.push(start..self.body.buffer().len());
+            self.write_value(value, depth + 1).map_err(locate_error)?;
+        }
+        self.check_unique_keys(key_ranges, |index| format!("[{index}]"))
+    }
+}
+
+fn prepend_path(error: TranscodeError, segment: fmt::Arguments<'_>) -> TranscodeError {
+    match error {
+        DuplicateKey { path } => DuplicateKey { path: format!("{segment}{path}") },
+        error => error,
     }
 }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Result, bail, ensure};
 use serde::Serialize;
 use vatwork_abi::{LocalName, Outcome, Reason};
-use vatwork_api::json::{JsonBody, JsonRejection};
+use vatwork_api::json::{JsonBody, JsonRejection, TranscodeError};
 use vatwork_client::{Cleanup, Operator, Reference, SessionOptions, generate_key};
 use vatwork_types::{TraceId, session::Command};
 
@@ -49,7 +49,16 @@ pub fn run(mut arguments: Arguments) -> Result<()> {
         arguments.session.get_or_insert_with(|| "default".into());
     }
     let value =
-        input::read_call_arguments(&arguments.arguments, arguments.idempotency_key.is_some())?;
+        match input::read_call_arguments(&arguments.arguments, arguments.idempotency_key.is_some())
+        {
+            Err(ref error)
+                if let Some(error @ TranscodeError::DuplicateKey { .. }) = error.downcast_ref() =>
+            {
+                let reason = Reason::InvalidArguments { message: error.to_string() };
+                return arguments.print_outcome(None, Err(reason.into()));
+            }
+            result => result?,
+        };
     for text in value.slots.iter().chain([&arguments.target]) {
         ensure!(
             arguments.session.is_some() || text.parse::<LocalName>().is_err(),
@@ -68,7 +77,7 @@ pub fn run(mut arguments: Arguments) -> Result<()> {
         if arguments.show_trace {
             eprintln!("trace={}", pending.get_trace());
         }
-        arguments.print_outcome(pending.get_trace(), pending.await?)
+        arguments.print_outcome(Some(pending.get_trace()), pending.await?)
     })
 }
 
@@ -104,12 +113,13 @@ impl Arguments {
         }
     }
 
-    /// A result is always JSON. `--json` also prints a rejection as JSON.
-    fn print_outcome(&self, trace: TraceId, outcome: Outcome) -> Result<()> {
+    /// A result is always JSON. `--json` also prints a rejection as JSON. A call that was not sent has
+    /// no `trace`.
+    fn print_outcome(&self, trace: Option<TraceId>, outcome: Outcome) -> Result<()> {
         #[derive(Serialize)]
         struct RejectionReport<'a> {
             error: JsonRejection<'a, LocalName>,
-            trace: TraceId,
+            trace: Option<TraceId>,
         }
         let value = match &outcome {
             Ok(value) => value,

@@ -1,6 +1,6 @@
 //! `vatwork deploy` and `vatwork upload`
 
-use std::path::PathBuf;
+use std::{collections::BTreeMap, path::PathBuf};
 
 use anyhow::{Result, ensure};
 use serde_json::json;
@@ -52,8 +52,17 @@ fn parse_name(name: &str) -> Result<String> {
     Ok(name.to_owned())
 }
 
+fn collect_labels(pairs: &[(String, String)]) -> Result<BTreeMap<String, String>> {
+    let mut labels = BTreeMap::new();
+    for (key, value) in pairs {
+        ensure!(labels.insert(key.clone(), value.clone()).is_none(), "--label repeats key={key:?}");
+    }
+    Ok(labels)
+}
+
 pub fn run(arguments: Arguments) -> Result<()> {
     let Arguments { name, upload, labels, .. } = &arguments;
+    let labels = collect_labels(labels)?;
     let (wasm, manifest) = input::read_module(&upload.module)?;
     let start_arguments = input::read_arguments(&arguments.arguments)?;
     upload.connection.run_command(async |operator| {
@@ -63,11 +72,8 @@ pub fn run(arguments: Arguments) -> Result<()> {
         let session = operator.get_pool().get_session(shard).await?;
         let start_arguments =
             input::resolve_references(operator, &session, start_arguments).await?;
-        let options = SpawnOptions {
-            labels: labels.iter().cloned().collect(),
-            placement: Placement::Shard(shard.0),
-            session: Some(session),
-        };
+        let options =
+            SpawnOptions { labels, placement: Placement::Shard(shard.0), session: Some(session) };
         let component = operator
             .deploy(name, module, &EncodedArguments(start_arguments), options)
             .await?

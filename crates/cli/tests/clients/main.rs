@@ -15,4 +15,5 @@ mod monitoring;
 mod projects;
 mod resource_bounds;
 mod rollouts;
+mod strict_input;
 mod support;

@@ -4,15 +4,19 @@ use std::{fmt::Display, sync::Arc};
 
 use axum::{
     Json,
-    body::Bytes,
+    body::{Body, Bytes},
     extract::{FromRequest, FromRequestParts, Path, Request},
-    http::{HeaderName, HeaderValue, StatusCode, request::Parts},
+    http::{HeaderName, HeaderValue, StatusCode, header::AUTHORIZATION, request::Parts},
     response::{IntoResponse, Response},
 };
 use serde::{Serialize, de::DeserializeOwned};
-use vatwork_abi::{LocalName, Outcome, Reason, Value, limits::MAX_IDENTIFIER_BYTES};
+use vatwork_abi::{
+    LocalName, Outcome, Reason, Value,
+    codec::{NoArguments, decode_arguments},
+    limits::MAX_IDENTIFIER_BYTES,
+};
 use vatwork_api::json::{
-    JsonBody, JsonRejection, TranscodeError, parse_canonical_json, parse_json,
+    JsonBody, JsonReason, JsonRejection, TranscodeError, parse_canonical_json, parse_json,
 };
 use vatwork_types::{TraceId, session::Command};
 
@@ -45,10 +49,36 @@ impl<P: DeserializeOwned + Send> FromRequestParts<Gateway> for Head<P> {
     async fn from_request_parts(parts: &mut Parts, gateway: &Gateway) -> ApiResult<Self> {
         let Path(parameters) =
             Path::from_request_parts(parts, gateway).await.map_err(ApiError::from_invalid_input)?;
+        check_head(parts)?;
         let caller = parts.extensions.remove().expect("the server authenticates every request");
         let idempotency_key = parts.headers.get(IDEMPOTENCY_KEY).map(parse_key).transpose()?;
         Ok(Self(Context { gateway: gateway.clone(), caller, idempotency_key }, parameters))
     }
+}
+
+/// Refuses input that would otherwise be ignored.
+fn check_head(parts: &Parts) -> ApiResult<()> {
+    if let Some(query) = parts.uri.query().filter(|query| !query.is_empty()) {
+        let name = query.split(['=', '&']).next().unwrap_or_default();
+        return Err(ApiError::from_invalid_input(format!(
+            "unknown query parameter {name:.128}; arguments belong in the JSON body"
+        )));
+    }
+    for name in [AUTHORIZATION, IDEMPOTENCY_KEY] {
+        if parts.headers.get_all(&name).iter().count() > 1 {
+            return Err(ApiError::from_invalid_input(format!("duplicate header {name}")));
+        }
+    }
+    Ok(())
+}
+
+/// Middleware for the operations that have no parameters in their body.
+pub(super) async fn refuse_parameters(request: Request) -> ApiResult<Request> {
+    let (head, body) = request.into_parts();
+    let body =
+        axum::body::to_bytes(body, usize::MAX).await.map_err(ApiError::from_invalid_input)?;
+    let NoArguments {} = JsonText::new(body).parse_parameters()?;
+    Ok(Request::from_parts(head, Body::empty()))
 }
 
 fn parse_key(value: &HeaderValue) -> ApiResult<String> {
@@ -61,26 +91,39 @@ fn parse_key(value: &HeaderValue) -> ApiResult<String> {
 }
 
 /// A request's JSON text. An empty body stands for `{}`.
-pub(super) struct JsonText(pub Bytes);
+pub(super) struct JsonText(Bytes);
 
 impl FromRequest<Gateway> for JsonText {
     type Rejection = ApiError;
 
     async fn from_request(request: Request, gateway: &Gateway) -> ApiResult<Self> {
-        match Bytes::from_request(request, gateway).await {
-            Ok(body) if body.is_empty() => Ok(Self(Bytes::from_static(b"{}"))),
-            Ok(body) => Ok(Self(body)),
-            Err(error) => Err(ApiError::from_invalid_input(error)),
-        }
+        Bytes::from_request(request, gateway)
+            .await
+            .map(Self::new)
+            .map_err(ApiError::from_invalid_input)
     }
 }
 
 impl JsonText {
+    fn new(body: Bytes) -> Self {
+        Self(if body.is_empty() { Bytes::from_static(b"{}") } else { body })
+    }
+
+    /// Decodes the parameters of an operation of the API, as strictly as a method's arguments.
+    pub fn parse_parameters<T: Serialize + DeserializeOwned>(self) -> ApiResult<T> {
+        let Value { body, .. } = parse_json(&self.0).map_err(ApiError::from_invalid_input)?;
+        decode_arguments(&Value { body, slots: Vec::new() }).map_err(ApiError::from_invalid_input)
+    }
+
     pub fn parse_arguments(self, context: &Context) -> ApiResult<Value> {
         let parse_body =
             if context.idempotency_key.is_some() { parse_canonical_json } else { parse_json };
         let arguments = parse_body(&self.0).map_err(|error| match error {
             TranscodeError::TooLarge { .. } => describe_excess(error),
+            TranscodeError::DuplicateKey { .. } => {
+                let reason = Reason::<LocalName>::InvalidArguments { message: error.to_string() };
+                ApiError::new(select_status(&reason), reason.get_kind_name(), JsonReason(&reason))
+            }
             _ => ApiError::from_invalid_input(error),
         })?;
         arguments.try_map_slots(|text| parse_name(&text))

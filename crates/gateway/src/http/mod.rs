@@ -11,6 +11,7 @@ use axum::{
     Router,
     extract::DefaultBodyLimit,
     http::{StatusCode, header::CONTENT_TYPE},
+    middleware::map_request,
     routing::{delete, get, post},
 };
 pub(crate) use body::{MAX_BUFFERED_BODY_BYTES, read_body};
@@ -26,19 +27,21 @@ pub(crate) fn build_router(gateway: Gateway) -> Router {
     let reference_path = "/v1/sessions/{session}/references/{reference}";
     Router::new()
         .route("/v1/openapi.yaml", get(([(CONTENT_TYPE, "application/yaml")], OPENAPI_DOCUMENT)))
-        .route("/v1/components/{name}/call/{method}", post(components::invoke_method::<false>))
-        .route("/v1/components/{name}/send/{method}", post(components::invoke_method::<true>))
         .route("/v1/components/{name}/results/{key}", get(components::fetch_result))
-        .route("/v1/sessions", post(sessions::open_session))
         .route("/v1/sessions/{session}", delete(sessions::close_session))
         .route("/v1/sessions/{session}/import/{name}", post(sessions::import_name))
         .route("/v1/sessions/{session}/results/{key}", get(sessions::fetch_result))
         .route(reference_path, delete(sessions::release_reference))
-        .route(&format!("{reference_path}/call/{{method}}"), post(sessions::invoke_method::<false>))
-        .route(&format!("{reference_path}/send/{{method}}"), post(sessions::invoke_method::<true>))
         .route(&format!("{reference_path}/watch"), post(sessions::watch_promise))
         .route(&format!("{reference_path}/monitor"), post(sessions::monitor_object))
         .route(&format!("{reference_path}/check-proof/{{proof}}"), post(sessions::check_proof))
+        // This applies to the routes above. Those below read their bodies.
+        .route_layer(map_request(message::refuse_parameters))
+        .route("/v1/components/{name}/call/{method}", post(components::invoke_method::<false>))
+        .route("/v1/components/{name}/send/{method}", post(components::invoke_method::<true>))
+        .route("/v1/sessions", post(sessions::open_session))
+        .route(&format!("{reference_path}/call/{{method}}"), post(sessions::invoke_method::<false>))
+        .route(&format!("{reference_path}/send/{{method}}"), post(sessions::invoke_method::<true>))
         .method_not_allowed_fallback(async |method: axum::http::Method| {
             let message = format!("this path does not allow HTTP method={method}; see the Allow header (calls use POST)");
             ApiError::new(StatusCode::METHOD_NOT_ALLOWED, "invalid_request", message)

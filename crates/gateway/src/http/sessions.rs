@@ -1,7 +1,7 @@
 //! Requests within a caller's session. Every command has a key, so any node can serve any request.
 
 use axum::{Json, response::IntoResponse};
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use serde_json::json;
 use vatwork_abi::Value;
 use vatwork_api::ClientRequest;
@@ -12,27 +12,21 @@ use vatwork_types::{
     session::{Command, CommandId, SessionOperation},
 };
 
-use super::{
-    ApiError,
-    message::{ApiResult, Context, Head, JsonText, build_invocation, parse_name, render_outcome},
+use super::message::{
+    ApiResult, Context, Head, JsonText, build_invocation, parse_name, render_outcome,
 };
 
 const DEFAULT_IDLE_TIMEOUT_S: u32 = 3600;
 
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
+#[derive(Serialize, Deserialize)]
 struct SessionParameters {
     /// Places the session in this component's shard.
     component: Option<String>,
     idle_timeout_s: Option<u32>,
 }
 
-pub(super) async fn open_session(
-    Head(context, ()): Head<()>,
-    JsonText(body): JsonText,
-) -> ApiResult {
-    let SessionParameters { component, idle_timeout_s } =
-        serde_json::from_slice(&body).map_err(ApiError::from_invalid_input)?;
+pub(super) async fn open_session(Head(context, ()): Head<()>, body: JsonText) -> ApiResult {
+    let SessionParameters { component, idle_timeout_s } = body.parse_parameters()?;
     let shard = match component {
         Some(name) => context.get_local_client().await?.client.resolve_name(&name).await?.shard,
         None => context.gateway.get_topology().choose_shard()?,

@@ -69,12 +69,15 @@ impl FromStr for SeedList {
             let (id, address) = seed.split_once('=')?;
             Some((NodeId(id.parse().ok()?), address.parse::<Address>().ok()?.0))
         };
-        text.split_terminator(',')
-            .map(|seed| {
-                parse_seed(seed).ok_or_else(|| format!("seed={seed:?} is not ID=HOST:PORT"))
-            })
-            .collect::<Result<_, _>>()
-            .map(Self)
+        let mut seeds = BTreeMap::new();
+        for seed in text.split_terminator(',') {
+            let (node, address) =
+                parse_seed(seed).ok_or_else(|| format!("seed={seed:?} is not ID=HOST:PORT"))?;
+            if seeds.insert(node, address).is_some() {
+                return Err(format!("seed={seed:?} repeats node id={node}"));
+            }
+        }
+        Ok(Self(seeds))
     }
 }
 
@@ -110,6 +113,9 @@ mod tests {
         let text = "4=alpha:7,5=[::1]:7";
         assert_eq!(String::from(text.parse::<SeedList>().unwrap()), text);
         assert!("4=alpha:7,beta:7".parse::<SeedList>().unwrap_err().contains("beta:7"));
+        assert!(
+            "4=alpha:7,4=beta:7".parse::<SeedList>().unwrap_err().contains("repeats node id=4")
+        );
     }
 
     #[test]

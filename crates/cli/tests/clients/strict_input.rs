@@ -1,0 +1,73 @@
+//! No interface drops or overrides a part of its input.
+
+use serde_json::{Value, json};
+
+use crate::{
+    http::HttpClient,
+    support::{TestCluster, assert_contains, expect_failure},
+};
+
+const KEY: &str = r#""symbol":"A","side":"Buy","price":1"#;
+
+#[test]
+fn unknown_or_repeated_field_is_an_argument_error_with_its_path() {
+    let cluster = TestCluster::start(1);
+    cluster.run("deploy catalog test_catalog.wasm");
+    let client = HttpClient::new(&cluster, 1);
+    let path = "components/catalog/call/insert_order";
+    for (field, expected) in [
+        (r#""prise":2"#, "unknown field `key.prise`, expected `symbol`, `side` or `price`"),
+        (r#""price":2"#, "duplicate key `key.price`"),
+    ] {
+        let arguments = format!(r#"{{"key":{{{KEY},{field}}},"quantity":1}}"#);
+        let expected = json!({
+            "kind": "invalid_arguments",
+            "message": format!("invalid arguments: {expected}"),
+        });
+        let (status, body) = client.send_request("POST", path, &["-d", &arguments]);
+        assert_eq!(status, 400);
+        assert_eq!(serde_json::from_str::<Value>(&body).unwrap()["error"], expected);
+
+        let output = cluster.execute(&format!("call catalog insert_order {arguments} --json"));
+        assert_eq!(serde_json::from_slice::<Value>(&output.stdout).unwrap()["error"], expected);
+        expect_failure(output, expected["message"].as_str().unwrap());
+    }
+    assert_eq!(cluster.run("call catalog list_orders"), "[]");
+    let arguments = format!(r#"{{"key":{{{KEY},"expiry":null}},"quantity":1,"note":null}}"#);
+    assert_eq!(cluster.run(&format!("call catalog insert_order {arguments}")), "true");
+}
+
+#[test]
+fn http_request_with_a_part_that_would_be_ignored_is_refused() {
+    let cluster = TestCluster::start(1);
+    cluster.run("deploy counter counter_v1.wasm");
+    let client = HttpClient::new(&cluster, 1);
+    let session = client.post_json("sessions", json!({"later_option": null}), 200);
+    let import = format!("sessions/{}/import/counter", session["session"].as_str().unwrap());
+    let (increment, body) = ("components/counter/call/increment", r#"{"amount":1}"#);
+    let cases: [(&str, &[&str], &str); 5] = [
+        (&format!("{increment}?dry_run=true"), &["-d", body], "unknown query parameter dry_run"),
+        (
+            increment,
+            &["-d", body, "-H", "Idempotency-Key: a", "-H", "Idempotency-Key: b"],
+            "duplicate header idempotency-key",
+        ),
+        (&import, &["-d", r#"{"read_only":true}"#], "unknown field `read_only`"),
+        ("sessions", &["-d", r#"["counter",5]"#], "invalid type: array"),
+        ("sessions", &["-d", r#"{"idle_timeout_s":4294967296}"#], "idle_timeout_s: invalid value"),
+    ];
+    for (path, options, expected) in cases {
+        let (status, body) = client.send_request("POST", path, options);
+        assert_eq!(status, 400, "{path}: {body}");
+        assert_contains(&body, expected);
+    }
+    client.post_json(&import, json!({}), 200);
+    assert_eq!(cluster.run("call counter get"), "0");
+}
+
+#[test]
+fn repeated_label_is_refused() {
+    let cluster = TestCluster::start(1);
+    let command = "deploy counter counter_v1.wasm --label desk=a --label desk=b";
+    cluster.assert_failure(command, r#"--label repeats key="desk""#);
+}
