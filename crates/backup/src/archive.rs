@@ -17,10 +17,9 @@ use std::{
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use vatwork_types::{ShardId, backup::ArchiveId};
+use vatwork_types::{ShardId, backup::ArchiveId, format::FormatVersion};
 
 const MAGIC: [u8; 8] = *b"VATWORKB";
-const FORMAT_VERSION: u32 = 1;
 /// Far above the largest chunk, which holds one module.
 const MAX_RECORD_BYTES: usize = 64 << 20;
 
@@ -28,8 +27,11 @@ const MAX_RECORD_BYTES: usize = 64 << 20;
 pub enum ArchiveError {
     #[error("it is not a Vatwork backup")]
     WrongMagic,
-    #[error("it has format_version={0}, but this build reads format_version={FORMAT_VERSION}")]
-    UnsupportedVersion(u32),
+    #[error(
+        "it has format_version={version}, but this build reads versions up to {}",
+        FormatVersion::CURRENT
+    )]
+    UnsupportedVersion { version: u32 },
     #[error("it is truncated: the data at offset={0} is incomplete")]
     Truncated(u64),
     #[error("it is damaged: the record at offset={0} is invalid")]
@@ -60,6 +62,11 @@ fn chain_checksum(previous: &ArchiveId, payload: &[u8]) -> ArchiveId {
     blake3::Hasher::new().update(previous).update(payload).finalize().into()
 }
 
+/// Covers the version, so that damage to it cannot cause rows to be misread.
+fn get_initial_checksum(version: FormatVersion) -> ArchiveId {
+    [version.0 - 1; 32]
+}
+
 pub struct ArchiveWriter<W> {
     output: W,
     checksum: ArchiveId,
@@ -67,8 +74,9 @@ pub struct ArchiveWriter<W> {
 
 impl<W: Write> ArchiveWriter<W> {
     pub fn new(mut output: W, header: Header) -> io::Result<Self> {
-        output.write_all(&[&MAGIC[..], &FORMAT_VERSION.to_le_bytes()].concat())?;
-        let mut writer = Self { output, checksum: ArchiveId::default() };
+        let version = FormatVersion::CURRENT;
+        output.write_all(&[&MAGIC[..], &u32::from(version.0).to_le_bytes()].concat())?;
+        let mut writer = Self { output, checksum: get_initial_checksum(version) };
         writer.write_record(&Record::Header(header))?;
         Ok(writer)
     }
@@ -93,20 +101,24 @@ impl<W: Write> ArchiveWriter<W> {
 
 pub struct ArchiveReader<R> {
     input: R,
+    version: FormatVersion,
     offset: u64,
     checksum: ArchiveId,
 }
 
 impl<R: Read> ArchiveReader<R> {
     pub fn open(input: R) -> Result<(Self, Header), ArchiveError> {
-        let mut reader = Self { input, offset: 0, checksum: ArchiveId::default() };
+        let mut reader =
+            Self { input, version: FormatVersion::V1, offset: 0, checksum: ArchiveId::default() };
         if reader.read_array()? != MAGIC {
             return Err(ArchiveError::WrongMagic);
         }
         let version = u32::from_le_bytes(reader.read_array()?);
-        if version != FORMAT_VERSION {
-            return Err(ArchiveError::UnsupportedVersion(version));
-        }
+        let known_version = version.try_into().map(FormatVersion).ok();
+        reader.version = known_version
+            .filter(|version| version.is_readable())
+            .ok_or(ArchiveError::UnsupportedVersion { version })?;
+        reader.checksum = get_initial_checksum(reader.version);
         let offset = reader.offset;
         match reader.read_record()? {
             Record::Header(header) => Ok((reader, header)),
@@ -121,6 +133,11 @@ impl<R: Read> ArchiveReader<R> {
             Record::End if self.input.read(&mut [0])? == 0 => Ok(None),
             _ => Err(ArchiveError::Damaged(self.offset)),
         }
+    }
+
+    /// The version of the archive's rows.
+    pub fn get_version(&self) -> FormatVersion {
+        self.version
     }
 
     /// Covers every record read so far.

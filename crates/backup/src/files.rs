@@ -1,6 +1,10 @@
 //! Archives as files: written atomically, and verified before any use.
 
-use std::{fs::File, io::Write, path::Path};
+use std::{
+    fs::File,
+    io::{Seek, Write},
+    path::Path,
+};
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
@@ -16,6 +20,7 @@ use crate::{
     Cluster,
     archive::{ArchiveReader, ArchiveWriter, Header},
     capture::{ChunkSink, capture_cluster},
+    conversion::open_current_archive,
 };
 
 #[derive(Debug, Serialize)]
@@ -52,7 +57,7 @@ pub async fn write_backup(cluster: Cluster<'_>, path: &Path) -> Result<ArchiveSu
             .await?
             .finish()?;
         file.as_file().sync_all()?;
-        let summary = verify_archive(file.path(), |_, _| Ok(()))?;
+        let (summary, _) = verify_archive(file.path(), |_, _| Ok(()))?;
         file.persist_noclobber(&path)?;
         directory.sync_all()?;
         Ok(summary)
@@ -61,14 +66,14 @@ pub async fn write_backup(cluster: Cluster<'_>, path: &Path) -> Result<ArchiveSu
 }
 
 /// Reads a whole archive, passes each chunk to `visit`, and checks that they form a consistent cut.
+/// Also returns the archive in the current version, to be read again.
 pub fn verify_archive(
     path: &Path,
     mut visit: impl FnMut(ShardId, Bytes) -> Result<()>,
-) -> Result<ArchiveSummary> {
+) -> Result<(ArchiveSummary, File)> {
     let mut read_file = || {
-        let file = File::open(path)?;
-        let file_bytes = file.metadata()?.len();
-        let (mut reader, Header { unix_time_us, shards, .. }) = ArchiveReader::open(file)?;
+        let (mut file, file_bytes) = (open_current_archive(path)?, path.metadata()?.len());
+        let (mut reader, Header { unix_time_us, shards, .. }) = ArchiveReader::open(&file)?;
         let (shard_count, mut row_count) = (shards.len(), 0);
         let mut checker = CutChecker::new(shards);
         while let Some((shard, chunk)) = reader.read_chunk()? {
@@ -81,7 +86,8 @@ pub fn verify_archive(
         }
         checker.check_channels()?;
         let id = reader.get_checksum();
-        anyhow::Ok(ArchiveSummary { unix_time_us, shard_count, row_count, file_bytes, id })
+        file.rewind()?;
+        anyhow::Ok((ArchiveSummary { unix_time_us, shard_count, row_count, file_bytes, id }, file))
     };
     read_file().with_context(|| format!("cannot use the backup file={path:?}"))
 }

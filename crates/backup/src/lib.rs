@@ -6,6 +6,7 @@ pub mod archive;
 mod batches;
 mod capture;
 mod cluster;
+mod conversion;
 mod files;
 mod recount;
 mod replacement;

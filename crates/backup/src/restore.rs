@@ -36,8 +36,8 @@ pub struct RestoreSummary {
 
 /// Changes nothing unless the archive is intact and the cluster has never had a component.
 pub async fn restore_backup(cluster: Cluster<'_>, path: &Path) -> Result<RestoreSummary> {
-    let archive = verify_archive(path, |_, _| Ok(()))?;
-    let (mut reader, header) = ArchiveReader::open(File::open(path)?)?;
+    let (archive, file) = verify_archive(path, |_, _| Ok(()))?;
+    let (mut reader, header) = ArchiveReader::open(file)?;
     let restore = Restore { cluster, archive: archive.id };
     let step = RestoreStep::Begin { generation: choose_generation(&header.generations) };
     let generation = match restore.run_step(ShardId::CONTROL, step).await? {

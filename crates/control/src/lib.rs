@@ -7,6 +7,7 @@ mod config;
 mod controller;
 mod conversions;
 mod map_delta;
+mod map_rows;
 mod node_health;
 #[cfg(test)]
 mod pins;
@@ -21,8 +22,9 @@ pub use bootstrap::{
 };
 pub use config::ControlConfig;
 pub use controller::Controller;
-pub use conversions::CONTROL_FORMAT;
+pub use conversions::{CONTROL_FORMAT, v1_map::MapV1};
 pub use map_delta::MapDelta;
+pub use map_rows::{decode_map_rows, encode_map_rows};
 pub use report::{MembershipReport, NodeReport};
 
 /// Most kernel shards in one cluster.

@@ -24,11 +24,11 @@
 use std::ops::ControlFlow;
 
 use serde::{Serialize, de::DeserializeOwned};
-use vatwork_types::{cluster_map::ClusterMap, state::Overlay};
+use vatwork_types::{cluster_map::ClusterMap, format::FormatVersion, state::Overlay};
 
 use crate::map_delta::{MapChange, MapDelta};
 
-const SCHEMA_VERSION: u8 = 1;
+const SCHEMA_VERSION: u8 = FormatVersion::CURRENT.0;
 
 #[derive(Clone, Copy)]
 #[repr(u8)]
@@ -112,16 +112,21 @@ pub fn store_map_delta(state: &mut Overlay, delta: &MapDelta) {
         Table::SchemaVersion.put_row(state, &[], &SCHEMA_VERSION);
     }
     for change in &delta.changes {
-        let (kind, id): (u8, u64) = match change {
-            MapChange::Header { .. } => (0, 0),
-            MapChange::Node(node, _) => (1, node.0.into()),
-            MapChange::DownNode(node, _) => (2, node.0.into()),
-            MapChange::DrainingNode(node, _) => (3, node.0.into()),
-            MapChange::RemovedNode(node, _) => (4, node.0.into()),
-            MapChange::Shard(shard, _) => (5, shard.0.into()),
-            MapChange::Token(token, _) => (6, token.0),
-            MapChange::RevokedToken(token, _) => (7, token.0),
-        };
-        Table::MapElements.put_row(state, &[&[kind][..], &id.to_be_bytes()].concat(), change);
+        Table::MapElements.put_row(state, &encode_element_suffix(change), change);
     }
+}
+
+/// Identifies the element of the map that `change` sets.
+pub fn encode_element_suffix(change: &MapChange) -> Vec<u8> {
+    let (kind, id): (u8, u64) = match change {
+        MapChange::Header { .. } => (0, 0),
+        MapChange::Node(node, _) => (1, node.0.into()),
+        MapChange::DownNode(node, _) => (2, node.0.into()),
+        MapChange::DrainingNode(node, _) => (3, node.0.into()),
+        MapChange::RemovedNode(node, _) => (4, node.0.into()),
+        MapChange::Shard(shard, _) => (5, shard.0.into()),
+        MapChange::Token(token, _) => (6, token.0),
+        MapChange::RevokedToken(token, _) => (7, token.0),
+    };
+    [&[kind][..], &id.to_be_bytes()].concat()
 }

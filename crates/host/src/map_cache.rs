@@ -6,15 +6,14 @@ use std::{
     sync::Arc,
 };
 
-use vatwork_control::{INITIAL_MAP_VERSION, MapDelta};
+use vatwork_control::{INITIAL_MAP_VERSION, MapDelta, MapV1, decode_map_rows, encode_map_rows};
 use vatwork_storage::{LogRecord, LogStore};
-use vatwork_types::{NodeId, cluster_map::ClusterMap};
+use vatwork_types::{NodeId, cluster_map::ClusterMap, format::FormatVersion};
 
 use crate::{HostConfig, StartError, wire::PeerMessage};
 
-/// The value is [`FORMAT_VERSION`], the node's ID and the map, in postcard.
+/// The value is the format version, the node's ID and the map's rows, in postcard.
 const METADATA_KEY: &str = "cluster_map";
-const FORMAT_VERSION: u8 = 1;
 const MAX_DELTA_COUNT: usize = 64;
 
 pub struct MapCache {
@@ -58,7 +57,8 @@ impl MapCache {
 
     pub fn store_map(&mut self) {
         if self.stored_version.replace(self.map.version) != Some(self.map.version) {
-            let value = postcard::to_stdvec(&(FORMAT_VERSION, self.node, &*self.map));
+            let rows = encode_map_rows(&self.map);
+            let value = postcard::to_stdvec(&(FormatVersion::CURRENT, self.node, rows));
             let value = value.expect("the map is serializable").into();
             self.log
                 .submit_batch(vec![LogRecord::SetMetadata { key: METADATA_KEY.to_owned(), value }]);
@@ -120,13 +120,17 @@ impl MapCache {
 }
 
 fn decode_map(configured: NodeId, value: &[u8]) -> Result<ClusterMap, StartError> {
-    let (version, remainder) = postcard::take_from_bytes(value)?;
-    if version != FORMAT_VERSION {
-        return Err(StartError::UnsupportedMapVersion(version));
+    let (version, remainder) = postcard::take_from_bytes::<FormatVersion>(value)?;
+    if !version.is_readable() {
+        return Err(StartError::UnsupportedMapVersion(version.0));
     }
-    let (stored, map) = postcard::from_bytes(remainder)?;
+    let (stored, remainder) = postcard::take_from_bytes(remainder)?;
     if stored != configured {
         return Err(StartError::WrongNode { stored, configured });
     }
-    Ok(map)
+    let rows = match version {
+        FormatVersion::V1 => postcard::from_bytes::<MapV1>(remainder)?.into_rows(),
+        _ => postcard::from_bytes(remainder)?,
+    };
+    Ok(decode_map_rows(rows)?)
 }

@@ -24,7 +24,7 @@ use vatwork_storage::{
     rocks::{OpenError, OpenMode, RocksState, StateOptions},
     segmented_log::{DEFAULT_SEGMENT_BYTES, SegmentedLog},
 };
-use vatwork_types::NodeId;
+use vatwork_types::{NodeId, format::FormatVersion};
 
 use crate::ClusterId;
 
@@ -34,17 +34,18 @@ const WRITE_BUFFER_BYTES: usize = 2 << 20;
 const STAGING_DIRECTORY_NAME: &str = "store.new";
 const MARKER_FILE_NAME: &str = "store.created";
 const HEADER_FILE_NAME: &str = "store.toml";
-const FORMAT_VERSION: u32 = 1;
+/// No build that cannot write this version may open the store, because it would misread the rows.
+const FORMAT_VERSION: FormatVersion = FormatVersion::OLDEST_WRITABLE;
 
 /// The part of the header that every format version has.
 #[derive(Deserialize)]
 struct StoreVersion {
-    format_version: u32,
+    format_version: FormatVersion,
 }
 
 #[derive(Serialize, Deserialize)]
 struct StoreHeader {
-    format_version: u32,
+    format_version: FormatVersion,
     cluster_id: ClusterId,
     node_id: NodeId,
     replaces_lost_store: bool,
@@ -105,7 +106,8 @@ impl Store {
         expected: &StoreHeader,
         options: StateOptions,
     ) -> Result<Self> {
-        let StoreHeader { cluster_id, node_id, replaces_lost_store, .. } = read_header(directory)?;
+        let header @ StoreHeader { cluster_id, node_id, replaces_lost_store, .. } =
+            read_header(directory)?;
         ensure!(
             (cluster_id, node_id) == (expected.cluster_id, expected.node_id),
             "store at directory={directory:?} belongs to node_id={node_id} of cluster_id={cluster_id}, \
@@ -113,6 +115,10 @@ impl Store {
             expected.node_id,
             expected.cluster_id,
         );
+        if header.format_version < FORMAT_VERSION {
+            write_header(directory, &StoreHeader { format_version: FORMAT_VERSION, ..header })
+                .with_context(|| format!("cannot write {HEADER_FILE_NAME} in {directory:?}"))?;
+        }
         let (log, state) = open_databases(directory, OpenMode::Existing, options)?;
         // A crash can preserve snapshot rows whose replica record was not synced yet.
         state.retain_shards(&log.create_handle(|| ()).list_shards());
@@ -156,10 +162,22 @@ fn read_header(directory: &Path) -> Result<StoreHeader> {
     let StoreVersion { format_version } =
         toml::from_slice(&contents).map_err(|error| describe_damage(&error))?;
     ensure!(
-        format_version == FORMAT_VERSION,
-        "file={path:?} has format_version={format_version}, but this build reads {FORMAT_VERSION}"
+        format_version.is_readable(),
+        "file={path:?} has format_version={format_version}, but this build reads versions up to {}; \
+         start a later build",
+        FormatVersion::CURRENT
     );
     Ok(toml::from_slice(&contents).map_err(|error| describe_damage(&error))?)
+}
+
+/// Atomic and durable.
+fn write_header(directory: &Path, header: &StoreHeader) -> Result<()> {
+    let (path, new_path) = (directory.join(HEADER_FILE_NAME), directory.join("store.toml.new"));
+    let mut file = File::create(&new_path)?;
+    file.write_all(toml::to_string(header)?.as_bytes())?;
+    file.sync_all()?;
+    fs::rename(new_path, path)?;
+    Ok(File::open(directory)?.sync_all()?)
 }
 
 fn create_store(data_directory: &Path, header: &StoreHeader, options: StateOptions) -> Result<()> {
@@ -169,10 +187,7 @@ fn create_store(data_directory: &Path, header: &StoreHeader, options: StateOptio
     }
     fs::create_dir(&staging_directory)?;
     open_databases(&staging_directory, OpenMode::Create, options)?;
-    let mut header_file = File::create(staging_directory.join(HEADER_FILE_NAME))?;
-    header_file.write_all(toml::to_string(header)?.as_bytes())?;
-    header_file.sync_all()?;
-    File::open(&staging_directory)?.sync_all()?;
+    write_header(&staging_directory, header)?;
     fs::rename(staging_directory, data_directory.join(STORE_DIRECTORY_NAME))?;
     File::open(data_directory)?.sync_all()?;
     File::create(data_directory.join(MARKER_FILE_NAME))?;
@@ -197,8 +212,8 @@ mod tests {
         let get_error = |cluster_byte, node| open_store(path, cluster_byte, node).err().unwrap();
         assert!(get_error(1, 2).to_string().contains("belongs to node_id=1"));
         assert!(get_error(2, 1).to_string().contains("of cluster_id=0101"));
-        fs::write(path.join("store/store.toml"), "format_version = 2").unwrap();
-        assert!(get_error(1, 1).to_string().contains("format_version=2"));
+        fs::write(path.join("store/store.toml"), "format_version = 200").unwrap();
+        assert!(get_error(1, 1).to_string().contains("format_version=200"));
         assert!(!path.join("store.damaged-1").exists());
     }
 

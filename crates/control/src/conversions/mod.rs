@@ -1,5 +1,7 @@
 //! How the rows of earlier versions become those of [`crate::schema`]. See `docs/formats.md`.
 
+pub mod v1_map;
+
 use vatwork_types::format::{Conversion, GroupFormat};
 
 use crate::schema::Table;

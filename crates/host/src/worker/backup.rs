@@ -43,6 +43,7 @@ impl Worker {
                         controller.run_restore_step(now, reply_to, principal, archive, step)
                     }
                     Machine::Kernel(_) => return self.start_loader(shard, reply_to, archive, step),
+                    Machine::Migrator(_) => return,
                 };
                 (result, leader)
             }

@@ -8,6 +8,7 @@ use vatwork_kernel::{Kernel, ShardLoader};
 use vatwork_replication::Replicator;
 use vatwork_types::{
     MonotonicTime, Now, ShardId,
+    format::Migrator,
     request::{ReplyAddress, Request, RequestBody, RequestError, Response},
     state_machine::{LeaderStateMachine, Output},
 };
@@ -28,6 +29,8 @@ pub enum Machine {
     Kernel(Box<Kernel>),
     Controller(Box<Controller>),
     Loader(Box<ShardLoader>),
+    /// It gets no inputs, because the leadership is announced only after the migration.
+    Migrator(Box<Migrator>),
 }
 
 impl Machine {
@@ -37,6 +40,7 @@ impl Machine {
             Self::Kernel(kernel) => kernel.send_response(reply_to, response),
             Self::Controller(controller) => controller.send_response(reply_to, response),
             Self::Loader(loader) => loader.send_response(reply_to, response),
+            Self::Migrator(_) => unreachable!("a migrator gets no requests"),
         }
     }
 
@@ -45,6 +49,7 @@ impl Machine {
             Self::Kernel(kernel) => &**kernel,
             Self::Controller(controller) => &**controller,
             Self::Loader(loader) => &**loader,
+            Self::Migrator(migrator) => &**migrator,
         }
     }
 
@@ -53,6 +58,7 @@ impl Machine {
             Self::Kernel(kernel) => &mut **kernel,
             Self::Controller(controller) => &mut **controller,
             Self::Loader(loader) => &mut **loader,
+            Self::Migrator(migrator) => &mut **migrator,
         }
     }
 }

@@ -21,14 +21,25 @@ impl Worker {
             let mut leader = Leader::new(
                 shard,
                 term,
-                self.create_machine(now, shard, term),
+                self.create_migrator(shard)
+                    .unwrap_or_else(|| self.create_machine(now, shard, term)),
                 self.get_pipeline_depth(),
                 Cuts::new(shard, self.state.clone()),
             );
             leader.release_maps(&mut self.events);
             self.leaders.insert(shard, leader);
-            self.events.push(Event::LeaderReady { shard, term });
+            if !self.is_migrating(shard) {
+                self.events.push(Event::LeaderReady { shard, term });
+            }
         }
+    }
+
+    /// Discards the state machine of `shard`, with the outputs that it has not released.
+    pub(super) fn stop_leader(&mut self, shard: ShardId) {
+        self.pending_terms.remove(&shard);
+        let leader = self.leaders.remove(&shard);
+        self.former_leader_cuts.extend(leader.map(|leader| leader.cuts.into_resumed_cuts()));
+        self.events.push(Event::LeadershipLost { shard });
     }
 
     pub(super) fn create_machine(&self, now: Now, shard: ShardId, term: u64) -> Machine {

@@ -7,6 +7,7 @@ mod disk_spaces;
 mod failback;
 mod leader;
 mod leadership;
+mod migration;
 mod module_observer;
 mod protocol;
 mod saturation;
@@ -229,6 +230,9 @@ impl Worker {
     }
 
     fn deliver_input(&mut self, now: Now, shard: ShardId, input: LeaderInput) {
+        if self.is_migrating(shard) {
+            return;
+        }
         if let LeaderInput::Request(Request {
             reply_to,
             principal,
@@ -372,18 +376,13 @@ impl Worker {
                     leader.handle_applied(now, index, &mut self.events);
                 }
                 self.replace_finished_loader(now, shard);
+                self.advance_migration(now, shard);
             }
             ReplicationEvent::LeaderReady { shard, term } => {
                 self.pending_terms.insert(shard, term);
                 self.start_leaders(now);
             }
-            ReplicationEvent::LeadershipLost { shard } => {
-                self.pending_terms.remove(&shard);
-                let leader = self.leaders.remove(&shard);
-                self.former_leader_cuts
-                    .extend(leader.map(|leader| leader.cuts.into_resumed_cuts()));
-                self.events.push(Event::LeadershipLost { shard });
-            }
+            ReplicationEvent::LeadershipLost { shard } => self.stop_leader(shard),
             ReplicationEvent::LeaderChanged { shard, leader, term } => {
                 self.events.push(Event::LeaderChanged { shard, leader, term });
             }
@@ -415,6 +414,6 @@ fn is_compiling(engine: &dyn Engine, module: ModuleHash) -> bool {
 fn iter_kernels(leaders: &mut BTreeMap<ShardId, Leader>) -> impl Iterator<Item = &mut Kernel> {
     leaders.values_mut().filter_map(|leader| match leader.get_machine_mut() {
         Machine::Kernel(kernel) => Some(&mut **kernel),
-        Machine::Controller(_) | Machine::Loader(_) => None,
+        Machine::Controller(_) | Machine::Loader(_) | Machine::Migrator(_) => None,
     })
 }

@@ -42,6 +42,7 @@ impl Worker {
         let (kernel, recovery_status) = match self.leaders.get(&shard).map(Leader::get_machine) {
             Some(Machine::Kernel(kernel)) => (Some(kernel), kernel.describe_forced_recovery()),
             Some(Machine::Loader(loader)) => (None, loader.describe_replacement()),
+            Some(Machine::Migrator(migrator)) => (None, Some(migrator.describe_progress())),
             _ => (None, None),
         };
         let is_leader = status.role == ReplicaRole::Leader;

@@ -12,6 +12,7 @@ use vatwork_abi::{Incarnation, LocalName, Manifest, ModuleHash, Record};
 use vatwork_types::{
     ShardId, TokenId,
     backup::RestoreProgress,
+    format::FormatVersion,
     inspect::{LogRecord, UpgradeRecord},
     session::CommandId,
     state_machine::AdminRecord,
@@ -25,7 +26,7 @@ use super::{
 };
 use crate::identity::{HolderId, Identity, Message, ObjectId, PromiseId, Sender};
 
-pub const SCHEMA_VERSION: u8 = 1;
+pub const SCHEMA_VERSION: u8 = FormatVersion::CURRENT.0;
 
 enum Residency {
     Resident,

@@ -4,12 +4,12 @@
 //! instead of a certificate failure. They grant nothing: the TLS handshake then proves `sender`.
 
 use serde::{Deserialize, Serialize};
-use vatwork_types::NodeId;
+use vatwork_types::{NodeId, format::FormatVersion};
 
 use crate::ClusterId;
 
 const MAGIC: [u8; 4] = *b"VATW";
-const PROTOCOL_VERSION: u8 = 1;
+const PROTOCOL_VERSION: u8 = FormatVersion::CURRENT.0;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Handshake {
@@ -72,8 +72,8 @@ mod tests {
         let handshake = Handshake { cluster_id: ClusterId([7; 16]), sender: NodeId(u32::MAX) };
         let mut bytes = handshake.to_bytes();
         assert_eq!(Handshake::from_bytes(&bytes), Ok(handshake));
-        bytes[4] = 2;
-        assert_eq!(Handshake::from_bytes(&bytes), Err(HandshakeError::UnsupportedVersion(2)));
+        bytes[4] = 1;
+        assert_eq!(Handshake::from_bytes(&bytes), Err(HandshakeError::UnsupportedVersion(1)));
         bytes[0] = b'G';
         assert_eq!(Handshake::from_bytes(&bytes), Err(HandshakeError::UnknownProtocol));
     }
