@@ -10,7 +10,7 @@ mod run;
 pub mod settlement;
 mod workload;
 
-pub use options::{Interface, LoadOptions, RunOptions};
+pub use options::{HubPlacement, Interface, LoadOptions, RunOptions};
 pub use report::Report;
 pub use run::{
     faults::{FaultKind, FaultOptions},

@@ -44,6 +44,16 @@ pub enum RefusalPolicy {
     Drop,
 }
 
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, ValueEnum, Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum HubPlacement {
+    /// Spawn it like any other component
+    #[default]
+    Any,
+    /// Add a dedicated shard for it
+    Dedicated,
+}
+
 /// The shape of the load. Every generator process uses the coordinator's.
 #[derive(Clone, Debug, Args, Serialize, Deserialize)]
 #[command(next_help_heading = "Load")]
@@ -74,6 +84,19 @@ pub struct LoadOptions {
     /// How calls choose their target
     #[arg(long, default_value = "zipf")]
     pub distribution: KeyDistribution,
+    /// Give every rank of the distribution to other keys at this interval
+    #[arg(long, value_name = "SECONDS", conflicts_with = "partition_by_shard")]
+    #[arg(value_parser = |text: &str| parse_seconds(text, 0.1))]
+    pub drift: Option<Duration>,
+    /// Make this many calls due at once, and wait accordingly longer in between
+    #[arg(
+        long = "burst",
+        value_name = "CALLS",
+        default_value = "1",
+        conflicts_with = "concurrency"
+    )]
+    #[arg(value_parser = value_parser!(u32).range(1..=100_000))]
+    pub burst_size: u32,
     /// Where the streaming client opens its sessions
     #[arg(long, default_value = "target-shard")]
     pub sessions: SessionPlacement,
@@ -92,7 +115,7 @@ pub struct LoadOptions {
     /// What happens to a call that is refused for overload
     #[arg(long, default_value = "retry")]
     pub on_refusal: RefusalPolicy,
-    /// Size of the text in each call of `call`, `chain` and `hub`
+    /// Size of the text in each call, except those of `settlement`
     #[arg(long, value_name = "BYTES", default_value_t = PAYLOAD_BYTES)]
     #[arg(value_parser = value_parser!(u32).range(0..=1_000_000))]
     pub payload_bytes: u32,
@@ -150,7 +173,7 @@ impl Default for RunOptions {
     }
 }
 
-fn parse_number(text: &str, range: RangeInclusive<f64>) -> Result<f64, String> {
+pub(crate) fn parse_number(text: &str, range: RangeInclusive<f64>) -> Result<f64, String> {
     let number = text.parse().ok().filter(|number| range.contains(number));
     number.ok_or_else(|| format!("expected a number from {} to {}", range.start(), range.end()))
 }

@@ -127,6 +127,17 @@ impl Hub {
         Ok(self.spawn_member(Role::Escrow, module, Some(registry), |_| arguments))
     }
 
+    /// Lists `account` in the registry of a second market.
+    pub fn list_account(
+        &self,
+        account: MemberId,
+        registry: MemberId,
+    ) -> Result<Reply<()>, HubError> {
+        let escrow = self.find_member_in_role(account, Role::Escrow)?.root.cast();
+        let registry: RegistryRef = self.find_member_in_role(registry, Role::Registry)?.root.cast();
+        Ok(registry.register_account(account, escrow).tail_call())
+    }
+
     /// Lets `contracts` settle trades of `account`.
     pub fn approve_contracts(
         &self,

@@ -1,19 +1,20 @@
 //! Turns calls and their receipts into history events.
 
-use std::{cell::Cell, ops::Range, rc::Rc};
+use std::{cell::Cell, rc::Rc};
 
 use anyhow::{Context as _, Result, ensure};
 use vatwork_checker::{Actor, Event, MessageId, Version};
 use vatwork_client::Error;
 
-use super::{MODULE, Receipt};
+use super::{MODULE, Receipt, worker::Chain};
 use crate::workload::{Completion, Recorder};
 
 /// Calls to one chain that must arrive in the order in which they were started.
 pub(super) struct Stream {
     sender: Actor,
     /// The actors of the chain, head first.
-    counters: Range<Actor>,
+    counters: Vec<Actor>,
+    class: usize,
     recorder: Recorder,
     sent_count: Cell<u32>,
     /// The highest sequence number that was answered. A stream's calls are saved in order.
@@ -21,9 +22,10 @@ pub(super) struct Stream {
 }
 
 impl Stream {
-    pub fn new(sender: Actor, counters: Range<Actor>, recorder: Recorder) -> Rc<Self> {
+    pub fn new(sender: Actor, chain: &Chain, recorder: Recorder) -> Rc<Self> {
         let (sent_count, acknowledged_count) = Default::default();
-        Rc::new(Self { sender, counters, recorder, sent_count, acknowledged_count })
+        let (counters, class) = (chain.counters.clone(), chain.class);
+        Rc::new(Self { sender, counters, class, recorder, sent_count, acknowledged_count })
     }
 
     pub fn start_call(self: &Rc<Self>, payload: &str) -> Call {
@@ -36,7 +38,7 @@ impl Stream {
 impl Drop for Stream {
     fn drop(&mut self) {
         let (sender, target, count) =
-            (self.sender, self.counters.start, self.acknowledged_count.get());
+            (self.sender, self.counters[0], self.acknowledged_count.get());
         let unacknowledged_count = self.sent_count.get() - count;
         self.recorder.record(Event::StreamSent { sender, target, count, unacknowledged_count });
     }
@@ -53,7 +55,7 @@ pub(super) struct Call {
 impl Call {
     fn get_message_id(&self) -> MessageId {
         let Stream { sender, counters, .. } = &*self.stream;
-        MessageId { sender: *sender, target: counters.start, sequence: self.sequence }
+        MessageId { sender: *sender, target: counters[0], sequence: self.sequence }
     }
 
     pub fn record_reply(mut self, reply: Result<Vec<Receipt>, Error>) -> Result<Completion> {
@@ -68,22 +70,25 @@ impl Call {
             }
             reply => reply.with_context(|| format!("{:?}", self.get_message_id()))?,
         };
-        let Stream { counters, recorder, acknowledged_count, .. } = &*self.stream;
+        let Stream { counters, class, recorder, acknowledged_count, .. } = &*self.stream;
         ensure!(
             receipts.len() == counters.len(),
             "counters={counters:?} gave receipts={receipts:?}"
         );
         let mut message = self.get_message_id();
-        for &(position, total, incarnation) in receipts.iter().rev() {
-            let (counter, version) = (message.target, Version { incarnation, module: MODULE });
+        for (&counter, &(position, total, incarnation)) in
+            counters.iter().zip(receipts.iter().rev())
+        {
+            let version = Version { incarnation, module: MODULE };
+            message.target = counter;
             recorder.record(Event::Delivered { message, position, version });
             recorder.record(Event::CounterAdded { counter, position, amount: self.amount, total });
             // A counter sends one message for each delivery, so its position numbers that stream.
-            message = MessageId { sender: counter, target: counter + 1, sequence: position };
+            (message.sender, message.sequence) = (counter, position);
         }
         acknowledged_count.set(acknowledged_count.get().max(self.sequence));
         self.is_answered = true;
-        Ok(Completion::Answered { class: 0, message_count: receipts.len() as u32 })
+        Ok(Completion::Answered { class: *class, message_count: receipts.len() as u32 })
     }
 }
 

@@ -8,13 +8,14 @@ use std::{
 
 use anyhow::{Result, bail};
 use futures::FutureExt;
-use rand::seq::IndexedRandom;
-use serde::Serialize;
+use rand::{Rng, seq::IndexedRandom};
+use rand_distr::weighted::WeightedAliasIndex;
+use serde::{Deserialize, Serialize};
 use vatwork_checker::{Actor, Event, Name};
 use vatwork_client::{Error, Reference, Session};
 use vatwork_types::{ComponentId, ShardId, session::Capability};
 
-use super::{Counters, get_component_name, stream::Stream};
+use super::{population::get_component_name, stream::Stream};
 use crate::{
     Interface,
     http::HttpClient,
@@ -23,6 +24,25 @@ use crate::{
         map_concurrently, payload::create_sized_payload,
     },
 };
+
+/// Counters that each pass a call on to the next.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Chain {
+    pub head: ComponentId,
+    /// The actors, head first. Chains can share every counter but their heads.
+    pub counters: Vec<Actor>,
+    /// The latency class of its calls.
+    pub class: usize,
+    /// Overrides `--sessions`.
+    pub session_shard: Option<ShardId>,
+}
+
+/// Chains that receive `share` of all calls, divided among them by `--distribution`.
+#[derive(Serialize, Deserialize)]
+pub struct ChainGroup {
+    pub share: f64,
+    pub chains: Vec<Chain>,
+}
 
 #[derive(Serialize)]
 struct AddArguments {
@@ -38,14 +58,16 @@ enum Route {
 struct HttpRoute {
     client: Rc<HttpClient>,
     name: String,
+    chain: Chain,
     /// Concurrent HTTP requests have no order, so each of these streams has one call at a time.
     idle_streams: RefCell<Vec<Rc<Stream>>>,
 }
 
 pub struct CounterWorker {
-    workload: Counters,
     context: Rc<Context>,
-    sampler: KeySampler,
+    group_indexes: WeightedAliasIndex<f64>,
+    /// For each group, the index of its first chain, and the sampler of its chains.
+    samplers: Vec<(usize, KeySampler)>,
     partition: Partition,
     /// The shard of each chain's head.
     shards: Vec<ShardId>,
@@ -55,38 +77,46 @@ pub struct CounterWorker {
 }
 
 impl CounterWorker {
-    pub(super) async fn connect(
-        workload: Counters,
-        context: &Context,
-        heads: &[ComponentId],
-    ) -> Result<Self> {
+    pub(super) async fn connect(context: &Context, groups: &[ChainGroup]) -> Result<Self> {
+        let chains: Vec<_> = groups.iter().flat_map(|group| &group.chains).collect();
         let (routes, sessions) = match context.options.interface {
-            Interface::Grpc => create_session_routes(workload, context, heads).await?,
+            Interface::Grpc => create_session_routes(context, &chains).await?,
             Interface::Http | Interface::HttpKeyed => {
-                (create_http_routes(context, heads).await?, Vec::new())
+                (create_http_routes(context, &chains).await?, Vec::new())
             }
         };
-        let sampler = context.create_key_sampler(heads.len());
-        let shards: Vec<_> = heads.iter().map(|head| head.shard).collect();
-        let partition =
-            context.create_partition(shards.iter().copied().zip(sampler.iter_probabilities()));
+        let (mut samplers, mut weights) = (Vec::new(), Vec::new());
+        for group in groups {
+            let (first_index, sampler) =
+                (weights.len(), context.create_key_sampler(group.chains.len()));
+            weights
+                .extend(sampler.iter_probabilities().map(|probability| probability * group.share));
+            samplers.push((first_index, sampler));
+        }
+        let group_indexes =
+            WeightedAliasIndex::new(groups.iter().map(|group| group.share).collect())?;
+        let shards: Vec<_> = chains.iter().map(|chain| chain.head.shard).collect();
+        let partition = context.create_partition(shards.iter().copied().zip(weights));
         let context = Rc::new(context.clone());
-        Ok(Self { workload, context, sampler, partition, shards, sessions, routes })
+        Ok(Self { context, group_indexes, samplers, partition, shards, sessions, routes })
     }
 
     fn start_http_call(
         &self,
-        index: usize,
         route: Rc<HttpRoute>,
         arguments: AddArguments,
     ) -> impl Future<Output = Result<Completion>> + use<> {
-        let (context, actors) = (self.context.clone(), self.workload.get_actors(index));
+        let context = self.context.clone();
         async move {
             let Some(_permit) = route.client.reserve_connection().await else {
                 return Ok(Completion::Unsent);
             };
             let stream = route.idle_streams.borrow_mut().pop().unwrap_or_else(|| {
-                Stream::new(context.allocate_session_actor(), actors, context.recorder.clone())
+                Stream::new(
+                    context.allocate_session_actor(),
+                    &route.chain,
+                    context.recorder.clone(),
+                )
             });
             let call = stream.start_call(&arguments.payload);
             let reply = route.client.call_method(&route.name, "add", &arguments).await?;
@@ -103,7 +133,8 @@ impl Worker for CounterWorker {
         random: &mut Random,
     ) -> impl Future<Output = Result<Completion>> + use<> {
         let index = loop {
-            let index = self.sampler.sample_index(random);
+            let (first_index, sampler) = &self.samplers[random.sample(&self.group_indexes)];
+            let index = first_index + sampler.sample_index(random);
             if self.partition.accept_operation(self.shards[index], random) {
                 break index;
             }
@@ -126,7 +157,7 @@ impl Worker for CounterWorker {
             }
             // Boxing keeps the future of the other arm small.
             Route::Http(route) => {
-                Box::pin(self.start_http_call(index, route.clone(), arguments)).right_future()
+                Box::pin(self.start_http_call(route.clone(), arguments)).right_future()
             }
         }
     }
@@ -137,35 +168,40 @@ impl Worker for CounterWorker {
     }
 }
 
-async fn create_http_routes(context: &Context, heads: &[ComponentId]) -> Result<Vec<Route>> {
+async fn create_http_routes(context: &Context, chains: &[&Chain]) -> Result<Vec<Route>> {
     let client = Rc::new(HttpClient::connect(context).await?);
-    let create_route = |head: &ComponentId| {
-        let (client, name) = (client.clone(), get_component_name(*head));
-        Route::Http(Rc::new(HttpRoute { client, name, idle_streams: RefCell::default() }))
+    let create_route = |&chain: &&Chain| {
+        let (client, name, chain) = (client.clone(), get_component_name(chain.head), chain.clone());
+        Route::Http(Rc::new(HttpRoute { client, name, chain, idle_streams: RefCell::default() }))
     };
-    Ok(heads.iter().map(create_route).collect())
+    Ok(chains.iter().map(create_route).collect())
 }
 
 async fn create_session_routes(
-    workload: Counters,
     context: &Context,
-    heads: &[ComponentId],
+    chains: &[&Chain],
 ) -> Result<(Vec<Route>, Vec<Session>)> {
     let all_shards: Vec<_> = context.client.get_topology().iter_kernel_shards().collect();
     let mut random = context.create_random();
-    let choose_shard = |head: &ComponentId| match context.options.sessions {
-        SessionPlacement::TargetShard => head.shard,
-        SessionPlacement::AnyShard => *all_shards.choose(&mut random).unwrap_or(&head.shard),
+    let choose_shard = |Chain { head, session_shard, .. }: &&Chain| match (
+        session_shard,
+        context.options.sessions,
+    ) {
+        (Some(shard), _) => *shard,
+        (None, SessionPlacement::TargetShard) => head.shard,
+        (None, SessionPlacement::AnyShard) => {
+            *all_shards.choose(&mut random).unwrap_or(&head.shard)
+        }
     };
-    let shards: Vec<_> = heads.iter().map(choose_shard).collect();
+    let shards: Vec<_> = chains.iter().map(choose_shard).collect();
     let sessions = open_sessions(context, &shards).await?;
 
-    let routes = map_concurrently(heads.iter().enumerate(), async |(index, head)| {
+    let routes = map_concurrently(chains.iter().enumerate(), async |(index, chain)| {
         let (holder, ref session) = sessions[&shards[index]];
-        let root = session.import(Capability::Root(*head)).await?;
+        let root = session.import(Capability::Root(chain.head)).await?;
         let name = Name { epoch: root.get_name().epoch, counter: root.get_name().counter };
         context.recorder.record(Event::NameBound { holder, name, identity: index as u64 });
-        let stream = Stream::new(holder, workload.get_actors(index), context.recorder.clone());
+        let stream = Stream::new(holder, chain, context.recorder.clone());
         Ok(Route::Session { root, stream })
     })
     .await?;

@@ -61,6 +61,8 @@ pub(crate) struct Generator {
     pub state: Arc<LoadState>,
     pub schedule: Schedule,
     pub pacing: Pacing,
+    /// In the open loop, this many operations share each send time.
+    pub burst_size: u32,
     /// A slower operation counts against its step of a ramp.
     pub latency_limit_us: u64,
     pub on_refusal: RefusalPolicy,
@@ -88,6 +90,7 @@ impl Generator {
         let mut timer = Delay::new(self.clock.get_instant(self.schedule.warmup_start_us))?;
         (&mut timer).await?;
         let mut next_due_us = self.schedule.warmup_start_us as f64;
+        let mut burst_indexes = (0..self.burst_size).cycle();
 
         let mut start_attempt = |operation: Operation, now_us: u64| {
             let mut random = operation.random.clone();
@@ -111,8 +114,11 @@ impl Generator {
                 in_flight.push(attempt);
                 now_us = self.clock.get_time_us();
                 tracker.record_start(due_us, now_us);
-                next_due_us += mean_interval_us.unwrap_or(0.0) / self.state.get_rate_factor()
-                    * random.sample::<f64, _>(Exp1);
+                if burst_indexes.next() == Some(self.burst_size - 1) {
+                    next_due_us += mean_interval_us.unwrap_or(0.0) / self.state.get_rate_factor()
+                        * f64::from(self.burst_size)
+                        * random.sample::<f64, _>(Exp1);
+                }
             }
             // A worker that is slightly late gets one more bucket of time to send what is due.
             let is_behind = mean_interval_us.is_some() && (next_due_us as u64) < stop_us;

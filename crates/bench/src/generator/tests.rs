@@ -57,6 +57,7 @@ async fn run_worker(
         state: Arc::default(),
         schedule: Schedule { warmup_start_us: 0, measurement_start_us: 0 },
         pacing,
+        burst_size: 1,
         latency_limit_us: 0,
         on_refusal,
         failure_class: 1,

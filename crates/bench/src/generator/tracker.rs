@@ -66,7 +66,10 @@ impl<'a> Tracker<'a> {
     /// `retry_hint` is `None` if the operation was not even sent.
     fn record_refusal(&mut self, now_us: u64, operation: Operation, retry_hint: Option<Duration>) {
         let count = u64::from(operation.due_us >= self.generator.schedule.measurement_start_us);
-        self.measurement.overload_refusal_count += u64::from(retry_hint.is_some());
+        if retry_hint.is_some() {
+            self.measurement.overload_refusal_count += 1;
+            self.measurement.timeline.record_refusal(now_us);
+        }
         match (retry_hint, self.generator.on_refusal) {
             (Some(hint), RefusalPolicy::Retry) => {
                 return self.retries.push_operation(now_us, hint, operation);

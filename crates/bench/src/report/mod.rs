@@ -58,6 +58,8 @@ pub(crate) struct Settings {
     offered_messages_per_second: Option<f64>,
     concurrency: Option<u32>,
     distribution: KeyDistribution,
+    drift_s: Option<f64>,
+    burst_size: u32,
     sessions: SessionPlacement,
     interface: Interface,
     partition_by_shard: bool,
@@ -81,6 +83,8 @@ impl Settings {
             offered_messages_per_second: rate,
             concurrency,
             distribution,
+            drift_s: context.options.drift.map(|drift| drift.as_secs_f64()),
+            burst_size: context.options.burst_size,
             sessions,
             interface,
         }

@@ -6,6 +6,8 @@ use std::{collections::BTreeMap, ops::Range};
 
 use serde::{Deserialize, Serialize};
 
+use crate::workload::Figures;
+
 pub(crate) const BUCKET_US: u64 = 100_000;
 pub(crate) const WINDOW_US: u64 = 1_000_000;
 const MIN_WINDOW_SAMPLE_COUNT: usize = 1000;
@@ -44,6 +46,7 @@ struct Bucket {
     /// These two count the operations that completed in this bucket.
     call_count: u64,
     message_count: u64,
+    refusal_count: u64,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -85,6 +88,18 @@ impl Timeline {
         }
     }
 
+    pub(crate) fn record_refusal(&mut self, time_us: u64) {
+        if let Some(bucket) = self.get_bucket(time_us) {
+            bucket.refusal_count += 1;
+        }
+    }
+
+    /// The attempts that were refused in `range_us`, rounded outwards to whole buckets.
+    pub fn count_refusals(&self, range_us: Range<u64>) -> u64 {
+        let buckets = &self.buckets[self.get_bucket_indexes(range_us)];
+        buckets.iter().map(|bucket| bucket.refusal_count).sum()
+    }
+
     /// Ends the measured period at `end_us`, which is a bucket boundary.
     pub(crate) fn set_end(&mut self, end_us: u64) {
         self.range_us.end = end_us.max(self.range_us.start);
@@ -113,6 +128,7 @@ impl Timeline {
         for (bucket, other) in self.buckets.iter_mut().zip(other.buckets) {
             bucket.call_count += other.call_count;
             bucket.message_count += other.message_count;
+            bucket.refusal_count += other.refusal_count;
             for (class, latencies_us) in other.latencies_us.into_iter().enumerate() {
                 get_or_extend(&mut bucket.latencies_us, class).extend(latencies_us);
             }
@@ -123,6 +139,16 @@ impl Timeline {
     pub(crate) fn count_completions(&self) -> (u64, u64) {
         let call_count = self.buckets.iter().map(|bucket| bucket.call_count).sum();
         (call_count, self.buckets.iter().map(|bucket| bucket.message_count).sum())
+    }
+
+    /// The calls of `classes` that were due and completed in the measured period.
+    pub fn count_class_completions(&self, classes: &[usize]) -> usize {
+        let count_bucket = |index: usize| {
+            let remaining_us = (self.buckets.len() - index) as u64 * BUCKET_US;
+            let latencies_us = self.iter_samples(classes, index..index + 1).flatten();
+            latencies_us.filter(|&&latency_us| u64::from(latency_us) < remaining_us).count()
+        };
+        (0..self.buckets.len()).map(count_bucket).sum()
     }
 
     /// The measured period.
@@ -150,6 +176,22 @@ impl Timeline {
     pub fn get_worst_p99_ms(&self, classes: &[usize], range_us: Range<u64>) -> Option<f64> {
         let windows = self.iter_windows(classes, range_us, WINDOW_US);
         windows.map(|(_, summary)| summary.p99_ms).max_by(f64::total_cmp)
+    }
+
+    /// The worst p99 of each named set of classes, during `upgrade_us` and before it.
+    pub fn compare_upgrade(&self, classes: &[(&str, &[usize])], upgrade_us: Range<u64>) -> Figures {
+        // A copy, so that no widened window includes samples of the upgrade.
+        let baseline = self.copy_until(upgrade_us.start);
+        let baseline_us = baseline.get_range_us();
+        let period_s = (baseline_us.end - baseline_us.start) as f64 / 1e6;
+        let mut figures = Figures::from_iter([("no_upgrade_period_s".into(), period_s.into())]);
+        for (name, classes) in classes {
+            let worst_p99_ms = self.get_worst_p99_ms(classes, upgrade_us.clone());
+            figures.insert(format!("{name}_worst_p99_ms"), worst_p99_ms.into());
+            let worst_p99_ms = baseline.get_worst_p99_ms(classes, baseline_us.clone());
+            figures.insert(format!("no_upgrade_{name}_worst_p99_ms"), worst_p99_ms.into());
+        }
+        figures
     }
 
     /// Yields the period and the summary of each window of `width_us` in `range_us`. A window with

@@ -128,15 +128,16 @@ async fn run_worker<W: Workload>(
         state,
         schedule: schedule_receiver.await?,
         pacing: get_pacing(workload, context),
+        burst_size: context.options.burst_size,
         latency_limit_us: u64::from(context.options.ramp.max_p99_ms.unwrap_or(0)) * 1000,
         on_refusal: context.options.on_refusal,
         failure_class: workload.get_class_names().len(),
         drain_timeout: DRAIN_TIMEOUT,
     };
     let start_cpu_us = get_thread_cpu_us();
-    let before = context.client.get_statistics();
+    let before = context.sum_client_statistics();
     let mut measurement = generator.generate_load(&mut worker, context.create_random()).await?;
-    let after = context.client.get_statistics();
+    let after = context.sum_client_statistics();
     measurement.cpu_us = get_thread_cpu_us() - start_cpu_us;
     measurement.resend_count = after.resend_count - before.resend_count;
     measurement.overload_refusal_count += after.overload_count - before.overload_count;

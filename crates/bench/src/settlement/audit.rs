@@ -17,7 +17,7 @@ use vatwork_client::NoArguments;
 
 use super::{
     RetryMode,
-    controller::{Controller, REQUEST_CONCURRENCY, run_concurrently, wait_for_value},
+    controller::{Controller, REQUEST_CONCURRENCY},
     fixed_state::record_fixed_state,
     hub_upgrade::count_retries,
     layout::HUB,
@@ -27,7 +27,10 @@ use super::{
     subscriptions::{SubscriptionHistory, SubscriptionId, record_deciders, verify_promise_tables},
     trade::record_leg,
 };
-use crate::workload::{Figures, Timeline};
+use crate::workload::{
+    Figures, Timeline, collect_figures,
+    polling::{run_concurrently, wait_for_value},
+};
 
 const CLOSE_CONCURRENCY: usize = 80;
 
@@ -81,6 +84,9 @@ pub async fn audit_run(controller: &Controller, timeline: &Timeline) -> Result<F
     let mut figures = upgrade.times.compute_figures(timeline);
     let entries = [
         ("hub_references", json!(options.hub_references)),
+        ("hub_placement", json!(controller.hub_placement)),
+        ("cross_market", json!(options.cross_market)),
+        ("session_count", json!(options.session_count)),
         ("upload_early", json!(options.upload_early)),
         ("retry", json!(options.retry)),
         ("component_count", json!(layout.list_components().len())),
@@ -94,7 +100,7 @@ pub async fn audit_run(controller: &Controller, timeline: &Timeline) -> Result<F
         ("termination_count", json!(layout.terminated_contracts.len())),
         ("released_leg_count", json!(released_leg_count)),
     ];
-    figures.extend(entries.map(|(key, value)| (key.to_owned(), value)));
+    figures.extend(collect_figures(entries));
     Ok(figures)
 }
 

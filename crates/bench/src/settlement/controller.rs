@@ -1,12 +1,10 @@
 //! The operator's connection to the deployed components, shared by set-up, scenario and audit.
 
-use std::{fmt::Debug, time::Duration};
+use std::fmt::Debug;
 
-use anyhow::{Context as _, Result, ensure};
-use futures::{StreamExt, TryStreamExt, stream};
+use anyhow::{Context as _, Result};
 use serde::{Serialize, de::DeserializeOwned};
 use settlement::MemberId;
-use tokio::time::Instant;
 use vatwork_checker::Event;
 use vatwork_client::{NoArguments, Operator, Reference};
 use vatwork_types::{ComponentId, inspect::ComponentDetails};
@@ -17,17 +15,21 @@ use super::{
     layout::Layout,
     permits::PermitSample,
 };
-use crate::workload::Context;
+use crate::{
+    HubPlacement,
+    workload::{
+        Context,
+        polling::{run_concurrently, wait_for_value},
+    },
+};
 
-/// The longest wait for one phase of the run.
-const PHASE_TIMEOUT: Duration = Duration::from_secs(1800);
-const POLL_INTERVAL: Duration = Duration::from_millis(25);
 /// The most requests in flight, for requests that take little work.
 pub const REQUEST_CONCURRENCY: usize = 256;
 
 pub struct Controller {
     pub(super) context: Context,
     pub(super) options: SettlementOptions,
+    pub(super) hub_placement: HubPlacement,
     pub(super) layout: Layout,
     pub(super) operator: Operator,
     /// Indexed by `MemberId`.
@@ -96,44 +98,6 @@ impl Controller {
 
     /// Records a violation unless `actual == expected`.
     pub(super) fn check_value<T: Debug + PartialEq>(&self, name: &str, actual: T, expected: T) {
-        self.record_event(if actual == expected {
-            Event::AnswersVerified { count: 1 }
-        } else {
-            Event::WrongAnswer { description: format!("{name}={actual:?}: expected {expected:?}") }
-        });
-    }
-}
-
-/// Runs `process` on each item, `concurrency` at a time. The results are in completion order.
-pub async fn run_concurrently<T, R>(
-    items: impl IntoIterator<Item = T>,
-    concurrency: usize,
-    process: impl AsyncFn(T) -> Result<R>,
-) -> Result<Vec<R>> {
-    let results = stream::iter(items).map(|item| process(item)).buffer_unordered(concurrency);
-    tokio::time::timeout(PHASE_TIMEOUT, results.try_collect())
-        .await
-        .with_context(|| format!("requests were unanswered after timeout={PHASE_TIMEOUT:?}"))?
-}
-
-/// Polls `read_value` until it returns `expected`.
-pub async fn wait_for_value<T: Debug + PartialEq>(
-    name: &str,
-    expected: T,
-    mut read_value: impl AsyncFnMut() -> Result<T>,
-) -> Result<()> {
-    let deadline = Instant::now() + PHASE_TIMEOUT;
-    loop {
-        let actual = tokio::time::timeout(PHASE_TIMEOUT, read_value())
-            .await
-            .with_context(|| format!("reading {name} exceeded timeout={PHASE_TIMEOUT:?}"))??;
-        if actual == expected {
-            return Ok(());
-        }
-        ensure!(
-            Instant::now() < deadline,
-            "{name}={actual:?} after timeout={PHASE_TIMEOUT:?}: expected {expected:?}"
-        );
-        tokio::time::sleep(POLL_INTERVAL).await;
+        self.context.recorder.check_value(name, actual, expected);
     }
 }

@@ -13,19 +13,21 @@ use settlement::{
 use vatwork_abi::{ModuleHash, services::Placement};
 use vatwork_checker::{Event, Version};
 use vatwork_client::{Operator, Reference, SpawnOptions};
-use vatwork_types::{ComponentId, session::Capability};
+use vatwork_types::{ComponentId, ShardId, session::Capability};
 
 use super::{
     SettlementOptions,
-    controller::{Controller, run_concurrently},
+    controller::Controller,
     fixed_state::record_fixed_state,
     layout::{HUB, Layout},
     permits,
     subscriptions::verify_promise_tables,
 };
 use crate::{
-    Interface,
-    workload::{Context, LoadOptions, SessionPlacement, map_concurrently},
+    HubPlacement, Interface,
+    workload::{
+        Context, LoadOptions, SessionPlacement, map_concurrently, polling::run_concurrently,
+    },
 };
 
 /// Enough that only the trades that are meant to be refunded lack funds.
@@ -36,6 +38,7 @@ const APPROVAL_CONCURRENCY: usize = 64;
 pub struct Deployment {
     /// Indexed by `MemberId`.
     pub(super) components: Vec<ComponentId>,
+    pub(super) options: SettlementOptions,
 }
 
 /// One version of the four modules.
@@ -72,22 +75,26 @@ impl Modules {
 pub async fn deploy_components(
     context: &Context,
     options: SettlementOptions,
+    hub_placement: HubPlacement,
 ) -> Result<(Deployment, Controller)> {
     let LoadOptions { scale, interface, sessions, .. } = *context.options;
     ensure!(
         interface == Interface::Grpc && sessions == SessionPlacement::TargetShard,
         "the settlement workload supports only --interface grpc and --sessions target-shard"
     );
-    let layout = Layout::from_scale(scale)?;
+    let layout = Layout::new(scale, options.cross_market > 0.0)?;
     let operator = Operator::new(&context.client);
     let v1_modules = Modules::upload_version(context, 1).await?;
     if options.upload_early {
         Modules::upload_version(context, 2).await?;
     }
-    let hub = spawn_hub(context, &operator, v1_modules.hub, options.retry.into()).await?;
+    let placement = context.choose_hub_placement(hub_placement, "settlement-hub").await?;
+    let hub =
+        spawn_hub(context, &operator, v1_modules.hub, placement, options.retry.into()).await?;
     let mut controller = Controller {
         context: context.clone(),
         options,
+        hub_placement,
         layout: layout.clone(),
         operator,
         components: vec![hub],
@@ -103,6 +110,11 @@ pub async fn deploy_components(
     }
     context.report_progress(format!("Opening {} promises", 2 * layout.approval_count));
     run_concurrently(layout.accounts.clone(), APPROVAL_CONCURRENCY, async |account| {
+        if let Some(contract) = layout.get_foreign_contract(account) {
+            let registry = layout.get_market_member(contract, Role::Registry, 0);
+            let arguments = json!({"account": account, "registry": registry});
+            controller.call_member::<()>(HUB, "list_account", arguments).await?;
+        }
         let contracts: Vec<_> = layout.list_approved_contracts(account).collect();
         let arguments = json!({"account": account, "contracts": contracts});
         controller.call_member::<()>(HUB, "approve_contracts", arguments).await
@@ -118,13 +130,14 @@ pub async fn deploy_components(
     permits::probe_permits(&controller, &controller.permit_samples, 1).await?;
     record_initial_state(&controller);
     record_fixed_state(&controller).await?;
-    Ok((Deployment { components: controller.components.clone() }, controller))
+    Ok((Deployment { components: controller.components.clone(), options }, controller))
 }
 
 async fn spawn_hub(
     context: &Context,
     operator: &Operator,
     module: ModuleHash,
+    placement: Placement,
     retry_policy: RetryPolicy,
 ) -> Result<ComponentId> {
     #[derive(Serialize)]
@@ -133,13 +146,15 @@ async fn spawn_hub(
         retry_policy: RetryPolicy,
     }
 
-    let shard = operator.add_shard("settlement-hub", true).await?;
-    context.client.refresh_topology().await?;
+    let shard = match placement {
+        Placement::Shard(shard) => ShardId(shard),
+        Placement::Any => context.client.get_topology().choose_shard()?,
+    };
     let session = operator.get_pool().get_session(shard).await?;
     let spawner = session.import(Capability::Spawner).await?;
     let options = SpawnOptions {
         labels: [("role".to_owned(), "hub".to_owned())].into(),
-        placement: Placement::Shard(shard.0),
+        placement,
         session: Some(session),
     };
     Ok(operator.spawn(module, &HubArguments { spawner, retry_policy }, options).await?.component)

@@ -8,9 +8,10 @@ use vatwork_checker::Event;
 use vatwork_client::NoArguments;
 
 use super::{
-    controller::{Controller, REQUEST_CONCURRENCY, run_concurrently},
+    controller::{Controller, REQUEST_CONCURRENCY},
     layout::HUB,
 };
+use crate::workload::polling::run_concurrently;
 
 /// Records a hash of each fixed field of the hub, and of every account in the wave of upgrades.
 pub async fn record_fixed_state(controller: &Controller) -> Result<()> {

@@ -6,12 +6,15 @@ use settlement::audit::{Observation, OutcomeKind, Topic};
 
 use super::{
     audit::{record_balances, record_committed_leg, record_summary, take_observations},
-    controller::{Controller, REQUEST_CONCURRENCY, run_concurrently, wait_for_value},
+    controller::{Controller, REQUEST_CONCURRENCY},
     hub_upgrade::{HubTimes, wait_for_cleanup},
     layout::HUB,
     lifecycle::record_termination_request,
 };
-use crate::workload::{Figures, Timeline};
+use crate::workload::{
+    Figures, Timeline,
+    polling::{run_concurrently, wait_for_value},
+};
 
 /// Terminates the hub, and waits until its rejections and clean-up have finished.
 pub async fn terminate_hub(controller: &Controller) -> Result<HubTimes> {

@@ -10,7 +10,7 @@ use vatwork_client::{NoArguments, Reference};
 
 use super::{
     HubReferences, RetryMode,
-    controller::{Controller, wait_for_value},
+    controller::Controller,
     layout::HUB,
     lifecycle::record_upgrade,
     single_call::CallStream,
@@ -18,7 +18,7 @@ use super::{
         HUB_CALLER_CLASS, HUB_NODE_BYSTANDER_CLASS, OTHER_NODE_BYSTANDER_CLASS, TRADE_CLASS,
     },
 };
-use crate::workload::{Figures, Timeline};
+use crate::workload::{Figures, Timeline, polling::wait_for_value};
 
 /// The resolution of `hub_pause_ms` when the load calls the hub less often than this.
 const PROBE_INTERVAL: Duration = Duration::from_millis(1);
@@ -121,29 +121,21 @@ pub async fn count_retries(controller: &Controller, exit_notifier: &Reference) -
 impl HubTimes {
     /// Durations from the request, and the worst windows both after it and before it.
     pub fn compute_figures(&self, timeline: &Timeline) -> Figures {
-        // A copy, so that no widened window includes samples of the upgrade.
-        let baseline = timeline.copy_until(self.requested_us);
+        let classes = [
+            ("bystander", &[OTHER_NODE_BYSTANDER_CLASS, HUB_NODE_BYSTANDER_CLASS][..]),
+            ("hub_node_bystander", &[HUB_NODE_BYSTANDER_CLASS]),
+            ("hub_caller", &[HUB_CALLER_CLASS]),
+            ("trade", &[TRADE_CLASS]),
+        ];
         let upgrade_us = self.requested_us..self.recovered_us.max(self.cleaned_us);
-        let mut figures = Figures::new();
+        let mut figures = timeline.compare_upgrade(&classes, upgrade_us);
         for (name, range_us) in [
-            ("no_upgrade_period_s", baseline.get_range_us()),
             ("hub_upgrade_s", self.requested_us..self.committed_us),
             ("storm_recovery_s", self.requested_us..self.recovered_us),
             ("cleanup_s", self.requested_us..self.cleaned_us),
         ] {
             let duration = Duration::from_micros(range_us.end.saturating_sub(range_us.start));
             figures.insert(name.into(), duration.as_secs_f64().into());
-        }
-        for (name, classes) in [
-            ("bystander", &[OTHER_NODE_BYSTANDER_CLASS, HUB_NODE_BYSTANDER_CLASS][..]),
-            ("hub_node_bystander", &[HUB_NODE_BYSTANDER_CLASS]),
-            ("hub_caller", &[HUB_CALLER_CLASS]),
-            ("trade", &[TRADE_CLASS]),
-        ] {
-            let worst_p99_ms = timeline.get_worst_p99_ms(classes, upgrade_us.clone());
-            figures.insert(format!("{name}_worst_p99_ms"), worst_p99_ms.into());
-            let worst_p99_ms = baseline.get_worst_p99_ms(classes, baseline.get_range_us());
-            figures.insert(format!("no_upgrade_{name}_worst_p99_ms"), worst_p99_ms.into());
         }
         figures
     }

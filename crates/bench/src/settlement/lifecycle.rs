@@ -12,12 +12,12 @@ use vatwork_checker::{Actor, Event, Version};
 use vatwork_client::Error;
 
 use super::{
-    controller::{Controller, run_concurrently},
+    controller::Controller,
     deployment::Modules,
     layout::HUB,
     trade::{Parties, Trader},
 };
-use crate::workload::{Context, Random};
+use crate::workload::{Context, Random, polling::run_concurrently};
 
 const UPGRADE_CONCURRENCY: usize = 16;
 /// For each of this many upgrades in the wave, there is one failing upgrade of each kind.

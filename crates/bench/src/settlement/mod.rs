@@ -6,6 +6,7 @@
 mod audit;
 mod controller;
 mod deployment;
+mod firms;
 mod fixed_state;
 mod hub_termination;
 mod hub_upgrade;
@@ -19,15 +20,24 @@ mod traffic;
 
 use ::settlement::subscription::RetryPolicy;
 use anyhow::Result;
+use serde::{Deserialize, Serialize};
 
 use self::{controller::Controller, deployment::Deployment, traffic::TrafficWorker};
-use crate::workload::{Context, Figures, Timeline, Workload};
+use crate::{
+    options::{HubPlacement, parse_number},
+    workload::{BASELINE_FRACTION, Context, Figures, Timeline, Workload},
+};
 
-/// The part of `--duration` before the hub upgrade, which gives the figures for no upgrade.
-const BASELINE_FRACTION: f64 = 0.3;
-
-#[derive(clap::Args, Clone, Copy, Debug, Default)]
+#[derive(clap::Args, Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct SettlementOptions {
+    /// The fraction of trades with one party from another market
+    #[arg(long, value_name = "FRACTION", default_value = "0")]
+    #[arg(value_parser = |text: &str| parse_number(text, 0.0..=1.0))]
+    pub cross_market: f64,
+    /// Independent clients with one session each [default: a pool with a session in every shard]
+    #[arg(long, value_name = "COUNT", conflicts_with = "partition_by_shard")]
+    #[arg(value_parser = clap::value_parser!(u32).range(1..=10_000))]
+    pub session_count: Option<u32>,
     /// The durability of the objects that the hub exports
     #[arg(long, value_enum, default_value_t)]
     pub hub_references: HubReferences,
@@ -42,7 +52,7 @@ pub struct SettlementOptions {
     pub upload_early: bool,
 }
 
-#[derive(clap::ValueEnum, Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize)]
+#[derive(clap::ValueEnum, Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum HubReferences {
     /// The hub upgrade abandons and frees all of them
@@ -52,7 +62,7 @@ pub enum HubReferences {
     Durable,
 }
 
-#[derive(clap::ValueEnum, Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize)]
+#[derive(clap::ValueEnum, Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum RetryMode {
     /// Each waiter calls again at once, with no back-off of its own
@@ -76,11 +86,12 @@ impl From<RetryMode> for RetryPolicy {
 
 pub struct Settlement {
     options: SettlementOptions,
+    hub_placement: HubPlacement,
 }
 
 impl Settlement {
-    pub fn new(options: SettlementOptions) -> Self {
-        Self { options }
+    pub fn new(options: SettlementOptions, hub_placement: HubPlacement) -> Self {
+        Self { options, hub_placement }
     }
 }
 
@@ -106,7 +117,7 @@ impl Workload for Settlement {
     }
 
     async fn deploy(&self, context: &Context) -> Result<(Deployment, Controller)> {
-        deployment::deploy_components(context, self.options).await
+        deployment::deploy_components(context, self.options, self.hub_placement).await
     }
 
     async fn create_worker(

@@ -10,11 +10,11 @@ use vatwork_client::{Error, NoArguments, Reference};
 
 use super::{
     HubReferences,
-    controller::{Controller, REQUEST_CONCURRENCY, run_concurrently},
+    controller::{Controller, REQUEST_CONCURRENCY},
     layout::HUB,
     lifecycle::record_termination,
 };
-use crate::workload::Random;
+use crate::workload::{Random, polling::run_concurrently};
 
 const BATCH_SIZE: u64 = 320;
 const BATCH_CONCURRENCY: usize = 96;

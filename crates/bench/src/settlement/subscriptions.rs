@@ -8,7 +8,6 @@ use rustc_hash::FxHashMap;
 use settlement::{
     MemberId,
     audit::{OutcomeKind, Topic},
-    hub::Role,
 };
 use vatwork_checker::{Event, Outcome};
 
@@ -30,7 +29,7 @@ impl SubscriptionId {
     fn get_contract(self, layout: &Layout) -> MemberId {
         match self.waiter {
             HUB => self.index,
-            account => layout.get_market_member(account, Role::Contract, self.index as usize),
+            account => layout.get_approved_contract(account, self.index as usize),
         }
     }
 

@@ -7,21 +7,19 @@ use anyhow::Result;
 use futures::future::Either;
 use rand::Rng;
 use settlement::{MemberId, hub::Role};
-use vatwork_client::SessionPool;
 use vatwork_types::ComponentId;
 
 use super::{
     deployment::Deployment,
+    firms::Firms,
     layout::{HUB, Layout},
-    single_call::CallStream,
     trade::{
         Parties, REFUND_FRACTION, REFUNDED_MESSAGE_COUNT, SETTLED_MESSAGE_COUNT, TradeOutcome,
         Trader,
     },
 };
 use crate::workload::{
-    Completion, Context, KeySampler, Partition, Random, Worker, map_concurrently,
-    payload::create_payload,
+    Completion, Context, KeySampler, Partition, Random, Worker, payload::create_payload,
 };
 
 pub const CLASS_NAMES: [&str; 4] =
@@ -42,10 +40,11 @@ pub const MESSAGES_PER_OPERATION: f64 = 1.0 / (HUB_CALL_WEIGHT + ESCROW_CALL_WEI
 pub struct TrafficWorker {
     context: Rc<Context>,
     layout: Layout,
-    pool: SessionPool,
-    /// `components` and `streams` are indexed by `MemberId`.
+    firms: Firms,
+    /// The fraction of trades through the foreign contract of their account.
+    cross_market: f64,
+    /// Indexed by `MemberId`.
     components: Vec<ComponentId>,
-    streams: Vec<Rc<CallStream>>,
     account_sampler: KeySampler,
     /// Chooses among the accounts of one market.
     counterparty_sampler: KeySampler,
@@ -57,29 +56,24 @@ pub struct TrafficWorker {
 
 impl TrafficWorker {
     pub async fn connect(context: &Context, deployment: &Deployment) -> Result<Self> {
-        let layout = Layout::from_scale(context.options.scale)?;
-        let pool = SessionPool::with_options(&context.client, context.get_session_options());
-        let sender = context.allocate_session_actor();
-        let streams = map_concurrently(layout.list_components(), async |member| {
-            let root = pool.get_root(deployment.components[member as usize]).await?;
-            Ok(CallStream::new(context, sender, member, root))
-        })
-        .await?;
+        let cross_market = deployment.options.cross_market;
+        let layout = Layout::new(context.options.scale, cross_market > 0.0)?;
+        let firms = Firms::connect(context, deployment, &layout).await?;
         let market_size = layout.accounts.len().div_ceil(layout.registries.len());
         let account_sampler = context.create_key_sampler(layout.accounts.len());
         let shards = deployment.components.iter().map(|component| component.shard);
-        let weights = compute_target_weights(&layout, &account_sampler);
+        let weights = compute_target_weights(&layout, &account_sampler, cross_market);
         Ok(Self {
             partition: context.create_partition(shards.zip(weights)),
             context: Rc::new(context.clone()),
             components: deployment.components.clone(),
-            streams,
             account_sampler,
             counterparty_sampler: context.create_key_sampler(market_size),
             trader: Trader::new(context),
             terminated_contracts: Rc::default(),
             layout,
-            pool,
+            firms,
+            cross_market,
         })
     }
 
@@ -90,7 +84,8 @@ impl TrafficWorker {
         random: &mut Random,
     ) -> impl Future<Output = Result<Completion>> + use<> {
         let class = self.classify_target(target);
-        let reply = self.streams[target as usize].start_call(account, &create_payload(random));
+        let reply =
+            self.firms.get_stream(account, target).start_call(account, &create_payload(random));
         async move {
             Ok(match reply.await? {
                 Some(retry_after) => Completion::Refused { retry_after },
@@ -115,10 +110,11 @@ impl TrafficWorker {
 
     fn start_trade(
         &mut self,
+        account: MemberId,
         parties: Parties,
         random: &mut Random,
     ) -> impl Future<Output = Result<Completion>> + use<> {
-        let contract_root = &self.streams[parties.contract as usize].root;
+        let contract_root = &self.firms.get_stream(account, parties.contract).root;
         let trade = self.trader.start_trade(&self.layout, parties, contract_root, random);
         let context = self.context.clone();
         let terminated_contracts = self.terminated_contracts.clone();
@@ -139,7 +135,11 @@ impl TrafficWorker {
     }
 
     fn choose_parties(&self, account: MemberId, random: &mut Random) -> Parties {
-        let get_member = |role, index| self.layout.get_market_member(account, role, index);
+        let is_cross_market = random.random_bool(self.cross_market);
+        let foreign_contract =
+            is_cross_market.then(|| self.layout.get_foreign_contract(account)).flatten();
+        let market_member = foreign_contract.unwrap_or(account);
+        let get_member = |role, index| self.layout.get_market_member(market_member, role, index);
         let index = self.counterparty_sampler.sample_index(random);
         let mut counterparty = get_member(Role::Escrow, index);
         if counterparty == account {
@@ -147,6 +147,9 @@ impl TrafficWorker {
         }
         let (buyer, seller) =
             if random.random() { (account, counterparty) } else { (counterparty, account) };
+        if let Some(contract) = foreign_contract {
+            return Parties { buyer, seller, contract };
+        }
 
         let contract_count = self.layout.list_market_members(account, Role::Contract).len();
         let mut contract = get_member(Role::Contract, random.random_range(0..contract_count));
@@ -172,7 +175,7 @@ impl Worker for TrafficWorker {
             let target = parties.map_or(callee, |parties| parties.contract);
             if self.partition.accept_operation(self.components[target as usize].shard, random) {
                 return match parties {
-                    Some(parties) => Either::Left(self.start_trade(parties, random)),
+                    Some(parties) => Either::Left(self.start_trade(account, parties, random)),
                     None => Either::Right(self.start_single_call(target, account, random)),
                 };
             }
@@ -180,20 +183,26 @@ impl Worker for TrafficWorker {
     }
 
     async fn finish(self) -> Result<()> {
-        self.streams.iter().for_each(|stream| stream.record_sent_count());
-        Ok(self.pool.close_sessions().await?)
+        self.firms.close().await
     }
 }
 
 /// The relative frequency with which `start_operation` draws each member as its target.
-fn compute_target_weights(layout: &Layout, account_sampler: &KeySampler) -> Vec<f64> {
+fn compute_target_weights(
+    layout: &Layout,
+    account_sampler: &KeySampler,
+    cross_market: f64,
+) -> Vec<f64> {
     let mut weights = vec![0.0; layout.list_components().len()];
     weights[HUB as usize] = HUB_CALL_WEIGHT;
     for (account, probability) in layout.accounts.clone().zip(account_sampler.iter_probabilities())
     {
         weights[account as usize] = ESCROW_CALL_WEIGHT * probability;
         let contracts = layout.list_market_members(account, Role::Contract);
-        let weight = TRADE_WEIGHT * probability / contracts.len() as f64;
+        if let Some(contract) = layout.get_foreign_contract(account) {
+            weights[contract as usize] += TRADE_WEIGHT * probability * cross_market;
+        }
+        let weight = TRADE_WEIGHT * probability * (1.0 - cross_market) / contracts.len() as f64;
         contracts.for_each(|contract| weights[contract as usize] += weight);
     }
     weights

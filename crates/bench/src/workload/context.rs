@@ -6,20 +6,20 @@ use std::sync::{
 };
 
 use anyhow::{Context as _, Result};
-use rand::{Rng, SeedableRng};
-use rand_distr::weighted::WeightedAliasIndex;
-use vatwork_abi::ModuleHash;
+use parking_lot::Mutex;
+use rand::SeedableRng;
+use vatwork_abi::{ModuleHash, services::Placement};
 use vatwork_checker::Actor;
-use vatwork_client::{Client, ClientConfig, Operator, Session, SessionOptions};
+use vatwork_client::{Client, ClientConfig, ClientStatistics, Operator, Session, SessionOptions};
 use vatwork_types::ShardId;
 
 use crate::{
+    HubPlacement,
     run::progress::Progress,
-    workload::{Clock, KeyDistribution, LoadOptions, Partition, Random, Recorder},
+    workload::{Clock, KeySampler, LoadOptions, Partition, Random, Recorder},
 };
 
 const MODULES: &[(&str, &[u8])] = include!(concat!(env!("OUT_DIR"), "/modules.rs"));
-const ZIPF_EXPONENT: f64 = 0.99;
 /// Workloads number their components below this value.
 const FIRST_SESSION_ACTOR: Actor = 1 << 31;
 
@@ -49,6 +49,7 @@ impl Environment {
             config,
             progress,
             session_count,
+            other_clients: Arc::default(),
         })
     }
 }
@@ -66,6 +67,7 @@ pub struct Context {
     pub(crate) config: Arc<ClientConfig>,
     pub(crate) progress: Progress,
     session_count: Arc<AtomicU32>,
+    other_clients: Arc<Mutex<Vec<Client>>>,
 }
 
 impl Context {
@@ -82,7 +84,8 @@ impl Context {
 
     /// `key_count` must be at least 1.
     pub fn create_key_sampler(&self, key_count: usize) -> KeySampler {
-        KeySampler::new(self.options.distribution, key_count)
+        let drift = self.options.drift.map(|interval| (self.clock, interval));
+        KeySampler::new(self.options.distribution, key_count, drift)
     }
 
     /// `weights` are the relative frequencies of the targets, each with its shard.
@@ -107,9 +110,39 @@ impl Context {
         SessionOptions { sheds_load: self.options.concurrency.is_none(), ..Default::default() }
     }
 
+    /// Connects a client that shares no connection or window with `self.client`.
+    pub async fn connect_client(&self) -> Result<Client> {
+        let client = Client::connect(&self.config).await?;
+        self.other_clients.lock().push(client.clone());
+        Ok(client)
+    }
+
+    pub(crate) fn sum_client_statistics(&self) -> ClientStatistics {
+        let mut total = self.client.get_statistics();
+        for statistics in self.other_clients.lock().iter().map(Client::get_statistics) {
+            total.resend_count += statistics.resend_count;
+            total.overload_count += statistics.overload_count;
+        }
+        total
+    }
+
     pub async fn open_session(&self, shard: ShardId) -> Result<Session> {
         let options = SessionOptions { shard: Some(shard), ..self.get_session_options() };
         Ok(self.client.open_session(options).await?)
+    }
+
+    /// Adds the dedicated shard named `name`, if `placement` needs one.
+    pub async fn choose_hub_placement(
+        &self,
+        placement: HubPlacement,
+        name: &str,
+    ) -> Result<Placement> {
+        if placement == HubPlacement::Any {
+            return Ok(Placement::Any);
+        }
+        let shard = Operator::new(&self.client).add_shard(name, true).await?;
+        self.client.refresh_topology().await?;
+        Ok(Placement::Shard(shard.0))
     }
 
     /// Uploads the embedded module whose file stem is `name`.
@@ -117,50 +150,5 @@ impl Context {
         let module = MODULES.iter().find(|(module_name, _)| *module_name == name);
         let (_, wasm) = module.with_context(|| format!("module={name} is not embedded"))?;
         Ok(Operator::new(&self.client).upload_module(*wasm).await?)
-    }
-}
-
-/// Chooses keys in constant time. Under Zipf, index 0 is the most frequent.
-#[derive(Clone)]
-pub struct KeySampler {
-    weights: Vec<f64>,
-    indexes: WeightedAliasIndex<f64>,
-}
-
-impl KeySampler {
-    fn new(distribution: KeyDistribution, key_count: usize) -> Self {
-        let exponent = if distribution == KeyDistribution::Zipf { ZIPF_EXPONENT } else { 0.0 };
-        let weights: Vec<_> = (1..=key_count).map(|rank| (rank as f64).powf(-exponent)).collect();
-        let indexes =
-            WeightedAliasIndex::new(weights.clone()).expect("key_count must be at least 1");
-        Self { weights, indexes }
-    }
-
-    /// The probability of each key.
-    pub fn iter_probabilities(&self) -> impl Iterator<Item = f64> {
-        let total: f64 = self.weights.iter().sum();
-        self.weights.iter().map(move |weight| weight / total)
-    }
-
-    pub fn sample_index(&self, random: &mut Random) -> usize {
-        random.sample(&self.indexes)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn first_key_has_the_share_that_its_distribution_predicts() {
-        // The sum of rank^-0.99 over 6,000 ranks is 9.666.
-        for (distribution, expected) in
-            [(KeyDistribution::Zipf, 1.0 / 9.666), (KeyDistribution::Uniform, 1.0 / 6000.0)]
-        {
-            let sampler = KeySampler::new(distribution, 6000);
-            let mut random = Random::seed_from_u64(1);
-            let count = (0..100_000).filter(|_| sampler.sample_index(&mut random) == 0).count();
-            assert!((count as f64 / 1e5 - expected).abs() < 0.004, "count={count}");
-        }
     }
 }

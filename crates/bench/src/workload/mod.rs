@@ -4,8 +4,10 @@
 
 pub mod clock;
 pub mod context;
+mod key_sampler;
 mod partition;
 pub mod payload;
+pub mod polling;
 pub mod recorder;
 
 use std::time::Duration;
@@ -18,13 +20,13 @@ pub use crate::{
     options::{KeyDistribution, LoadOptions, SessionPlacement},
     report::timeline::{LatencySummary, Timeline},
     workload::{
-        clock::Clock,
-        context::{Context, KeySampler},
-        partition::Partition,
+        clock::Clock, context::Context, key_sampler::KeySampler, partition::Partition,
         recorder::Recorder,
     },
 };
 
+/// The part of `--duration` before a scenario starts, which gives the figures to compare it with.
+pub const BASELINE_FRACTION: f64 = 0.3;
 const MAX_SETUP_CONCURRENCY: usize = 512;
 
 /// A workload's own keys in the JSON report.
@@ -105,6 +107,10 @@ pub trait Worker: 'static {
 
     /// Called when every operation has completed, or was dropped at the drain timeout.
     async fn finish(self) -> Result<()>;
+}
+
+pub fn collect_figures<const N: usize>(entries: [(&str, serde_json::Value); N]) -> Figures {
+    entries.into_iter().map(|(key, value)| (key.to_owned(), value)).collect()
 }
 
 /// Applies `operation` to each item, with a bounded number in flight, and keeps their order.

@@ -1,6 +1,7 @@
 //! Writes the history while the load runs.
 
 use std::{
+    fmt::Debug,
     fs::File,
     path::{Path, PathBuf},
     sync::Arc,
@@ -75,6 +76,15 @@ pub struct Recorder {
 }
 
 impl Recorder {
+    /// Records a violation unless `actual == expected`.
+    pub fn check_value<T: Debug + PartialEq>(&self, name: &str, actual: T, expected: T) {
+        self.record(if actual == expected {
+            Event::AnswersVerified { count: 1 }
+        } else {
+            Event::WrongAnswer { description: format!("{name}={actual:?}: expected {expected:?}") }
+        });
+    }
+
     pub fn record(&self, event: Event) {
         let mut block = self.block.lock();
         block.push(&event);

@@ -2,8 +2,8 @@
 
 use anyhow::{Result, anyhow, ensure};
 use vatwork_bench::{
-    Interface, Report, RunOptions,
-    counters::Counters,
+    HubPlacement, Interface, Report, RunOptions,
+    counters::{Counters, FanIn, FanInOptions, NoisyNeighbor, NoisyNeighborOptions},
     run_workload,
     settlement::{Settlement, SettlementOptions},
 };
@@ -20,6 +20,10 @@ enum WorkloadName {
     Chain,
     /// Calls to one component
     Hub,
+    /// Components in every shard, and clients, call one hub while it is upgraded
+    FanIn,
+    /// Calls to bystanders, beside each of several offending components in turn
+    NoisyNeighbor,
 }
 
 #[derive(clap::Args)]
@@ -31,20 +35,31 @@ pub struct Arguments {
     options: Box<RunOptions>,
     #[command(flatten, next_help_heading = "Settlement workload")]
     settlement: SettlementOptions,
+    /// The shard of the hub of `settlement` or `fan-in`
+    #[arg(long, value_enum, default_value_t, help_heading = "Load")]
+    hub_placement: HubPlacement,
+    #[command(flatten, next_help_heading = "Fan-in workload")]
+    fan_in: FanInOptions,
+    #[command(flatten, next_help_heading = "Noisy-neighbor workload")]
+    noisy_neighbor: NoisyNeighborOptions,
 }
 
-pub fn run(Arguments { workload, output, options, settlement }: Arguments) -> Result<()> {
+pub fn run(arguments: Arguments) -> Result<()> {
+    let Arguments { workload, output, options, settlement, hub_placement, fan_in, noisy_neighbor } =
+        arguments;
     let report = match workload {
         WorkloadName::Settlement => {
             ensure!(
                 options.load.interface == Interface::Grpc,
                 "workload=settlement requires --interface grpc"
             );
-            run_workload(Settlement::new(settlement), *options)
+            run_workload(Settlement::new(settlement, hub_placement), *options)
         }
         WorkloadName::Call => run_workload(Counters::Call, *options),
         WorkloadName::Chain => run_workload(Counters::Chain, *options),
         WorkloadName::Hub => run_workload(Counters::Hub, *options),
+        WorkloadName::FanIn => run_workload(FanIn::new(fan_in, hub_placement), *options),
+        WorkloadName::NoisyNeighbor => run_workload(NoisyNeighbor::new(noisy_neighbor), *options),
     };
     print_run_report(report?, &output)
 }

@@ -47,7 +47,8 @@ pub fn run(Arguments { report, seed, output }: Arguments) -> Result<()> {
     options.load.rate = Some(5000.0);
     options.load.seed = seed.unwrap_or(options.load.seed);
 
-    let mut report = run_workload(Settlement::new(Default::default()), options)?;
+    let mut report =
+        run_workload(Settlement::new(Default::default(), Default::default()), options)?;
     if let Some(report) = report.as_mut().filter(|_| !output.json) {
         report.retain_figures(&HEADLINE_KEYS);
     }

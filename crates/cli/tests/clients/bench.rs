@@ -1,6 +1,7 @@
 //! `vatwork bench`, `check` and `demo` against real node processes.
 
 use std::{
+    collections::{BTreeMap, BTreeSet},
     fs::{self, File},
     net::TcpListener,
     path::Path,
@@ -218,4 +219,58 @@ fn figures_before_the_upgrade_exclude_the_ramp() {
     let [baseline_s, cleanup_s, duration_s] =
         ["no_upgrade_period_s", "cleanup_s", "duration_s"].map(|key| report[key].as_f64().unwrap());
     assert!(baseline_s + cleanup_s <= duration_s, "{report}");
+}
+
+#[test]
+fn settlement_checks_trades_between_markets_from_independent_clients() {
+    let directory = tempdir().unwrap();
+    let arguments = "bench settlement --scale 0.045 --rate 1000 --duration 2 --warmup 0 --seed 1 \
+        --json --nodes 1 --shards 2 --history history --cross-market 1 --session-count 5 \
+        --hub-placement dedicated --drift 0.5 --burst 4";
+    let report = parse_report(run_command(directory.path(), arguments));
+    assert_eq!(get_verdict(&report, "Funds")["status"], "passed");
+    let (mut senders, mut legs) = (BTreeSet::new(), BTreeMap::<_, Vec<_>>::new());
+    for event in read_events(directory.path()) {
+        match event {
+            // A trade's number starts with its trader. Accounts alternate between the two markets.
+            Event::TradeLeg { trade, payer, payee, .. } => {
+                legs.entry(trade >> 32).or_default().push(payer % 2 != payee % 2);
+            }
+            Event::StreamSent { sender, .. } => _ = senders.insert(sender),
+            _ => {}
+        }
+    }
+    // The other trader is the operator, whose trades are in progress when a contract is terminated.
+    let load_legs = legs.values().max_by_key(|legs| legs.len()).unwrap();
+    assert!(load_legs.iter().all(|is_cross_market| *is_cross_market));
+    // One sender is the operator, which probes the hub during its upgrade.
+    assert_eq!(senders.len(), 5 + 1);
+}
+
+#[test]
+fn fan_in_checks_the_hubs_callers_and_waiters_through_its_upgrade() {
+    let directory = tempdir().unwrap();
+    for options in ["--waiters 300", "--waiters 300 --shared-promise --hub-placement dedicated"] {
+        let arguments = format!("bench fan-in {SMALL_RUN} --nodes 1 --shards 3 {options}");
+        let report = parse_report(run_command(directory.path(), &arguments));
+        for guarantee in ["G4", "G5", "Answers"] {
+            assert_eq!(get_verdict(&report, guarantee)["status"], "passed");
+        }
+        for key in ["hub_calls_per_second", "hub_caller_worst_p99_ms", "storm_recovery_s"] {
+            assert!(report[key].as_f64().is_some_and(|value| value > 0.0), "key={key} in {report}");
+        }
+    }
+}
+
+#[test]
+fn noisy_neighbor_measures_bystanders_beside_every_offence() {
+    let directory = tempdir().unwrap();
+    let arguments = format!("bench noisy-neighbor {SMALL_RUN} --nodes 1 --shards 3");
+    let report = parse_report(run_command(directory.path(), &arguments));
+    for key in ["bystander_worst_p99_ms", "quiet_bystander_worst_p99_ms", "bystander_refusal_count"]
+    {
+        assert!(report[key].is_number(), "key={key} in {report}");
+    }
+    let keys = report.as_object().unwrap().keys();
+    assert_eq!(keys.filter(|key| key.ends_with("_duration_s")).count(), 11);
 }
