@@ -101,14 +101,22 @@ impl Simulation {
         self.unanswered.insert(sequence, (command.clone(), self.client.submit_command(command)));
     }
 
-    fn resend_commands(&mut self) {
+    /// Resends each command that got a retryable refusal and, after a failover, each unanswered one.
+    /// Returns whether any had been refused.
+    fn resend_commands(&mut self, is_failover: bool) -> bool {
+        let mut has_refusal = false;
         self.unanswered.retain(|sequence, (command, request_id)| {
-            if let Some(response) = self.client.find_final_response(*request_id) {
-                assert!(
-                    matches!(response, Response::Settled(_)),
-                    "sequence={sequence} got {response:?}"
-                );
-                return false;
+            match self.client.find_final_response(*request_id) {
+                Some(Response::Settled(_)) => return false,
+                Some(Response::Refused(RequestError::Overloaded { .. })) => has_refusal = true,
+                Some(Response::Refused(RequestError::OutOfSequence { expected }))
+                    if expected < sequence =>
+                {
+                    has_refusal = true
+                }
+                Some(response) => panic!("sequence={sequence} got {response:?}"),
+                None if is_failover => {}
+                None => return true,
             }
             let (id, trace, command) =
                 (CommandId::Sequence(*sequence), TraceId(0), command.clone());
@@ -116,6 +124,16 @@ impl Simulation {
                 self.client.send_operation(SessionOperation::Submit { id, trace, command });
             true
         });
+        has_refusal
+    }
+
+    /// Runs until the cluster is idle and has admitted every command.
+    fn finish_commands(&mut self) {
+        let is_finished = (0..10).any(|_| {
+            self.client.run_until_idle();
+            !self.resend_commands(false)
+        });
+        assert!(is_finished, "an idle cluster keeps refusing commands");
     }
 
     fn transfer_random_frame(&mut self) {
@@ -134,7 +152,7 @@ impl Simulation {
         match self.random.random_range(0..400) {
             0 => {
                 self.client.restart_leader(shard);
-                self.resend_commands();
+                self.resend_commands(true);
             }
             1..=4 if self.is_consistent => drop(self.client.audit_state()),
             5..=7 => self.submit_random_command(),
@@ -148,7 +166,7 @@ impl Simulation {
     }
 
     fn check_progress(&mut self) {
-        self.client.run_until_idle();
+        self.finish_commands();
         let terminated = self.observations.borrow().terminated.clone();
         let live_indexes: Vec<_> =
             (0..COMPONENT_COUNT).filter(|index| !terminated.contains(index)).collect();
@@ -273,7 +291,7 @@ fn survivors_keep_every_guarantee_when_other_shards_are_lost_and_replaced() {
         let mut simulation = Simulation::new(seed);
         simulation.lose_shards(lost_shards);
         simulation.run_random_steps(2000);
-        simulation.client.run_until_idle();
+        simulation.finish_commands();
         for index in (0..COMPONENT_COUNT).filter(|index| is_lost(*index)) {
             simulation.check_lost_component(index);
             simulation.observations.borrow_mut().terminated.insert(index);
