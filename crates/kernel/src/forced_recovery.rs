@@ -5,6 +5,10 @@
 //! epoch until every other shard's channel agrees with its own. It then starts a new generation,
 //! because clients may hold names and sequence numbers from the lost commits. A shard whose channels
 //! disagree can only be [replaced](crate::replacement).
+//!
+//! Forcing also commits the replica's uncommitted entries, so equal cursors prove nothing by
+//! themselves. They do if each peer's segments came from epochs that the replica has seen commit.
+//! See `journal/lost-shards.md`.
 
 use std::collections::BTreeSet;
 
@@ -17,17 +21,36 @@ use crate::{
     storage::{
         encode,
         rows::{Channel, ShardOrigin},
-        schema::{ChannelKey, HeaderKey},
+        schema::{ChannelKey, ConfirmedEpochKey, EpochFenceKey},
     },
 };
 
 /// Takes the position of an ordinary frame's version byte.
 const COMPARISON_VERSION: u8 = 0x81;
+/// A forced shard skips this many epochs, which is more than the lost commits can have used.
+const SKIPPED_EPOCH_COUNT: u32 = 1 << 16;
 
 #[derive(Serialize, Deserialize)]
 pub enum Comparison {
-    Query { nonce: u64 },
-    Answer { nonce: u64, channel: Channel },
+    /// From now on, the receiver ignores the sender's frames from epochs below `fence`.
+    Query {
+        nonce: u64,
+        fence: u32,
+    },
+    Answer {
+        nonce: u64,
+        peer_view: PeerView,
+    },
+}
+
+/// What a peer knows of its channel with the forced shard.
+#[derive(Serialize, Deserialize)]
+pub struct PeerView {
+    channel: Channel,
+    /// The peer's fence for the forced shard.
+    fence: u32,
+    /// The fence that the peer set in its own latest forced recovery, or 0.
+    own_fence: u32,
 }
 
 #[derive(Default)]
@@ -35,7 +58,7 @@ pub struct ForcedRecovery {
     nonce: u64,
     consistent_peers: BTreeSet<ShardId>,
     conflict: Option<String>,
-    /// The highest sequence number of this shard's epochs that a peer has seen.
+    /// The highest sequence number of this shard's epochs that a peer has seen or fenced off.
     known_epoch: u32,
     query_time: MonotonicTime,
 }
@@ -81,63 +104,90 @@ impl Kernel {
     pub(crate) fn advance_forced_recovery(&mut self) {
         let (peers, now) = (self.list_unverified_peers(), self.now.monotonic);
         let Some(recovery) = &mut self.forced_recovery else { return };
-        let nonce = recovery.nonce;
+        let (nonce, stored_epoch) = (recovery.nonce, self.store.get_header().epoch as u32);
+        let fence = stored_epoch.checked_add(SKIPPED_EPOCH_COUNT).expect("epochs are exhausted");
         if peers.is_empty() && recovery.conflict.is_none() {
             let header = self.store.get_header_mut();
             header.forced_recovery_count = self.config.forced_recovery_count;
-            header.epoch = recovery.known_epoch.max(header.epoch as u32).into();
+            header.epoch = recovery.known_epoch.max(fence).into();
             if header.origin == ShardOrigin::UnverifiedReplacement {
                 header.origin = ShardOrigin::Replacement;
             }
+            self.raise_fence(self.shard, fence);
             self.forced_recovery = None;
             self.start_generation(nonce);
         } else if recovery.get_deadline().is_some_and(|deadline| deadline <= now) {
             recovery.query_time = now + self.config.retransmit_timeout;
-            peers
-                .into_iter()
-                .for_each(|peer| self.send_comparison(peer, Comparison::Query { nonce }));
+            for peer in peers {
+                self.send_comparison(peer, Comparison::Query { nonce, fence });
+            }
+        }
+    }
+
+    /// Frames of `shard` from an epoch below this come from leaders whose commits are lost.
+    pub(crate) fn get_fence(&mut self, shard: ShardId) -> u32 {
+        self.store.get(EpochFenceKey(shard)).copied().unwrap_or(0)
+    }
+
+    fn raise_fence(&mut self, shard: ShardId, fence: u32) {
+        if fence > self.get_fence(shard) {
+            *self.store.get_slot(EpochFenceKey(shard)) = Some(fence);
         }
     }
 
     /// Returns false if `payload` is an ordinary frame.
     pub(crate) fn receive_comparison(&mut self, peer: ShardId, payload: &[u8]) -> bool {
         let Some(encoded) = payload.strip_prefix(&[COMPARISON_VERSION]) else { return false };
-        let own_channel = self.read_channel(peer);
-        let outbox_epoch = self.find_outbox_epoch();
-        match (postcard::from_bytes(encoded), &mut self.forced_recovery) {
-            (Ok(Comparison::Query { nonce }), _) => {
-                self.send_comparison(peer, Comparison::Answer { nonce, channel: own_channel });
+        match postcard::from_bytes(encoded) {
+            Ok(Comparison::Query { nonce, fence }) => {
+                self.raise_fence(peer, fence);
+                let peer_view = PeerView {
+                    channel: self.read_channel(peer),
+                    fence: self.get_fence(peer),
+                    own_fence: self.get_fence(self.shard),
+                };
+                self.send_comparison(peer, Comparison::Answer { nonce, peer_view });
             }
-            (Ok(Comparison::Answer { nonce, channel }), Some(recovery))
-                if nonce == recovery.nonce =>
-            {
-                recovery.known_epoch = recovery.known_epoch.max(channel.peer_epoch);
-                // If only the peer is behind, it finds that in a forced recovery of its own.
-                let is_behind = own_channel.outbox.end < channel.next_inbound_sequence
-                    || own_channel.next_inbound_sequence < channel.outbox.start;
-                match check_channel((self.shard, &own_channel), (peer, &channel)) {
-                    Err(conflict) if is_behind => recovery.conflict = Some(conflict.to_string()),
-                    // Forcing commits a deposed leader's segments. Its successor can have sent
-                    // different ones with the same sequence numbers, so the cursors prove nothing.
-                    _ if outbox_epoch.is_some_and(|epoch| epoch < channel.peer_epoch) => {
-                        recovery.conflict = Some(format!(
-                            "shard={peer} received a segment from the lost epoch={}",
-                            channel.peer_epoch
-                        ));
+            Ok(Comparison::Answer { nonce, peer_view }) => {
+                let conflict = self.find_conflict(peer, &peer_view);
+                let recovery = self.forced_recovery.as_mut();
+                if let Some(recovery) = recovery.filter(|recovery| recovery.nonce == nonce) {
+                    let PeerView { channel, fence, .. } = peer_view;
+                    recovery.known_epoch = recovery.known_epoch.max(channel.peer_epoch).max(fence);
+                    match conflict {
+                        Some(conflict) => recovery.conflict = Some(conflict),
+                        None => _ = recovery.consistent_peers.insert(peer),
                     }
-                    _ => _ = recovery.consistent_peers.insert(peer),
                 }
             }
-            _ => {}
+            Err(_) => {}
         }
         true
     }
 
-    /// The sequence number of the last epoch that can have written to the outboxes. `None` for a
-    /// replacement, whose channels were computed from those of its peers.
-    fn find_outbox_epoch(&mut self) -> Option<u32> {
-        let header = self.store.get(HeaderKey(()))?;
-        (header.origin != ShardOrigin::UnverifiedReplacement).then_some(header.epoch as u32)
+    /// If only `peer` is behind, it finds that in a forced recovery of its own.
+    fn find_conflict(&mut self, peer: ShardId, peer_view: &PeerView) -> Option<String> {
+        let (own_channel, channel) = (self.read_channel(peer), &peer_view.channel);
+        if own_channel.outbox.end < channel.next_inbound_sequence
+            || own_channel.next_inbound_sequence < channel.outbox.start
+        {
+            let conflict = check_channel((self.shard, &own_channel), (peer, channel)).err();
+            return conflict.map(|conflict| conflict.to_string());
+        }
+        // A replacement's channels were computed from those of its peers.
+        if self.store.get_header().origin == ShardOrigin::UnverifiedReplacement {
+            return None;
+        }
+        let stored_epoch = self.store.get_header().epoch as u32;
+        let confirmed_epoch = self.store.get(ConfirmedEpochKey(())).copied();
+        if confirmed_epoch.unwrap_or(stored_epoch) < channel.peer_epoch {
+            let epoch = channel.peer_epoch;
+            return Some(format!("shard={peer} received a segment from the lost epoch={epoch}"));
+        }
+        // The replica may have applied segments that the peer lost and has numbered again.
+        let known_epoch = own_channel.peer_epoch.max(self.get_fence(peer));
+        (own_channel.next_inbound_sequence > 0 && known_epoch < peer_view.own_fence)
+            .then(|| format!("it lacks the forced recovery of shard={peer}"))
     }
 
     /// Received segments that still wait in memory count as having taken effect.
@@ -149,11 +199,7 @@ impl Kernel {
         };
         let mut channel = row.unwrap_or_default();
         channel.next_inbound_sequence += self.deferred.get_segment_count(peer);
-        if self
-            .store
-            .get(HeaderKey(()))
-            .is_some_and(|header| header.origin == ShardOrigin::UnverifiedReplacement)
-        {
+        if self.store.get_header().origin == ShardOrigin::UnverifiedReplacement {
             channel.outbox.end = channel.outbox.start;
         }
         channel

@@ -58,6 +58,7 @@ pub struct TestCluster {
     pub(crate) trace: TraceBuffer,
     pub(crate) injection: Option<Injection>,
     pub(crate) spawn_count: u32,
+    pub(crate) generation: u32,
     time: MonotonicTime,
     /// The index of the shard that ran the latest slice.
     turn: usize,
@@ -87,6 +88,7 @@ impl TestCluster {
             trace,
             injection: None,
             spawn_count: 0,
+            generation: 0,
             time: MonotonicTime::default(),
             turn: 0,
         };

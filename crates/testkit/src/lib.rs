@@ -19,6 +19,7 @@
 //! assert_eq!(cluster.call(counter.increment(3)), Ok(5));
 //! ```
 
+mod backup;
 mod calls;
 mod cluster;
 mod faults;
@@ -30,6 +31,7 @@ mod session;
 mod shard;
 mod trace;
 
+pub use backup::Backup;
 pub use calls::Pending;
 pub use cluster::TestCluster;
 pub use faults::FormerLeader;

@@ -7,10 +7,22 @@ use vatwork_sdk::prelude::*;
 pub struct Recorder {
     /// The incarnation and the message, by delivery index.
     deliveries: Map<u64, (u32, String)>,
+    /// For each restore, the generation and the first delivery index in it.
+    #[serde(default)]
+    restores: Vec<(u32, u64)>,
 }
 
 #[object]
 impl Recorder {
+    #[on_restore]
+    fn record_restore(&mut self) {
+        self.restores.push((get_generation(), self.deliveries.len()));
+    }
+
+    pub fn list_restores(&self) -> Vec<(u32, u64)> {
+        self.restores.clone()
+    }
+
     /// Returns the delivery index and the incarnation.
     pub fn record_message(&mut self, message: String) -> (u64, u32) {
         let (index, incarnation) = (self.deliveries.len(), get_incarnation());

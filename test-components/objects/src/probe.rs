@@ -64,6 +64,11 @@ pub enum Action {
     /// Obtains a name of each kind that a component can create. The peer holds an [`Exports`] under
     /// the key, which is also the items' serial number; the other names are dropped.
     IssueNames(StorageKey, ProbeRef),
+
+    /// Answers with the call's result, or raises its rejection.
+    Relay(ProbeRef, Vec<Action>),
+    /// Returns whether the marker is that of the probe.
+    CheckMarker(UpgradeMarker, ProbeRef),
 }
 
 #[data]
@@ -156,6 +161,11 @@ impl Probe {
         Ok(())
     }
 
+    #[handler]
+    fn relay_outcome(resolver: Resolver<AnyValue>, outcome: Outcome<AnyValue>) {
+        resolver.settle(outcome);
+    }
+
     fn perform_action(&mut self, action: Action, reply: &mut Reply<AnyValue>) -> Result<()> {
         let record = |label| Self::handlers().record_outcome(label);
         match action {
@@ -226,6 +236,15 @@ impl Probe {
                 *reply = item.invoke("get_serial", &()).tail_call();
             }
             Action::IssueNames(key, peer) => self.issue_names(key, peer),
+
+            Action::Relay(target, actions) => {
+                let resolver;
+                (*reply, resolver) = defer_result();
+                target.run(actions).watch(Self::handlers().relay_outcome(resolver));
+            }
+            Action::CheckMarker(marker, probe) => {
+                *reply = create_reply(marker.is_from_owner_of(probe))
+            }
         }
         Ok(())
     }

@@ -16,7 +16,7 @@ use crate::{
     storage::{
         Key, KeyRange, decode, encode,
         rows::ShardHeader,
-        schema::{ComponentKey, HeaderKey, RestoreKey, SCHEMA_VERSION},
+        schema::{ComponentKey, EpochFenceKey, HeaderKey, RestoreKey, SCHEMA_VERSION},
     },
 };
 
@@ -175,6 +175,8 @@ impl ShardLoader {
     fn set_generation(&mut self, generation: u32) {
         let mut header = self.read_header();
         header.forced_recovery_count = 0;
+        let fences = KeyRange::from_prefix::<EpochFenceKey>(());
+        self.state.delete_range(&fences.start, &fences.end);
         header.epoch = u64::from(generation) << 32 | u64::from(header.epoch as u32);
         self.state.put(&HeaderKey(()).to_bytes(), encode(&header));
     }

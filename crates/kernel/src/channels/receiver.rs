@@ -2,6 +2,7 @@
 //!
 //! A deposed leader can receive frames that follow from its successor's work. It can commit nothing,
 //! but their items would contradict its reference counts, so it drops those that name a later epoch.
+//! Frames from before the sender's [forced recovery](crate::forced_recovery) are dropped too.
 
 use vatwork_types::ShardId;
 
@@ -17,7 +18,9 @@ impl Kernel {
     /// A malformed frame is treated as lost.
     pub(crate) fn receive_frame(&mut self, peer: ShardId, bytes: &[u8]) {
         let Some(frame) = Frame::from_bytes(bytes) else { return };
-        if frame.receiver_epoch > self.names.get_epoch() as u32 {
+        if frame.receiver_epoch > self.names.get_epoch() as u32
+            || frame.sender_epoch < self.get_fence(peer)
+        {
             return;
         }
         self.receive_acknowledgement(peer, frame.next_inbound_sequence);

@@ -37,6 +37,7 @@ pub enum Purpose {
     Event,
     Start(Box<StartPlan>),
     Migration(Box<MigrationTarget>),
+    RestoreHook,
 }
 
 /// A delivery in progress. Dropping it has no effect, except that its names stay used.
@@ -125,6 +126,9 @@ impl Kernel {
             Poll::Ready(Ok(module)) => {
                 let manifest = module.get_manifest().clone();
                 let version = Version { incarnation, manifest, schemas };
+                if self.is_restore_hook_due(component) {
+                    return self.start_restore_hook(component, lane, &module, version);
+                }
                 let lane = self.select_causal_lane(component, lane);
                 self.deliver_event(component, lane, &module, version);
             }
@@ -228,6 +232,7 @@ impl Kernel {
             Purpose::Event => self.finish_event(component, lane, trap_policy, result),
             Purpose::Start(plan) => self.finish_start(component, *plan, result),
             Purpose::Migration(_) => self.finish_migration_step(component, result),
+            Purpose::RestoreHook => self.finish_restore_hook(component, result),
         }
     }
 
@@ -266,7 +271,7 @@ impl Kernel {
         self.reject_event(component, lane, rejection);
     }
 
-    fn suspend_after_trap(&mut self, component: HolderId, reason: String) {
+    pub(crate) fn suspend_after_trap(&mut self, component: HolderId, reason: String) {
         let status = Status::Suspended { reason, is_caused_by_trap: true };
         self.store.get_component_mut(component).status = status;
     }

@@ -28,13 +28,15 @@ use crate::{
     },
     forced_recovery::ForcedRecovery,
     identity::HolderId,
-    lifecycle::{modules::Modules, spawn::ShardDirectory, sweeper::Sweeper},
+    lifecycle::{
+        modules::Modules, restore_hooks::RestoreHookScan, spawn::ShardDirectory, sweeper::Sweeper,
+    },
     names::NameAllocator,
     quota::disk_limits::DiskLimits,
     session::SessionActivity,
     storage::{
         CacheAccount, Store,
-        schema::{ChargeKey, HeaderKey, SCHEMA_VERSION},
+        schema::{ChargeKey, ConfirmedEpochKey, EpochFenceKey, HeaderKey, SCHEMA_VERSION},
     },
     time::{alarms::Alarms, service_clock::ServiceClock},
 };
@@ -67,6 +69,7 @@ pub struct Kernel {
     pub(crate) ingress: Ingress,
     pub(crate) modules: Modules,
     pub(crate) overload: OverloadDetector,
+    pub(crate) restore_hook_scan: RestoreHookScan,
     pub(crate) scheduler: Scheduler,
     pub(crate) sessions: FxHashMap<HolderId, SessionActivity>,
     pub(crate) sweeper: Sweeper,
@@ -109,6 +112,7 @@ impl Kernel {
     ) -> Self {
         let mut store = Store::new(reader);
         let is_new = store.load_table::<HeaderKey>().is_empty();
+        store.load_table::<EpochFenceKey>();
         let header = store.get_header_mut();
         assert!(
             is_new || header.schema_version == SCHEMA_VERSION,
@@ -149,6 +153,7 @@ impl Kernel {
             ingress: Ingress::default(),
             modules: Modules::default(),
             overload: OverloadDetector::default(),
+            restore_hook_scan: RestoreHookScan::default(),
             scheduler: Scheduler::default(),
             sessions: FxHashMap::default(),
             sweeper: Sweeper::default(),
@@ -177,6 +182,7 @@ impl Kernel {
         self.load_sweeps();
         self.load_module_uses();
         self.report_admin_records();
+        self.restore_hook_scan = RestoreHookScan::new(self.generation);
     }
 
     /// Ends every session, and continues with names that no lost commit can have issued.
@@ -287,8 +293,10 @@ impl Kernel {
 
     fn propose_epoch(&mut self) {
         let header = self.store.get_header_mut();
-        let sequence = (header.epoch as u32).checked_add(1).expect("epochs are exhausted");
+        let previous = header.epoch as u32;
+        let sequence = previous.checked_add(1).expect("epochs are exhausted");
         header.epoch = u64::from(self.generation) << 32 | u64::from(sequence);
+        self.store.get_slot(ConfirmedEpochKey(())).get_or_insert(previous);
         self.epoch_batch_number = Some(self.batch_number);
         self.is_commit_due = true;
     }

@@ -7,7 +7,9 @@ use vatwork_types::{
 };
 
 use super::{DELIVERY_BUDGET_NS, Kernel, TASK_BUDGET_NS};
-use crate::{forced_recovery::ForcedRecovery, names::NameAllocator};
+use crate::{
+    forced_recovery::ForcedRecovery, names::NameAllocator, storage::schema::ConfirmedEpochKey,
+};
 
 /// A shard that is sending rejections serves all of their retries, so its rate decides the recovery
 /// time. Unless foreground work is backlogged, it and the sweeper get longer slices, which amortize
@@ -37,6 +39,7 @@ impl Kernel {
             self.commit_deadline,
             self.channels.get_deadline(),
             self.modules.get_deadline(),
+            self.restore_hook_scan.get_deadline(),
             self.scheduler.get_wake_deadline(),
             self.sweeper.get_deadline(),
             self.get_alarm_deadline(),
@@ -89,6 +92,7 @@ impl LeaderStateMachine for Kernel {
         self.run_channel_tick();
         self.poll_modules();
         self.scheduler.wake_due_components(now.monotonic);
+        self.scan_restore_hooks();
         self.run_clock_checkpoint();
         self.fire_alarms(TASK_BUDGET_NS);
         let is_backlogged = self.is_foreground_backlogged || self.is_thread_backlogged;
@@ -141,6 +145,7 @@ impl LeaderStateMachine for Kernel {
         }
         if self.epoch_batch_number.take_if(|number| *number <= batch_number).is_some() {
             self.names = NameAllocator::new(self.store.get_header_mut().epoch);
+            self.store.delete(ConfirmedEpochKey(()));
             self.statistics = ShardStatistics::default();
         }
         self.report_refusals(batch_number);

@@ -7,6 +7,7 @@ pub mod module_rows;
 pub mod modules;
 mod progress;
 pub mod rejections;
+pub mod restore_hooks;
 pub mod spawn;
 pub mod sweeper;
 mod termination;

@@ -26,6 +26,7 @@ impl Kernel {
             self.adjust_module_use(module, -1);
         }
         self.prune_modules(component);
+        self.remove_restore_hook(component);
         self.sweep_holder(component);
     }
 

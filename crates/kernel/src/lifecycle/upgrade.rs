@@ -196,6 +196,7 @@ impl Kernel {
 
     fn switch_version(&mut self, component: HolderId, plan: &StartPlan, version: &Version) {
         self.adjust_module_use(plan.module, 1);
+        self.update_restore_hook(component, &version.manifest);
         if self.store.get(ManifestKey(plan.module)).is_none() {
             self.store.insert(ManifestKey(plan.module), (*version.manifest).clone());
         }

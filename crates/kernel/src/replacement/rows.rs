@@ -62,7 +62,7 @@ impl Replacements {
             let id = PromiseId { shard, is_monitor: true, epoch: unix_time_us, counter };
             replacements.send_item(shard, Item::CycleSearch(CycleSearch::new(id, origin)));
         }
-        replacements.add_channels(&survey.channels);
+        replacements.add_channels(&survey.channels, &survey.epochs);
         replacements
     }
 
@@ -186,7 +186,11 @@ impl Replacements {
     }
 
     /// Each channel continues where the survivor's end of it is.
-    fn add_channels(&mut self, survivor_channels: &BTreeMap<(ShardId, ShardId), Channel>) {
+    fn add_channels(
+        &mut self,
+        survivor_channels: &BTreeMap<(ShardId, ShardId), Channel>,
+        survivor_epochs: &BTreeMap<ShardId, u32>,
+    ) {
         let mut outboxes = std::mem::take(&mut self.outboxes);
         for &(survivor, shard) in survivor_channels.keys().filter(|(_, peer)| self.is_lost(*peer)) {
             outboxes.entry((shard, survivor)).or_default();
@@ -206,8 +210,8 @@ impl Replacements {
             }
             let (outbox_item_count, next_inbound_sequence) =
                 (items.len() as u64, other_end.outbox.end);
-            let channel =
-                Channel { outbox, outbox_item_count, next_inbound_sequence, ..Channel::default() };
+            let peer_epoch = survivor_epochs.get(&survivor).copied().unwrap_or(0);
+            let channel = Channel { outbox, outbox_item_count, next_inbound_sequence, peer_epoch };
             self.put_row(shard, ChannelKey(survivor), channel);
         }
     }

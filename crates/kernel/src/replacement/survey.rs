@@ -26,6 +26,8 @@ pub struct Holding {
 pub struct Survey {
     /// By shard and peer.
     pub channels: BTreeMap<(ShardId, ShardId), Channel>,
+    /// The sequence number of each survivor's last epoch that can have sent a segment.
+    pub epochs: BTreeMap<ShardId, u32>,
     pub holdings: BTreeMap<(Identity, ShardId), Holding>,
     /// Each component's `queued_bytes`, minus what the survivors have reported.
     pub charge_balances: BTreeMap<Sender, i64>,
@@ -46,6 +48,10 @@ impl Survey {
             visit_rows(reader, |ChannelKey(peer), row| {
                 survey.channels.extend([((shard, peer), row)])
             });
+            visit_rows(reader, |_: HeaderKey, row| {
+                survey.epochs.extend([(shard, row.epoch as u32)])
+            });
+            visit_rows(reader, |_: ConfirmedEpochKey, row| survey.epochs.extend([(shard, row)]));
             survey.read_counts(shard, reader);
             survey.read_charges(shard, reader);
         }

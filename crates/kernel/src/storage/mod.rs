@@ -291,6 +291,11 @@ impl Store {
         self.backend.overlay.handle_applied(batch_number);
     }
 
+    /// A kernel creates the header when it starts.
+    pub fn get_header(&mut self) -> &ShardHeader {
+        self.get(HeaderKey(())).expect("shard has a header")
+    }
+
     pub fn get_header_mut(&mut self) -> &mut ShardHeader {
         self.get_slot(HeaderKey(())).get_or_insert_default()
     }

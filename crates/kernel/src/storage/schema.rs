@@ -192,4 +192,12 @@ define_tables! {
     30 Lazy admin_records: AdminRecordKey(index: u64) => AdminRecord;
     /// The bytes in this shard that each component is charged for outside its own tables. Never 0.
     31 Resident charges: ChargeKey(component: Sender) => u64;
+
+    /// For each component that has a restore hook, the generation that it knows of.
+    40 Lazy restore_hooks: RestoreHookKey(component: HolderId) => u32;
+    /// The sequence number of the last epoch that is known to have committed. Absent if that is the
+    /// header's.
+    41 Lazy confirmed_epoch: ConfirmedEpochKey(unit: ()) => u32;
+    /// For each shard that has been forced, a sequence number above those of its lost epochs.
+    42 Resident epoch_fences: EpochFenceKey(shard: ShardId) => u32;
 }

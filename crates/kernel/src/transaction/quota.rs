@@ -17,8 +17,8 @@ use crate::{
     },
 };
 
-/// Lets a component at its quota be upgraded. A client's `start` can add this at any usage. Those that
-/// components request share it, so that a loop of upgrades is bounded.
+/// Lets a component at its quota be upgraded or restored. A restore hook or a client's `start` can add
+/// this at any usage. The starts that components request share it, so that a loop of them is bounded.
 const START_ALLOWANCE_BYTES: u64 = MAX_BODY_BYTES as u64;
 
 impl Scope<'_> {
@@ -48,6 +48,7 @@ impl Scope<'_> {
                 };
                 allowance_bytes + transient_bytes
             }
+            Purpose::RestoreHook => START_ALLOWANCE_BYTES,
             _ => self.get_event_bytes(lane),
         };
         let growth_bytes = added_bytes.saturating_sub(self.count_replaced_bytes() + credit_bytes);

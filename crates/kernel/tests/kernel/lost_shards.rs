@@ -29,12 +29,8 @@ pub fn replace_shard(client: &mut Client) {
 
 fn list_lost_messages(client: &mut Client) -> Vec<DeadLetter> {
     let holder = ComponentId { shard: ShardId(LOST_SHARD), epoch: Epoch(0), counter: 0 };
-    let Response::Imported(holder) =
-        client.run_operation(SessionOperation::Import(Capability::Root(holder)))
-    else {
-        panic!("the holder of the dead letters was not imported");
-    };
-    client.list_dead_letters(Slot(holder))
+    let holder = client.import_root(holder);
+    client.list_dead_letters(holder)
 }
 
 /// Answers a call with the objects that its argument creates, so that they pass through its shard.
@@ -104,13 +100,17 @@ fn one_way_messages_of_a_lost_shard_are_delivered_and_those_to_it_become_dead_le
 #[test]
 fn replacement_does_not_serve_if_a_frame_of_the_lost_shard_arrived_after_the_cut() {
     let mut client = Client::new(3);
-    let lost = client.spawn_service(LOST_SHARD).root;
+    let [survivor, lost] = [2, LOST_SHARD].map(|shard| client.spawn_service(shard).root);
+    client.call_method::<()>(lost, "flood", (survivor, 1));
     client.run_until_idle();
     client.submit_command(create_call(lost, "create", ("durable", 1, None::<Slot>)));
     client.run_until(|cluster| cluster.frames.iter().any(|(source, ..)| *source == LOST_SHARD));
     let late_frames = std::mem::take(&mut client.frames);
+    // The comparison would make shard 1 ignore those frames.
+    client.broken_links.insert((LOST_SHARD, 1));
     client.force_recovery(LOST_SHARD, Default::default());
     client.run_until(|cluster| !cluster.list_lost_shards().is_empty());
+    client.broken_links.clear();
     let (_, outdated_steps) = client.plan_replacement_steps().remove(0);
     client.frames.extend(late_frames);
     client.run_for(Duration::from_millis(10));
@@ -119,34 +119,6 @@ fn replacement_does_not_serve_if_a_frame_of_the_lost_shard_arrived_after_the_cut
 
     replace_shard(&mut client);
     client.spawn_service(LOST_SHARD);
-}
-
-/// Both leaders send one segment to shard 2, so every cursor matches the forced replica's.
-#[test]
-fn deposed_leader_does_not_serve_if_its_successor_reused_a_sequence_number() {
-    let mut client = Client::new(3);
-    let [sender, target] = [1, 2].map(|shard| client.spawn_service(shard).root);
-    client.run_until_idle();
-    let committed_state = client.copy_state(1);
-    client.broken_links.insert((1, 2));
-    client.call_method::<()>(sender, "flood", (target, 3));
-    let deposed_state = client.copy_state(1);
-
-    client.frames.clear();
-    client.broken_links.clear();
-    client.get_shard(1).state = committed_state;
-    client.next_sequence -= 1;
-    client.restart_leader(1);
-    client.call_method::<()>(sender, "flood", (target, 5));
-    client.run_until_idle();
-
-    client.force_recovery(1, deposed_state);
-    client.run_for(Duration::from_secs(1));
-    assert_eq!(client.list_lost_shards(), [ShardId(1)].into());
-    let conflict = client.get_shard(1).kernel.describe_forced_recovery().unwrap();
-    assert!(conflict.contains("shard=2 received a segment from the lost epoch"), "{conflict}");
-    replace_shard(&mut client);
-    assert_eq!(client.get_shard(1).kernel.describe_forced_recovery(), None);
 }
 
 #[test]

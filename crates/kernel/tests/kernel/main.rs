@@ -3,6 +3,7 @@
 mod cache_budget;
 mod channels;
 mod disk_limits;
+mod forced_recovery;
 mod garbage_collection;
 mod ingress;
 mod load_shedding;
@@ -12,6 +13,7 @@ mod promise_cycles;
 mod random_faults;
 mod random_guest;
 mod rejections;
+mod restore_hooks;
 mod scans;
 mod scheduling;
 mod service_arguments;

@@ -35,6 +35,12 @@ impl Counter {
 
 #[object]
 impl Counter {
+    #[on_restore]
+    fn has_parameter(&self, _generation: u32) {} // error: takes no parameter
+}
+
+#[object]
+impl Counter {
     #[init]
     fn create_first() -> Self { Self }
     #[init]

@@ -9,6 +9,8 @@ mod scenarios {
     mod cleanup;
     mod names;
     mod promises;
+    mod relayed_upgrades;
+    mod restores;
     mod schemas;
     mod termination;
     mod upgrades;

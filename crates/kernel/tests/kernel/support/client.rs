@@ -46,6 +46,21 @@ impl Cluster {
         self.find_final_response(request_id).unwrap().clone()
     }
 
+    /// Returns the session and its next sequence number.
+    fn open_test_session(&mut self) -> (SessionId, u64) {
+        let request = ShardRequest::OpenSession {
+            key: "test".into(),
+            idle_timeout_s: 3600,
+            sheds_load: false,
+            process: Default::default(),
+        };
+        let Response::SessionOpened { session, next_sequence, .. } = self.run_request(1, request)
+        else {
+            panic!("the session did not open");
+        };
+        (session, next_sequence)
+    }
+
     pub fn run_request(&mut self, shard: u32, request: ShardRequest) -> Response {
         let request_id = self.send_request(shard, OPERATOR, request);
         self.wait_for_response(request_id)
@@ -78,18 +93,27 @@ impl Client {
         let mut cluster = Cluster::new(shard_count, config);
         let service_module =
             cluster.engine.register_module(create_service_manifest(1), run_service);
-        let request = ShardRequest::OpenSession {
-            key: "test".into(),
-            idle_timeout_s: 3600,
-            sheds_load: false,
-            process: Default::default(),
-        };
-        let Response::SessionOpened { session, next_sequence, .. } =
-            cluster.run_request(1, request)
-        else {
-            panic!("the session did not open");
-        };
+        let (session, next_sequence) = cluster.open_test_session();
         Self { cluster, session, next_sequence, service_module }
+    }
+
+    /// Replaces the session that a restore or a forced recovery has ended.
+    pub fn open_session(&mut self) {
+        (self.session, self.next_sequence) = self.open_test_session();
+    }
+
+    pub fn import_root(&mut self, component: ComponentId) -> Slot {
+        match self.run_operation(SessionOperation::Import(Capability::Root(component))) {
+            Response::Imported(name) => Slot(name),
+            response => panic!("component={component} was not imported: {response:?}"),
+        }
+    }
+
+    pub fn identify_owner(&mut self, object: Slot) -> ComponentId {
+        match self.run_operation(SessionOperation::Identify(object.0)) {
+            Response::Identified(component) => component,
+            response => panic!("object={object:?} has no owner: {response:?}"),
+        }
     }
 
     pub fn send_operation(&mut self, operation: SessionOperation) -> u64 {
@@ -166,11 +190,7 @@ impl Client {
         object: Slot,
         create_query: impl FnOnce(ComponentId) -> Query,
     ) -> Report {
-        let Response::Identified(component) =
-            self.run_operation(SessionOperation::Identify(object.0))
-        else {
-            panic!("object={object:?} has no owner");
-        };
+        let component = self.identify_owner(object);
         match self.run_request(component.shard.0, ShardRequest::Inspect(create_query(component))) {
             Response::Report(report) => *report,
             response => panic!("expected a report, not {response:?}"),

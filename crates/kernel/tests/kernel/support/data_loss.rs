@@ -23,6 +23,15 @@ impl Cluster {
         self.start_leader(shard, state);
     }
 
+    /// Adds to `state` the first entry of a leader that is cut off before it replicates anything.
+    pub fn append_epoch_proposal(&mut self, shard: u32, state: &Rc<ShardState>) {
+        let current = self.shards.remove(&shard).unwrap();
+        self.start_leader(shard, state.clone());
+        self.run_slice(shard);
+        assert!(self.commit_batch(shard));
+        self.shards.insert(shard, current);
+    }
+
     pub fn list_lost_shards(&self) -> BTreeSet<ShardId> {
         let shards = self.shards.iter().filter(|(_, shard)| shard.kernel.needs_replacement());
         shards.map(|(id, _)| ShardId(*id)).collect()

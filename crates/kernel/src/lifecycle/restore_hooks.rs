@@ -1,0 +1,131 @@
+//! Runs a component's restore hook once in each new generation, before any of its events.
+//!
+//! A component whose module declares [`RESTORE_HANDLER`] has a row with the last generation that it
+//! knows of. The hook is due while that differs from the shard's, and its commit updates the row.
+//! A delivery checks the row first, and a paced scan wakes the components that have no events.
+
+use std::{rc::Rc, time::Duration};
+
+use vatwork_abi::{self as abi, Manifest, RESTORE_HANDLER, Record, Rejection, SchemaOwner, Value};
+use vatwork_types::{MonotonicTime, engine::GuestModule};
+
+use crate::{
+    Kernel,
+    delivery::{Purpose, dead_letters::describe_reason},
+    identity::{HolderId, Identity},
+    names::get_root_name,
+    storage::{
+        KeyRange,
+        rows::{Event, Lane},
+        schema::RestoreHookKey,
+    },
+    transaction::{Transaction, Version},
+};
+
+/// The scan reads `SCAN_PAGE_ROW_COUNT` rows in each `SCAN_INTERVAL`.
+const SCAN_PAGE_ROW_COUNT: usize = 16;
+const SCAN_INTERVAL: Duration = Duration::from_millis(10);
+
+/// The progress of the scan. Each leader starts it again.
+#[derive(Default)]
+pub struct RestoreHookScan {
+    remaining: KeyRange,
+    next_page_time: MonotonicTime,
+}
+
+impl RestoreHookScan {
+    /// No hook can be due in generation 0, which never follows another.
+    pub fn new(generation: u32) -> Self {
+        match generation {
+            0 => Self::default(),
+            _ => Self { remaining: KeyRange::from_prefix::<RestoreHookKey>(()), ..Self::default() },
+        }
+    }
+
+    pub fn get_deadline(&self) -> Option<MonotonicTime> {
+        (!self.remaining.is_empty()).then_some(self.next_page_time)
+    }
+}
+
+fn find_hook_version(manifest: &Manifest) -> Option<u32> {
+    Some(manifest.find_schema(&SchemaOwner::Handler(RESTORE_HANDLER.into()))?.version)
+}
+
+impl Kernel {
+    /// `component` now runs the module of `manifest`. A hook that was due stays due, and one that is
+    /// added does not run for an earlier restore.
+    pub(super) fn update_restore_hook(&mut self, component: HolderId, manifest: &Manifest) {
+        let key = RestoreHookKey(component);
+        match (self.store.get(key.clone()), find_hook_version(manifest)) {
+            (None, Some(_)) => self.store.insert(key, self.names.get_generation()),
+            (Some(_), None) => self.store.delete(key),
+            _ => {}
+        }
+    }
+
+    pub(super) fn remove_restore_hook(&mut self, component: HolderId) {
+        self.store.remove(RestoreHookKey(component));
+    }
+
+    pub(crate) fn is_restore_hook_due(&mut self, component: HolderId) -> bool {
+        let generation = self.names.get_generation();
+        generation != 0
+            && self.store.get(RestoreHookKey(component)).is_some_and(|known| *known != generation)
+    }
+
+    /// Takes the turn of the head of `lane`, which stays queued.
+    pub(crate) fn start_restore_hook(
+        &mut self,
+        component: HolderId,
+        lane: Lane,
+        module: &Rc<dyn GuestModule>,
+        version: Version,
+    ) {
+        let schema_version = find_hook_version(&version.manifest).expect("hook is declared");
+        let event = abi::Event::Notification {
+            handler: RESTORE_HANDLER.into(),
+            context: Record { schema_version, value: Value::null() },
+            outcomes: Vec::new(),
+        };
+        let transaction = self.begin_transaction(component, version);
+        self.start_delivery(module, transaction, event, lane, Purpose::RestoreHook);
+    }
+
+    /// A failure suspends the component whatever its trap policy, because it must not serve yet.
+    pub(crate) fn finish_restore_hook(
+        &mut self,
+        component: HolderId,
+        result: Result<Transaction, Rejection<Identity>>,
+    ) {
+        match result {
+            Ok(transaction) => {
+                *self.store.get_slot(RestoreHookKey(component)) = Some(self.names.get_generation());
+                self.commit_transaction(transaction);
+            }
+            Err(Rejection { reason, .. }) => {
+                let reason =
+                    format!("the restore hook did not commit: {}", describe_reason(&reason));
+                self.suspend_after_trap(component, reason);
+            }
+        }
+    }
+
+    pub(crate) fn scan_restore_hooks(&mut self) {
+        let (scan, now) = (&mut self.restore_hook_scan, self.now.monotonic);
+        if scan.get_deadline().is_none_or(|deadline| deadline > now) {
+            return;
+        }
+        scan.next_page_time = now + SCAN_INTERVAL;
+        let page = self.store.scan_bounded_page(&mut scan.remaining, SCAN_PAGE_ROW_COUNT);
+        for (RestoreHookKey(component), generation) in page {
+            if generation != self.names.get_generation()
+                && self.scheduler.get_queue_length(component) == 0
+            {
+                // The root's name has no watcher, so this is dropped after the hook has run.
+                let event =
+                    Event::Notification { watcher: get_root_name(component), proofs: Vec::new() };
+                self.push_event(component, Lane::Rejections, event);
+            }
+        }
+    }
+}

@@ -1,0 +1,157 @@
+//! A forced replica whose cursors agree with those of its peers must not serve if it has diverged.
+//! Shard 1, which has the client's session, is forced, and its only peer is shard 2.
+
+use std::{rc::Rc, time::Duration};
+
+use vatwork_abi::codec::Slot;
+use vatwork_types::{ComponentId, ShardId};
+
+use crate::{lost_shards::replace_shard, support::*};
+
+struct Scenario {
+    client: Client,
+    sender: Slot,
+    target: Slot,
+    /// Of `sender` and `target`.
+    owners: [ComponentId; 2],
+}
+
+impl Scenario {
+    fn new() -> Self {
+        let mut client = Client::new(2);
+        let [sender, target] = [1, 2].map(|shard| client.spawn_service(shard).root);
+        let owners = [sender, target].map(|object| client.identify_owner(object));
+        client.run_until_idle();
+        Self { client, sender, target, owners }
+    }
+
+    /// Sends one segment with `message_count` messages from shard 1 to shard 2.
+    fn send_segment(&mut self, message_count: u64) {
+        self.client.call_method::<()>(self.sender, "flood", (self.target, message_count));
+    }
+
+    /// Returns a replica of shard 1 with a segment that shard 2 never received. The shard continues
+    /// without that segment, under a new leader.
+    fn fork_replica(&mut self) -> Rc<ShardState> {
+        let common_state = self.client.copy_state(1);
+        self.send_segment(3);
+        let forked_state = self.client.copy_state(1);
+        self.client.frames.clear();
+        self.client.get_shard(1).state = common_state;
+        self.client.next_sequence -= 1;
+        self.client.restart_leader(1);
+        forked_state
+    }
+
+    fn force_replica(&mut self, shard: u32, state: Rc<ShardState>) {
+        self.client.force_recovery(shard, state);
+        self.client.run_for(Duration::from_secs(1));
+    }
+
+    /// Forces shard 1 from `state`, which must be consistent, and opens a new session there.
+    fn recover_first_shard(&mut self, state: Rc<ShardState>) {
+        self.force_replica(1, state);
+        assert_eq!(self.client.list_lost_shards(), [].into());
+        self.client.open_session();
+        [self.sender, self.target] = self.owners.map(|owner| self.client.import_root(owner));
+    }
+
+    #[track_caller]
+    fn assert_conflict(&mut self, expected: &str) {
+        assert_eq!(self.client.list_lost_shards(), [ShardId(1)].into());
+        let conflict = self.client.get_shard(1).kernel.describe_forced_recovery().unwrap();
+        assert!(conflict.contains(expected), "{conflict}");
+        replace_shard(&mut self.client);
+        assert_eq!(self.client.get_shard(1).kernel.describe_forced_recovery(), None);
+    }
+}
+
+#[test]
+fn deposed_leader_does_not_serve_if_its_successor_reused_a_sequence_number() {
+    let mut scenario = Scenario::new();
+    let deposed_state = scenario.fork_replica();
+    scenario.send_segment(5);
+    scenario.client.run_until_idle();
+
+    scenario.force_replica(1, deposed_state);
+    scenario.assert_conflict("shard=2 received a segment from the lost epoch");
+}
+
+#[test]
+fn deposed_leader_does_not_serve_if_it_also_proposed_the_epochs_of_its_successors() {
+    for election_count in 1..=3 {
+        let mut scenario = Scenario::new();
+        let deposed_state = scenario.fork_replica();
+        scenario.send_segment(5);
+        scenario.client.run_until_idle();
+        (0..election_count).for_each(|_| scenario.client.append_epoch_proposal(1, &deposed_state));
+
+        scenario.force_replica(1, deposed_state);
+        scenario.assert_conflict("shard=2 received a segment from the lost epoch");
+    }
+}
+
+#[test]
+fn replica_that_only_has_an_uncommitted_epoch_proposal_serves() {
+    let mut scenario = Scenario::new();
+    scenario.send_segment(5);
+    scenario.client.run_until_idle();
+    let state = scenario.client.copy_state(1);
+    scenario.client.append_epoch_proposal(1, &state);
+
+    scenario.recover_first_shard(state);
+    assert_eq!(scenario.client.call_method::<u64>(scenario.target, "add", 0), 5);
+}
+
+#[test]
+fn replica_does_not_serve_if_another_was_forced_before_it_and_reused_a_sequence_number() {
+    let mut scenario = Scenario::new();
+    let lagging_state = scenario.client.copy_state(1);
+    scenario.client.restart_leader(1);
+    let current_state = scenario.fork_replica();
+    scenario.recover_first_shard(lagging_state);
+    scenario.send_segment(5);
+    scenario.client.run_until_idle();
+
+    scenario.force_replica(1, current_state);
+    scenario.assert_conflict("shard=2 received a segment from the lost epoch");
+}
+
+#[test]
+fn frame_of_a_lost_leader_has_no_effect_after_the_comparison() {
+    let mut scenario = Scenario::new();
+    let state = scenario.client.copy_state(1);
+    scenario.send_segment(3);
+    let late_frames = std::mem::take(&mut scenario.client.frames);
+    assert!(!late_frames.is_empty());
+    scenario.recover_first_shard(state);
+    scenario.client.restart_leader(2);
+    scenario.client.frames.extend(late_frames);
+    scenario.client.run_until_idle();
+
+    scenario.send_segment(5);
+    scenario.client.run_until_idle();
+    assert_eq!(scenario.client.call_method::<u64>(scenario.target, "add", 0), 5);
+    scenario.client.audit_state();
+}
+
+/// The forced replica has applied a segment that shard 2 lost. Shard 2 has reused its number.
+#[test]
+fn replica_does_not_serve_if_it_predates_the_forced_recovery_of_its_peer() {
+    let mut scenario = Scenario::new();
+    let Scenario { client, sender, target, .. } = &mut scenario;
+    client.submit_command(create_call(*target, "flood", (*sender, 3)));
+    client.run_round();
+    let [common_state, peer_state] = [1, 2].map(|shard| client.copy_state(shard));
+    client.run_until_idle();
+    let deposed_state = client.copy_state(1);
+
+    client.get_shard(1).state = common_state;
+    client.restart_leader(1);
+    scenario.force_replica(2, peer_state);
+    assert_eq!(scenario.client.list_lost_shards(), [].into());
+    scenario.client.run_until_idle();
+
+    scenario.force_replica(1, deposed_state);
+    scenario.assert_conflict("forced recovery of shard=2");
+}
