@@ -75,6 +75,17 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "A replica of shard {{ $labels.shard }} is short of disk space, which has halved the storage quota."
+      - alert: VatworkStoreDamaged
+        expr: vatwork_storage_finding_count > 0
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: "The store of {{ $labels.instance }} is damaged, and its repair waits. `vatwork cluster status` says why."
+      - alert: VatworkStoreRepaired
+        expr: vatwork_storage_preserved_store_count > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has replaced a damaged store. Check its disk, and delete `store.damaged-N`."
       - alert: VatworkTraps
         expr: |
           increase(vatwork_shard_trap_count[10m]) > 0

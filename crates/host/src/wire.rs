@@ -1,7 +1,7 @@
 //! The packets that nodes exchange: a fixed-size [`Header`], then any number of [`PeerMessage`]s,
 //! all in postcard. A packet without messages is a heartbeat.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -103,6 +103,10 @@ pub enum PeerMessage {
     /// The sender should not be handed a leadership. Sent at each tick.
     Ineligible {
         is_compiling: bool,
+    },
+    /// The sender's store awaits a repair, which loses the rows of `shards`. Sent at each tick.
+    StoreDamaged {
+        shards: BTreeSet<ShardId>,
     },
 }
 

@@ -11,7 +11,7 @@ use vatwork_storage::rocks::StateOptions;
 use crate::{
     ClusterFile, NodeConfig,
     clock::{Clock, read_slice_clock, read_thread_cpu_time},
-    store::Store,
+    store::{Store, StorePart},
     threads::{
         event::{Event, EventSender},
         worker::WorkerThread,
@@ -27,7 +27,7 @@ pub(crate) fn start_host(
 ) -> Result<(Host, Vec<WorkerThread>, Store)> {
     let modules = ModuleCache::new(CompileMode::Background).with_code_cache(code_cache);
     let engine = Rc::new(WasmtimeEngine::new(modules.clone()));
-    // Runs twice at most: a store that is marked as damaged is replaced by an empty one.
+    // Each repetition has removed one part of the store.
     let (host, host_config, store) = loop {
         let store = Store::open(
             &config.data_dir,
@@ -39,8 +39,12 @@ pub(crate) fn start_host(
         let events = events.clone();
         let stores = store.create_handles(move || events.send(Event::LogSynced));
         match Host::new(host_config.clone(), stores, engine.clone(), clock.read_time()) {
-            Err(error) if is_damage(&error) => store.log.mark_damaged(&error.to_string())?,
-            result => break (result?, host_config, store),
+            Ok(host) => break (host, host_config, store),
+            Err(error) => {
+                let Some(part) = find_unusable_part(&error) else { return Err(error.into()) };
+                tracing::error!(%error, "discarding an unusable part of the store");
+                store.build_repaired_copy(Some(part))?;
+            }
         }
     };
     let start_worker = |index| {
@@ -58,13 +62,13 @@ pub(crate) fn start_host(
     Ok((host, workers, store))
 }
 
-/// Both databases can be intact and still disagree, as when only one of them was restored.
-fn is_damage(error: &StartError) -> bool {
-    match error {
-        StartError::DamagedReplica { source, .. } => {
-            !matches!(source, OpenError::UnsupportedVersion { .. })
-        }
-        _ => matches!(error, StartError::MalformedMap(_)),
+/// Files with valid checksums can still be unusable, as when only some of them were restored.
+fn find_unusable_part(error: &StartError) -> Option<StorePart> {
+    match *error {
+        StartError::DamagedReplica { source: OpenError::UnsupportedVersion { .. }, .. } => None,
+        StartError::DamagedReplica { shard, .. } => Some(StorePart::Replica(shard)),
+        StartError::MalformedMap(_) => Some(StorePart::Metadata),
+        _ => None,
     }
 }
 
@@ -94,7 +98,7 @@ fn build_host_config(config: &NodeConfig, cluster: &ClusterFile, store: &Store) 
     replication.spare_append_delay = Duration::from_millis(config.spare_append_delay_ms.into());
     replication.snapshot_bytes_per_second = u64::from(config.snapshot_mib_per_s.get()) << 20;
     host_config.seeds = config.seeds.0.clone();
-    host_config.has_lost_store = store.replaces_lost_store;
+    host_config.has_lost_store = store.replaces_lost_store();
     host_config.control.replacement_timeout =
         Duration::from_secs(config.replacement_timeout_s.get().into());
     host_config

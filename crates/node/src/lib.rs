@@ -8,6 +8,7 @@ mod idle_memory;
 mod monitoring;
 mod peer;
 mod process;
+mod restart;
 mod startup;
 mod store;
 mod threads;
@@ -21,7 +22,8 @@ pub use config::{
 };
 pub use peer::handshake::{Handshake, HandshakeError};
 pub use process::{find_directory_owner, raise_file_limit};
-pub use startup::{exit_with_supervisor, run_node};
+pub use restart::exit_with_supervisor;
+pub use startup::run_node;
 pub use store::STORE_DIRECTORY_NAME;
 pub use tls::{
     create_client_tls_config, create_crypto_provider, format_node_tls_name, load_recovery_token,

@@ -1,15 +1,14 @@
 //! Assembles a node from its configuration and runs it.
 
-use std::{io::Read, sync::Arc};
+use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use tokio::{
     net::TcpListener,
     signal::unix::{SignalKind, signal},
 };
 use vatwork_engine::CodeCache;
 use vatwork_gateway::{Gateway, MAX_CONNECTION_COUNT};
-use vatwork_storage::rocks::exit_immediately;
 use vatwork_types::status::Installation;
 
 use crate::{
@@ -23,6 +22,8 @@ use crate::{
     },
     peer::{Authenticator, PeerLinks},
     process::{DirectoryLock, raise_file_limit},
+    restart::{restart_on_damage, restart_process},
+    store::Scrubber,
     threads::{
         disk_monitor::start_disk_monitor,
         event::{Event, EventSender, create_event_queue},
@@ -41,6 +42,7 @@ pub fn run_node(config: &NodeConfig) -> Result<()> {
     let tls = TlsConfigs::load(config)?;
     install_logger(config.log_level, config.log_format);
     raise_file_limit();
+    restart_on_damage();
     let _lock = DirectoryLock::acquire(&config.data_dir)?;
     let runtime = tokio::runtime::Builder::new_current_thread()
         .max_blocking_threads(MAX_BLOCKING_THREAD_COUNT)
@@ -49,20 +51,20 @@ pub fn run_node(config: &NodeConfig) -> Result<()> {
     let event_loop = runtime.block_on(serve_node(config, &cluster, tls));
     // The sockets close first, so that peers and clients do not wait while the store is flushed.
     runtime.shutdown_background();
-    drop(event_loop?);
+    let event_loop = event_loop?;
+    let has_repair_started = event_loop.host.has_repair_started();
+    // The running store still has what its files may lack, so this is the time to copy it.
+    if has_repair_started || event_loop.host.needs_lossless_repair() {
+        event_loop.into_store().build_repaired_copy(None)?;
+    } else {
+        drop(event_loop);
+    }
+    if has_repair_started {
+        restart_process();
+        bail!("the store is repaired, but the node could not restart itself");
+    }
     tracing::info!("node stopped");
     Ok(())
-}
-
-/// Exits the process if standard input ends before its first byte. A launcher holds the other end
-/// of the pipe, and writes a byte to let the node outlive it.
-pub fn exit_with_supervisor() {
-    std::thread::spawn(|| {
-        if std::io::stdin().read_exact(&mut [0]).is_err() {
-            tracing::warn!("stopping because the supervising process has exited");
-            exit_immediately(1);
-        }
-    });
 }
 
 /// Returns the ended event loop, which still owns the store.
@@ -84,7 +86,11 @@ async fn serve_node(
     let (code_directory, core_count) = (config.data_dir.join("code"), config.core_count.into());
     let code_cache = Arc::new(CodeCache::new(code_directory, code_client.clone(), core_count));
     let code_server = CodeServer::new(code_cache.clone(), code_client.clone());
-    let (host, workers, store) = start_host(config, cluster, code_cache, clock, &sender)?;
+    let (host, workers, store) = start_host(config, cluster, code_cache.clone(), clock, &sender)?;
+    let (scrub_rate, events_sender) =
+        (u64::from(config.scrub_mib_per_s.get()) << 20, sender.clone());
+    let set_repair = Box::new(move |shards| events_sender.send(Event::StoreDamage(shards)));
+    let scrubber = Scrubber::start(&store, code_cache, scrub_rate, set_repair)?;
 
     // Until the node can answer, a refused connection makes peers and clients use other nodes.
     let peer_listener = bind_listener("peer_listen_address", &config.peer_listen_address).await?;
@@ -101,6 +107,7 @@ async fn serve_node(
         node,
         host,
         workers,
+        scrubber,
         store,
         links,
         code_client,

@@ -282,3 +282,28 @@ tests:
           - exp_labels: { severity: warning, job: vatwork, instance: a }
             exp_annotations:
               summary: "The certificate of a expires within 30 days."
+
+  - name: a repair waits, and then leaves the damaged store
+    interval: 1m
+    input_series:
+      - series: 'vatwork_storage_finding_count{job="vatwork", instance="a"}'
+        values: 1x6 0x3
+      - series: 'vatwork_storage_preserved_store_count{job="vatwork", instance="a"}'
+        values: 0x6 1x3
+    alert_rule_test:
+      - eval_time: 4m
+        alertname: VatworkStoreDamaged
+      - eval_time: 6m
+        alertname: VatworkStoreDamaged
+        exp_alerts:
+          - exp_labels: { severity: critical, job: vatwork, instance: a }
+            exp_annotations:
+              summary: "The store of a is damaged, and its repair waits. `vatwork cluster status` says why."
+      - eval_time: 6m
+        alertname: VatworkStoreRepaired
+      - eval_time: 7m
+        alertname: VatworkStoreRepaired
+        exp_alerts:
+          - exp_labels: { severity: warning, job: vatwork, instance: a }
+            exp_annotations:
+              summary: "a has replaced a damaged store. Check its disk, and delete `store.damaged-N`."

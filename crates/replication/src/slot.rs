@@ -161,6 +161,7 @@ impl Slot {
             (_, Body::RecoveryQuery { nonce }) => {
                 let report = self.answer_recovery_query(environment, sender);
                 let body = Body::RecoveryAnswer { nonce, boot_id: environment.boot_id, report };
+                let serial = self.get_replica().map_or(serial, Replica::get_reported_serial);
                 environment.send_message(shard, serial, sender, body);
             }
             (SlotState::Active(replica), body) if receiver == serial => {

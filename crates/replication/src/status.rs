@@ -36,6 +36,7 @@ pub enum WaitReason {
     CatchUp { term: u64, index: u64 },
     Snapshot { received_bytes: u64 },
     Leader,
+    IntactLogs { nodes: BTreeSet<NodeId> },
 }
 
 fn format_nodes(nodes: &BTreeSet<NodeId>) -> String {
@@ -66,6 +67,12 @@ impl fmt::Display for WaitReason {
                 write!(formatter, "a snapshot (received_bytes={received_bytes})")
             }
             Self::Leader => formatter.write_str("a leader"),
+            Self::IntactLogs { nodes } => write!(
+                formatter,
+                "all voters to answer and most to have an intact log, because this one is damaged \
+                 (missing: {})",
+                format_nodes(nodes)
+            ),
         }
     }
 }

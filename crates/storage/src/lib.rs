@@ -2,9 +2,11 @@
 //! anything is acknowledged, and the state store, which is flushed lazily and rebuilt from the log.
 //!
 //! No method returns an error. An implementation that meets an I/O error or corruption after it
-//! has opened stops the process, because continuing could acknowledge a write that was lost.
+//! has opened stops the process, because continuing could acknowledge a write that was lost. Only
+//! the scrub and the salvage of the stores on disk report damage to their callers.
 
 mod buffered_state;
+mod incomplete_log;
 mod log;
 mod memory;
 #[cfg(feature = "rocksdb")]
@@ -12,8 +14,13 @@ pub mod rocks;
 #[cfg(feature = "rocksdb")]
 pub mod segmented_log;
 mod state;
+#[cfg(feature = "rocksdb")]
+mod uncached;
 
 pub use buffered_state::BufferedState;
+pub use incomplete_log::{is_log_incomplete, mark_log_incomplete};
 pub use log::{EntryKind, LogEntry, LogRecord, LogSequence, LogStore, StoredReplica};
 pub use memory::{MemoryDisk, log::MemoryLog, state::MemoryState};
 pub use state::{AppliedState, SnapshotReader, StateStore};
+#[cfg(feature = "rocksdb")]
+pub use uncached::UncachedReader;

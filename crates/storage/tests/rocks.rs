@@ -3,7 +3,7 @@
 use std::{
     fs,
     ops::ControlFlow,
-    path::Path,
+    path::{Path, PathBuf},
     thread,
     time::{Duration, Instant},
 };
@@ -11,10 +11,10 @@ use std::{
 use bytes::Bytes;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tempfile::{TempDir, tempdir};
+use tempfile::{TempDir, tempdir, tempdir_in};
 use vatwork_storage::{
     AppliedState, MemoryState, StateStore,
-    rocks::{OpenError, OpenMode, RocksState, StateOptions},
+    rocks::{OpenError, OpenMode, RocksState, StateOptions, StateView},
 };
 use vatwork_types::{
     ShardId,
@@ -214,5 +214,124 @@ fn scan_ends_divide_a_long_run_of_tombstones_into_short_ones() {
     for [start, end] in bounds.array_windows() {
         let count_before = |bound: &[u8]| deleted_keys.partition_point(|key| &key[..] < bound);
         assert!(start < end && count_before(end) - count_before(start) <= 512);
+    }
+}
+
+const TABLE_SHARDS: [ShardId; 3] = [ShardId(1), ShardId(2), ShardId(3)];
+
+/// Writes two generations of tables. The second overwrites and deletes rows of the first, so losing
+/// it unnoticed would show older values. Its blocks span the shards' boundaries.
+fn create_layered_store(model: &MemoryState) -> TempDir {
+    let (directory, random) = (tempdir().unwrap(), &mut ChaCha8Rng::seed_from_u64(1));
+    for (index, row_count) in [(1, 200u8), (2, 50)] {
+        let state = RocksState::open(directory.path(), OpenMode::Create, STATE_OPTIONS).unwrap();
+        for shard in TABLE_SHARDS {
+            let mut write_set = WriteSet::default();
+            write_set.push(Write::DeleteRange { start: &[100], end: &[120] });
+            write_set.push(Write::Delete { key: &[150] });
+            for key in 0..row_count {
+                write_set.push(Write::Put { key: &[key], value: &random.random::<[u8; 200]>() });
+            }
+            let (write_sets, metadata) = ([write_set.into_bytes()], Bytes::new());
+            for store in [&state as &dyn StateStore, model] {
+                store.apply_write_sets(
+                    shard,
+                    &write_sets,
+                    &AppliedState { index, metadata: metadata.clone() },
+                );
+            }
+        }
+    }
+    directory
+}
+
+fn list_tables(directory: &Path) -> Vec<PathBuf> {
+    let paths = fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
+    let mut paths = Vec::from_iter(paths.filter(|path| path.extension() == Some("sst".as_ref())));
+    paths.sort();
+    paths
+}
+
+fn read_shard(store: &dyn StateStore, shard: ShardId) -> (Option<AppliedState>, Option<Bytes>) {
+    (store.get_applied_state(shard), store.open_snapshot(shard).read_chunk(usize::MAX))
+}
+
+/// Returns the number of shards that were copied, after checking that each is exact or absent.
+fn salvage_shards(source: &StateView, model: &MemoryState) -> usize {
+    let directory = tempdir_in("/dev/shm").or_else(|_| tempdir()).unwrap();
+    let target = RocksState::open(directory.path(), OpenMode::Create, STATE_OPTIONS).unwrap();
+    let is_copied = |&shard: &ShardId| {
+        let result = target.copy_shard(source, shard);
+        assert!(matches!(result, Ok(()) | Err(OpenError::Damaged { .. })), "{result:?}");
+        let expected = if result.is_ok() { read_shard(model, shard) } else { (None, None) };
+        assert!(read_shard(&target, shard) == expected, "shard={shard} result={result:?}");
+        result.is_ok()
+    };
+    TABLE_SHARDS.into_iter().filter(is_copied).count()
+}
+
+#[test]
+fn salvage_copies_each_shard_exactly_or_not_at_all_wherever_a_table_is_damaged() {
+    let model = MemoryState::default();
+    let directory = create_layered_store(&model);
+    let salvage = || salvage_shards(&StateView::open_files(directory.path()).unwrap(), &model);
+    let mut outcome_counts = [0; 4];
+    assert_eq!(list_tables(directory.path()).len(), 2);
+    for path in list_tables(directory.path()) {
+        let intact = fs::read(&path).unwrap();
+        // The index, the range deletions and the footer are at the end.
+        let tail_offset = intact.len() - 2500;
+        for offset in (0..tail_offset).step_by(2003).chain((tail_offset..intact.len()).step_by(17))
+        {
+            let mut contents = intact.clone();
+            contents[offset] ^= 1 << (offset % 8);
+            fs::write(&path, contents).unwrap();
+            outcome_counts[salvage()] += 1;
+        }
+        fs::write(&path, &intact[..intact.len() / 2]).unwrap();
+        assert_eq!(salvage(), 0);
+        fs::remove_file(&path).unwrap();
+        assert_eq!(salvage(), 0);
+        fs::write(&path, intact).unwrap();
+    }
+    // Most data blocks cost one shard, and one that spans two shards costs both.
+    assert!(outcome_counts[2] > 50 && outcome_counts[1] > 0, "outcome_counts={outcome_counts:?}");
+}
+
+#[test]
+fn disk_view_finds_damage_that_the_running_store_hides() {
+    let model = MemoryState::default();
+    let damages: [fn(&Path); 4] = [
+        |directory| {
+            let path = &list_tables(directory)[0];
+            let mut contents = fs::read(path).unwrap();
+            contents[100] ^= 1;
+            fs::write(path, contents).unwrap();
+        },
+        |directory| fs::remove_file(&list_tables(directory)[1]).unwrap(),
+        |directory| fs::write(directory.join("CURRENT"), "MANIFEST-0\n").unwrap(),
+        |directory| {
+            let name = fs::read_to_string(directory.join("CURRENT")).unwrap();
+            let file = fs::File::options().write(true).open(directory.join(name.trim())).unwrap();
+            file.set_len(file.metadata().unwrap().len() / 2).unwrap();
+        },
+    ];
+    for (index, damage_store) in damages.into_iter().enumerate() {
+        let directory = create_layered_store(&model);
+        let state = RocksState::open(directory.path(), OpenMode::Existing, STATE_OPTIONS).unwrap();
+        let scan_disk = || {
+            let view = state.open_disk_view()?;
+            let visit = |_: &[u8], _: &[u8]| ControlFlow::Continue(());
+            TABLE_SHARDS.into_iter().try_for_each(|shard| view.scan_shard(shard, &[], visit))
+        };
+        scan_disk().unwrap();
+        // This fills the block cache.
+        state
+            .create_reader(TABLE_SHARDS[0])
+            .scan(&[], &[255], &mut |_, _| ControlFlow::Continue(()));
+        damage_store(directory.path());
+        let result = scan_disk();
+        assert!(matches!(result, Err(OpenError::Damaged { .. })), "index={index}: {result:?}");
+        assert_eq!(salvage_shards(&state.open_live_view(), &model), 3, "index={index}");
     }
 }

@@ -1,15 +1,18 @@
 //! Compares the segmented log with the in-memory one, across restarts, torn writes and damage.
 
-use std::{collections::BTreeMap, ffi::OsString, fs, path::Path, sync::mpsc, time::Duration};
+use std::{
+    collections::BTreeMap, ffi::OsString, fs, os::unix::fs::FileExt, path::Path, sync::mpsc,
+    time::Duration,
+};
 
 use bytes::Bytes;
 use rand::{Rng, SeedableRng, seq::IteratorRandom};
 use rand_chacha::ChaCha8Rng;
 use tempfile::{TempDir, tempdir, tempdir_in};
 use vatwork_storage::{
-    EntryKind, LogEntry, LogRecord, LogStore, MemoryLog, StoredReplica,
+    EntryKind, LogEntry, LogRecord, LogStore, MemoryLog, StoredReplica, is_log_incomplete,
     rocks::{OpenError, OpenMode},
-    segmented_log::SegmentedLog,
+    segmented_log::{LogSalvage, SegmentedLog},
 };
 use vatwork_types::ShardId;
 
@@ -362,4 +365,99 @@ fn mutated_operations_with_a_valid_checksum_are_reported_as_damaged_or_are_reada
     });
     let readable_count = readable_seeds.count();
     assert!((400..3600).contains(&readable_count), "readable_count={readable_count}");
+}
+
+fn scrub_log(log: &SegmentedLog) -> Result<(), OpenError> {
+    let scrubber = log.create_scrubber();
+    let mut numbers = scrubber.list_segment_numbers().into_iter();
+    numbers.try_for_each(|number| scrubber.verify_segment(number, |_| ()))
+}
+
+/// Returns the contents of the copy, and the shards that it marks as incomplete.
+fn copy_salvage(salvage: &LogSalvage, applied_index: u64) -> (LogContents, Vec<ShardId>) {
+    let directory = create_directory();
+    let target = open_log(directory.path());
+    let incomplete_shards = salvage.copy_to(&target, |_| applied_index).unwrap();
+    drop(target);
+    let target = open_log(directory.path());
+    let handle = target.create_handle(|| ());
+    for shard in SHARDS {
+        assert_eq!(is_log_incomplete(&handle, shard), incomplete_shards.contains(&shard));
+    }
+    (read_contents(&handle), incomplete_shards)
+}
+
+#[test]
+fn scrub_of_a_busy_log_reports_nothing() {
+    let (directory, model) = (tempdir().unwrap(), MemoryLog::default());
+    let log = open_log(directory.path());
+    std::thread::scope(|scope| {
+        let writer = scope.spawn(|| {
+            let random = &mut ChaCha8Rng::seed_from_u64(1);
+            (0..300).for_each(|_| commit_batches(&log, [generate_batch(random, &model)]));
+        });
+        while !writer.is_finished() {
+            scrub_log(&log).unwrap();
+        }
+    });
+}
+
+#[test]
+fn running_log_loses_only_the_entries_up_to_a_damaged_one_of_the_same_shard() {
+    // The state covers the lost entries only in the first case.
+    for (applied_index, incomplete_shards) in [(8, vec![]), (4, vec![SHARDS[1]])] {
+        let directory = tempdir().unwrap();
+        let log = open_log(directory.path());
+        commit_batches(&log, [create_append_batch(SHARDS[0], 200)]);
+        (1..=10).for_each(|index| commit_batches(&log, [create_append_batch(SHARDS[1], index)]));
+        scrub_log(&log).unwrap();
+        let mut expected = read_contents(&log.create_handle(|| ()));
+        expected.1[1].1.entry_indexes.start = 6;
+        expected.1[1].2.drain(..5);
+
+        for (name, contents) in read_files(directory.path()) {
+            if let Some(offset) = contents.windows(300).position(|window| window == [5; 300]) {
+                let file = fs::File::options().write(true).open(directory.path().join(name));
+                file.unwrap().write_all_at(&[4], offset as u64).unwrap();
+            }
+        }
+        assert!(matches!(scrub_log(&log), Err(OpenError::Damaged { .. })));
+        assert_eq!(copy_salvage(&log.into_salvage(), applied_index), (expected, incomplete_shards));
+    }
+}
+
+#[test]
+fn salvaged_entries_of_a_shard_were_once_stored_together() {
+    let mut salvaged_entry_count = 0;
+    for seed in 0..10 {
+        let random = &mut ChaCha8Rng::seed_from_u64(seed);
+        let (directory, model) = (create_directory(), MemoryLog::default());
+        let (log, mut versions) = (open_log(directory.path()), Vec::new());
+        for _ in 0..30 {
+            commit_batches(&log, [generate_batch(random, &model)]);
+            versions.extend(read_contents(&model).1);
+        }
+        drop(log);
+        let intact_files = read_files(directory.path());
+        for _ in 0..40 {
+            let mut files = intact_files.clone();
+            mutate_bytes(files.values_mut().choose(random).unwrap(), random);
+            let is_damaged = recover_contents(&files).is_none();
+            let source = write_files(&files);
+            let salvage = LogSalvage::open(source.path()).unwrap();
+            let ((_, replicas), incomplete_shards) = copy_salvage(&salvage, 0);
+            assert!(read_files(source.path()) == files, "seed={seed}");
+            for (shard, StoredReplica { entry_indexes: indexes, .. }, entries) in replicas {
+                assert_eq!(incomplete_shards.contains(&shard), is_damaged, "seed={seed}");
+                let is_part_of = |(old_shard, old, old_entries): &(_, StoredReplica, Vec<_>)| {
+                    let offset = indexes.start.checked_sub(old.entry_indexes.start);
+                    let suffix = offset.and_then(|offset| old_entries.get(offset as usize..));
+                    *old_shard == shard && suffix.is_some_and(|suffix| suffix.starts_with(&entries))
+                };
+                assert!(entries.is_empty() || versions.iter().any(is_part_of), "seed={seed}");
+                salvaged_entry_count += entries.len() * usize::from(is_damaged);
+            }
+        }
+    }
+    assert!(salvaged_entry_count > 500, "salvaged_entry_count={salvaged_entry_count}");
 }

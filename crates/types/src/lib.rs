@@ -20,6 +20,7 @@ pub mod session;
 pub mod state;
 pub mod state_machine;
 pub mod status;
+pub mod storage_status;
 mod time;
 
 pub use disk_space::DiskSpace;

@@ -11,6 +11,7 @@ use crate::{
     inspect::ShardStatistics,
     latency::LatencyHistogram,
     progress::Stall,
+    storage_status::StorageStatus,
 };
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -36,6 +37,8 @@ pub struct NodeStatus {
     pub installation: Installation,
     pub process: ProcessStatus,
     pub call_latency: LatencyHistogram,
+    #[serde(default)]
+    pub storage: StorageStatus,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -3,6 +3,7 @@
 
 mod compilation;
 mod crashes;
+mod damage;
 mod disks;
 mod fixture;
 mod large_entries;

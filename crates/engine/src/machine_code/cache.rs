@@ -6,10 +6,10 @@
 
 use std::{
     collections::BTreeMap,
-    fmt,
+    fmt, io,
     num::NonZeroUsize,
     ops::Deref,
-    path::PathBuf,
+    path::{Path, PathBuf},
     sync::{Arc, OnceLock, Weak},
 };
 
@@ -124,6 +124,26 @@ impl CodeCache {
         Ok(artifact)
     }
 
+    pub fn list_files(&self) -> Vec<PathBuf> {
+        self.files.list_paths()
+    }
+
+    /// Deletes a listed file unless `read_file` returns its artifact, and returns whether it did.
+    pub fn remove_if_damaged(
+        &self,
+        path: &Path,
+        read_file: impl FnOnce(&Path) -> io::Result<Vec<u8>>,
+    ) -> bool {
+        let Some(key) = CodeFiles::parse_key(path) else { return false };
+        // A file whose artifact is in use may be incomplete, because it is being written.
+        let is_in_use =
+            || self.artifacts.lock().get(&key).is_some_and(|weak| weak.strong_count() > 0);
+        !is_in_use()
+            && !read_file(path).is_ok_and(|contents| key.is_key_of(&contents))
+            && !is_in_use()
+            && std::fs::remove_file(path).is_ok()
+    }
+
     fn get_shared_artifact(&self, key: CodeKey) -> Arc<Artifact> {
         let mut artifacts = self.artifacts.lock();
         artifacts.retain(|_, artifact| artifact.strong_count() > 0);
@@ -152,7 +172,6 @@ impl CodeCache {
 mod tests {
     use std::{
         fs::{self, File},
-        path::Path,
         sync::atomic::{AtomicUsize, Ordering},
         time::SystemTime,
     };
@@ -201,6 +220,19 @@ mod tests {
             assert!(!is_cached(&cache, key));
             add_module(&cache, "a");
         }
+    }
+
+    #[test]
+    fn only_a_damaged_file_is_removed() {
+        let directory = tempfile::tempdir().unwrap();
+        let cache = create_cache(directory.path(), None);
+        let [intact, damaged] =
+            ["a", "b"].map(|name| cache.files.get_path(add_module(&cache, name)));
+        fs::write(&damaged, [0; 100]).unwrap();
+        for path in cache.list_files() {
+            assert_eq!(cache.remove_if_damaged(&path, |path| fs::read(path)), path == damaged);
+        }
+        assert_eq!(cache.list_files(), [intact]);
     }
 
     #[test]

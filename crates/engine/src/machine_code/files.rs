@@ -6,7 +6,7 @@ use std::{
     fs::{self, File},
     io::{self, Write},
     os::unix::fs::DirBuilderExt,
-    path::PathBuf,
+    path::{Path, PathBuf},
     time::SystemTime,
 };
 
@@ -29,6 +29,16 @@ impl CodeFiles {
 
     pub fn get_path(&self, key: CodeKey) -> PathBuf {
         self.directory.join(format!("{key}.v1"))
+    }
+
+    pub fn parse_key(path: &Path) -> Option<CodeKey> {
+        let name = path.file_name()?.to_str()?.strip_suffix(".v1")?;
+        Some(CodeKey(blake3::Hash::from_hex(name).ok()?.into()))
+    }
+
+    pub fn list_paths(&self) -> Vec<PathBuf> {
+        let entries = fs::read_dir(&self.directory).into_iter().flatten().flatten();
+        entries.map(|entry| entry.path()).collect()
     }
 
     pub fn read_file(&self, key: CodeKey) -> Option<Vec<u8>> {

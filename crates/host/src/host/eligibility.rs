@@ -9,7 +9,7 @@ use super::Host;
 use crate::{TICK_INTERVAL, wire::PeerMessage, worker::Command};
 
 /// Three intervals of [`PeerMessage::Ineligible`].
-const ANNOUNCEMENT_LIFETIME: Duration = TICK_INTERVAL.saturating_mul(3);
+pub(super) const ANNOUNCEMENT_LIFETIME: Duration = TICK_INTERVAL.saturating_mul(3);
 
 impl Host {
     /// Runs at each tick, and right after a stall, when the next one is furthest away.
@@ -31,15 +31,21 @@ impl Host {
         let is_compiling = summary.is_compiling;
         self.has_announced_compilation = is_compiling;
         if is_compiling || summary.is_catching_up || self.shutdown.is_some() {
-            let peers = self.peers.iter_monitored_peers().filter(|&peer| self.peers.is_up(peer));
-            for peer in Vec::from_iter(peers) {
-                self.peers.send_message(peer, &PeerMessage::Ineligible { is_compiling });
-            }
+            self.announce_to_peers(&PeerMessage::Ineligible { is_compiling });
+        }
+    }
+
+    /// Sends `message` to the live peers that share a group with this node.
+    pub(super) fn announce_to_peers(&mut self, message: &PeerMessage) {
+        let peers = self.peers.iter_monitored_peers().filter(|&peer| self.peers.is_up(peer));
+        for peer in Vec::from_iter(peers) {
+            self.peers.send_message(peer, message);
         }
     }
 
     pub(super) fn handle_ineligible_peer(&mut self, now: Now, peer: NodeId, is_compiling: bool) {
         let deadline = now.monotonic + ANNOUNCEMENT_LIFETIME;
+        self.repair.handle_busy_peer(peer, deadline);
         if is_compiling {
             self.peer_compilation_deadline = deadline;
         }

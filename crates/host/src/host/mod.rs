@@ -3,6 +3,7 @@
 mod eligibility;
 mod founding;
 mod membership;
+mod repair;
 mod routing;
 mod status;
 
@@ -83,6 +84,7 @@ pub struct Host {
     /// Until then, a peer that shares a group with this node counts as compiling.
     peer_compilation_deadline: MonotonicTime,
     has_announced_compilation: bool,
+    repair: repair::Repair,
     shutdown: Option<status::Shutdown>,
     start_time: MonotonicTime,
     next_tick_time: MonotonicTime,
@@ -128,6 +130,7 @@ impl Host {
             has_been_ready: false,
             peer_compilation_deadline: now.monotonic,
             has_announced_compilation: false,
+            repair: repair::Repair::default(),
             shutdown: None,
             start_time: now.monotonic,
             next_tick_time: now.monotonic,
@@ -251,6 +254,7 @@ impl Host {
         self.handle_membership_tick(now);
         self.has_been_ready = self.has_been_ready || self.is_ready();
         self.apply_starvation(now);
+        self.handle_repair_tick(now);
         self.announce_ineligibility();
         self.tick_count = self.tick_count.wrapping_add(1);
     }
@@ -301,6 +305,7 @@ impl Host {
             PeerMessage::Ineligible { is_compiling } => {
                 self.handle_ineligible_peer(now, from, is_compiling)
             }
+            PeerMessage::StoreDamaged { shards } => self.handle_damaged_peer(now, from, shards),
             PeerMessage::NodeRequest(request) => self.dispatch_request(now, request),
         }
     }

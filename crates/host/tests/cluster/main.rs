@@ -10,6 +10,7 @@ mod failures;
 mod forced_recovery;
 mod founding;
 mod membership;
+mod repair;
 mod requests;
 mod setup;
 mod stalls;

@@ -113,6 +113,8 @@ define_settings! {
     log_retention_mib: NonZeroU16 = const { NonZeroU16::new(1024).unwrap() },
     /// Rate limit per worker for outgoing snapshots [default: 32]
     snapshot_mib_per_s: NonZeroU16 = const { NonZeroU16::new(32).unwrap() },
+    /// Rate limit for reading the stored data back, to find damage [default: 8]
+    scrub_mib_per_s: NonZeroU16 = const { NonZeroU16::new(8).unwrap() },
     /// Batch the appends to replicas that a commit does not need, at a cost in latency [default: 0]
     spare_append_delay_ms: u8 = 0,
     /// Seconds that a node is down before its replicas move to other nodes [default: 20]

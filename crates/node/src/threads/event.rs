@@ -3,23 +3,28 @@
 //! The channel is unbounded, and each source bounds its own share: packets and requests hold
 //! permits, and the host limits the work that it gives to the log and the workers.
 
-use std::time::Instant;
+use std::{collections::BTreeSet, time::Instant};
 
 use tokio::sync::{mpsc, oneshot};
 use vatwork_gateway::RequestBatch;
 use vatwork_host::WorkerOutput;
-use vatwork_types::{NodeId, status::NodeStatus};
+use vatwork_types::{NodeId, ShardId, status::NodeStatus};
 
 use crate::peer::{LinkEvent, QueuedPacket};
 
 pub(crate) enum Event {
-    Packet { peer: NodeId, packet: QueuedPacket },
+    Packet {
+        peer: NodeId,
+        packet: QueuedPacket,
+    },
     Link(LinkEvent),
     Requests(RequestBatch),
     WorkerOutputs(Vec<WorkerOutput>),
     LogSynced,
     StatusRequested(oneshot::Sender<NodeStatus>),
     DiskMeasured(vatwork_types::DiskSpace),
+    /// The argument of `Host::set_store_damage`.
+    StoreDamage(Option<BTreeSet<ShardId>>),
     ShutdownRequested,
 }
 

@@ -26,7 +26,7 @@ use crate::{
         slow_steps::{SlowStepLog, StepTimes},
     },
     peer::PeerLinks,
-    store::Store,
+    store::{Scrubber, Store},
     threads::{
         event::{Event, QueuedEvent},
         gateway::GatewayThread,
@@ -42,6 +42,7 @@ pub(crate) struct EventLoop {
     pub node: NodeId,
     pub host: Host,
     pub workers: Vec<WorkerThread>,
+    pub scrubber: Scrubber,
     pub store: Store,
     pub links: PeerLinks,
     pub code_client: Arc<CodeClient>,
@@ -76,6 +77,11 @@ impl EventLoop {
             tracing::debug!(timeout = ?FLUSH_TIMEOUT, "some packets were not sent before the exit");
         }
         yield_now().await;
+    }
+
+    /// Stops every other user of the store.
+    pub(crate) fn into_store(self) -> Store {
+        self.store
     }
 
     fn release_memory(&mut self, now: Now, gateway_threads: &[GatewayThread]) {
@@ -131,11 +137,16 @@ impl EventLoop {
             Event::WorkerOutputs(outputs) => self.host.handle_worker_outputs(now, outputs),
             Event::LogSynced => {}
             Event::DiskMeasured(disk_space) => self.host.set_disk_space(disk_space),
+            Event::StoreDamage(shards) => self.host.set_store_damage(shards),
             Event::StatusRequested(sender) => {
+                let mut storage = self.scrubber.get_status();
+                storage.repair_waiting_for =
+                    storage.repair_waiting_for.or(self.host.describe_repair_wait());
                 let status = NodeStatus {
                     installation: self.installation.clone(),
                     process: collect_process_status(self.store.log.get_statistics(), &self.links),
                     call_latency: self.gateway.get_call_latency(),
+                    storage,
                     ..self.host.get_status(now)
                 };
                 // This fails only if the client has disconnected.

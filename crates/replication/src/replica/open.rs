@@ -2,8 +2,8 @@
 
 use std::ops::Range;
 
-use raft::{Raft, RaftState, eraftpb::HardState};
-use vatwork_storage::LogRecord;
+use raft::{Raft, RaftState, Storage, eraftpb::HardState};
+use vatwork_storage::{LogRecord, is_log_incomplete, mark_log_incomplete};
 use vatwork_types::ShardId;
 
 use super::{Replica, leadership::MAX_INFLIGHT_APPENDS, persistence::Persistence};
@@ -48,6 +48,35 @@ fn infer_commit_index(
         .map(|next| next.position)
         .filter(|&position| log.contains(position))
         .fold(applied_index, |commit_index, position| commit_index.max(position.index))
+}
+
+/// Adapts `record` and `indexes` to a salvaged log, whose entries do not follow the base. Those
+/// after the state's `position` are kept if they continue it.
+fn skip_missing_entries(
+    environment: &mut Environment,
+    shard: ShardId,
+    position: Option<Position>,
+    record: &mut ReplicaRecord,
+    indexes: &mut Range<u64>,
+) -> Result<(), OpenError> {
+    let store = environment.log.get_store().clone();
+    let is_stored = |&Position { term, index }: &Position| {
+        indexes.contains(&index) && store.read_entries(shard, index..index + 1, 0)[0].term == term
+    };
+    if let Some(position) = position.filter(is_stored) {
+        (record.base, indexes.start) = (position, position.index + 1);
+        let first_index = indexes.start;
+        environment.log.push_record(LogRecord::TruncatePrefix { shard, first_index });
+    } else if position.is_some_and(|position| position.index >= indexes.start)
+        || is_log_incomplete(&*store, shard)
+    {
+        *indexes = 0..0;
+        environment.log.push_record(LogRecord::ClearEntries { shard });
+    } else {
+        let (index, expected_index) = (indexes.start, record.base.index + 1);
+        return Err(OpenError::MissingEntries { shard, index, expected_index });
+    }
+    Ok(())
 }
 
 fn create_raft(
@@ -107,6 +136,9 @@ impl Replica {
         membership: Membership,
     ) -> Self {
         environment.state.clear_shard(shard);
+        if is_log_incomplete(&**environment.log.get_store(), shard) {
+            environment.log.push_record(mark_log_incomplete(shard, false));
+        }
         let record = ReplicaRecord { serial, membership, ..ReplicaRecord::default() };
         let log = EntryLog::new(environment, shard, record.base);
         let mut replica = Self::new(environment, shard, record, log);
@@ -118,19 +150,34 @@ impl Replica {
     pub fn open(
         environment: &mut Environment,
         shard: ShardId,
-        record: ReplicaRecord,
-        entry_indexes: Range<u64>,
+        mut record: ReplicaRecord,
+        mut entry_indexes: Range<u64>,
     ) -> Result<Self, OpenError> {
         if !record.is_valid() {
             return Err(OpenError::InvalidLog { shard });
         }
-        let mut log = EntryLog::new(environment, shard, record.base);
-        log.load_entries(entry_indexes)?;
         let applied = environment.state.get_applied_state(shard);
         let state = applied.map(|applied| decode_applied_state(shard, &applied)).transpose()?;
         let usable_state = state.filter(|state| state.position.index >= record.base.index);
 
+        let stored_record = record.clone();
+        if !entry_indexes.is_empty() && entry_indexes.start != record.base.index + 1 {
+            let position = usable_state.as_ref().map(|state| state.position);
+            skip_missing_entries(environment, shard, position, &mut record, &mut entry_indexes)?;
+        }
+        let mut log = EntryLog::new(environment, shard, record.base);
+        log.load_entries(entry_indexes)?;
+        // A salvaged record can be older than the entries.
+        let last_term = log.last_index().and_then(|index| log.term(index)).unwrap_or_default();
+        if last_term > record.term {
+            (record.term, record.vote) = (last_term, raft::INVALID_ID);
+        }
+
+        let is_record_changed = record != stored_record;
         let mut replica = Self::new(environment, shard, record, log);
+        if is_record_changed {
+            replica.write_replica_record(environment);
+        }
         match usable_state {
             Some(state) => replica.adopt_state(environment, &state),
             None => environment.state.clear_shard(shard),
@@ -159,7 +206,8 @@ impl Replica {
             self.raft.raft_log.applied,
         );
         self.membership = record.membership;
-        (self.recovery, self.election) = Default::default();
+        self.election = Default::default();
+        self.end_recovery(environment);
         self.write_replica_record(environment);
         self.report_membership(environment);
         self.schedule_immediate_step();

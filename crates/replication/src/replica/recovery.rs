@@ -5,9 +5,13 @@
 //! led has reported its term and last log position. It then treats the highest term as voted in,
 //! and votes only for a log at least as recent as the best reported. `tests/recovery_model` checks
 //! this rule, and has counterexamples for seven weaker ones.
+//!
+//! A log that a repair has marked as incomplete is a rollback that is known. Its replica follows the
+//! same rule, and also counts as lost until it has caught up, so that a majority of such logs waits.
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use vatwork_storage::{is_log_incomplete, mark_log_incomplete};
 use vatwork_types::{MonotonicTime, NodeId};
 
 use super::Replica;
@@ -26,6 +30,7 @@ const REPEAT_INTERVAL_FACTOR: u32 = 10;
 pub(super) struct Recovery {
     /// True from the restart until the first query has finished.
     is_recovering: bool,
+    is_log_incomplete: bool,
     query: Option<Query>,
     /// The best position reported. `None` once the local log is as recent.
     required_position: Option<Position>,
@@ -94,7 +99,11 @@ impl Recovery {
 
     pub fn get_wait_reason(&self) -> Option<WaitReason> {
         if let Some(query) = &self.query {
-            return Some(WaitReason::RecoveryAnswers { nodes: query.get_missing_nodes() });
+            let nodes = query.get_missing_nodes();
+            return Some(match self.is_log_incomplete {
+                true => WaitReason::IntactLogs { nodes },
+                false => WaitReason::RecoveryAnswers { nodes },
+            });
         }
         self.required_position.map(|Position { term, index }| WaitReason::CatchUp { term, index })
     }
@@ -103,7 +112,20 @@ impl Recovery {
 impl Replica {
     pub(super) fn start_recovery(&mut self, environment: &mut Environment) {
         self.recovery.is_recovering = true;
+        self.recovery.is_log_incomplete =
+            is_log_incomplete(&**environment.log.get_store(), self.shard);
         self.start_recovery_query(environment);
+    }
+
+    pub(super) fn end_recovery(&mut self, environment: &mut Environment) {
+        if std::mem::take(&mut self.recovery).is_log_incomplete {
+            environment.log.push_record(mark_log_incomplete(self.shard, false));
+        }
+    }
+
+    /// The serial in recovery answers, by which a peer tells an intact replica from a lost one.
+    pub fn get_reported_serial(&self) -> Serial {
+        if self.recovery.is_log_incomplete { Serial::NONE } else { self.address.serial }
     }
 
     fn start_recovery_query(&mut self, environment: &mut Environment) {
@@ -111,7 +133,8 @@ impl Replica {
         let boot_ids = self.recovery.query.take().map(|query| query.boot_ids).unwrap_or_default();
         self.recovery.query = Some(Query {
             nonce: environment.generate_nonce(),
-            answers: [(self.address.node, (self.address.serial, report.last_position))].into(),
+            answers: [(self.address.node, (self.get_reported_serial(), report.last_position))]
+                .into(),
             highest_term: report.term,
             committed_membership: report.committed_membership,
             newest_membership: report.newest_membership,
@@ -195,8 +218,7 @@ impl Replica {
             }
         }
         if self.recovery.permits_vote(self.get_last_position()) {
-            self.recovery = Recovery::default();
-            return;
+            return self.end_recovery(environment);
         }
         if self.get_leader().is_some() {
             self.recovery.query = None;
@@ -226,9 +248,13 @@ impl Replica {
     }
 
     /// Ends the current wait on an operator's request: first for the missing answers, then for a log
-    /// that no electable replica has. Returns false if there is no such wait.
+    /// that no electable replica has. Returns false if there is no such wait, or if the log is
+    /// known to have lost entries.
     pub fn vouch_for_disk(&mut self, environment: &mut Environment) -> bool {
-        if self.get_leader().is_some() || self.recovery.get_wait_reason().is_none() {
+        if self.get_leader().is_some()
+            || self.recovery.get_wait_reason().is_none()
+            || self.recovery.is_log_incomplete
+        {
             return false;
         }
         tracing::warn!(shard = %self.shard, "an operator vouched for the disk");

@@ -12,6 +12,7 @@ use rand::{
     Rng,
     seq::{IndexedRandom, IteratorRandom},
 };
+use vatwork_storage::{LogRecord, LogStore, mark_log_incomplete};
 use vatwork_types::{NodeId, ShardId};
 
 use crate::harness::{Cluster, Disk, VALUE_SIZE, create_small_config};
@@ -137,7 +138,8 @@ impl Scenario {
         }
     }
 
-    /// Wipes or rolls back a whole disk, only its log, or only its state store.
+    /// Wipes or rolls back a whole disk, only its log, or only its state store. A third
+    /// of the old logs are known to be incomplete, and lack any number of their first entries.
     fn damage_disk(&mut self) {
         let Cluster { nodes, random, .. } = &mut self.cluster;
         let node = *self.unreliable_nodes.iter().choose(random).unwrap();
@@ -150,6 +152,15 @@ impl Scenario {
             1 => Disk { log: current_disk.log, state: old_disk.state },
             _ => old_disk,
         };
+        // The generator is not used, which would change the faults of every seed.
+        let now_ms = self.cluster.now_ms;
+        for shard in disk.log.list_shards().into_iter().filter(|_| now_ms.is_multiple_of(3)) {
+            let indexes = disk.log.load_replica(shard).unwrap().entry_indexes;
+            let first_index = indexes.start + now_ms / 3 % (indexes.end - indexes.start + 1);
+            let truncation = LogRecord::TruncatePrefix { shard, first_index };
+            disk.log.submit_batch(vec![truncation, mark_log_incomplete(shard, true)]);
+            disk.log.sync_all();
+        }
         self.cluster.replace_disk(node, disk);
         self.cluster.start_node(node);
     }

@@ -1,6 +1,8 @@
 //! Restarts with empty and rolled-back disks, and the operator's overrides.
 
 use vatwork_replication::WaitReason;
+use vatwork_storage::{LogRecord, LogStore, StateStore, is_log_incomplete, mark_log_incomplete};
+use vatwork_types::NodeId;
 
 use crate::harness::*;
 
@@ -195,5 +197,105 @@ fn forced_sole_voter_rebuilds_a_group_that_has_lost_its_majority() {
     assert!(cluster.get_replicator(NODE_3).force_sole_voter(now, SHARD));
     cluster.commit_writes(10);
     cluster.start_node(NODE_1);
+    cluster.wait_until_converged();
+}
+
+/// Restarts `node` on what a salvage of its store leaves.
+fn restart_salvaged(cluster: &mut Cluster, node: NodeId, salvage_disk: impl FnOnce(&Disk)) {
+    cluster.crash_node(node);
+    let disk = &cluster.get_node(node).disk;
+    salvage_disk(disk);
+    disk.log.sync_all();
+    cluster.start_node(node);
+}
+
+fn lose_log(disk: &Disk) {
+    let records = vec![LogRecord::ClearEntries { shard: SHARD }, mark_log_incomplete(SHARD, true)];
+    disk.log.submit_batch(records);
+}
+
+#[test]
+fn replica_with_an_incomplete_log_catches_up_and_counts_again() {
+    let mut cluster = Cluster::start(3, 3);
+    for node in [NODE_1, NODE_2, NODE_3] {
+        cluster.commit_writes(10);
+        let replica = cluster.get_status(node).replica;
+        restart_salvaged(&mut cluster, node, lose_log);
+        cluster.wait_until_converged();
+        assert_eq!(cluster.get_status(node).replica, replica);
+        cluster.wait_until(|cluster| !is_log_incomplete(&*cluster.get_node(node).disk.log, SHARD));
+    }
+}
+
+#[test]
+fn majority_of_incomplete_logs_waits_even_after_restarts_and_vouching() {
+    for voter_count in [1, 3] {
+        let mut cluster = Cluster::start(voter_count, voter_count);
+        let damaged_nodes = create_node_set(1..=voter_count / 2 + 1);
+        if voter_count == 3 {
+            cluster.isolate_node(NODE_3);
+        }
+        cluster.commit_writes(10);
+        damaged_nodes.iter().for_each(|&node| cluster.crash_node(node));
+        cluster.network.blocked_links.clear();
+        damaged_nodes.iter().for_each(|&node| restart_salvaged(&mut cluster, node, lose_log));
+        cluster.run_for_ms(5000);
+        damaged_nodes.iter().for_each(|&node| restart_salvaged(&mut cluster, node, |_| ()));
+        cluster.run_for_ms(5000);
+        let now = cluster.get_time();
+        assert!(!cluster.get_replicator(NODE_1).vouch_for_disk(now, SHARD));
+        cluster.run_for_ms(20_000);
+        assert_eq!(cluster.find_leader(), None);
+        let waiting_for = cluster.get_status(NODE_1).waiting_for;
+        assert!(matches!(waiting_for, Some(WaitReason::IntactLogs { .. })), "{waiting_for:?}");
+    }
+}
+
+#[test]
+fn forced_replica_with_an_incomplete_log_serves_and_restarts_unaided() {
+    let mut cluster = Cluster::start(1, 1);
+    cluster.commit_writes(10);
+    restart_salvaged(&mut cluster, NODE_1, |disk| {
+        disk.log.submit_batch(vec![mark_log_incomplete(SHARD, true)]);
+    });
+    cluster.run_for_ms(1000);
+    let now = cluster.get_time();
+    assert!(cluster.get_replicator(NODE_1).force_sole_voter(now, SHARD));
+    cluster.commit_writes(10);
+    restart_salvaged(&mut cluster, NODE_1, |_| ());
+    cluster.commit_writes(10);
+}
+
+#[test]
+fn only_replica_continues_from_its_state_if_older_entries_are_lost() {
+    let mut cluster = Cluster::start(1, 1);
+    cluster.commit_writes(10);
+    cluster.get_node(NODE_1).disk.state.flush_all();
+    cluster.commit_writes(10);
+    restart_salvaged(&mut cluster, NODE_1, |disk| {
+        disk.log.submit_batch(vec![LogRecord::TruncatePrefix { shard: SHARD, first_index: 5 }]);
+    });
+    cluster.commit_writes(10);
+    restart_salvaged(&mut cluster, NODE_1, |_| ());
+    cluster.wait_until_converged();
+}
+
+#[test]
+fn two_replicas_that_lose_their_rows_together_recover_from_the_third() {
+    let mut cluster = Cluster::new(1, 3, create_small_config());
+    cluster.add_group(SHARD, create_node_set(1..=3));
+    cluster.start_all_nodes();
+    cluster.commit_writes(1000);
+    cluster.wait_until_converged();
+    // The intact replica also lacks the last commits.
+    cluster.isolate_node(NODE_3);
+    cluster.commit_writes(3);
+    [NODE_1, NODE_2].into_iter().for_each(|node| cluster.crash_node(node));
+    cluster.network.blocked_links.clear();
+    for node in [NODE_1, NODE_2] {
+        restart_salvaged(&mut cluster, node, |disk| disk.state.clear_shard(SHARD));
+        assert!(cluster.get_status(node).first_index > 1);
+    }
+    cluster.commit_writes(10);
     cluster.wait_until_converged();
 }

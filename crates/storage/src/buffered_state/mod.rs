@@ -110,6 +110,12 @@ impl BufferedState {
         });
     }
 
+    /// Returns once the store shows every earlier write.
+    pub fn apply_all_buffers(&self) {
+        self.seal_all_buffers();
+        self.submit_job(|_| ()).recv().expect("the writer thread must not panic");
+    }
+
     fn seal_all_buffers(&self) {
         let shards: Vec<_> = self.shards.lock().keys().copied().collect();
         shards.into_iter().for_each(|shard| self.seal_buffer(shard));

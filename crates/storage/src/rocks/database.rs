@@ -9,7 +9,7 @@ use std::{
 
 use rocksdb::{DB, Env, ErrorKind, LogLevel, Options, ReadOptions};
 
-use super::failure::{read_damage_marker, unwrap_or_exit};
+use super::failure::{is_damage, read_damage_marker, unwrap_or_exit};
 
 /// Flushes run this far below the node's priority, and compactions twice as far. RocksDB's own
 /// setting is nice 19, whose 1.5% share of a saturated core would let level 0 grow without limit.
@@ -69,17 +69,27 @@ pub(super) fn open_database(
     }
     start_background_threads();
     options.create_if_missing(mode == OpenMode::Create);
-    DB::open(&options, &directory).map_err(|error| {
-        let is_damaged = error.kind() == ErrorKind::Corruption
-            || error.as_ref().contains("No such file or directory")
-            || directory.join("CURRENT").try_exists().is_ok_and(|exists| !exists);
-        let message = error.into_string();
-        if is_damaged {
-            OpenError::Damaged { directory, message }
-        } else {
-            OpenError::Unavailable { directory, message }
-        }
-    })
+    DB::open(&options, &directory).map_err(|error| convert_open_error(&directory, error))
+}
+
+/// For a read of an existing table. A damaged footer can also name an unsupported format.
+pub(super) fn convert_error(directory: &Path, error: rocksdb::Error) -> OpenError {
+    let is_damaged = is_damage(&error) || error.kind() == ErrorKind::NotSupported;
+    let (directory, message) = (directory.to_owned(), error.into_string());
+    match is_damaged {
+        true => OpenError::Damaged { directory, message },
+        false => OpenError::Unavailable { directory, message },
+    }
+}
+
+pub(super) fn convert_open_error(directory: &Path, error: rocksdb::Error) -> OpenError {
+    if directory.join("CURRENT").try_exists().is_ok_and(|exists| !exists) {
+        return OpenError::Damaged {
+            directory: directory.to_owned(),
+            message: error.into_string(),
+        };
+    }
+    convert_error(directory, error)
 }
 
 /// Starts the process-wide thread pools. On Linux, a thread inherits its creator's nice value.
@@ -106,12 +116,25 @@ fn start_background_threads() {
 /// the limit that `options` put on skipped tombstones.
 pub(super) fn scan_rows(
     database: &DB,
+    options: ReadOptions,
+    keys: Range<Vec<u8>>,
+    visit: impl FnMut(&[u8], &[u8]) -> ControlFlow<()>,
+) -> bool {
+    match try_scan_rows(database, options, keys, visit) {
+        Err(error) if error.kind() == ErrorKind::Incomplete => return false,
+        status => unwrap_or_exit(database, status),
+    }
+    true
+}
+
+pub(super) fn try_scan_rows(
+    database: &DB,
     mut options: ReadOptions,
     keys: Range<Vec<u8>>,
     mut visit: impl FnMut(&[u8], &[u8]) -> ControlFlow<()>,
-) -> bool {
+) -> Result<(), rocksdb::Error> {
     if keys.is_empty() {
-        return true;
+        return Ok(());
     }
     options.set_iterate_upper_bound(keys.end);
     let mut iterator = database.raw_iterator_opt(options);
@@ -119,9 +142,5 @@ pub(super) fn scan_rows(
     while iterator.item().is_some_and(|(key, value)| visit(key, value).is_continue()) {
         iterator.next();
     }
-    match iterator.status() {
-        Err(error) if error.kind() == ErrorKind::Incomplete => return false,
-        status => unwrap_or_exit(database, status),
-    }
-    true
+    iterator.status()
 }

@@ -3,7 +3,7 @@
 //! After a failed write or sync, the page cache no longer says what is on disk, so the operation
 //! is never retried. The process exits before the write can be acknowledged.
 
-use std::{fmt::Display, fs, path::Path};
+use std::{fmt::Display, fs, path::Path, sync::OnceLock};
 
 use rocksdb::{DB, ErrorKind};
 
@@ -11,8 +11,25 @@ use rocksdb::{DB, ErrorKind};
 pub const STORAGE_FAILURE_EXIT_CODE: i32 = 74;
 
 /// Opening a database does not read every block. This file in its directory records corruption
-/// that was found later, so that the next start replaces the store instead of failing again.
+/// that was found later, so that the next start repairs the store instead of failing again.
 const DAMAGE_MARKER_FILE: &str = "DAMAGED";
+
+static DAMAGE_HANDLER: OnceLock<fn()> = OnceLock::new();
+
+/// Sets the function that runs between recording damage and exiting, on the thread that found the
+/// damage. It can replace the process. Only the first call has an effect.
+pub fn set_damage_handler(handler: fn()) {
+    DAMAGE_HANDLER.get_or_init(|| handler);
+}
+
+/// Whether `error` means that stored bytes are wrong, missing or on an unreadable sector, as
+/// opposed to a full disk, a failed write or a lack of permission or of file descriptors.
+pub(super) fn is_damage(error: &rocksdb::Error) -> bool {
+    let message = error.as_ref();
+    error.kind() == ErrorKind::Corruption
+        || message.contains("No such file or directory")
+        || (message.contains("read") && message.contains("Input/output error"))
+}
 
 /// Ends the process without running exit handlers, which would destroy RocksDB's static objects
 /// while other threads use them.
@@ -25,21 +42,19 @@ pub fn exit_immediately(exit_code: i32) -> ! {
 }
 
 pub(super) fn unwrap_or_exit<T>(database: &DB, result: Result<T, rocksdb::Error>) -> T {
-    result.unwrap_or_else(|error| match error.kind() {
-        ErrorKind::Corruption => exit_on_corruption(database.path(), error),
-        _ => exit_on_failure(database.path(), error),
+    result.unwrap_or_else(|error| match is_damage(&error) {
+        true => exit_on_corruption(database.path(), error),
+        false => exit_on_failure(database.path(), error),
     })
 }
 
 pub(crate) fn exit_on_corruption(directory: &Path, error: impl Display) -> ! {
-    if let Err(error) = mark_damaged(directory, &error.to_string()) {
-        tracing::error!(%error, "cannot mark the store as damaged");
+    tracing::error!(?directory, %error, "the store is damaged");
+    match fs::write(directory.join(DAMAGE_MARKER_FILE), error.to_string()) {
+        Ok(()) => DAMAGE_HANDLER.get().into_iter().for_each(|handler| handler()),
+        Err(error) => tracing::error!(%error, "cannot mark the store as damaged"),
     }
     exit_on_failure(directory, error)
-}
-
-pub(crate) fn mark_damaged(directory: &Path, message: &str) -> std::io::Result<()> {
-    fs::write(directory.join(DAMAGE_MARKER_FILE), message)
 }
 
 pub(crate) fn exit_on_failure(directory: &Path, error: impl Display) -> ! {

@@ -3,11 +3,14 @@
 mod compaction_pacer;
 mod database;
 pub(crate) mod failure;
+mod salvage;
 mod space;
 mod state;
 mod tombstones;
+mod view;
 
 pub use database::{OpenError, OpenMode};
-pub use failure::{STORAGE_FAILURE_EXIT_CODE, exit_immediately};
+pub use failure::{STORAGE_FAILURE_EXIT_CODE, exit_immediately, set_damage_handler};
 pub use space::measure_disk_space;
 pub use state::{RocksState, StateOptions};
+pub use view::StateView;

@@ -7,7 +7,7 @@
 //! | shard, 1, row key | row value |
 
 use std::{
-    ops::ControlFlow,
+    ops::{ControlFlow, Range},
     path::Path,
     sync::{
         Arc,
@@ -50,6 +50,7 @@ pub struct StateOptions {
 /// Dropping the store and all of its readers flushes it.
 pub struct RocksState {
     database: Arc<DB>,
+    options: Options,
     cache: Cache,
     cache_bytes: usize,
     write_options: WriteOptions,
@@ -65,17 +66,27 @@ impl RocksState {
         options: StateOptions,
     ) -> Result<Self, OpenError> {
         let (cache, cache_bytes) = (Cache::new_lru_cache(options.cache_bytes), options.cache_bytes);
-        let database = Arc::new(open_database(directory, build_options(options, &cache), mode)?);
+        let options = build_options(options, &cache);
+        let database = Arc::new(open_database(directory, options.clone(), mode)?);
         let mut write_options = WriteOptions::default();
         write_options.disable_wal(true);
         Ok(Self {
             flusher: Some(start_flusher(database.clone())),
             _reclaimer: SpaceReclaimer::start(database.clone()),
             database,
+            options,
             cache,
             cache_bytes,
             write_options,
         })
+    }
+
+    pub(super) fn get_database(&self) -> &Arc<DB> {
+        &self.database
+    }
+
+    pub(super) fn get_options(&self) -> &Options {
+        &self.options
     }
 
     /// Evicts every block that is not pinned.
@@ -200,6 +211,15 @@ fn encode_key(shard: ShardId, tag: u8, suffix: &[u8]) -> Vec<u8> {
     [&shard.0.to_be_bytes()[..], &[tag], suffix].concat()
 }
 
+pub(super) fn get_shard_keys(shard: ShardId) -> Range<Vec<u8>> {
+    encode_key(shard, APPLIED_TAG, &[])..encode_key(shard, END_TAG, &[])
+}
+
+pub(super) fn is_malformed_applied_state(key: &[u8], value: &[u8]) -> bool {
+    key.get(PREFIX_BYTES - 1) == Some(&APPLIED_TAG)
+        && postcard::from_bytes::<AppliedState>(value).is_err()
+}
+
 impl StateStore for RocksState {
     fn apply_write_sets(&self, shard: ShardId, write_sets: &[Bytes], applied: &AppliedState) {
         let mut batch = self.encode_write_sets(shard, write_sets);
@@ -242,7 +262,8 @@ impl StateStore for RocksState {
 
     fn clear_shard(&self, shard: ShardId) {
         let mut batch = WriteBatch::default();
-        batch.delete_range(encode_key(shard, APPLIED_TAG, &[]), encode_key(shard, END_TAG, &[]));
+        let keys = get_shard_keys(shard);
+        batch.delete_range(keys.start, keys.end);
         self.write_batch(batch);
     }
 }

@@ -12,12 +12,16 @@
 //! The salt is random and changes when a file is reused, so neither old frames nor a payload can
 //! be taken for a frame. The format's version is the store's.
 
-use std::ops::Range;
+use std::{
+    io::{self, Read},
+    ops::Range,
+};
 
 use bytes::{Buf, BufMut, Bytes};
 use serde::{Deserialize, Serialize};
 use vatwork_types::ShardId;
 
+use super::index::create_damage_error;
 use crate::{EntryKind, LogEntry, LogRecord};
 
 pub(super) const HEADER_BYTES: usize = 29;
@@ -103,9 +107,30 @@ pub(super) fn decode_frame(
     (compute_checksum(frame, offset as u64) == checksum).then_some((header, frame))
 }
 
-/// Whether a frame, intact or not, starts anywhere in `bytes`.
-pub(super) fn contains_frame_start(bytes: &[u8], salt: u64) -> bool {
-    memchr::memmem::find(bytes, &salt.to_le_bytes()).is_some()
+/// Where the next frame, intact or not, starts at or after `offset`.
+pub(super) fn find_frame_start(contents: &[u8], salt: u64, offset: usize) -> Option<usize> {
+    Some(offset + memchr::memmem::find(&contents[offset..], &salt.to_le_bytes())?)
+}
+
+/// Checks that the first `byte_count` bytes of a segment are intact frames, in constant memory.
+pub(super) fn verify_frames(mut reader: impl Read, salt: u64, byte_count: u64) -> io::Result<()> {
+    let (mut offset, mut header, mut buffer) = (0, [0; HEADER_BYTES], [0; 4096]);
+    while offset < byte_count {
+        reader.read_exact(&mut header)?;
+        let mut fields = &header[..];
+        let (stored_salt, checksum) = (fields.get_u64_le(), fields.get_u32_le());
+        let length = fields.get_u64_le().min(byte_count - offset);
+        let mut hasher = crc32fast::Hasher::new_with_initial(compute_checksum(&header, offset));
+        let mut operations = reader.by_ref().take(length);
+        while let read_bytes @ 1.. = operations.read(&mut buffer)? {
+            hasher.update(&buffer[..read_bytes]);
+        }
+        if (stored_salt, checksum) != (salt, hasher.finalize()) {
+            return Err(create_damage_error(format!("the frame at offset={offset} is invalid")));
+        }
+        offset += HEADER_BYTES as u64 + length;
+    }
+    Ok(())
 }
 
 #[cfg(test)]

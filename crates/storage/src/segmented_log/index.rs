@@ -5,9 +5,11 @@
 
 use std::{collections::BTreeMap, io, mem, ops::Range, os::unix::fs::FileExt, sync::Arc};
 
+use bytes::Bytes;
 use vatwork_types::ShardId;
 
 use super::{
+    classify_read_error,
     frame::{HEADER_BYTES, Operation},
     segment::Segment,
 };
@@ -21,6 +23,13 @@ pub(super) struct Location {
     checksum: u32,
 }
 
+/// A replica record or a metadata value. It is small and also kept in memory, so that a running log
+/// loses none to damage.
+pub(super) struct StoredValue {
+    location: Location,
+    pub value: Bytes,
+}
+
 pub(super) struct SegmentUsage {
     pub segment: Arc<Segment>,
     pub written_bytes: u64,
@@ -32,15 +41,15 @@ pub(super) struct LogIndex {
     /// By number. The last one receives the next frame.
     pub segments: BTreeMap<u64, SegmentUsage>,
     pub entries: BTreeMap<ShardId, BTreeMap<u64, Location>>,
-    pub replica_records: BTreeMap<ShardId, Location>,
-    pub metadata: BTreeMap<String, Location>,
+    pub replica_records: BTreeMap<ShardId, StoredValue>,
+    pub metadata: BTreeMap<String, StoredValue>,
 }
 
 pub(super) fn create_damage_error(message: String) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, message)
 }
 
-fn decode_operation(bytes: &[u8]) -> io::Result<(Operation<&[u8]>, &[u8])> {
+pub(super) fn decode_operation(bytes: &[u8]) -> io::Result<(Operation<&[u8]>, &[u8])> {
     postcard::take_from_bytes(bytes)
         .map_err(|error| create_damage_error(format!("malformed log operation: {error}")))
 }
@@ -63,7 +72,12 @@ impl LogIndex {
 
     /// Adds `frame`, which is durable at the write position.
     pub fn apply_frame(&mut self, frame: &[u8]) -> io::Result<()> {
-        let (segment, frame_offset) = self.get_write_position();
+        self.apply_frame_at(frame, self.get_write_position().1)
+    }
+
+    /// Adds `frame`, which is durable at `frame_offset` of the last segment.
+    pub fn apply_frame_at(&mut self, frame: &[u8], frame_offset: u64) -> io::Result<()> {
+        let (segment, _) = self.get_write_position();
         let (segment_number, end_offset) = (segment.name.number, frame_offset + frame.len() as u64);
         self.get_usage_mut(segment_number).written_bytes = end_offset;
         let mut bytes = &frame[HEADER_BYTES..];
@@ -88,14 +102,17 @@ impl LogIndex {
     }
 
     fn apply_operation(&mut self, operation: Operation<&[u8]>, location: Location) {
+        let store_value = |value| StoredValue { location, value: Bytes::copy_from_slice(value) };
         let replaced = match operation {
             Operation::PutEntry { shard, index, .. } => {
                 self.entries.entry(shard).or_default().insert(index, location)
             }
-            Operation::PutReplicaRecord { shard, .. } => {
-                self.replica_records.insert(shard, location)
+            Operation::PutReplicaRecord { shard, record } => {
+                self.replica_records.insert(shard, store_value(record)).map(|old| old.location)
             }
-            Operation::PutMetadata { key, .. } => self.metadata.insert(key, location),
+            Operation::PutMetadata { key, value } => {
+                self.metadata.insert(key, store_value(value)).map(|old| old.location)
+            }
             Operation::RetainEntries { shard, indexes } => {
                 return self.retain_entries(shard, indexes);
             }
@@ -104,7 +121,7 @@ impl LogIndex {
         self.discard_locations(replaced);
     }
 
-    fn retain_entries(&mut self, shard: ShardId, indexes: Range<u64>) {
+    pub fn retain_entries(&mut self, shard: ShardId, indexes: Range<u64>) {
         let stored_indexes = self.get_entry_indexes(shard);
         if indexes.start <= stored_indexes.start && stored_indexes.end <= indexes.end {
             return;
@@ -131,7 +148,8 @@ impl LogIndex {
 
     pub fn list_live_locations(&self, segment_number: u64) -> Vec<Location> {
         let entries = self.entries.values().flat_map(BTreeMap::values);
-        let locations = entries.chain(self.replica_records.values()).chain(self.metadata.values());
+        let values = self.replica_records.values().chain(self.metadata.values());
+        let locations = entries.chain(values.map(|stored| &stored.location));
         locations.filter(|location| location.segment_number == segment_number).copied().collect()
     }
 
@@ -139,8 +157,10 @@ impl LogIndex {
     pub fn find_location(&self, operation: &Operation<&[u8]>) -> Option<Location> {
         match operation {
             Operation::PutEntry { shard, index, .. } => self.entries.get(shard)?.get(index),
-            Operation::PutReplicaRecord { shard, .. } => self.replica_records.get(shard),
-            Operation::PutMetadata { key, .. } => self.metadata.get(key),
+            Operation::PutReplicaRecord { shard, .. } => {
+                Some(&self.replica_records.get(shard)?.location)
+            }
+            Operation::PutMetadata { key, .. } => Some(&self.metadata.get(key)?.location),
             Operation::RetainEntries { .. } => None,
         }
         .copied()
@@ -154,7 +174,8 @@ impl LogIndex {
     ) -> io::Result<Operation<&'a [u8]>> {
         let Location { segment_number, offset, byte_count, checksum } = location;
         buffer.resize(byte_count as usize, 0);
-        self.segments[&segment_number].segment.file.read_exact_at(buffer, offset)?;
+        let file = &self.segments[&segment_number].segment.file;
+        file.read_exact_at(buffer, offset).map_err(classify_read_error)?;
         if crc32fast::hash(buffer) != checksum {
             let message =
                 format!("checksum mismatch at offset={offset} of segment={segment_number}");

@@ -6,6 +6,8 @@ mod frame;
 mod index;
 mod queue;
 mod recovery;
+mod salvage;
+mod scrub;
 mod segment;
 mod writer;
 
@@ -22,20 +24,20 @@ use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use vatwork_types::ShardId;
 
-pub use self::writer::LogStatistics;
 use self::{
     frame::Operation,
-    index::{Location, LogIndex, create_damage_error},
+    index::{LogIndex, create_damage_error},
     queue::{CommitQueue, SyncCallback},
     recovery::recover_log,
     segment::{Segment, SegmentAllocator},
     writer::LogWriter,
 };
+pub use self::{salvage::LogSalvage, scrub::LogScrubber, writer::LogStatistics};
 use crate::{
     LogEntry, LogRecord, LogSequence, LogStore, StoredReplica,
     rocks::{
         OpenError, OpenMode,
-        failure::{exit_on_corruption, exit_on_failure, mark_damaged, read_damage_marker},
+        failure::{exit_on_corruption, exit_on_failure, read_damage_marker},
     },
 };
 
@@ -67,6 +69,22 @@ fn is_damage(error: &io::Error) -> bool {
     matches!(error.kind(), ErrorKind::InvalidData | ErrorKind::NotFound | ErrorKind::UnexpectedEof)
 }
 
+/// An I/O error of a read is an unreadable sector. That of a write says nothing about stored data.
+fn classify_read_error(error: io::Error) -> io::Error {
+    match error.raw_os_error() {
+        Some(libc::EIO) => create_damage_error(format!("cannot read a segment: {error}")),
+        _ => error,
+    }
+}
+
+fn convert_error(directory: &Path, error: &io::Error) -> OpenError {
+    let (directory, message) = (directory.to_owned(), error.to_string());
+    match is_damage(error) {
+        true => OpenError::Damaged { directory, message },
+        false => OpenError::Unavailable { directory, message },
+    }
+}
+
 impl SharedLog {
     fn unwrap_or_exit<T>(&self, result: io::Result<T>) -> T {
         result.unwrap_or_else(|error| match is_damage(&error) {
@@ -91,13 +109,8 @@ impl SharedLog {
 impl SegmentedLog {
     /// `segment_bytes` is the size of new segments, and may differ between runs.
     pub fn open(directory: &Path, mode: OpenMode, segment_bytes: u64) -> Result<Self, OpenError> {
-        Self::open_directory(directory, mode, segment_bytes).map_err(|error| {
-            let (directory, message) = (directory.to_owned(), error.to_string());
-            match is_damage(&error) {
-                true => OpenError::Damaged { directory, message },
-                false => OpenError::Unavailable { directory, message },
-            }
-        })
+        Self::open_directory(directory, mode, segment_bytes)
+            .map_err(|error| convert_error(directory, &error))
     }
 
     fn open_directory(directory: &Path, mode: OpenMode, segment_bytes: u64) -> io::Result<Self> {
@@ -145,18 +158,11 @@ impl SegmentedLog {
         SegmentedLogHandle { shared: self.shared.clone(), on_sync: Arc::new(on_sync) }
     }
 
-    /// Makes every later `open` fail with [`OpenError::Damaged`] and this `message`.
-    pub fn mark_damaged(&self, message: &str) -> io::Result<()> {
-        mark_damaged(&self.shared.directory, message)
-    }
-
     pub fn get_statistics(&self) -> LogStatistics {
         *self.shared.statistics.lock()
     }
-}
 
-impl Drop for SegmentedLog {
-    fn drop(&mut self) {
+    fn stop_threads(&mut self) {
         self.shared.queue.close();
         for thread in self.threads.drain(..) {
             thread.join().expect("a thread of the log must not panic");
@@ -164,13 +170,9 @@ impl Drop for SegmentedLog {
     }
 }
 
-impl SegmentedLogHandle {
-    fn read_value(&self, index: &LogIndex, location: Location) -> Bytes {
-        match self.shared.unwrap_or_exit(index.read_operation(location, &mut Vec::new())) {
-            Operation::PutReplicaRecord { record: value, .. }
-            | Operation::PutMetadata { value, .. } => Bytes::copy_from_slice(value),
-            _ => unreachable!("the location is that of a replica record or of metadata"),
-        }
+impl Drop for SegmentedLog {
+    fn drop(&mut self) {
+        self.stop_threads();
     }
 }
 
@@ -189,7 +191,7 @@ impl LogStore for SegmentedLogHandle {
 
     fn load_replica(&self, shard: ShardId) -> Option<StoredReplica> {
         let index = self.shared.index.read();
-        let record = self.read_value(&index, *index.replica_records.get(&shard)?);
+        let record = index.replica_records.get(&shard)?.value.clone();
         Some(StoredReplica { record, entry_indexes: index.get_entry_indexes(shard) })
     }
 
@@ -214,7 +216,6 @@ impl LogStore for SegmentedLogHandle {
     }
 
     fn get_metadata(&self, key: &str) -> Option<Bytes> {
-        let index = self.shared.index.read();
-        Some(self.read_value(&index, *index.metadata.get(key)?))
+        Some(self.shared.index.read().metadata.get(key)?.value.clone())
     }
 }

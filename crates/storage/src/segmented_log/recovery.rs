@@ -12,15 +12,18 @@ use std::{
 };
 
 use super::{
-    frame::{FrameHeader, contains_frame_start, decode_frame},
+    classify_read_error,
+    frame::{FrameHeader, decode_frame, find_frame_start},
     index::{LogIndex, create_damage_error},
     segment::{Segment, SegmentName, sync_directory},
 };
+use crate::uncached::evict_cached_pages;
 
 /// Returns the index, and the empty segments that follow its last one.
 pub(super) fn recover_log(directory: &Path) -> io::Result<(LogIndex, Vec<Segment>)> {
     sync_directory(directory)?;
     let names = list_segment_names(directory)?;
+    check_consecutive_numbers(&names)?;
     let (mut index, mut spares) = (LogIndex::default(), Vec::new());
     let mut last_header = FrameHeader { first_segment_number: 0, ends_segment: true };
     for &name in &names {
@@ -37,7 +40,7 @@ pub(super) fn recover_log(directory: &Path) -> io::Result<(LogIndex, Vec<Segment
         } else {
             spares.push(segment);
         }
-        if contains_frame_start(&contents[search_offset..], name.salt) {
+        if find_frame_start(&contents, name.salt, search_offset).is_some() {
             let (segment, offset) = index.get_write_position();
             return Err(create_damage_error(format!(
                 "the frame at offset={offset} of segment={} is invalid, and is not the last",
@@ -71,29 +74,32 @@ fn describe_missing_segment(number: u64) -> io::Error {
     create_damage_error(format!("segment={number} is missing"))
 }
 
-/// The result has consecutive numbers.
-fn list_segment_names(directory: &Path) -> io::Result<Vec<SegmentName>> {
+/// In ascending order.
+pub(super) fn list_segment_names(directory: &Path) -> io::Result<Vec<SegmentName>> {
     let mut names = Vec::new();
     for entry in fs::read_dir(directory)? {
         names.extend(entry?.file_name().to_str().and_then(SegmentName::parse));
     }
     names.sort_unstable();
+    Ok(names)
+}
+
+fn check_consecutive_numbers(names: &[SegmentName]) -> io::Result<()> {
     match names.windows(2).find(|pair| pair[1].number - pair[0].number != 1) {
         Some(pair) => Err(create_damage_error(format!(
             "segment={} is followed by segment={}",
             pair[0].number, pair[1].number
         ))),
-        None => Ok(names),
+        None => Ok(()),
     }
 }
 
 /// A killed process leaves unsynced pages in the cache, and a failed sync leaves pages that count
 /// as clean although the disk lacks them. Neither may be taken for durable.
-fn read_durable_contents(segment: &Segment) -> io::Result<Vec<u8>> {
+pub(super) fn read_durable_contents(segment: &Segment) -> io::Result<Vec<u8>> {
     segment.file.sync_data()?;
-    #[cfg(target_os = "linux")]
-    rustix::fs::fadvise(&segment.file, 0, None, rustix::fs::Advice::DontNeed)?;
+    evict_cached_pages(&segment.file)?;
     let mut contents = Vec::new();
-    (&segment.file).read_to_end(&mut contents)?;
+    (&segment.file).read_to_end(&mut contents).map_err(classify_read_error)?;
     Ok(contents)
 }

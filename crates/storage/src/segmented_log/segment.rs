@@ -34,7 +34,7 @@ impl SegmentName {
         Some(Self { number: number.parse().ok()?, salt: u64::from_str_radix(salt, 16).ok()? })
     }
 
-    fn to_path(self, directory: &Path) -> PathBuf {
+    pub fn to_path(self, directory: &Path) -> PathBuf {
         directory.join(format!("{:012}-{:016x}.log", self.number, self.salt))
     }
 }

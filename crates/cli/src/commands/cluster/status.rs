@@ -47,6 +47,8 @@ struct ClusterReport {
     map_version: u64,
     nodes: Vec<NodeReport>,
     shards: Vec<ShardSummary>,
+    /// Risks that do not affect `health`.
+    warnings: Vec<String>,
 }
 
 #[derive(Serialize)]
@@ -118,6 +120,10 @@ fn build_report(map: &ClusterMap, mut statuses: BTreeMap<NodeId, NodeStatus>) ->
         .into_iter()
         .find(|health| shards.iter().any(|shard| shard.health == *health))
         .unwrap_or(ShardHealth::Healthy);
+    let storage_warnings = statuses.iter().flat_map(|(node, status)| {
+        status.storage.list_warnings().into_iter().map(move |text| format!("node={node}: {text}"))
+    });
+    let warnings = storage_warnings.collect();
     let nodes = map.nodes.iter().map(|(&node, descriptor)| NodeReport {
         node,
         state: match statuses.get(&node) {
@@ -131,7 +137,7 @@ fn build_report(map: &ClusterMap, mut statuses: BTreeMap<NodeId, NodeStatus>) ->
         failure_domain: descriptor.failure_domain.clone(),
         status: statuses.remove(&node),
     });
-    ClusterReport { health, map_version: map.version, nodes: nodes.collect(), shards }
+    ClusterReport { health, map_version: map.version, nodes: nodes.collect(), shards, warnings }
 }
 
 fn describe_cluster(text: &mut Text, report: &ClusterReport) {
@@ -148,6 +154,7 @@ fn describe_cluster(text: &mut Text, report: &ClusterReport) {
         .iter()
         .filter_map(|node| node.status.as_ref())
         .for_each(|status| warn_of_expiry(text, status));
+    report.warnings.iter().for_each(|warning| text.add_line(format_args!("Warning: {warning}")));
     text.add_header(&[
         "NODE", "STATE", "ADDRESS", "DOMAIN", "REPLICAS", "LEADERS", "UPTIME", "VERSION",
     ]);
@@ -205,7 +212,13 @@ mod tests {
         let mut samples = samples.iter().copied();
         let fetch_report = async || {
             let health = samples.next().unwrap();
-            Ok(ClusterReport { health, map_version: 1, nodes: Vec::new(), shards: Vec::new() })
+            Ok(ClusterReport {
+                health,
+                map_version: 1,
+                nodes: Vec::new(),
+                shards: Vec::new(),
+                warnings: Vec::new(),
+            })
         };
         poll_until_available(timeout, fetch_report).await.unwrap().health
     }
