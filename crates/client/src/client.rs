@@ -6,10 +6,10 @@ use tokio::{sync::mpsc, time::Instant};
 use vatwork_abi::limits::MAX_IDENTIFIER_BYTES;
 use vatwork_api::{ClientConfig, ClientRequest, Topology};
 use vatwork_types::{
-    ComponentId, NodeId, SessionId, ShardId, TraceId,
+    ComponentId, NodeId, ProcessId, SessionId, ShardId, TraceId,
     control::{ControlRequest, ControlResponse},
     request::{RequestBody, Response, ShardRequest},
-    session::SessionOperation,
+    session::{RequestOptions, SINGLE_USE_KEY_PREFIX, SessionOperation},
     status::NodeStatus,
 };
 
@@ -22,6 +22,7 @@ use crate::{
     grpc::GrpcTransport,
     limiter::{Limiter, Permit},
     reply::{Reply, ReplySender},
+    session::OpenedSession,
     transport::Transport,
 };
 
@@ -72,34 +73,63 @@ impl Client {
         }
     }
 
+    /// If `options.key` names an existing session, this takes it over: see [`Session`].
     pub async fn open_session(&self, options: SessionOptions) -> Result<Session> {
+        let opened = self.send_open_request(&options).await?;
+        Ok(self.start_session(self.take_over_session(opened).await?, &options))
+    }
+
+    /// Like [`Self::open_session`], but leaves an existing session with the process that has it.
+    /// Use it for imports and for commands with idempotency keys, under [`Cleanup::Manual`].
+    pub async fn join_session(&self, options: SessionOptions) -> Result<Session> {
+        Ok(self.start_session(self.send_open_request(&options).await?, &options))
+    }
+
+    async fn send_open_request(&self, options: &SessionOptions) -> Result<OpenedSession> {
         let shard = match (options.shard, &options.key) {
             (Some(shard), _) => shard,
             (None, Some(_)) => FIRST_KERNEL_SHARD,
             (None, None) => self.get_topology().choose_shard()?,
         };
-        let key = options.key.unwrap_or_else(generate_key);
+        let key = options.key.clone().unwrap_or_else(generate_key);
         check_limit("key_bytes", key.len(), MAX_IDENTIFIER_BYTES)?;
-        let idle_timeout_s = options.idle_timeout.as_secs().clamp(1, u32::MAX.into()) as u32;
+        let (idle_timeout_s, process) = (options.get_idle_timeout_s(), generate_process_id());
         let request = ShardRequest::OpenSession {
             key,
             idle_timeout_s,
             sheds_load: options.sheds_load,
-            process: Default::default(),
+            process,
         };
         let body = RequestBody::Shard(shard, request);
-        let response = self.send_request(ClientRequest::Routed(body)).await?;
-        let keep_alive_interval = Duration::from_secs(idle_timeout_s.into()) / 5;
-        let create_limiter = || Limiter::new(Instant::now(), self.shared.limited_bytes.clone());
-        let limiter = options.sheds_load.then(create_limiter);
-        Session::from_response(self, response, options.cleanup, keep_alive_interval, limiter)
+        OpenedSession::from_response(self.send_request(ClientRequest::Routed(body)).await?, process)
     }
 
-    /// Continues a session that another process opened, under [`Cleanup::Manual`].
+    /// Each attempt has a new process ID, so that no ID becomes the owner twice.
+    async fn take_over_session(&self, mut opened: OpenedSession) -> Result<OpenedSession> {
+        while opened.owner != opened.process {
+            let process = generate_process_id();
+            let options = RequestOptions { process, ..RequestOptions::default() };
+            let operation = SessionOperation::TakeOver { previous_owner: opened.owner };
+            let request = ClientRequest::with_options(opened.id, options, operation);
+            opened = OpenedSession::from_response(self.send_request(request).await?, process)?;
+        }
+        Ok(opened)
+    }
+
+    fn start_session(&self, opened: OpenedSession, options: &SessionOptions) -> Session {
+        let keep_alive_interval = Duration::from_secs(options.get_idle_timeout_s().into()) / 5;
+        let create_limiter = || Limiter::new(Instant::now(), self.shared.limited_bytes.clone());
+        let limiter = options.sheds_load.then(create_limiter);
+        Session::new(self, opened, options.cleanup, keep_alive_interval, limiter)
+    }
+
+    /// Takes over a session that another process opened, under [`Cleanup::Manual`].
     pub async fn resume_session(&self, id: SessionId) -> Result<Session> {
-        let response =
-            self.perform_operation(id, SessionOperation::KeepAlive, Timing::Immediate).await?;
-        Session::from_response(self, response, Cleanup::Manual, RESUMED_KEEP_ALIVE_INTERVAL, None)
+        let request = ClientRequest::from_operation(id, SessionOperation::KeepAlive);
+        let response = self.send_request(request).await?;
+        let opened = OpenedSession::from_response(response, generate_process_id())?;
+        let opened = self.take_over_session(opened).await?;
+        Ok(Session::new(self, opened, Cleanup::Manual, RESUMED_KEEP_ALIVE_INTERVAL, None))
     }
 
     /// Sends a raw request until it is answered, and returns its last response.
@@ -131,10 +161,13 @@ impl Client {
     pub(crate) async fn perform_operation(
         &self,
         session: SessionId,
+        process: ProcessId,
         operation: SessionOperation,
         timing: Timing,
     ) -> Result<Response> {
-        self.perform_request(ClientRequest::from_operation(session, operation), timing).await
+        let process = if operation.requires_owner() { process } else { ProcessId::default() };
+        let options = RequestOptions { process, ..RequestOptions::default() };
+        self.perform_request(ClientRequest::with_options(session, options, operation), timing).await
     }
 
     pub(crate) async fn perform_request(
@@ -167,6 +200,15 @@ impl Client {
 /// Returns a random key for a session or an idempotent command.
 pub fn generate_key() -> String {
     format!("{:032x}", rand::random::<u128>())
+}
+
+/// Returns a random key for a command that only this client's resending repeats.
+pub fn generate_single_use_key() -> String {
+    SINGLE_USE_KEY_PREFIX.to_owned() + &generate_key()
+}
+
+fn generate_process_id() -> ProcessId {
+    ProcessId(rand::random_range(1..=u64::MAX))
 }
 
 /// Returns a random trace ID below 2^53, so that every JSON parser reads it exactly.

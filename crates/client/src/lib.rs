@@ -33,7 +33,7 @@ mod reply;
 mod session;
 pub mod transport;
 
-pub use client::{Client, generate_key, generate_trace};
+pub use client::{Client, generate_key, generate_single_use_key, generate_trace};
 pub use dispatch::ClientStatistics;
 pub use error::{Error, Result};
 pub use operator::{

@@ -11,7 +11,7 @@ use std::{
 
 use tokio::{sync::oneshot, time::timeout};
 use vatwork_abi::limits::MAX_SLOT_COUNT;
-use vatwork_types::{SessionId, session::SessionOperation};
+use vatwork_types::{ProcessId, SessionId, session::SessionOperation};
 
 use crate::{
     Cleanup, Client, Result, Session,
@@ -28,6 +28,7 @@ const CLOSE_TIMEOUT: Duration = Duration::from_secs(60);
 pub(crate) struct Maintenance {
     pub client: Client,
     pub id: SessionId,
+    pub process: ProcessId,
     pub session: Weak<SessionState>,
     pub names: Arc<NameTable>,
     pub cleanup: Cleanup,
@@ -90,6 +91,6 @@ impl Maintenance {
     }
 
     async fn perform_operation(&self, operation: SessionOperation, timing: Timing) -> Result<()> {
-        self.client.perform_operation(self.id, operation, timing).await.map(drop)
+        self.client.perform_operation(self.id, self.process, operation, timing).await.map(drop)
     }
 }

@@ -1,6 +1,14 @@
 //! Durable sessions.
 
-use std::{fmt, ops::Range, sync::Arc, time::Duration};
+use std::{
+    fmt,
+    ops::Range,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
@@ -14,9 +22,9 @@ use vatwork_abi::{
 };
 use vatwork_api::ClientRequest;
 use vatwork_types::{
-    SessionId, ShardId,
+    ProcessId, SessionId, ShardId,
     request::Response,
-    session::{Capability, Command, CommandId, SessionOperation},
+    session::{Capability, Command, CommandId, RequestOptions, SessionOperation},
 };
 
 use crate::{
@@ -35,10 +43,10 @@ pub struct SessionOptions {
     /// A call to a component of this shard takes one commit, and any other call three. The default
     /// is a random shard that is not dedicated.
     pub shard: Option<ShardId>,
-    /// Opens the live session that this token opened with the same key in `shard`, if there is
+    /// Opens the session that this client opened with the same key in `shard`, if there is
     /// one. The default `shard` is then the first.
     pub key: Option<String>,
-    /// The session expires this long after the client stops keeping it alive.
+    /// The session expires this long after the client stops keeping it alive. At most 90 days.
     pub idle_timeout: Duration,
     pub cleanup: Cleanup,
     /// Under overload, excess messages fail with [`Error::Overloaded`], which bounds latency and
@@ -54,6 +62,31 @@ impl Default for SessionOptions {
     }
 }
 
+impl SessionOptions {
+    pub(crate) fn get_idle_timeout_s(&self) -> u32 {
+        self.idle_timeout.as_secs().clamp(1, u32::MAX.into()) as u32
+    }
+}
+
+/// A `SessionOpened` response, and the process ID of its request.
+pub(crate) struct OpenedSession {
+    pub id: SessionId,
+    pub process: ProcessId,
+    pub owner: ProcessId,
+    next_sequence: u64,
+}
+
+impl OpenedSession {
+    pub fn from_response(response: Response, process: ProcessId) -> Result<Self> {
+        match response {
+            Response::SessionOpened { session: id, next_sequence, owner } => {
+                Ok(Self { id, process, owner, next_sequence })
+            }
+            response => Err(Error::from_unexpected_response(response)),
+        }
+    }
+}
+
 /// Who frees what a session holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Cleanup {
@@ -65,14 +98,18 @@ pub enum Cleanup {
     Manual,
 }
 
-/// A reference table and an ordered stream of commands, stored in one shard. Only one process at a
-/// time may submit commands without a key.
+/// A reference table and an ordered stream of commands, stored in one shard.
+///
+/// Opening or resuming it again *fences* this handle: its commands, those in transit included, fail
+/// with `SessionFenced`. A handle that has submitted only commands with keys can go on with those.
 #[derive(Clone)]
 pub struct Session(pub(crate) Arc<SessionState>);
 
 pub(crate) struct SessionState {
     client: Client,
     id: SessionId,
+    process: ProcessId,
+    has_numbered_commands: AtomicBool,
     cleanup: Cleanup,
     /// Locked while a command is queued, so that the queue is in sequence order.
     next_sequence: Mutex<u64>,
@@ -85,20 +122,19 @@ pub(crate) struct SessionState {
 }
 
 impl Session {
-    pub(crate) fn from_response(
+    pub(crate) fn new(
         client: &Client,
-        response: Response,
+        OpenedSession { id, process, next_sequence, .. }: OpenedSession,
         cleanup: Cleanup,
         keep_alive_interval: Duration,
         limiter: Option<Arc<Limiter>>,
-    ) -> Result<Self> {
-        let Response::SessionOpened { session: id, next_sequence, .. } = response else {
-            return Err(Error::from_unexpected_response(response));
-        };
+    ) -> Self {
         let (drop_sender, drop_receiver) = oneshot::channel();
         let state = Arc::new(SessionState {
             client: client.clone(),
             id,
+            process,
+            has_numbered_commands: AtomicBool::new(false),
             cleanup,
             next_sequence: Mutex::new(next_sequence),
             limiter,
@@ -108,9 +144,10 @@ impl Session {
         });
         let (client, names, session) =
             (client.clone(), state.names.clone(), Arc::downgrade(&state));
-        let maintenance = Maintenance { client, id, session, names, cleanup, keep_alive_interval };
+        let maintenance =
+            Maintenance { client, id, process, session, names, cleanup, keep_alive_interval };
         tokio::spawn(maintenance.run(drop_receiver));
-        Ok(Self(state))
+        Self(state)
     }
 
     pub fn get_id(&self) -> SessionId {
@@ -162,7 +199,12 @@ impl Session {
 
     fn submit_fetch<R>(&self, id: CommandId, decoder: Decoder<R>) -> Pending<R> {
         let reply = Reply::new(None);
-        self.enqueue_operation(SessionOperation::Fetch(id), &reply, None);
+        self.enqueue_operation(
+            RequestOptions::default(),
+            SessionOperation::Fetch(id),
+            &reply,
+            None,
+        );
         Pending::new(self, reply, decoder)
     }
 
@@ -190,8 +232,11 @@ impl Session {
 
     /// Waits until every earlier command is saved, then frees everything that the session holds.
     pub async fn close(&self) -> Result<()> {
-        let SessionState { client, id, .. } = &*self.0;
-        client.perform_operation(*id, SessionOperation::Close, Timing::AfterAcks).await.map(drop)
+        let SessionState { client, id, process, .. } = &*self.0;
+        client
+            .perform_operation(*id, *process, SessionOperation::Close, Timing::AfterAcks)
+            .await
+            .map(drop)
     }
 
     /// Submits a command made of raw names. With an idempotency `key`, it has no sequence number
@@ -201,8 +246,28 @@ impl Session {
         self.submit_command(key, Ok(command), pending::decode_raw_outcome)
     }
 
+    /// Like [`Self::submit_raw_command`]. The session supplies `options.process`.
+    pub fn submit_raw_command_with(
+        &self,
+        options: RequestOptions,
+        key: Option<String>,
+        command: Command,
+    ) -> Pending<Outcome> {
+        self.enqueue_command(options, key, Ok(command), pending::decode_raw_outcome)
+    }
+
     pub(crate) fn submit_command<R>(
         &self,
+        key: Option<String>,
+        command: Result<Command>,
+        decoder: Decoder<R>,
+    ) -> Pending<R> {
+        self.enqueue_command(RequestOptions::default(), key, command, decoder)
+    }
+
+    fn enqueue_command<R>(
+        &self,
+        options: RequestOptions,
         key: Option<String>,
         command: Result<Command>,
         decoder: Decoder<R>,
@@ -218,16 +283,27 @@ impl Session {
         let trace = crate::generate_trace();
         if let Some(key) = key {
             let (id, reply) = (CommandId::Key(key), Reply::new(None));
-            self.enqueue_operation(SessionOperation::Submit { id, trace, command }, &reply, permit);
+            self.enqueue_operation(
+                options,
+                SessionOperation::Submit { id, trace, command },
+                &reply,
+                permit,
+            );
             return Pending::new(self, reply, decoder).with_identity(None, trace);
         }
         let mut next_sequence = self.0.next_sequence.lock();
         let sequence = *next_sequence;
         *next_sequence += 1;
+        self.0.has_numbered_commands.store(true, Relaxed);
         let is_automatic = self.0.cleanup == Cleanup::Automatic;
         let reply = Reply::new(is_automatic.then(|| (self.0.names.clone(), sequence)));
         let id = CommandId::Sequence(sequence);
-        self.enqueue_operation(SessionOperation::Submit { id, trace, command }, &reply, permit);
+        self.enqueue_operation(
+            options,
+            SessionOperation::Submit { id, trace, command },
+            &reply,
+            permit,
+        );
         Pending::new(self, reply, decoder).with_identity(Some(sequence), trace)
     }
 
@@ -243,17 +319,27 @@ impl Session {
 
     fn enqueue_operation(
         &self,
+        options: RequestOptions,
         operation: SessionOperation,
         reply: &Arc<Reply>,
         permit: Option<Permit>,
     ) {
-        let request = ClientRequest::from_operation(self.0.id, operation);
+        let is_exclusive = operation.requires_owner() || self.0.has_numbered_commands.load(Relaxed);
+        let process = if is_exclusive { self.0.process } else { ProcessId::default() };
+        let request = ClientRequest::with_options(
+            self.0.id,
+            RequestOptions { process, ..options },
+            operation,
+        );
         let timing = if permit.is_some() { Timing::UnlessOverloaded } else { Timing::Immediate };
         self.0.client.enqueue_request(request, timing, reply, permit);
     }
 
     pub(crate) async fn perform_operation(&self, operation: SessionOperation) -> Result<Response> {
-        self.0.client.perform_operation(self.0.id, operation, Timing::Immediate).await
+        self.0
+            .client
+            .perform_operation(self.0.id, self.0.process, operation, Timing::Immediate)
+            .await
     }
 }
 

@@ -30,6 +30,12 @@ pub struct KernelConfig {
     pub max_unapplied_bytes: usize,
     /// A delivery traps if it would grow its component's state and queued rows past this.
     pub storage_quota_bytes: u64,
+    /// A session's numbered commands are refused while its numbered results and names exceed this.
+    pub session_quota_bytes: u64,
+    /// A client's commands are refused while its sessions in the shard store more than this.
+    pub client_quota_bytes: u64,
+    /// Most sessions of one client in the shard.
+    pub max_client_session_count: u64,
 
     /// How long writes that no output depends on wait for a commit to share.
     pub lazy_commit_delay: Duration,
@@ -88,6 +94,9 @@ impl Default for KernelConfig {
             cache_usage: Arc::default(),
             max_unapplied_bytes: 32 << 20,
             storage_quota_bytes: 16 << 30,
+            session_quota_bytes: 256 << 20,
+            client_quota_bytes: 16 << 30,
+            max_client_session_count: 65_536,
             lazy_commit_delay: Duration::from_millis(50),
             lazy_frame_delay: Duration::from_millis(100),
             retransmit_timeout: Duration::from_millis(400),

@@ -122,6 +122,12 @@ pub enum ResolverRole {
     ForwardedCall,
     /// Created by `CreatePromise`.
     Explicit,
+    /// A sequential call that has yet to reach its inbox, where this becomes `Call`.
+    SequentialCall,
+    /// Marks a sequential one-way message until it reaches its inbox. Nobody awaits the promise.
+    SequentialSend,
+    /// Like `SequentialSend`, but the promise is fulfilled when the message reaches its inbox.
+    Receipt,
 }
 
 impl Resolver {

@@ -169,6 +169,22 @@ impl Simulation {
                 .map(|session| create_session_request(session, SessionOperation::Close))
                 .collect(),
         );
+        self.discard_keys_of_ended_sessions();
+    }
+
+    /// A restore or a forced recovery leaves the sessions that have idempotency keys.
+    fn discard_keys_of_ended_sessions(&mut self) {
+        let shards = self.list_shards().into_iter();
+        let queries = shards.map(|shard| (shard, Query::Sessions { after: None, limit: u32::MAX }));
+        let get_summaries = |report| match report {
+            Report::Sessions(summaries) => summaries,
+            report => panic!("expected sessions, but got report={report:?}"),
+        };
+        let operation = SessionOperation::ForceClose { discards_keys: true };
+        let requests = (self.execute_queries(queries).into_iter().flat_map(get_summaries))
+            .filter(|summary| summary.has_ended && summary.result_count > 0)
+            .map(|summary| create_session_request(summary.session, operation.clone()));
+        self.execute_requests(requests.collect());
     }
 }
 

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use vatwork_abi::{Incarnation, LocalName, LogLevel, Manifest, ModuleHash, Value};
 
-use crate::{ComponentId, TraceId};
+use crate::{ComponentId, SessionId, TokenId, TraceId};
 
 /// Each variant is answered by the [`Report`] variant of the same name. Lists are paged: pass the
 /// last element's identifier as `after`, until a page is empty.
@@ -62,6 +62,11 @@ pub enum Query {
         trace: TraceId,
         cursor: Vec<u8>,
     },
+    /// `after` is a [`SessionSummary::first_id`].
+    Sessions {
+        after: Option<SessionId>,
+        limit: u32,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -78,6 +83,27 @@ pub enum Report {
     TransientHolders(TransientHolders),
     Upgrades(Vec<UpgradeProgress>),
     Trace(TracePage),
+    Sessions(Vec<SessionSummary>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SessionSummary {
+    pub session: SessionId,
+    /// Differs from `session` if it has ended and was opened again. Its messages carry this ID.
+    pub first_id: SessionId,
+    /// The last token that used it.
+    pub token: TokenId,
+    pub key: String,
+    /// It refuses requests, and remains only for its idempotency keys.
+    pub has_ended: bool,
+    /// Since its last request, or since the shard's leader took over.
+    pub idle_s: u64,
+    pub idle_timeout_s: u32,
+    /// Pending commands and stored results.
+    pub result_count: u64,
+    pub reference_count: u64,
+    /// What counts toward its client's quota.
+    pub byte_count: u64,
 }
 
 /// Counters since the current leader took over, then current sizes.

@@ -58,14 +58,11 @@ pub enum SessionOperation {
 }
 
 impl SessionOperation {
-    /// Whether the operation uses sequence numbers or ends the session.
+    /// Whether the operation consumes a sequence number, discards results or closes the session.
     pub fn requires_owner(&self) -> bool {
         matches!(
             self,
-            Self::Submit { id: CommandId::Sequence(_), .. }
-                | Self::Fetch(CommandId::Sequence(_))
-                | Self::DiscardResults(_)
-                | Self::Close
+            Self::Submit { id: CommandId::Sequence(_), .. } | Self::DiscardResults(_) | Self::Close
         )
     }
 

@@ -215,7 +215,11 @@ def create_fetch(request: Request) -> Request:
     if not request.session.HasField("submit"):
         return request
     operation = request.session
-    return Request(session=SessionRequest(session=operation.session, fetch=operation.submit.id))
+    return Request(
+        session=SessionRequest(
+            session=operation.session, process=operation.process, fetch=operation.submit.id
+        )
+    )
 
 
 def publish_response(submission: Submission, response: Response) -> None:
@@ -236,6 +240,8 @@ def convert_refusal(refusal: Refusal) -> errors.VatworkError:
             return errors.OverloadedError(refusal.load_shed_retry_after_ms / 1000)
         case "unknown_session":
             return errors.UnknownSessionError("the session has expired or is closed")
+        case "session_fenced":
+            return errors.SessionFencedError("another process has taken over the session")
         case "no_stored_result":
             return errors.NotFoundError("the command has no stored result")
         case "invalid":

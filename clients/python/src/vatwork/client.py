@@ -3,6 +3,7 @@
 import json
 import os
 import random
+import secrets
 import uuid
 from typing import Self
 
@@ -12,11 +13,16 @@ from vatwork._driver import Driver
 from vatwork._limiter import ClientBudget, Limiter
 from vatwork.config import ClientConfig
 from vatwork.session import Session
-from vatwork.v1.gateway_pb2 import Request
-from vatwork.v1.session_pb2 import OpenSession
+from vatwork.v1.gateway_pb2 import Request, SessionOpened
+from vatwork.v1.session_pb2 import OpenSession, SessionRequest, TakeOver
 
 CONTROL_SHARD = 0
 FIRST_KERNEL_SHARD = 1
+
+
+def generate_process_id() -> int:
+    """Independent of `random`, whose state an application can seed or copy by forking."""
+    return secrets.randbits(64) or 1
 
 
 class Client:
@@ -47,23 +53,34 @@ class Client:
         key: str | None = None,
         idle_timeout_s: int = 600,
         sheds_load: bool = True,
+        takes_over: bool = True,
     ) -> Session:
-        """Opens a session, or returns to the live one that this token opened with `key` in `shard`.
+        """Opens a session, or returns to the one that this client opened with `key` in `shard`.
 
         The default `shard` is a random one, or with a `key` the first. The session expires
         `idle_timeout_s` after the client stops keeping it alive. Without `sheds_load`, excess
         messages wait in memory instead of raising `OverloadedError`.
+
+        Returning to a session fences the process that had it, unless that has made only calls with
+        idempotency keys. Without `takes_over`, this process is the one limited to such calls.
         """
         if shard is None:
             shard = self._choose_shard() if key is None else FIRST_KERNEL_SHARD
         key = uuid.uuid4().hex if key is None else key
         check_identifier("key", key)
+        process = generate_process_id()
         operation = OpenSession(
-            shard=shard, key=key, idle_timeout_s=idle_timeout_s, sheds_load=sheds_load
+            shard=shard, key=key, idle_timeout_s=idle_timeout_s, sheds_load=sheds_load, process=process
         )
-        response = self._driver.perform_request(Submission(Request(open_session=operation), shard))
+        opened = self._request_session(Request(open_session=operation), shard)
+        while takes_over and opened.owner != process:
+            # Each attempt has a new ID, so that no ID becomes the owner twice.
+            process = generate_process_id()
+            take_over = TakeOver(previous_owner=opened.owner)
+            request = SessionRequest(session=opened.session, process=process, take_over=take_over)
+            opened = self._request_session(Request(session=request), shard)
         limiter = Limiter(self._budget) if sheds_load else None
-        return Session(self._driver, response.session_opened, idle_timeout_s, limiter)
+        return Session(self._driver, opened, process, idle_timeout_s, limiter)
 
     def find_shard(self, name: str) -> int:
         """Returns the shard of a named component. A call from a session there takes one commit."""
@@ -76,6 +93,9 @@ class Client:
     def close(self) -> None:
         """Fails every unanswered request. Sessions that are still open remain until they expire."""
         self._driver.close()
+
+    def _request_session(self, request: Request, shard: int) -> SessionOpened:
+        return self._driver.perform_request(Submission(request, shard)).session_opened
 
     def _choose_shard(self) -> int:
         shards = [

@@ -80,6 +80,10 @@ class UnknownSessionError(VatworkError):
     """The session has expired or is closed. The outcome of a call in flight is unknown."""
 
 
+class SessionFencedError(VatworkError):
+    """Another process has opened the session. The outcome of a call in flight is unknown."""
+
+
 class RejectionError(VatworkError):
     """The call was saved and its promise was rejected. The kernel decides the subclass.
 

@@ -12,7 +12,7 @@ from vatwork import _codec
 from vatwork._dispatcher import Submission
 from vatwork._driver import Driver
 from vatwork._limiter import Limiter, Permit
-from vatwork.errors import ClientClosedError, UnauthenticatedError, UnknownSessionError
+from vatwork.errors import ClientClosedError, SessionFencedError, UnauthenticatedError, UnknownSessionError
 from vatwork.pending import Pending
 from vatwork.reference import Reference
 from vatwork.v1.gateway_pb2 import Request, SessionOpened
@@ -27,12 +27,14 @@ class Session:
     """Created by `Client.open_session`. It stays alive until it or its client is closed."""
 
     def __init__(
-        self, driver: Driver, opened: SessionOpened, idle_timeout_s: int, limiter: Limiter | None
+        self, driver: Driver, opened: SessionOpened, process: int, idle_timeout_s: int, limiter: Limiter | None
     ) -> None:
         self._driver = driver
         self._limiter = limiter
         self._trace_generator = random.Random()
         self._id = opened.session
+        self._process = process
+        self._has_numbered_commands = False
         # Held while a command is queued, so that the queue is in sequence order.
         self._lock = threading.Lock()
         self._next_sequence = opened.next_sequence
@@ -67,10 +69,10 @@ class Session:
     def close(self) -> None:
         """Waits until every submitted call is saved, then frees the references and results."""
         self._driver.maintenance_tasks.discard(self._run_maintenance)
-        submission = self._create_submission(SessionRequest(close=Empty()))
+        submission = self._create_submission(SessionRequest(close=Empty(), process=self._process))
         submission.is_barrier = True
-        # In these cases the session has ended or will expire, and its calls have failed likewise.
-        with contextlib.suppress(UnknownSessionError, ClientClosedError, UnauthenticatedError):
+        # In these cases the session has ended, will expire or is another process's.
+        with contextlib.suppress(UnknownSessionError, SessionFencedError, ClientClosedError, UnauthenticatedError):
             self._driver.perform_request(submission)
 
     def _submit_message(
@@ -119,6 +121,10 @@ class Session:
         submission = Submission(request, self._id.shard, queue_key=self, permit=permit, trace=trace)
         command_id = command.id
         if idempotency_key is None:
+            self._has_numbered_commands = True
+        # Processes that make only keyed calls can share the session.
+        operation.process = self._process if self._has_numbered_commands else 0
+        if idempotency_key is None:
             with self._lock:
                 command_id.sequence = sequence = self._next_sequence
                 self._next_sequence += 1
@@ -143,7 +149,7 @@ class Session:
             if not discard.ranges or discard.ranges[-1].end != sequence:
                 discard.ranges.add(start=sequence)
             discard.ranges[-1].end = sequence + 1
-        submission = self._create_submission(SessionRequest(discard_results=discard))
+        submission = self._create_submission(SessionRequest(discard_results=discard, process=self._process))
         submission.on_answer = lambda: self._answered_sequences.difference_update(sequences)
         return submission
 

@@ -6,8 +6,11 @@ use anyhow::{Result, bail, ensure};
 use serde::Serialize;
 use vatwork_abi::{LocalName, Outcome, Reason};
 use vatwork_api::json::{JsonBody, JsonRejection, TranscodeError};
-use vatwork_client::{Cleanup, Operator, Reference, SessionOptions, generate_key};
-use vatwork_types::{TraceId, session::Command};
+use vatwork_client::{Cleanup, Operator, Reference, SessionOptions, generate_single_use_key};
+use vatwork_types::{
+    TraceId,
+    session::{Command, RequestOptions},
+};
 
 use crate::{
     connection::{ConnectionOptions, resolve_component},
@@ -72,8 +75,9 @@ pub fn run(mut arguments: Arguments) -> Result<()> {
         let command = arguments.build_command(&target, session.extract_names(&value)?);
         // Processes that share a session cannot share its sequence numbers.
         let key = arguments.idempotency_key.clone();
-        let key = key.or_else(|| arguments.session.is_some().then(generate_key));
-        let pending = session.submit_raw_command(key, command);
+        let key = key.or_else(|| arguments.session.is_some().then(generate_single_use_key));
+        let options = RequestOptions { is_sequential: true, ..RequestOptions::default() };
+        let pending = session.submit_raw_command_with(options, key, command);
         if arguments.show_trace {
             eprintln!("trace={}", pending.get_trace());
         }
@@ -92,7 +96,7 @@ impl Arguments {
                     cleanup: Cleanup::Manual,
                     sheds_load: false,
                 };
-                operator.get_client().open_session(options).await?
+                operator.get_client().join_session(options).await?
             }
             None => {
                 let component = resolve_component(operator, &self.target).await?;

@@ -17,6 +17,7 @@ mod logs;
 mod node;
 mod project;
 mod rollout;
+mod session;
 mod token;
 mod trace;
 mod upgrade;
@@ -64,6 +65,9 @@ pub enum Command {
     /// Create, list and revoke access tokens
     #[command(subcommand)]
     Token(token::Command),
+    /// List and close clients' sessions
+    #[command(subcommand)]
+    Session(session::Command),
     /// Print the log of operators' actions
     Audit(audit::Arguments),
     /// Save a consistent copy of a running cluster to a file
@@ -109,6 +113,7 @@ pub fn run(command: Command) -> anyhow::Result<()> {
         Command::Trace(arguments) => trace::run(arguments),
         Command::DeadLetters(arguments) => dead_letters::run(arguments),
         Command::Token(arguments) => token::run(arguments),
+        Command::Session(command) => session::run(command),
         Command::Audit(arguments) => audit::run(arguments),
         Command::Backup(arguments) => backup::run_backup(arguments),
         Command::Restore(arguments) => backup::run_restore(arguments),

@@ -15,5 +15,6 @@ mod monitoring;
 mod projects;
 mod resource_bounds;
 mod rollouts;
+mod sessions;
 mod strict_input;
 mod support;

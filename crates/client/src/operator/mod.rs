@@ -3,6 +3,7 @@
 mod cluster;
 mod inspection;
 mod lifecycle;
+mod sessions;
 mod shards;
 
 use std::{sync::Arc, time::Duration};

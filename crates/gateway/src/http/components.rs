@@ -2,15 +2,19 @@
 
 use axum::response::Response;
 use tokio::sync::OwnedSemaphorePermit;
-use vatwork_abi::{LocalName, Outcome};
-use vatwork_client::{Pending, Reference, generate_key};
+use vatwork_abi::{LocalName, Outcome, Value};
+use vatwork_client::{Client, Error, Pending, Reference, generate_single_use_key};
 use vatwork_types::{
     TraceId,
-    session::{Command, CommandId},
+    request::RequestError,
+    session::{Command, CommandId, RequestOptions},
 };
 
-use super::message::{ApiResult, Head, JsonText, build_invocation, render_outcome};
-use crate::{exchange::OVERLOADED, http::ApiError};
+use super::{
+    message::{ApiResult, Head, JsonText, build_invocation, render_outcome},
+    targets::Target,
+};
+use crate::{exchange::OVERLOADED, http::ApiError, local_client::LocalClient};
 
 /// Estimated memory of a waiting request apart from its arguments.
 const REQUEST_OVERHEAD_BYTES: usize = 256;
@@ -28,25 +32,72 @@ pub(super) async fn invoke_method<const IS_ONE_WAY: bool>(
             "a $ref requires a session; see POST /v1/sessions",
         ));
     }
-    let local = context.get_local_client().await?;
-    let target = local.targets.get_target(&local.client, &name).await?;
-    let key = context.idempotency_key.clone();
-    let is_keyed = key.is_some();
-    let root = if is_keyed { target.get_keyed_root(&local.client).await? } else { &target.root };
+    let LocalClient { client, targets } = context.get_local_client().await?;
     let size = (REQUEST_OVERHEAD_BYTES + arguments.body.len()) as u32;
-    let permit = target.unsaved_bytes.clone().try_acquire_many_owned(size).or(Err(OVERLOADED))?;
-    let command = build_invocation(IS_ONE_WAY, root.get_name(), method, arguments);
-    let pending = root.get_session().submit_raw_command(key, command);
-    let pending = UnsavedCommand(Some((pending, permit))).wait_for_ack().await;
-    let trace = pending.get_trace();
-    release_and_render(root, is_keyed, pending.await?, Some(trace)).await
+    let invocation =
+        Invocation { client, is_one_way: IS_ONE_WAY, key: context.idempotency_key.clone(), size };
+    if let Some(target) = targets.find_cached_target(&name) {
+        let result = invocation.submit(&target, true, method.clone(), arguments.clone()).await;
+        if !result.as_ref().is_err_and(|error| invocation.can_repeat_after(error)) {
+            return invocation.render_result(result?).await;
+        }
+        targets.evict_target(&name, &target);
+    }
+    let target = Box::pin(targets.resolve_target(client, &name)).await?;
+    invocation.render_result(invocation.submit(&target, false, method, arguments).await?).await
+}
+
+struct Invocation<'a> {
+    client: &'a Client,
+    is_one_way: bool,
+    key: Option<String>,
+    /// In bytes.
+    size: u32,
+}
+
+impl Invocation<'_> {
+    /// Returns once the command is saved, with the root that it was sent to.
+    async fn submit(
+        &self,
+        target: &Target,
+        is_target_cached: bool,
+        method: String,
+        arguments: Value,
+    ) -> Result<(Reference, Pending<Outcome>), Error> {
+        let root = match self.key {
+            Some(_) => target.get_keyed_root(self.client).await?,
+            None => &target.root,
+        };
+        let permit =
+            target.unsaved_bytes.clone().try_acquire_many_owned(self.size).or(Err(OVERLOADED))?;
+        let command = build_invocation(self.is_one_way, root.get_name(), method, arguments);
+        let options =
+            RequestOptions { is_sequential: true, is_target_cached, ..RequestOptions::default() };
+        let pending =
+            root.get_session().submit_raw_command_with(options, self.key.clone(), command);
+        Ok((root.clone(), UnsavedCommand(Some((pending, permit))).wait_for_ack().await?))
+    }
+
+    /// Without a key, a command whose session has ended may have been saved.
+    fn can_repeat_after(&self, error: &Error) -> bool {
+        match error {
+            Error::Refused(RequestError::NotFound { .. }) => true,
+            Error::Refused(RequestError::UnknownSession { .. }) => self.key.is_some(),
+            _ => false,
+        }
+    }
+
+    async fn render_result(&self, (root, pending): (Reference, Pending<Outcome>)) -> ApiResult {
+        let trace = pending.get_trace();
+        release_and_render(&root, self.key.is_some(), pending.await?, Some(trace)).await
+    }
 }
 
 pub(super) async fn fetch_result(Head(context, (name, key)): Head<(String, String)>) -> ApiResult {
     context.caller.check_name(&name)?;
-    let local = context.get_local_client().await?;
-    let target = local.targets.get_target(&local.client, &name).await?;
-    let root = target.get_keyed_root(&local.client).await?;
+    let LocalClient { client, targets } = context.get_local_client().await?;
+    let target = targets.get_verified_target(client, &name).await?;
+    let root = target.get_keyed_root(client).await?;
     let outcome = root.get_session().fetch_raw_outcome(CommandId::Key(key)).await?;
     release_and_render(root, true, outcome, None).await
 }
@@ -55,10 +106,10 @@ pub(super) async fn fetch_result(Head(context, (name, key)): Head<(String, Strin
 struct UnsavedCommand(Option<(Pending<Outcome>, OwnedSemaphorePermit)>);
 
 impl UnsavedCommand {
-    async fn wait_for_ack(mut self) -> Pending<Outcome> {
-        // The outcome repeats any error.
-        let _ = self.0.as_mut().expect("it is taken only here").0.wait_for_ack().await;
-        self.0.take().expect("it is taken only here").0
+    async fn wait_for_ack(mut self) -> Result<Pending<Outcome>, Error> {
+        let result = self.0.as_mut().expect("it is taken only here").0.wait_for_ack().await;
+        let (pending, _permit) = self.0.take().expect("it is taken only here");
+        result.map(|()| pending)
     }
 }
 
@@ -87,7 +138,9 @@ async fn release_and_render(
     };
     let session = root.get_session();
     if is_keyed && !names.is_empty() {
-        drop(session.submit_raw_command(Some(generate_key()), Command::Release { names }));
+        drop(
+            session.submit_raw_command(Some(generate_single_use_key()), Command::Release { names }),
+        );
     } else if !names.is_empty() {
         session.release(names).await?;
     }

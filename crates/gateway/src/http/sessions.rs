@@ -5,11 +5,11 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 use vatwork_abi::Value;
 use vatwork_api::ClientRequest;
-use vatwork_client::{Error, generate_key, generate_trace};
+use vatwork_client::{Error, generate_key, generate_single_use_key, generate_trace};
 use vatwork_types::{
     SessionId, TraceId,
     request::{RequestBody, Response, ShardRequest},
-    session::{Command, CommandId, SessionOperation},
+    session::{Command, CommandId, RequestOptions, SessionOperation},
 };
 
 use super::message::{
@@ -94,10 +94,12 @@ pub(super) async fn release_reference(
 }
 
 async fn submit_command(mut context: Context, session: SessionId, command: Command) -> ApiResult {
-    let id = CommandId::Key(context.idempotency_key.take().unwrap_or_else(generate_key));
+    let id = CommandId::Key(context.idempotency_key.take().unwrap_or_else(generate_single_use_key));
     let trace = generate_trace();
     let operation = SessionOperation::Submit { id, trace, command };
-    perform_request(&context, ClientRequest::from_operation(session, operation), Some(trace)).await
+    let options = RequestOptions { is_sequential: true, ..RequestOptions::default() };
+    perform_request(&context, ClientRequest::with_options(session, options, operation), Some(trace))
+        .await
 }
 
 async fn perform_request(

@@ -2,6 +2,9 @@
 //!
 //! Requests without a key share one session for each shard. It sheds load, because otherwise an
 //! overloaded component would delay the requests to all others.
+//!
+//! Names are cached, which keeps the control group off the path of a call. A name moves only after
+//! its component has ended, so that component's shard can tell when a cached one may be stale.
 
 use std::{
     collections::HashMap,
@@ -14,8 +17,13 @@ use std::{
 
 use parking_lot::Mutex;
 use tokio::sync::{OnceCell, Semaphore};
-use vatwork_client::{Cleanup, Client, Reference, Result, Session, SessionOptions};
-use vatwork_types::{ComponentId, ShardId, session::Capability};
+use vatwork_api::ClientRequest;
+use vatwork_client::{Cleanup, Client, Error, Reference, Result, Session, SessionOptions};
+use vatwork_types::{
+    ComponentId, ShardId,
+    request::RequestError,
+    session::{Capability, RequestOptions, SessionOperation},
+};
 
 /// How long a result is kept under its idempotency key.
 const KEY_RETENTION: Duration = Duration::from_secs(24 * 60 * 60);
@@ -48,39 +56,84 @@ pub(super) struct Target {
 }
 
 impl Targets {
-    /// The caller has checked that the token grants `name`.
-    pub(super) async fn get_target(&self, client: &Client, name: &str) -> Result<Arc<Target>> {
-        let cached_target = self.0.lock().targets.get(name).and_then(|cell| cell.get().cloned());
-        let target = match cached_target {
-            Some(target) => target,
-            None => Box::pin(self.create_target(client, name)).await?,
-        };
+    /// The name may have moved, so requests to the result must set `is_target_cached`. The caller
+    /// has checked that the token grants `name`.
+    pub(super) fn find_cached_target(&self, name: &str) -> Option<Arc<Target>> {
+        let target = self.0.lock().targets.get(name)?.get()?.clone();
         target.is_recently_used.store(true, Relaxed);
+        Some(target)
+    }
+
+    /// Returns a target that `name` had during this call, and whose keyed session was live.
+    pub(super) async fn get_verified_target(
+        &self,
+        client: &Client,
+        name: &str,
+    ) -> Result<Arc<Target>> {
+        if let Some(target) = self.find_cached_target(name) {
+            match target.verify_binding(client).await {
+                Err(Error::Refused(
+                    RequestError::NotFound { .. } | RequestError::UnknownSession { .. },
+                )) => {
+                    self.evict_target(name, &target);
+                }
+                result => return result.map(|()| target),
+            }
+        }
+        self.resolve_target(client, name).await
+    }
+
+    /// Returns a target that `name` had during this call.
+    pub(super) async fn resolve_target(&self, client: &Client, name: &str) -> Result<Arc<Target>> {
+        // Resolving first keeps unknown names out of the map.
+        let component = client.resolve_name(name).await?;
+        loop {
+            let cell = self.0.lock().targets.entry(name.to_owned()).or_default().clone();
+            let target = cell.get_or_try_init(|| self.open_target(client, name, component)).await?;
+            if target.component == component {
+                return Ok(target.clone());
+            }
+            self.evict_target(name, target);
+        }
+    }
+
+    async fn open_target(
+        &self,
+        client: &Client,
+        name: &str,
+        component: ComponentId,
+    ) -> Result<Arc<Target>> {
+        let mut session = self.get_session_cell(component.shard);
+        let root = match import_root(client, &session, component).await {
+            Err(Error::Refused(RequestError::UnknownSession { .. })) => {
+                self.0.lock().sessions.remove(&component.shard);
+                session = self.get_session_cell(component.shard);
+                import_root(client, &session, component).await?
+            }
+            result => result?,
+        };
+        let target = Arc::new(Target {
+            component,
+            root,
+            _session: session,
+            keyed_root: OnceCell::new(),
+            unsaved_bytes: Arc::new(Semaphore::new(MAX_UNSAVED_BYTES)),
+            is_recently_used: AtomicBool::new(true),
+        });
+        tokio::spawn(self.clone().evict_when_stale(name.to_owned(), target.clone()));
         Ok(target)
     }
 
-    async fn create_target(&self, client: &Client, name: &str) -> Result<Arc<Target>> {
-        // Resolving first keeps unknown names out of the map.
-        let component = client.resolve_name(name).await?;
-        let cell = self.0.lock().targets.entry(name.to_owned()).or_default().clone();
-        let open_target = async || {
-            let session = self.get_session_cell(component.shard);
-            let root = import_root(client, &session, component).await.inspect_err(|_| {
-                // The session may have expired.
-                self.0.lock().sessions.remove(&component.shard);
-            })?;
-            let target = Arc::new(Target {
-                component,
-                root,
-                _session: session,
-                keyed_root: OnceCell::new(),
-                unsaved_bytes: Arc::new(Semaphore::new(MAX_UNSAVED_BYTES)),
-                is_recently_used: AtomicBool::new(true),
-            });
-            tokio::spawn(self.clone().evict_when_stale(name.to_owned(), target.clone()));
-            Ok(target)
-        };
-        cell.get_or_try_init(open_target).await.cloned()
+    /// Does nothing if another target has replaced `target`.
+    pub(super) fn evict_target(&self, name: &str, target: &Arc<Target>) {
+        let targets = &mut self.0.lock().targets;
+        if targets
+            .get(name)
+            .and_then(|cell| cell.get())
+            .is_some_and(|cached| Arc::ptr_eq(cached, target))
+        {
+            targets.remove(name);
+        }
     }
 
     fn get_session_cell(&self, shard: ShardId) -> Arc<SessionCell> {
@@ -90,14 +143,13 @@ impl Targets {
         cell
     }
 
-    /// The name of a terminated component can be bound again. Monitoring the component keeps the
-    /// control group off the path of a call.
+    /// Evicts `target` once it is idle, its component has terminated, or its session has ended.
     async fn evict_when_stale(self, name: String, target: Arc<Target>) {
         let mut termination = target.root.monitor();
         while tokio::time::timeout(IDLE_EVICTION_INTERVAL, &mut termination).await.is_err()
             && target.is_recently_used.swap(false, Relaxed)
         {}
-        self.0.lock().targets.remove(&name);
+        self.evict_target(&name, &target);
         // Discarding its result cancels a pending monitor. A session that has ended has none.
         if let (Some(sequence), Ok(())) =
             (termination.get_sequence(), termination.wait_for_ack().await)
@@ -118,6 +170,17 @@ async fn import_root(
 }
 
 impl Target {
+    /// Fails with `NotFound` if the component has ended, so that its name can have moved.
+    async fn verify_binding(&self, client: &Client) -> Result<()> {
+        let session = self.get_keyed_root(client).await?.get_session().get_id();
+        let options = RequestOptions { is_target_cached: true, ..RequestOptions::default() };
+        let operation = SessionOperation::Import(Capability::Root(self.component));
+        client
+            .send_request(ClientRequest::with_options(session, options, operation))
+            .await
+            .map(drop)
+    }
+
     pub async fn get_keyed_root(&self, client: &Client) -> Result<&Reference> {
         let import_root = || {
             let options = SessionOptions {
@@ -128,7 +191,7 @@ impl Target {
                 ..Default::default()
             };
             let root = Capability::Root(self.component);
-            Box::pin(async move { client.open_session(options).await?.import(root).await })
+            Box::pin(async move { client.join_session(options).await?.import(root).await })
         };
         self.keyed_root.get_or_try_init(import_root).await
     }

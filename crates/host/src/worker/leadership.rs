@@ -104,6 +104,7 @@ impl Worker {
 pub(super) fn set_kernel_shards(kernel: &mut Kernel, map: &ClusterMap, config: &HostConfig) {
     let shards = map.shards.iter().filter(|(shard, _)| is_permanent(**shard, map, config));
     kernel.set_shards(shards.map(|(&shard, placement)| (shard, placement.is_dedicated)));
+    kernel.set_tokens(map);
 }
 
 /// The controller may abandon an added shard that is still forming, so such a shard must hold no

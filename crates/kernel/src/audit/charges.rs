@@ -70,7 +70,7 @@ fn compare_queued_bytes(readers: &Readers) -> Differences {
     let mut add_bytes = |sender, bytes: i64| *differences.entry(sender).or_default() += bytes;
     for (&shard, &reader) in readers {
         visit_rows(reader, |ChargeKey(sender), bytes| {
-            add_bytes(sender, -get_reported_bytes(bytes))
+            add_bytes(sender, -get_reported_bytes(sender.holder, bytes))
         });
         visit_rows(reader, |UsageKey(holder), usage| {
             add_bytes(Sender { shard, holder }, usage.queued_bytes as i64);

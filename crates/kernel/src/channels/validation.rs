@@ -144,13 +144,15 @@ impl Kernel {
 
     /// Other shards cannot withdraw what this shard has charged.
     fn validate_charge(&mut self, holder: HolderId, delta_bytes: i64) -> Result<(), String> {
-        let component = holder.to_component(self.shard);
-        self.validate_component(component)?;
-        let own_bytes = self.store.get(ChargeKey(component.into())).copied().unwrap_or(0);
+        let sender = Sender { shard: self.shard, holder };
+        if !holder.is_session {
+            self.validate_component(holder.to_component(self.shard))?;
+        }
+        let own_bytes = self.store.get(ChargeKey(sender)).copied().unwrap_or(0);
         let bytes = (self.store.get_usage(holder).queued_bytes as i64).saturating_add(delta_bytes);
         require_condition(
-            (get_reported_bytes(own_bytes)..MAX_QUEUED_BYTES).contains(&bytes),
-            || format!("delta_bytes={delta_bytes} is out of range for component={component}"),
+            (get_reported_bytes(holder, own_bytes)..MAX_QUEUED_BYTES).contains(&bytes),
+            || format!("delta_bytes={delta_bytes} is out of range for holder={sender}"),
         )
     }
 

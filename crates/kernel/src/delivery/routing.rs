@@ -59,6 +59,7 @@ impl Kernel {
     /// Queues a message whose target is in this shard.
     pub(crate) fn receive_message(&mut self, mut message: Box<Message>) {
         let Some(component) = message.target.get_component() else {
+            self.end_transit(&mut message);
             return self.begin_spawn(message);
         };
         if self.store.find_component(component.into()).is_none() {
@@ -71,8 +72,9 @@ impl Kernel {
         }
         let lane = match message.target {
             Identity::Admin(_) => Lane::Admin,
-            _ => Lane::Messages(message.sender),
+            _ => self.select_message_lane(component.into(), &message),
         };
+        self.end_transit(&mut message);
         self.push_event(component.into(), lane, Event::Message(message));
     }
 
@@ -96,6 +98,7 @@ impl Kernel {
         mut message: Box<Message>,
         rejection: Rejection<Identity>,
     ) {
+        self.end_transit(&mut message);
         self.drop_resolvers(&mut message.arguments);
         let Some(reply) = message.reply else {
             let reason = match (&rejection.reason, rejection.causes.first()) {

@@ -37,6 +37,7 @@ impl Kernel {
     pub(crate) fn answer_query(&mut self, query: Query) -> Result<Report, RequestError> {
         Ok(match query {
             Query::Statistics => Report::Statistics(self.get_statistics()),
+            Query::Sessions { after, limit } => Report::Sessions(self.list_sessions(after, limit)),
             Query::Upgrades => Report::Upgrades(self.list_upgrades()),
             Query::Trace { trace, cursor } => Report::Trace(self.search_trace(trace, cursor)),
             Query::Components { after, limit } => {
@@ -87,7 +88,7 @@ impl Kernel {
         }
     }
 
-    fn read_page<K: Key>(
+    pub(crate) fn read_page<K: Key>(
         &mut self,
         prefix: impl KeyPart,
         after: Option<K>,

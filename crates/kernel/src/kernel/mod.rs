@@ -5,7 +5,6 @@ mod slices;
 use std::{collections::VecDeque, rc::Rc};
 
 use bytes::Bytes;
-use rustc_hash::FxHashMap;
 use vatwork_abi::ModuleHash;
 use vatwork_types::{
     MonotonicTime, Now, ShardId,
@@ -33,7 +32,7 @@ use crate::{
     },
     names::NameAllocator,
     quota::disk_limits::DiskLimits,
-    session::SessionActivity,
+    session::Sessions,
     storage::{
         CacheAccount, Store,
         schema::{ChargeKey, ConfirmedEpochKey, EpochFenceKey, HeaderKey, SCHEMA_VERSION},
@@ -71,7 +70,7 @@ pub struct Kernel {
     pub(crate) overload: OverloadDetector,
     pub(crate) restore_hook_scan: RestoreHookScan,
     pub(crate) scheduler: Scheduler,
-    pub(crate) sessions: FxHashMap<HolderId, SessionActivity>,
+    pub(crate) sessions: Sessions,
     pub(crate) sweeper: Sweeper,
     /// The lengths of the two task queues.
     pub(crate) garbage_count: u64,
@@ -155,7 +154,7 @@ impl Kernel {
             overload: OverloadDetector::default(),
             restore_hook_scan: RestoreHookScan::default(),
             scheduler: Scheduler::default(),
-            sessions: FxHashMap::default(),
+            sessions: Sessions::default(),
             sweeper: Sweeper::default(),
             statistics: ShardStatistics::default(),
             unmeasured_pause: None,
@@ -255,7 +254,6 @@ impl Kernel {
         self.cache_account.set_used_bytes(0);
         self.scheduler.shrink_to_fit();
         self.sessions.shrink_to_fit();
-        self.sessions.values_mut().for_each(SessionActivity::shrink_to_fit);
     }
 
     /// Each slice does this. Call it periodically too, so that an idle kernel frees memory for others.

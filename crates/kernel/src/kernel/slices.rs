@@ -32,6 +32,7 @@ impl Kernel {
             || self.garbage_count + self.settlement_count + self.deferred.get_item_count() > 0
             || !self.early_frames.is_empty()
             || !self.ingress.is_empty()
+            || self.has_unreviewed_sessions()
         {
             return Some(self.now.monotonic);
         }
@@ -95,6 +96,7 @@ impl LeaderStateMachine for Kernel {
         self.scan_restore_hooks();
         self.run_clock_checkpoint();
         self.fire_alarms(TASK_BUDGET_NS);
+        self.review_sessions();
         let is_backlogged = self.is_foreground_backlogged || self.is_thread_backlogged;
         self.run_sweeper(if is_backlogged { TASK_BUDGET_NS } else { SWEEP_BUDGET_NS });
         self.apply_overdue_segments();

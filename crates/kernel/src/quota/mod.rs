@@ -29,8 +29,10 @@ pub const SPAWN_BYTES: u64 = 1024;
 const REPORT_UNIT_BYTES: u64 = 64 << 10;
 /// An outcome up to this size is covered by the charge for whatever holds its promise.
 const MAX_UNCHARGED_OUTCOME_BYTES: u64 = 512;
+/// A session is not charged for a smaller row, because the limits of queues bound their number.
+const MIN_SESSION_CHARGE_BYTES: u64 = 4096;
 
-/// Who is charged for a row, and how many bytes. Sessions have no quota.
+/// Who is charged for a row, and how many bytes.
 pub type Charge = (Sender, u64);
 
 pub fn get_value_bytes<N>(value: &Value<N>) -> u64 {
@@ -48,7 +50,8 @@ pub fn get_dead_letter_charge(owner: Sender, letter: &StoredDeadLetter) -> Charg
         Event::Message(message) => get_message_charge(message),
         _ => (owner, ROW_BYTES),
     };
-    (sender, bytes + letter.summary.cause.len() as u64)
+    let min_bytes = if sender.holder.is_session { MIN_SESSION_CHARGE_BYTES } else { 0 };
+    (sender, (bytes + letter.summary.cause.len() as u64).max(min_bytes))
 }
 
 /// An outcome that holds a promise is charged in full, because it can be its own only holder.
@@ -65,9 +68,13 @@ pub fn get_follower_charge(resolver: Resolver) -> Charge {
     (resolver.get_creator(), 2 * ROW_BYTES)
 }
 
-/// The part of one shard's `total_bytes` that counts toward the component's usage.
-pub fn get_reported_bytes(total_bytes: u64) -> i64 {
-    (total_bytes - total_bytes % REPORT_UNIT_BYTES) as i64
+/// The part of one shard's `total_bytes` that counts toward the usage of `holder`. A session's is
+/// rounded up, or a client could leave just under one unit behind with each session that it closes.
+pub fn get_reported_bytes(holder: HolderId, total_bytes: u64) -> i64 {
+    match holder.is_session {
+        true => total_bytes.next_multiple_of(REPORT_UNIT_BYTES) as i64,
+        false => (total_bytes - total_bytes % REPORT_UNIT_BYTES) as i64,
+    }
 }
 
 impl Kernel {
@@ -80,13 +87,19 @@ impl Kernel {
     }
 
     fn adjust_charge(&mut self, sender: Sender, delta_bytes: i64) {
-        if sender.holder.is_session || delta_bytes == 0 {
+        let is_session = sender.holder.is_session;
+        if delta_bytes == 0 || (is_session && delta_bytes.unsigned_abs() < MIN_SESSION_CHARGE_BYTES)
+        {
             return;
         }
         let total_bytes = self.store.get_slot(ChargeKey(sender)).get_or_insert_default();
-        let previous_bytes = get_reported_bytes(*total_bytes);
-        adjust_count(total_bytes, delta_bytes);
-        let reported_delta = get_reported_bytes(*total_bytes) - previous_bytes;
+        let previous_bytes = get_reported_bytes(sender.holder, *total_bytes);
+        match is_session {
+            // Format version 1 did not charge for a session's rows.
+            true => *total_bytes = total_bytes.saturating_add_signed(delta_bytes),
+            false => adjust_count(total_bytes, delta_bytes),
+        }
+        let reported_delta = get_reported_bytes(sender.holder, *total_bytes) - previous_bytes;
         if *total_bytes == 0 {
             self.store.delete(ChargeKey(sender));
         }
@@ -101,6 +114,9 @@ impl Kernel {
     }
 
     pub(crate) fn adjust_queued_bytes(&mut self, component: HolderId, delta_bytes: i64) {
+        if component.is_session {
+            return self.charge_session_messages(component, delta_bytes);
+        }
         adjust_count(&mut self.store.get_usage_mut(component).queued_bytes, delta_bytes);
     }
 }

@@ -119,7 +119,7 @@ impl Survey {
             self.add_charge_balance(Sender { shard, holder }, usage.queued_bytes as i64);
         });
         visit_rows(reader, |ChargeKey(sender), bytes| {
-            self.add_charge_balance(sender, -get_reported_bytes(bytes))
+            self.add_charge_balance(sender, -get_reported_bytes(sender.holder, bytes))
         });
     }
 

@@ -51,11 +51,15 @@ impl Kernel {
         // can redeliver a dead letter.
         let row = self.store.get(SessionKey(sender.holder)).filter(|_| sender.shard == self.shard);
         let token = row.map_or(TokenId(0), |row| row.token);
+        let action = format!("{method} component={component}{arguments} session={sender}");
+        self.push_admin_record(token, action);
+    }
+
+    pub(super) fn push_admin_record(&mut self, token: TokenId, action: String) {
         let bounds = &mut self.store.get_header_mut().admin_records;
         let index = push_index(bounds);
         let is_first = index == bounds.start;
         let key = format!("admin {}.{}.{index}", self.shard, self.names.get_epoch());
-        let action = format!("{method} component={component}{arguments} session={sender}");
         self.store.insert(AdminRecordKey(index), AdminRecord { token, key, action });
         if is_first {
             self.report_admin_records();

@@ -6,11 +6,14 @@ use vatwork_abi::{
 };
 use vatwork_types::{
     TraceId,
-    request::RequestError,
-    session::{Command, CommandId},
+    request::{ReplyAddress, RequestError},
+    session::{Command, CommandId, RequestOptions},
 };
 
-use super::{OVERLOADED, RequestContext, create_invalid_error};
+use super::{
+    OVERLOADED, RequestContext, create_invalid_error, quota::QuotaVerdict,
+    results::create_stale_target_error,
+};
 use crate::{
     Kernel,
     delivery::routing::create_plain_value,
@@ -19,8 +22,8 @@ use crate::{
     },
     storage::{
         encode,
-        rows::{CommandResult, CommandState, Lane, Subscriber},
-        schema::ResultKey,
+        rows::{CommandResult, CommandState, Subscriber},
+        schema::{PromiseKey, ResultKey},
     },
     transaction::{check_limit, check_method_name, check_name_kind, check_value_size},
 };
@@ -30,12 +33,33 @@ const MAX_RESULT_COUNT: u64 = 1 << 24;
 
 /// A validated command. Its identities have no counts yet.
 enum Action {
-    Call { message: Box<Message>, names_promise: bool },
+    /// A message whose `reply` settles the command.
+    Call {
+        message: Box<Message>,
+        names_promise: bool,
+    },
     Send(Box<Message>),
     Watch(PromiseId),
     Answer(bool),
     Release(Vec<LocalName>),
     Refuse(CommandState),
+}
+
+impl Action {
+    fn get_message(&self) -> Option<&Message> {
+        match self {
+            Self::Call { message, .. } | Self::Send(message) => Some(message),
+            _ => None,
+        }
+    }
+
+    /// Releasing and administration free storage, so no quota stops them.
+    fn is_exempt_from_quota(&self) -> bool {
+        matches!(self, Self::Release(_))
+            || self
+                .get_message()
+                .is_some_and(|message| matches!(message.target, Identity::Admin(_)))
+    }
 }
 
 /// It detects a client's mistake. A constructed collision only returns that session's own result.
@@ -48,18 +72,31 @@ impl Kernel {
         &mut self,
         RequestContext { reply_to, is_overdue, .. }: RequestContext,
         session: HolderId,
+        options: RequestOptions,
         id: CommandId,
         trace: TraceId,
         command: Command,
     ) -> Result<(), RequestError> {
+        let is_stale = options.is_target_cached && self.has_ended_target(session, &command);
+        // A key belongs to one component, so even a stored one must not answer for its successor.
+        if is_stale && matches!(id, CommandId::Key(_)) {
+            return Err(create_stale_target_error());
+        }
         let fingerprint = compute_fingerprint(&command);
-        if self.is_resend(session, &id, fingerprint)? {
+        if self.is_resend(reply_to, session, &id, fingerprint)? {
             return self.repeat_result(reply_to, session, id);
         }
-        let action = self
-            .validate_command(session, trace, command)
-            .unwrap_or_else(|message| Action::Refuse(CommandState::Invalid(message)));
+        let action = match is_stale {
+            true => Action::Refuse(CommandState::StaleTarget),
+            false => self
+                .validate_command(session, options, trace, command)
+                .unwrap_or_else(|message| Action::Refuse(CommandState::Invalid(message))),
+        };
+        let action = self.apply_quotas(session, &id, action)?;
         let action = self.apply_backpressure(session, &id, action, is_overdue)?;
+        if let CommandId::Sequence(_) = id {
+            self.sessions.get_activity(session).writers.record_admission(reply_to);
+        }
         let row = self.get_session_mut(session);
         row.next_sequence += u64::from(matches!(id, CommandId::Sequence(_)));
         row.result_count += 1;
@@ -83,6 +120,7 @@ impl Kernel {
 
     fn is_resend(
         &mut self,
+        source: ReplyAddress,
         session: HolderId,
         id: &CommandId,
         fingerprint: [u8; 8],
@@ -99,15 +137,43 @@ impl Kernel {
         }
         match (self.store.get(ResultKey(session, id.clone())), id) {
             (Some(result), _) if result.fingerprint == fingerprint => Ok(true),
-            (Some(_), CommandId::Sequence(sequence)) => Err(RequestError::Conflict {
-                message: format!("sequence={sequence} was used for a different command"),
-            }),
+            (Some(_), CommandId::Sequence(sequence)) => {
+                self.sessions.get_activity(session).writers.record_conflict(source);
+                let message = format!("sequence={sequence} was used for a different command");
+                Err(RequestError::Conflict { message })
+            }
             (Some(_), CommandId::Key(key)) => Err(RequestError::Conflict {
                 message: format!("idempotency key={key:?} was used for a different command"),
             }),
             (None, CommandId::Sequence(_)) => Err(RequestError::NoStoredResult),
             (None, CommandId::Key(_)) => Ok(false),
         }
+    }
+
+    /// The refusal of a keyed command is not stored, because it would also answer every retry.
+    fn apply_quotas(
+        &mut self,
+        session: HolderId,
+        id: &CommandId,
+        action: Action,
+    ) -> Result<Action, RequestError> {
+        let is_keyed = matches!(id, CommandId::Key(_));
+        if action.is_exempt_from_quota() {
+            return Ok(action);
+        }
+        match self.judge_command(session, id) {
+            QuotaVerdict::Admit => Ok(action),
+            QuotaVerdict::Wait => Err(OVERLOADED),
+            QuotaVerdict::Refuse(message) if is_keyed => Err(create_invalid_error(message)),
+            QuotaVerdict::Refuse(message) => Ok(Action::Refuse(CommandState::Invalid(message))),
+        }
+    }
+
+    fn has_ended_target(&mut self, session: HolderId, command: &Command) -> bool {
+        let (Command::Call { target, .. } | Command::Send { target, .. }) = command else {
+            return false;
+        };
+        self.get_held_identity(session, *target).is_ok_and(|target| self.has_ended_owner(target))
     }
 
     fn apply_backpressure(
@@ -137,7 +203,9 @@ impl Kernel {
         action: &Action,
         is_overdue: bool,
     ) -> bool {
-        let (Action::Call { message, .. } | Action::Send(message)) = action else { return false };
+        let Some(message) = action.get_message() else {
+            return matches!(action, Action::Watch(_)) && self.is_disk_exhausted();
+        };
         // The queue of another shard's component is known only through that shard's throttling.
         let is_remote =
             matches!(message.target, Identity::Object(object) if object.owner.shard != self.shard);
@@ -151,10 +219,11 @@ impl Kernel {
     /// Whether the session's messages wait too long, at the ingress or in the target's inbox.
     fn is_message_overdue(&mut self, message: &Message, is_request_overdue: bool) -> bool {
         let Identity::Object(object) = message.target else { return false };
-        is_request_overdue
-            || (object.owner.shard == self.shard
-                && self.measure_lane_overload(object.owner.into(), Lane::Messages(message.sender))
-                    > 0)
+        if is_request_overdue || object.owner.shard != self.shard {
+            return is_request_overdue;
+        }
+        let lane = self.select_message_lane(object.owner.into(), message);
+        self.measure_lane_overload(object.owner.into(), lane) > 0
     }
 
     fn get_identity_of_kind(
@@ -170,16 +239,26 @@ impl Kernel {
     fn validate_command(
         &mut self,
         session: HolderId,
+        RequestOptions { is_sequential, .. }: RequestOptions,
         trace: TraceId,
         command: Command,
     ) -> Result<Action, String> {
         match command {
             Command::Call { target, method, arguments, names_promise } => {
-                let message = self.validate_message(session, trace, target, method, arguments)?;
+                let mut message =
+                    self.validate_message(session, trace, target, method, arguments)?;
+                let role =
+                    if is_sequential { ResolverRole::SequentialCall } else { ResolverRole::Call };
+                self.attach_reply(&mut message, role);
                 Ok(Action::Call { message, names_promise })
             }
             Command::Send { target, method, arguments } => {
-                self.validate_message(session, trace, target, method, arguments).map(Action::Send)
+                let message = self.validate_message(session, trace, target, method, arguments)?;
+                Ok(if is_sequential {
+                    self.create_sequential_send(message)
+                } else {
+                    Action::Send(message)
+                })
             }
             Command::Watch { promise } => {
                 let identity = self.get_identity_of_kind(session, promise, &[NameKind::Promise])?;
@@ -201,6 +280,22 @@ impl Kernel {
                 Ok(Action::Release(names))
             }
         }
+    }
+
+    /// The promise gets its row only if the command is admitted and waits for it.
+    fn attach_reply(&mut self, message: &mut Message, role: ResolverRole) {
+        let promise = self.names.allocate_promise(self.shard);
+        message.reply = Some(Resolver::new(promise, message.sender.holder, role));
+    }
+
+    fn create_sequential_send(&mut self, mut message: Box<Message>) -> Action {
+        let target = message.target;
+        if target.get_component().is_some_and(|owner| owner.shard != self.shard) {
+            self.attach_reply(&mut message, ResolverRole::Receipt);
+            return Action::Call { message, names_promise: false };
+        }
+        self.attach_reply(&mut message, ResolverRole::SequentialSend);
+        Action::Send(message)
     }
 
     fn validate_message(
@@ -244,8 +339,8 @@ impl Kernel {
     ) -> Option<Box<Message>> {
         let subscriber = Subscriber::Command(session, id.clone());
         match action {
-            Action::Call { mut message, names_promise } => {
-                let promise = self.names.allocate_promise(self.shard);
+            Action::Call { message, names_promise } => {
+                let promise = message.reply.expect("a call has a reply").promise;
                 self.create_promise(
                     promise,
                     session,
@@ -254,11 +349,13 @@ impl Kernel {
                 );
                 result.state = CommandState::Pending(self.add_subscriber(promise, subscriber));
                 if names_promise {
+                    // The name can keep the outcome after the result is discarded.
+                    self.store.get_mut(PromiseKey(promise)).expect("it was just created").creator =
+                        Some(session);
                     result.promise_name =
                         Some(self.hold_result_slot(session, Identity::Promise(promise)));
                 }
                 self.adjust_promise(promise, -1);
-                message.reply = Some(Resolver::new(promise, session, ResolverRole::Call));
                 return Some(message);
             }
             Action::Send(message) => return Some(message),

@@ -1,46 +1,64 @@
-//! Durable client sessions: opening, expiry and their reference tables.
+//! Durable client sessions: their requests and their reference tables.
 
 mod admin_records;
 mod commands;
+mod fencing;
+mod lifecycle;
+mod listing;
+mod order;
+mod quota;
 mod results;
+mod tokens;
 
-use std::{collections::BTreeMap, time::Duration};
-
+use lifecycle::SessionSettings;
 use results::PendingReply;
-use vatwork_abi::{LocalName, limits::MAX_KEY_BYTES};
+use rustc_hash::FxHashMap;
+use vatwork_abi::{LocalName, NameKind};
 use vatwork_types::{
     MonotonicTime, SessionId,
     hashing::SeededHashMap,
     request::{Principal, ReplyAddress, RequestError, Response, ShardRequest},
-    session::{Capability, CommandId, SessionOperation},
+    session::{Capability, CommandId, RequestOptions, SessionOperation},
 };
 
 use crate::{
     Kernel,
     identity::{HolderId, Identity},
     storage::{
-        rows::{Alarm, Entry, Referent, Session, Usage},
-        schema::{EntryKey, ImportNameKey, KeyedUseKey, SessionIndexKey, SessionKey, UsageKey},
+        rows::{Entry, Referent, Session, SessionDetails},
+        schema::{EntryKey, ImportNameKey, KeyedUseKey, SessionDetailsKey, SessionKey},
     },
-    transaction::{check_limit, describe_unknown_name},
+    transaction::describe_unknown_name,
 };
 
 pub const OVERLOADED: RequestError = RequestError::Overloaded { retry_after_ms: 20 };
-/// The least idle timeout while a request waits for a result. Clients repeat it every 5 minutes.
-const WAITING_TIMEOUT: Duration = Duration::from_secs(600);
 const REQUEST_COST_NS: u64 = 500;
 
-/// The volatile state of a session. A new leader restarts every idle timeout, so that keeping a
-/// session alive costs no write.
+/// The volatile state of a shard's sessions.
 #[derive(Default)]
-pub struct SessionActivity {
-    last_request_time: MonotonicTime,
-    pending_replies: SeededHashMap<CommandId, PendingReply>,
+pub struct Sessions {
+    activities: FxHashMap<HolderId, SessionActivity>,
+    tokens: tokens::Tokens,
 }
 
-impl SessionActivity {
+/// A new leader restarts every idle timeout, so that keeping a session alive costs no write.
+#[derive(Default)]
+struct SessionActivity {
+    last_request_time: MonotonicTime,
+    pending_replies: SeededHashMap<CommandId, PendingReply>,
+    writers: fencing::Writers,
+    /// Since when numbered commands have found the session above its quota.
+    excess_time: Option<MonotonicTime>,
+}
+
+impl Sessions {
     pub fn shrink_to_fit(&mut self) {
-        self.pending_replies.shrink_to_fit();
+        self.activities.shrink_to_fit();
+        self.activities.values_mut().for_each(|activity| activity.pending_replies.shrink_to_fit());
+    }
+
+    fn get_activity(&mut self, session: HolderId) -> &mut SessionActivity {
+        self.activities.entry(session).or_default()
     }
 }
 
@@ -70,12 +88,13 @@ impl Kernel {
         let RequestContext { reply_to, principal, .. } = context;
         self.store.add_cost(REQUEST_COST_NS);
         let result = match request {
-            ShardRequest::OpenSession { key, idle_timeout_s, sheds_load, .. } => {
-                self.open_session(principal, key, idle_timeout_s, sheds_load).map(Some)
+            ShardRequest::OpenSession { key, idle_timeout_s, sheds_load, process } => {
+                let settings = SessionSettings { key, idle_timeout_s, sheds_load };
+                self.open_session(context, process, settings).map(Some)
             }
-            ShardRequest::Session { session, operation, .. } => self
-                .authorize_session(principal, session)
-                .and_then(|session| self.run_operation(context, session, operation)),
+            ShardRequest::Session { session, options, operation } => {
+                self.run_operation(context, session, options, operation)
+            }
             ShardRequest::Inspect(query) => require_operator(principal, "inspection")
                 .and_then(|()| self.answer_query(query))
                 .map(|report| Some(Response::Report(Box::new(report)))),
@@ -85,51 +104,10 @@ impl Kernel {
         }
     }
 
-    fn open_session(
-        &mut self,
-        principal: Principal,
-        key: String,
-        idle_timeout_s: u32,
-        sheds_load: bool,
-    ) -> Result<Response, RequestError> {
-        check_limit("session_key_bytes", key.len(), MAX_KEY_BYTES).map_err(create_invalid_error)?;
-        if idle_timeout_s == 0 {
-            return Err(create_invalid_error("idle_timeout_s=0 must be positive".to_owned()));
-        }
-        let token = principal.token;
-        let mut existing = self.store.get(SessionIndexKey(token, key.clone())).copied();
-        if let Some(session) = existing.take_if(|session| self.is_restored_holder(*session)) {
-            self.close_session(session);
-        }
-        let session = existing.unwrap_or_else(|| {
-            let session = self.names.allocate_holder(true);
-            let timeout = Duration::from_secs(idle_timeout_s.into());
-            let alarm = self.schedule_alarm(session, timeout, Alarm::CheckIdleSession);
-            self.store.insert(SessionIndexKey(token, key.clone()), session);
-            self.store.insert(UsageKey(session), Usage::default());
-            let row = Session {
-                token,
-                key,
-                idle_timeout_s,
-                sheds_load,
-                next_sequence: 1,
-                result_count: 0,
-                alarm,
-            };
-            self.store.insert(SessionKey(session), row);
-            session
-        });
-        self.sessions.entry(session).or_default().last_request_time = self.now.monotonic;
-        Ok(self.describe_session(session))
-    }
-
     fn describe_session(&mut self, session: HolderId) -> Response {
         let next_sequence = self.get_session(session).next_sequence;
-        Response::SessionOpened {
-            session: session.to_session(self.shard),
-            next_sequence,
-            owner: Default::default(),
-        }
+        let owner = self.get_session_details(session).owner;
+        Response::SessionOpened { session: self.get_session_id(session), next_sequence, owner }
     }
 
     fn get_session(&mut self, session: HolderId) -> &Session {
@@ -140,50 +118,61 @@ impl Kernel {
         self.store.get_mut(SessionKey(session)).expect("session is open")
     }
 
-    fn authorize_session(
-        &mut self,
-        principal: Principal,
-        session: SessionId,
-    ) -> Result<HolderId, RequestError> {
-        let is_current = session.shard == self.shard && !self.is_restored_holder(session.into());
-        let row = self.store.get(SessionKey(session.into())).filter(|_| is_current);
-        if row.ok_or(RequestError::UnknownSession { session })?.token != principal.token {
-            let message = format!("session={session} belongs to another token");
-            return Err(RequestError::PermissionDenied { message });
-        }
-        self.sessions.entry(session.into()).or_default().last_request_time = self.now.monotonic;
-        Ok(session.into())
+    fn get_session_details(&mut self, session: HolderId) -> &SessionDetails {
+        self.store.get(SessionDetailsKey(session)).expect("session has a client")
+    }
+
+    fn get_session_details_mut(&mut self, session: HolderId) -> &mut SessionDetails {
+        self.store.get_mut(SessionDetailsKey(session)).expect("session has a client")
     }
 
     /// Returns `None` if the operation has sent its own response.
     fn run_operation(
         &mut self,
         context: RequestContext,
-        session: HolderId,
+        id: SessionId,
+        options: RequestOptions,
         operation: SessionOperation,
     ) -> Result<Option<Response>, RequestError> {
         let RequestContext { reply_to, principal, .. } = context;
+        if let SessionOperation::ForceClose { discards_keys } = operation {
+            require_operator(principal, "closing a session by force")?;
+            return self.force_close(principal, id, discards_keys).map(Some);
+        }
+        let session = self.authorize_session(principal, id)?;
+        self.check_fence(session, reply_to, options.process, &operation)?;
         match operation {
             SessionOperation::Import(capability) => {
                 let identity = self.check_capability(principal, capability)?;
-                Ok(Some(Response::Imported(self.hold_identity(session, identity))))
+                if options.is_target_cached && self.has_ended_owner(identity) {
+                    return Err(results::create_stale_target_error());
+                }
+                let name = self.hold_identity(session, identity);
+                self.update_account(session);
+                Ok(Some(Response::Imported(name)))
             }
             SessionOperation::Identify(name) => {
-                require_operator(principal, "identifying a component")?;
+                // Any caller can ask whose upgrade rejected its call.
+                if name.kind != NameKind::Component {
+                    require_operator(principal, "identifying a component")?;
+                }
                 let identity =
                     self.get_held_identity(session, name).map_err(create_invalid_error)?;
                 let error = || create_invalid_error(format!("name={name} designates no component"));
                 Ok(Some(Response::Identified(identity.get_component().ok_or_else(error)?)))
             }
             SessionOperation::Submit { id, trace, command } => {
-                self.submit_command(context, session, id, trace, command).map(|()| None)
+                self.submit_command(context, session, options, id, trace, command).map(|()| None)
             }
             SessionOperation::Fetch(id) => self.repeat_result(reply_to, session, id).map(|()| None),
             SessionOperation::DiscardResults(ranges) => {
                 self.discard_results(session, ranges).map(|()| Some(Response::Done))
             }
-            SessionOperation::TakeOver { .. } | SessionOperation::ForceClose { .. } => {
-                Err(create_invalid_error("the operation is not supported".to_owned()))
+            SessionOperation::TakeOver { previous_owner } => {
+                self.take_over_session(session, options.process, previous_owner).map(Some)
+            }
+            SessionOperation::ForceClose { .. } => {
+                unreachable!("it needs no access to the session")
             }
             SessionOperation::KeepAlive => Ok(Some(self.describe_session(session))),
             SessionOperation::Close => {
@@ -191,6 +180,13 @@ impl Kernel {
                 Ok(Some(Response::Done))
             }
         }
+    }
+
+    /// Whether `identity` belongs to a component of this shard that has terminated or is lost.
+    fn has_ended_owner(&mut self, identity: Identity) -> bool {
+        identity.get_component().is_some_and(|owner| {
+            owner.shard == self.shard && self.store.get_live_incarnation(owner.into()).is_none()
+        })
     }
 
     fn check_capability(
@@ -247,35 +243,6 @@ impl Kernel {
                 Ok(*identity)
             }
             _ => Err(describe_unknown_name(name)),
-        }
-    }
-
-    pub(crate) fn check_idle_session(&mut self, session: HolderId) {
-        let idle_timeout = Duration::from_secs(self.get_session(session).idle_timeout_s.into());
-        let activity = self.sessions.get(&session);
-        let is_waiting = activity.is_some_and(|activity| !activity.pending_replies.is_empty());
-        let timeout = if is_waiting { idle_timeout.max(WAITING_TIMEOUT) } else { idle_timeout };
-        let last_request_time =
-            activity.map_or(self.clock.get_takeover_time(), |activity| activity.last_request_time);
-        let remaining = (last_request_time + timeout).duration_since(self.now.monotonic);
-        if remaining.is_zero() || self.is_restored_holder(session) {
-            return self.close_session(session);
-        }
-        // The wait can end at any time, and `idle_timeout` applies from then on.
-        self.get_session_mut(session).alarm =
-            self.schedule_alarm(session, remaining.min(idle_timeout), Alarm::CheckIdleSession);
-    }
-
-    fn close_session(&mut self, session: HolderId) {
-        let row = self.store.remove(SessionKey(session)).expect("session is open");
-        self.store.delete(SessionIndexKey(row.token, row.key));
-        self.cancel_alarm(session, row.alarm);
-        self.sweep_holder(session);
-        let error = RequestError::UnknownSession { session: session.to_session(self.shard) };
-        let activity = self.sessions.remove(&session).unwrap_or_default();
-        // Sorting keeps the order of the responses deterministic.
-        for pending in BTreeMap::from_iter(activity.pending_replies).into_values() {
-            self.answer_pending_reply(pending, Response::Refused(error.clone()));
         }
     }
 }

@@ -1,20 +1,22 @@
 //! The stored result of each command, and the responses that report it.
 
-use std::{ops::Range, time::Duration};
+use std::ops::Range;
 
-use vatwork_abi::LocalName;
+use vatwork_abi::{LocalName, Outcome, Reason, Rejection};
 use vatwork_types::{
     request::{ReplyAddress, RequestError, Response},
     session::CommandId,
 };
 
-use super::{OVERLOADED, create_invalid_error};
+use super::{OVERLOADED, create_invalid_error, quota::get_outcome_size};
 use crate::{
     Kernel,
+    delivery::routing::create_failure,
     identity::{HolderId, Identity, PromiseId, map_outcome},
+    promises::get_outcome_bytes,
     storage::{
         KeyRange,
-        rows::{Alarm, CommandResult, CommandState, Garbage},
+        rows::{Alarm, CommandResult, CommandState, Garbage, Subscription},
         schema::{KeyedUseKey, ResultKey, SessionKey},
     },
     transaction::check_limit,
@@ -29,6 +31,10 @@ const MAX_IMMEDIATE_DISCARD_COUNT: u64 = 1 << 14;
 const MAX_COPIED_RESULT_BYTES: usize = 16 << 20;
 /// An older request is answered only if its client repeats it.
 const MAX_EARLIER_ADDRESS_COUNT: usize = 255;
+
+pub fn create_stale_target_error() -> RequestError {
+    RequestError::NotFound { message: "the cached target has terminated or is lost".to_owned() }
+}
 
 /// Where a pending command's `Settled` goes.
 pub struct PendingReply {
@@ -68,11 +74,12 @@ impl Kernel {
         mut result: CommandResult,
     ) {
         if matches!(id, CommandId::Key(_)) && !matches!(result.state, CommandState::Pending(_)) {
-            let retention = Duration::from_secs(self.get_session(session).idle_timeout_s.into());
+            let retention = self.get_idle_timeout(session);
             let alarm = Alarm::ExpireResult(id.clone());
             result.alarm = Some(self.schedule_alarm(session, retention, alarm));
             self.adjust_keyed_uses(session, &result, 1);
         }
+        self.charge_result(session, &id, &result, 1);
         self.store.insert(ResultKey(session, id), result);
     }
 
@@ -111,10 +118,11 @@ impl Kernel {
             CommandState::Pending(_) => None,
             CommandState::Done => Some(Response::Done),
             CommandState::Shed => Some(Response::Refused(LOAD_SHED)),
+            CommandState::StaleTarget => Some(Response::Refused(create_stale_target_error())),
             CommandState::Settled(outcome) => {
                 let (batch_number, byte_count) = &mut self.copied_results;
                 *batch_number = self.batch_number;
-                *byte_count += postcard::experimental::serialized_size(outcome).unwrap_or(0);
+                *byte_count += get_outcome_size(outcome) as usize;
                 Some(Response::Settled(outcome.clone()))
             }
             CommandState::Invalid(message) => {
@@ -123,7 +131,7 @@ impl Kernel {
         };
         if final_response.is_none() {
             let acceptance = promise.is_none().then_some((self.batch_number, self.outputs.len()));
-            let pending_replies = &mut self.sessions.entry(session).or_default().pending_replies;
+            let pending_replies = &mut self.sessions.get_activity(session).pending_replies;
             let addresses =
                 pending_replies.get(&id).into_iter().flat_map(PendingReply::iter_addresses);
             let earlier_addresses = addresses
@@ -146,32 +154,62 @@ impl Kernel {
         if self.store.get(SessionKey(session)).is_none() {
             return;
         }
-        let outcome =
-            map_outcome(self.copy_outcome(promise), |slot| self.hold_result_slot(session, slot));
+        let result = self.store.get_slot(ResultKey(session, id.clone())).take();
+        let result = result.expect("subscribed command has a result");
+        let CommandState::Pending(subscription) = result.state else {
+            unreachable!("only a pending command is subscribed");
+        };
+        self.charge_result(session, &id, &result, -1);
+        let state = self.translate_outcome(session, &id, subscription);
         self.adjust_promise(promise, -1);
         if let Some(pending) = self.take_pending_reply(session, &id) {
+            self.sessions.get_activity(session).last_request_time = self.now.monotonic;
             if let Some((_, index)) =
                 pending.acceptance.filter(|(number, _)| *number == self.batch_number)
             {
                 self.outputs[index] = None;
             }
-            self.answer_pending_reply(pending, Response::Settled(outcome.clone()));
+            let response = state.clone().map_or_else(
+                |message| Response::Refused(create_invalid_error(message)),
+                Response::Settled,
+            );
+            self.answer_pending_reply(pending, response);
         }
-        let result = self.store.get_slot(ResultKey(session, id.clone())).take();
-        let result = result.expect("subscribed command has a result");
-        self.store_result(
-            session,
-            id,
-            CommandResult { state: CommandState::Settled(outcome), ..result },
-        );
+        let state = state.map_or_else(CommandState::Invalid, CommandState::Settled);
+        self.store_result(session, id, CommandResult { state, ..result });
+    }
+
+    /// Copies a settled promise's outcome into the session. Fails if it is a watch above a quota.
+    fn translate_outcome(
+        &mut self,
+        session: HolderId,
+        id: &CommandId,
+        subscription: Subscription,
+    ) -> Result<Outcome, String> {
+        let outcome = self.store.get_promise(subscription.promise).outcome.as_ref();
+        let outcome_bytes = outcome.map_or(0, get_outcome_bytes) as u64;
+        let is_call = self.is_call(subscription);
+        let outcome = match self.check_outcome_quota(session, id, outcome_bytes, is_call) {
+            Ok(()) => self.copy_outcome(subscription.promise),
+            Err(message) if is_call => {
+                let causes = vec![create_failure(&message).reason];
+                Err(Rejection { causes, ..Reason::ResolverDropped.into() })
+            }
+            Err(message) => return Err(message),
+        };
+        Ok(map_outcome(outcome, |slot| self.hold_result_slot(session, slot)))
+    }
+
+    /// Whether the command that has `subscription` created its promise, and so is not a watch.
+    pub(super) fn is_call(&mut self, Subscription { promise, index }: Subscription) -> bool {
+        index == 0
+            && promise.shard == self.shard
+            && !promise.is_monitor
+            && self.store.get_promise(promise).creator.is_none_or(|creator| creator.is_session)
     }
 
     fn take_pending_reply(&mut self, session: HolderId, id: &CommandId) -> Option<PendingReply> {
-        let activity = self.sessions.get_mut(&session)?;
-        activity
-            .pending_replies
-            .remove(id)
-            .inspect(|_| activity.last_request_time = self.now.monotonic)
+        self.sessions.activities.get_mut(&session)?.pending_replies.remove(id)
     }
 
     pub(super) fn discard_results(
@@ -191,16 +229,19 @@ impl Kernel {
                 self.discard_result(session, CommandId::Sequence(sequence));
                 immediate_count += 1;
             }
-            if !sequences.is_empty() {
-                let get_bound = |sequence| (session, CommandId::Sequence(sequence));
-                let range = KeyRange::from_bounds::<ResultKey>(
-                    get_bound(sequences.start),
-                    get_bound(sequences.end),
-                );
-                self.queue_garbage(Garbage::Results(session, range));
-            }
+            self.queue_discard(session, sequences);
         }
         Ok(())
+    }
+
+    /// Frees the results of `sequences` in the background.
+    pub(super) fn queue_discard(&mut self, session: HolderId, sequences: Range<u64>) {
+        if !sequences.is_empty() {
+            let get_bound = |sequence| (session, CommandId::Sequence(sequence));
+            let (start, end) = (get_bound(sequences.start), get_bound(sequences.end));
+            let range = KeyRange::from_bounds::<ResultKey>(start, end);
+            self.queue_garbage(Garbage::Results(session, range));
+        }
     }
 
     /// Frees a result, pending or not, of an open or closed session.
@@ -208,6 +249,7 @@ impl Kernel {
         let Some(result) = self.store.remove(ResultKey(session, id.clone())) else { return };
         if let Some(row) = self.store.get_mut(SessionKey(session)) {
             row.result_count -= 1;
+            self.charge_result(session, &id, &result, -1);
         }
         self.adjust_names(session, result.iter_names(), -1);
         if let Some(alarm) = result.alarm {

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use vatwork_abi::{LocalName, ModuleHash, NameKind};
-use vatwork_types::{ComponentId, Epoch, ShardId, TokenId, session::CommandId};
+use vatwork_types::{ClientId, ComponentId, Epoch, ShardId, TokenId, session::CommandId};
 
 use super::{
     Key, decode, encode_into,
@@ -158,7 +158,7 @@ macro_rules! encode_as_postcard {
     )+};
 }
 
-encode_as_postcard!(bool, NameKind, Lane, Sender, SweepPhase, TokenId, String);
+encode_as_postcard!(bool, NameKind, Lane, Sender, SweepPhase, TokenId, ClientId, String);
 
 fn read_postcard<T: serde::de::DeserializeOwned>(input: &mut &[u8]) -> T {
     let part;

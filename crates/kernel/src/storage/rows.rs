@@ -7,7 +7,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use vatwork_abi::{Incarnation, LocalName, ModuleHash, Outcome, Record, SchemaOwner};
 use vatwork_types::{
-    ComponentId, ShardId, TokenId, TraceId, inspect::DeadLetter, session::CommandId,
+    ClientId, ComponentId, ProcessId, ShardId, TokenId, TraceId, inspect::DeadLetter,
+    session::CommandId,
 };
 
 use super::KeyRange;
@@ -218,7 +219,7 @@ pub struct Promise {
     /// For a call's result: the called component, and the rejections that led to the call.
     pub callee: Option<ComponentId>,
     pub retry: RetryChain,
-    /// The component that created the promise. `None` in a proxy.
+    /// Who is charged for the outcome. `None` in a proxy, and for a session's unnamed promise.
     pub creator: Option<HolderId>,
     /// Present while it is unsettled and waits for a promise, or another promise waits for it.
     pub wait_state: Option<Box<WaitState>>,
@@ -359,6 +360,7 @@ pub struct SegmentSummary {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Session {
+    /// The last token that used it.
     pub token: TokenId,
     pub key: String,
     pub idle_timeout_s: u32,
@@ -366,6 +368,50 @@ pub struct Session {
     pub next_sequence: u64,
     pub result_count: u64,
     pub alarm: AlarmHandle,
+}
+
+/// Who can use a [`Session`], and what it is charged for. Most commands do not change it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SessionDetails {
+    /// The only ID that requests can use.
+    pub id: HolderId,
+    /// The session remains only for its idempotency keys.
+    pub has_ended: bool,
+    pub client: ClientId,
+    /// The valid tokens that have used it. It ends when the last is revoked.
+    pub tokens: Vec<TokenId>,
+    /// The token of its row in `session_index`.
+    pub indexed_token: Option<TokenId>,
+    pub owner: ProcessId,
+    /// What its large results cost beyond the charge for every result.
+    pub numbered_bytes: u64,
+    pub keyed_bytes: u64,
+    /// Its part of [`ClientAccount::byte_count`].
+    pub charged_bytes: u64,
+}
+
+impl SessionDetails {
+    pub fn new(id: HolderId, client: ClientId, token: TokenId) -> Self {
+        let (has_ended, indexed_token, owner, numbered_bytes, keyed_bytes, charged_bytes) =
+            Default::default();
+        Self {
+            id,
+            has_ended,
+            client,
+            tokens: vec![token],
+            indexed_token,
+            owner,
+            numbered_bytes,
+            keyed_bytes,
+            charged_bytes,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClientAccount {
+    pub session_count: u64,
+    pub byte_count: u64,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -386,6 +432,8 @@ pub enum CommandState {
     Settled(Outcome),
     Invalid(String),
     Shed,
+    /// Refused because of `RequestOptions::is_target_cached`.
+    StaleTarget,
 }
 
 impl CommandResult {

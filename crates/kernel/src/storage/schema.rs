@@ -10,7 +10,7 @@
 use bytes::Bytes;
 use vatwork_abi::{Incarnation, LocalName, Manifest, ModuleHash, Record};
 use vatwork_types::{
-    ShardId, TokenId,
+    ClientId, ShardId, TokenId,
     backup::RestoreProgress,
     format::FormatVersion,
     inspect::{LogRecord, UpgradeRecord},
@@ -170,7 +170,7 @@ define_tables! {
     21 Lazy segments: SegmentKey(peer: ShardId, sequence: u64) => Segment;
 
     22 Lazy sessions: SessionKey(session: HolderId) => Session;
-    /// Finds the session that a token opened with a key.
+    /// Finds the session that a token opened with a key in format version 1.
     23 Lazy session_index: SessionIndexKey(token: TokenId, key: String) => HolderId;
     24 Lazy results: ResultKey(session: HolderId, command: CommandId) => CommandResult;
     /// The part of an entry's count that comes from results with idempotency keys. A client cannot
@@ -192,6 +192,15 @@ define_tables! {
     30 Lazy admin_records: AdminRecordKey(index: u64) => AdminRecord;
     /// The bytes in this shard that each component is charged for outside its own tables. Never 0.
     31 Resident charges: ChargeKey(component: Sender) => u64;
+
+    /// Absent for a session of format version 1 until the client of its token is known.
+    36 Lazy session_details: SessionDetailsKey(session: HolderId) => SessionDetails;
+    /// Finds the session that a client opened with a key.
+    37 Lazy client_sessions: ClientSessionKey(client: ClientId, key: String) => HolderId;
+    /// Finds a session that had ended by the ID under which it was opened again.
+    38 Lazy session_aliases: SessionAliasKey(id: HolderId) => HolderId;
+    /// The sums over each client's sessions.
+    39 Lazy client_accounts: ClientAccountKey(client: ClientId) => ClientAccount;
 
     /// For each component that has a restore hook, the generation that it knows of.
     40 Lazy restore_hooks: RestoreHookKey(component: HolderId) => u32;

@@ -2,6 +2,7 @@
 
 mod cache_budget;
 mod channels;
+mod clients;
 mod disk_limits;
 mod forced_recovery;
 mod garbage_collection;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use vatwork_abi::{LocalName, NameKind, codec::Slot, services::*};
 use vatwork_kernel::KernelConfig;
-use vatwork_types::{TokenId, TraceId, request::*, session::*};
+use vatwork_types::{ClientId, TokenId, TraceId, request::*, session::*};
 
 use crate::support::*;
 
@@ -84,7 +84,10 @@ fn forged_name_is_refused_and_consumes_its_sequence_number() {
 fn other_tokens_get_neither_the_session_nor_the_spawner() {
     let mut client = Client::new(1);
     let cases = [
-        (Principal { token: TokenId(2), ..OPERATOR }, SessionOperation::KeepAlive),
+        (
+            Principal { token: TokenId(2), client: ClientId(2), ..OPERATOR },
+            SessionOperation::KeepAlive,
+        ),
         (
             Principal { is_operator: false, ..OPERATOR },
             SessionOperation::Import(Capability::Spawner),

@@ -16,7 +16,7 @@ use super::NativeEngine;
 
 pub const OPERATOR: Principal =
     Principal { token: TokenId(1), client: ClientId(0), is_operator: true };
-pub(super) const REPLY_ADDRESS: ReplyAddress =
+pub const REPLY_ADDRESS: ReplyAddress =
     ReplyAddress { node: NodeId(1), connection_id: 1, request_id: 0 };
 /// The simulated time of one round of slices, commits and frames.
 pub const ROUND_TIME: Duration = Duration::from_millis(1);

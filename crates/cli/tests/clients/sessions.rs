@@ -1,0 +1,183 @@
+//! Order, fencing, idempotency keys and the administration of sessions, on real nodes.
+
+use std::time::Duration;
+
+use serde_json::{Value, json};
+use vatwork_client::{Cleanup, CommandId, Error, RequestError, SessionOptions};
+use vatwork_types::NodeId;
+
+use crate::{
+    http::HttpClient,
+    support::{TestCluster, assert_contains, wait_until},
+};
+
+/// Adds 1 to `counter` through `node`, under one key, and returns the total of the first delivery.
+#[track_caller]
+fn repeat_keyed_call(cluster: &TestCluster, node: u32) -> Value {
+    let options = ["-H", "Idempotency-Key: invoice", "-d", r#"{"amount":1}"#];
+    let (status, body) = HttpClient::new(cluster, node).send_request(
+        "POST",
+        "components/counter/call/increment",
+        &options,
+    );
+    assert_eq!(status, 200, "{body}");
+    serde_json::from_str::<Value>(&body).unwrap()["result"].take()
+}
+
+#[test]
+fn sequential_requests_keep_their_order_across_nodes_keys_sessions_and_a_failover() {
+    let cluster = TestCluster::start_with(3, |options| options.shard_count = Some(2));
+    cluster.run("deploy recorder delivery_recorder.wasm --shard 1");
+    cluster.run("deploy other counter_v1.wasm --shard 2");
+    cluster.run("suspend recorder");
+    let client = HttpClient::new(&cluster, 3);
+    let session =
+        client.post_json("sessions", json!({"component": "other"}), 200)["session"].take();
+    let session = format!("sessions/{}", session.as_str().unwrap());
+    let root = client.post_json(&format!("{session}/import/recorder"), json!({}), 200);
+    let session_path = format!("{session}/references/{}", root["result"]["$ref"].as_str().unwrap());
+
+    let mut nodes = 1..=3;
+    for index in 0..24 {
+        if index == 12 {
+            cluster.nodes.kill_node(NodeId(nodes.next().unwrap())).unwrap();
+        }
+        let client = HttpClient::new(&cluster, nodes.clone().cycle().nth(index / 2).unwrap());
+        let (body, header) = (
+            json!({"message": index.to_string()}).to_string(),
+            format!("Idempotency-Key: {index}"),
+        );
+        let (target, options) = match index % 4 {
+            0 => ("components/recorder", &["-d", &body][..]),
+            1 => ("components/recorder", &["-d", &body, "-H", &header][..]),
+            2 => (&*session_path, &["-d", &*body][..]),
+            _ => {
+                cluster.run(&format!("call recorder record_message {body} --one-way"));
+                continue;
+            }
+        };
+        let (status, body) =
+            client.send_request("POST", &format!("{target}/send/record_message"), options);
+        assert_eq!((status, &*body), (200, r#"{"result":null}"#));
+    }
+    cluster.run("resume recorder");
+    let deliveries = cluster.run_json(r#"call recorder list_deliveries {"start":0,"end":100}"#);
+    assert_eq!(deliveries, Value::from_iter((0..24).map(|index| json!([1, index.to_string()]))));
+}
+
+#[tokio::test]
+async fn reopening_or_resuming_a_session_fences_its_previous_process() {
+    let cluster = TestCluster::start(1);
+    cluster.run("deploy counter counter_v1.wasm");
+    let options = SessionOptions {
+        key: Some("payments".into()),
+        cleanup: Cleanup::Manual,
+        ..Default::default()
+    };
+    let amount = json!({"amount": 1});
+    let mut previous = cluster.connect().await.open_session(options.clone()).await.unwrap();
+    for total in [1, 2] {
+        let root = previous.import_name("counter").await.unwrap();
+        cluster.connect().await.join_session(options.clone()).await.unwrap();
+        assert_eq!(root.call::<u64>("increment", &amount).await.unwrap(), total);
+
+        let client = cluster.connect().await;
+        let next = match total {
+            1 => client.open_session(options.clone()).await.unwrap(),
+            _ => client.resume_session(previous.get_id()).await.unwrap(),
+        };
+        for result in
+            [root.call::<u64>("increment", &amount).await.map(drop), previous.close().await]
+        {
+            assert!(
+                matches!(result, Err(Error::Refused(RequestError::SessionFenced { .. }))),
+                "{result:?}"
+            );
+        }
+        assert_eq!(next.fetch_result::<u64>(CommandId::Sequence(total)).await.unwrap(), total);
+        previous = next;
+    }
+}
+
+#[test]
+fn key_holds_through_a_rotation_an_operators_close_and_a_restore() {
+    let mut cluster = TestCluster::start(1);
+    let operator_config = cluster.config_path.clone();
+    cluster.run("deploy counter counter_v1.wasm");
+    let use_new_token = |cluster: &mut TestCluster, label: &str| {
+        cluster.switch_to_new_token(label, "--root counter");
+        let total = repeat_keyed_call(cluster, 1);
+        (total, std::mem::replace(&mut cluster.config_path, cluster.nodes.get_client_config_path()))
+    };
+    let (total, path) = use_new_token(&mut cluster, "web");
+    assert_eq!(total, 1);
+    std::fs::remove_file(path).unwrap();
+    let tokens = cluster.run_json("token list");
+    let token =
+        &tokens.as_array().unwrap().iter().find(|token| token["label"] == "web").unwrap()["id"];
+    cluster.run(&format!("token revoke {token}"));
+    let list_statuses = || {
+        let sessions = cluster.run_json(&format!("session list --token {token}"));
+        Vec::from_iter(
+            sessions.as_array().unwrap().iter().map(|session| session["has_ended"].clone()),
+        )
+    };
+    wait_until(|| list_statuses() == [true]);
+
+    let (total, web_config) = use_new_token(&mut cluster, "web");
+    assert_eq!(total, 1);
+    let sessions = cluster.run_json("session list");
+    let is_keyed = |session: &&Value| session["key"].as_str().unwrap().starts_with("http c");
+    let session =
+        sessions.as_array().unwrap().iter().find(is_keyed).unwrap()["session"].as_str().unwrap();
+    assert_contains(&cluster.run("session list"), session);
+    cluster.run(&format!("session close {session}"));
+    wait_until(|| cluster.run("audit").contains(&format!("close session={session}")));
+    cluster.config_path = web_config;
+    assert_eq!(repeat_keyed_call(&cluster, 1), 1);
+    cluster.assert_failure("session list", "operator token");
+    cluster.config_path = operator_config;
+
+    let archive = cluster.get_path("archive");
+    cluster.run(&format!("backup {archive}"));
+    let mut target = TestCluster::start(1);
+    target.run(&format!("restore {archive}"));
+    assert_eq!(use_new_token(&mut target, "web").0, 1);
+    assert_eq!(use_new_token(&mut target, "another").0, 2);
+}
+
+#[test]
+fn paused_node_sends_nothing_to_the_previous_binding_of_a_name() {
+    let cluster = TestCluster::start(3);
+    cluster.run("deploy counter counter_v1.wasm --shard 1");
+    let client = HttpClient::new(&cluster, 3);
+    for round in 0..3 {
+        assert_eq!(repeat_keyed_call(&cluster, 3), 1);
+        cluster.nodes.pause_node(NodeId(3)).unwrap();
+        cluster.run("terminate counter");
+        cluster.run("deploy counter counter_v1.wasm --shard 1");
+        cluster.nodes.resume_node(NodeId(3)).unwrap();
+        match round {
+            0 => assert_eq!(
+                client.send_request("GET", "components/counter/results/invoice", &[]).0,
+                404
+            ),
+            1 => {
+                assert_eq!(repeat_keyed_call(&cluster, 3), 1);
+                assert_eq!(cluster.run_json(r#"call counter increment {"amount":0}"#), 1);
+            }
+            _ => {
+                client.post_json("components/counter/send/increment", json!({"amount": 5}), 200);
+                assert_eq!(cluster.run_json(r#"call counter increment {"amount":0}"#), 5);
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn idle_timeout_past_the_limit_is_refused() {
+    let cluster = TestCluster::start(1);
+    let options = SessionOptions { idle_timeout: Duration::MAX, ..Default::default() };
+    let error = cluster.connect().await.open_session(options).await.unwrap_err();
+    assert_contains(&error.to_string(), "idle_timeout_s=4294967295 exceeds limit=7776000");
+}

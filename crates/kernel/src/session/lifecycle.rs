@@ -1,0 +1,315 @@
+//! Opens, ends and closes sessions.
+//!
+//! A session *ends* when its tokens are revoked, an operator closes it, or its shard is restored or
+//! recovered by force. Its ID is then refused for ever. Its rows stay while it has idempotency keys,
+//! and opening it by its key continues them under a new ID. *Closing* frees the rows.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use vatwork_abi::limits::MAX_KEY_BYTES;
+use vatwork_types::{
+    ClientId, ProcessId, SessionId,
+    request::{Principal, RequestError, Response},
+    session::{CommandId, SINGLE_USE_KEY_PREFIX},
+};
+
+use super::{RequestContext, create_invalid_error};
+use crate::{
+    Kernel,
+    identity::HolderId,
+    storage::{
+        KeyRange,
+        rows::{Alarm, CommandResult, CommandState, Session, SessionDetails, Usage},
+        schema::{
+            ClientSessionKey, ResultKey, SessionAliasKey, SessionDetailsKey, SessionIndexKey,
+            SessionKey, UsageKey,
+        },
+    },
+    transaction::check_limit,
+};
+
+/// The least idle timeout while a request waits for a result. Clients repeat it every 5 minutes.
+const WAITING_TIMEOUT: Duration = Duration::from_secs(600);
+const MAX_IDLE_TIMEOUT_S: u32 = 90 * 24 * 60 * 60;
+const KEY_PAGE_ROW_COUNT: usize = 64;
+
+pub struct SessionSettings {
+    pub key: String,
+    pub idle_timeout_s: u32,
+    pub sheds_load: bool,
+}
+
+impl Kernel {
+    pub(super) fn open_session(
+        &mut self,
+        RequestContext { principal, reply_to, .. }: RequestContext,
+        process: ProcessId,
+        settings: SessionSettings,
+    ) -> Result<Response, RequestError> {
+        check_limit("session_key_bytes", settings.key.len(), MAX_KEY_BYTES)
+            .map_err(create_invalid_error)?;
+        if settings.idle_timeout_s == 0 {
+            return Err(create_invalid_error("idle_timeout_s=0 must be positive".to_owned()));
+        }
+        self.sessions.tokens.check_token(principal.token)?;
+        let session = match self.reopen_session(principal, process, &settings.key) {
+            Some(session) => session,
+            None => self.create_session(principal, process, settings)?,
+        };
+        self.record_request(session, principal)?;
+        self.sessions.get_activity(session).writers.readmit_connection(reply_to);
+        Ok(self.describe_session(session))
+    }
+
+    fn reopen_session(
+        &mut self,
+        principal: Principal,
+        process: ProcessId,
+        key: &str,
+    ) -> Option<HolderId> {
+        let session = match self.store.get(SessionIndexKey(principal.token, key.to_owned())) {
+            Some(&session) => session,
+            None => *self.store.get(ClientSessionKey(principal.client, key.to_owned()))?,
+        };
+        self.assign_client(session, principal.client);
+        if !self.is_session_live(session) {
+            self.end_session(session);
+            self.store.get(SessionKey(session))?;
+            let id = self.names.allocate_holder(true);
+            self.store.insert(SessionAliasKey(id), session);
+            let details = self.get_session_details_mut(session);
+            let previous_id = std::mem::replace(&mut details.id, id);
+            (details.has_ended, details.owner) = (false, process);
+            details.tokens.clear();
+            self.delete_alias(session, previous_id);
+        } else if process == ProcessId::default()
+            && self.get_session_details(session).owner != process
+        {
+            self.get_session_details_mut(session).owner = process;
+        }
+        Some(session)
+    }
+
+    fn create_session(
+        &mut self,
+        Principal { token, client, .. }: Principal,
+        owner: ProcessId,
+        SessionSettings { key, idle_timeout_s, sheds_load }: SessionSettings,
+    ) -> Result<HolderId, RequestError> {
+        check_limit("idle_timeout_s", idle_timeout_s, MAX_IDLE_TIMEOUT_S)
+            .and_then(|()| self.check_session_count(client))
+            .map_err(create_invalid_error)?;
+        let session = self.names.allocate_holder(true);
+        let timeout = Duration::from_secs(idle_timeout_s.into());
+        let alarm = self.schedule_alarm(session, timeout, Alarm::CheckIdleSession);
+        self.store.insert(UsageKey(session), Usage::default());
+        self.store.insert(ClientSessionKey(client, key.clone()), session);
+        let (next_sequence, result_count) = (1, 0);
+        let row =
+            Session { token, key, idle_timeout_s, sheds_load, next_sequence, result_count, alarm };
+        self.store.insert(SessionKey(session), row);
+        let details = SessionDetails { owner, ..SessionDetails::new(session, client, token) };
+        self.add_to_account(session, details);
+        Ok(session)
+    }
+
+    /// Gives a session of format version 1, which names only its token, its [`SessionDetails`].
+    pub(super) fn assign_client(&mut self, session: HolderId, client: ClientId) {
+        if self.store.get(SessionDetailsKey(session)).is_some() {
+            return;
+        }
+        let Session { token, key, .. } = self.get_session(session);
+        let (token, key) = (*token, key.clone());
+        // If two tokens of the client used one key, each still finds its own session first.
+        self.store.get_slot(ClientSessionKey(client, key)).get_or_insert(session);
+        let details = SessionDetails::new(session, client, token);
+        self.add_to_account(session, SessionDetails { indexed_token: Some(token), ..details });
+    }
+
+    /// Finds a session, ended or not, by its first or its current ID.
+    fn find_session(&mut self, id: SessionId) -> Option<HolderId> {
+        if id.shard != self.shard {
+            return None;
+        }
+        match self.store.get(SessionKey(id.into())) {
+            Some(_) => Some(id.into()),
+            None => self.store.get(SessionAliasKey(id.into())).copied(),
+        }
+    }
+
+    pub(super) fn get_session_id(&mut self, session: HolderId) -> SessionId {
+        let details = self.store.get(SessionDetailsKey(session));
+        details.map_or(session, |details| details.id).to_session(self.shard)
+    }
+
+    pub(super) fn is_session_live(&mut self, session: HolderId) -> bool {
+        let details = self.store.get(SessionDetailsKey(session));
+        let (id, has_ended) = details.map_or((session, false), |row| (row.id, row.has_ended));
+        !has_ended && !self.is_restored_holder(id)
+    }
+
+    pub(super) fn authorize_session(
+        &mut self,
+        principal: Principal,
+        id: SessionId,
+    ) -> Result<HolderId, RequestError> {
+        let session = self
+            .find_session(id)
+            .filter(|&session| self.get_session_id(session) == id && self.is_session_live(session))
+            .ok_or(RequestError::UnknownSession { session: id })?;
+        if self.get_session(session).token == principal.token {
+            self.assign_client(session, principal.client);
+        } else if (self.store.get(SessionDetailsKey(session)))
+            .is_none_or(|details| details.client != principal.client)
+        {
+            let message = format!("session={id} belongs to a token with another label or grant");
+            return Err(RequestError::PermissionDenied { message });
+        }
+        self.record_request(session, principal).map(|()| session)
+    }
+
+    /// Restarts the idle timeout, and keeps the session until the token of `principal` is revoked.
+    fn record_request(
+        &mut self,
+        session: HolderId,
+        Principal { token, .. }: Principal,
+    ) -> Result<(), RequestError> {
+        if !self.get_session_details(session).tokens.contains(&token) {
+            self.sessions.tokens.check_token(token)?;
+            self.get_session_details_mut(session).tokens.push(token);
+        }
+        if self.get_session(session).token != token {
+            self.get_session_mut(session).token = token;
+        }
+        self.sessions.get_activity(session).last_request_time = self.now.monotonic;
+        Ok(())
+    }
+
+    pub(crate) fn check_idle_session(&mut self, session: HolderId) {
+        if !self.is_session_live(session) {
+            return self.end_session(session);
+        }
+        let idle_timeout = self.get_idle_timeout(session);
+        let activity = self.sessions.activities.get(&session);
+        let is_waiting = activity.is_some_and(|activity| !activity.pending_replies.is_empty());
+        let timeout = if is_waiting { idle_timeout.max(WAITING_TIMEOUT) } else { idle_timeout };
+        let last_request_time =
+            activity.map_or(self.clock.get_takeover_time(), |activity| activity.last_request_time);
+        match (last_request_time + timeout).duration_since(self.now.monotonic) {
+            Duration::ZERO => self.close_unless_keys_remain(session),
+            // The wait can end at any time, and `idle_timeout` applies from then on.
+            remaining => self.schedule_idle_check(session, remaining.min(idle_timeout)),
+        }
+    }
+
+    pub(super) fn get_idle_timeout(&mut self, session: HolderId) -> Duration {
+        Duration::from_secs(self.get_session(session).idle_timeout_s.into())
+    }
+
+    fn schedule_idle_check(&mut self, session: HolderId, delay: Duration) {
+        let alarm = self.schedule_alarm(session, delay, Alarm::CheckIdleSession);
+        let previous_alarm = std::mem::replace(&mut self.get_session_mut(session).alarm, alarm);
+        self.cancel_alarm(session, previous_alarm);
+    }
+
+    /// Examines one page of the keyed results. It discards those that need no retention, so that
+    /// the next check gets further.
+    fn close_unless_keys_remain(&mut self, session: HolderId) {
+        let mut range = KeyRange::from_prefix::<ResultKey>((session, true));
+        let mut delay = None;
+        for (ResultKey(_, id), result) in self.store.scan_page(&mut range, KEY_PAGE_ROW_COUNT) {
+            match self.find_remaining_retention(session, &id, &result) {
+                None => self.discard_result(session, id),
+                retention => delay = delay.max(retention),
+            }
+        }
+        match delay.or((!range.is_empty()).then_some(Duration::ZERO)) {
+            // The check must follow the alarm of a result that is due at the same time.
+            Some(delay) => self.schedule_idle_check(session, delay + Duration::from_millis(1)),
+            None => self.close_session(session),
+        }
+    }
+
+    /// A lower bound for a pending call. `None` if repeating the command has no second effect, or
+    /// nobody can repeat it.
+    fn find_remaining_retention(
+        &mut self,
+        session: HolderId,
+        id: &CommandId,
+        result: &CommandResult,
+    ) -> Option<Duration> {
+        if matches!(id, CommandId::Key(key) if key.starts_with(SINGLE_USE_KEY_PREFIX)) {
+            return None;
+        }
+        if let CommandState::Pending(subscription) = result.state {
+            return self.is_call(subscription).then(|| self.get_idle_timeout(session));
+        }
+        let (time_us, _) = result.alarm?;
+        Some(Duration::from_micros(time_us.saturating_sub(self.get_service_time_us())))
+    }
+
+    pub(super) fn force_close(
+        &mut self,
+        principal: Principal,
+        id: SessionId,
+        discards_keys: bool,
+    ) -> Result<Response, RequestError> {
+        let session = self.find_session(id).ok_or(RequestError::UnknownSession { session: id })?;
+        let token = self.get_session(session).token;
+        let action = format!("close session={id} of token={token} discards_keys={discards_keys}");
+        self.push_admin_record(principal.token, action);
+        match discards_keys {
+            true => self.close_session(session),
+            false => self.end_session(session),
+        }
+        Ok(Response::Done)
+    }
+
+    pub(super) fn end_session(&mut self, session: HolderId) {
+        let Some(details) = self.store.get_mut(SessionDetailsKey(session)) else {
+            // No valid token has its label and grant on record, so nobody can open it again.
+            return self.close_session(session);
+        };
+        if !std::mem::replace(&mut details.has_ended, true) {
+            self.fail_pending_replies(session);
+            let sequences = 0..self.get_session(session).next_sequence;
+            self.queue_discard(session, sequences);
+        }
+        self.close_unless_keys_remain(session);
+    }
+
+    pub(super) fn close_session(&mut self, session: HolderId) {
+        self.fail_pending_replies(session);
+        let row = self.store.remove(SessionKey(session)).expect("session is open");
+        self.cancel_alarm(session, row.alarm);
+        let details = self.store.get(SessionDetailsKey(session)).cloned();
+        if let Some(token) = details.as_ref().map_or(Some(row.token), |row| row.indexed_token) {
+            self.store.delete(SessionIndexKey(token, row.key.clone()));
+        }
+        if let Some(SessionDetails { id, client, .. }) = details {
+            self.delete_alias(session, id);
+            let index_key = ClientSessionKey(client, row.key);
+            if self.store.get(index_key.clone()) == Some(&session) {
+                self.store.delete(index_key);
+            }
+        }
+        let queued_bytes = self.store.get_usage(session).queued_bytes;
+        self.sweep_holder(session);
+        self.charge_session_messages(session, queued_bytes as i64);
+    }
+
+    fn delete_alias(&mut self, session: HolderId, id: HolderId) {
+        if id != session {
+            self.store.delete(SessionAliasKey(id));
+        }
+    }
+
+    fn fail_pending_replies(&mut self, session: HolderId) {
+        let error = RequestError::UnknownSession { session: self.get_session_id(session) };
+        let activity = self.sessions.activities.remove(&session).unwrap_or_default();
+        // Sorting keeps the order of the responses deterministic.
+        for pending in BTreeMap::from_iter(activity.pending_replies).into_values() {
+            self.answer_pending_reply(pending, Response::Refused(error.clone()));
+        }
+    }
+}

@@ -1,0 +1,38 @@
+//! Describes sessions to operators.
+
+use vatwork_types::{SessionId, inspect::SessionSummary};
+
+use crate::{
+    Kernel,
+    storage::{rows::Session, schema::SessionKey},
+};
+
+impl Kernel {
+    pub(crate) fn list_sessions(
+        &mut self,
+        after: Option<SessionId>,
+        limit: u32,
+    ) -> Vec<SessionSummary> {
+        let after = after.map(|id| SessionKey(id.into()));
+        let page = self.read_page((), after, limit);
+        let summarize_session = |(SessionKey(session), row): (_, Session)| {
+            let usage = self.measure_session(session);
+            let activity = self.sessions.activities.get(&session);
+            let last_request_time = activity
+                .map_or(self.clock.get_takeover_time(), |activity| activity.last_request_time);
+            SessionSummary {
+                session: self.get_session_id(session),
+                first_id: session.to_session(self.shard),
+                token: row.token,
+                key: row.key,
+                has_ended: !self.is_session_live(session),
+                idle_s: self.now.monotonic.duration_since(last_request_time).as_secs(),
+                idle_timeout_s: row.idle_timeout_s,
+                result_count: row.result_count,
+                reference_count: self.store.get_usage(session).live.imports,
+                byte_count: usage.total,
+            }
+        };
+        page.into_iter().map(summarize_session).collect()
+    }
+}

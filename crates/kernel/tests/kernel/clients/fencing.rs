@@ -1,0 +1,117 @@
+//! A session's previous process after another has taken over.
+
+use rand::{Rng, SeedableRng, seq::SliceRandom};
+use rand_chacha::ChaCha8Rng;
+
+use super::*;
+
+#[test]
+fn delayed_requests_of_the_previous_process_are_refused() {
+    let mut client = Client::new(1);
+    let (_, component) = spawn_component(&mut client, 1);
+    let principal = create_principal(2, "payments");
+    let mut old = Process::open(&mut client, 1, principal, "key", 1);
+    let root = old.import_root(&mut client, component);
+    let mut delayed = [None, None, Some("key")]
+        .map(|key| old.create_submission(key, create_call(root, "add", 1)))
+        .to_vec();
+    delayed.extend([
+        SessionOperation::Fetch(CommandId::Sequence(1)),
+        SessionOperation::DiscardResults(std::iter::once(0..9).collect()),
+        SessionOperation::Close,
+    ]);
+
+    let mut new = Process::open(&mut client, 1, principal, "key", 2);
+    // The same bytes as the first delayed command, under the same sequence number.
+    assert_eq!(new.run_command(&mut client, None, create_call(root, "add", 1)), create_total(1));
+    client.restart_leader(1);
+    let refusal = Response::Refused(RequestError::SessionFenced { session: old.session });
+    for operation in delayed {
+        assert_eq!(old.run_operation(&mut client, operation), refusal);
+    }
+    assert_eq!(new.run_command(&mut client, None, create_call(root, "add", 1)), create_total(2));
+}
+
+#[test]
+fn keyed_commands_without_a_process_share_the_session() {
+    let mut client = Client::new(1);
+    let (_, component) = spawn_component(&mut client, 1);
+    let mut owner = Process::open(&mut client, 1, create_principal(2, "payments"), "key", 1);
+    let mut other = Process { options: RequestOptions::default(), ..owner };
+    let call = create_call(other.import_root(&mut client, component), "add", 1);
+    assert_eq!(other.run_command(&mut client, Some("a"), call.clone()), create_total(1));
+    let response = other.run_command(&mut client, None, call.clone());
+    assert!(matches!(response, Response::Refused(RequestError::Conflict { .. })), "{response:?}");
+    assert_eq!(owner.run_command(&mut client, None, call), create_total(2));
+}
+
+#[test]
+fn connection_without_a_process_is_fenced_by_its_first_conflict() {
+    let mut client = Client::new(1);
+    let (service, component) = spawn_component(&mut client, 1);
+    let principal = create_principal(2, "payments");
+    let mut old = Process::open(&mut client, 1, principal, "key", 0);
+    let root = old.import_root(&mut client, component);
+    let mut new = Process::open(&mut client, 1, principal, "key", 0);
+    assert_eq!(new.run_command(&mut client, None, create_call(root, "add", 1)), create_total(1));
+
+    for request_id in 1_000_000..1_000_003 {
+        let operation = old.create_submission(None, create_call(root, "add", 100));
+        let reply_to = ReplyAddress { connection_id: 77, request_id, ..REPLY_ADDRESS };
+        let now = client.now;
+        client.get_shard(1).kernel.handle_request(
+            now,
+            reply_to,
+            principal,
+            old.create_request(operation),
+        );
+        let response = client.wait_for_response(request_id);
+        assert!(
+            matches!(response, Response::Refused(RequestError::Conflict { .. })),
+            "{response:?}"
+        );
+    }
+    assert_eq!(new.run_command(&mut client, None, create_call(root, "add", 1)), create_total(2));
+    assert_eq!(client.call_method::<u64>(service.root, "add", 0), 2);
+}
+
+/// Each process leaves every request that it ever sent in the network, and some that never arrived.
+#[test]
+fn replaying_all_earlier_requests_neither_runs_them_nor_fences_the_owner() {
+    for seed in 0..20 {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let mut client = Client::new(1);
+        let (_, component) = spawn_component(&mut client, 1);
+        let principal = create_principal(2, "payments");
+        let (mut network, mut total) = (Vec::new(), 0);
+        for id in 1..=6 {
+            let mut process = Process::open(&mut client, 1, principal, "key", id);
+            let root = process.import_root(&mut client, component);
+            let take_over = SessionOperation::TakeOver { previous_owner: ProcessId(id - 1) };
+            network.extend([create_open_request("key", 10, id), process.create_request(take_over)]);
+            for _ in 0..random.random_range(1..4) {
+                network.shuffle(&mut random);
+                for request in &network {
+                    let request_id = client.send_request(1, principal, request.clone());
+                    client.wait_for_response(request_id);
+                }
+                if random.random_bool(0.3) {
+                    client.restart_leader(1);
+                }
+                total += 1;
+                let operation = process.create_submission(None, create_call(root, "add", 1));
+                network.push(process.create_request(operation.clone()));
+                assert_eq!(
+                    process.run_operation(&mut client, operation),
+                    create_total(total),
+                    "seed={seed}"
+                );
+            }
+            for _ in 0..random.random_range(0..4) {
+                let operation = process.create_submission(None, create_call(root, "add", 1000));
+                network.push(process.create_request(operation));
+            }
+            network.push(process.create_request(SessionOperation::Close));
+        }
+    }
+}

@@ -1,0 +1,126 @@
+//! Sequential messages of different sessions, and messages to the cached binding of a name.
+
+use std::time::Duration;
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::*;
+
+fn open_sequential_session(
+    client: &mut Client,
+    shard: u32,
+    token: u64,
+    component: ComponentId,
+) -> (Process, Slot) {
+    let mut process =
+        Process::open(client, shard, create_principal(token, &token.to_string()), "key", 0);
+    process.options.is_sequential = true;
+    (process, process.import_root(client, component))
+}
+
+/// Each call returns the number of sends that were delivered before it.
+#[test]
+fn sequential_call_follows_every_answered_send_of_any_session() {
+    for seed in 0..30 {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let mut client = Client::new(3);
+        let (service, component) = spawn_component(&mut client, 1);
+        let mut sessions = Vec::from_iter((2..8).map(|token| {
+            open_sequential_session(&mut client, random.random_range(1..=3), token, component)
+        }));
+        client.call_method::<()>(service.admin, SUSPEND, ());
+        let (mut send_count, mut calls) = (0, Vec::new());
+        for index in 0..30 {
+            let (process, root) = &mut sessions[random.random_range(0..6)];
+            let key = random.random_bool(0.5).then(|| index.to_string());
+            if random.random_bool(0.7) {
+                let response =
+                    process.run_command(&mut client, key.as_deref(), create_send(*root, "add", 1));
+                assert!(
+                    matches!(response, Response::Done | Response::Settled(Ok(_))),
+                    "{response:?}"
+                );
+                send_count += 1;
+            } else {
+                let operation =
+                    process.create_submission(key.as_deref(), create_call(*root, "add", 0));
+                let request_id = process.send_operation(&mut client, operation.clone());
+                client.run_until(|cluster| cluster.responses.contains_key(&request_id));
+                calls.push((*process, operation, send_count));
+            }
+            if random.random_bool(0.1) {
+                client.restart_leader(random.random_range(1..=3));
+            }
+        }
+        client.call_method::<()>(service.admin, RESUME, ());
+        for (process, operation, send_count) in calls {
+            let Response::Settled(Ok(total)) = process.run_operation(&mut client, operation) else {
+                panic!("seed={seed}: the call failed");
+            };
+            assert!(from_value::<u64>(&total) >= send_count, "seed={seed}");
+        }
+        client.run_until_idle();
+        client.audit_state();
+    }
+}
+
+#[test]
+fn sequential_calls_of_different_sessions_still_take_turns() {
+    let mut client = Client::new(1);
+    let (service, component) = spawn_component(&mut client, 1);
+    let [(mut flooder, flooder_root), (mut other, root)] =
+        [2, 3].map(|token| open_sequential_session(&mut client, 1, token, component));
+    client.call_method::<()>(service.admin, SUSPEND, ());
+    for _ in 0..100 {
+        flooder.send_command(&mut client, None, create_call(flooder_root, "add", 1));
+    }
+    client.run_for(Duration::from_millis(100));
+    let request_id = other.send_command(&mut client, None, create_call(root, "add", 0));
+    client.call_method::<()>(service.admin, RESUME, ());
+    let response = client.wait_for_response(request_id);
+    assert!([0, 1].map(create_total).contains(&response), "{response:?}");
+}
+
+#[test]
+fn undeliverable_sequential_send_is_answered_and_becomes_a_dead_letter() {
+    let mut client = Client::new(2);
+    let (service, component) = spawn_component(&mut client, 1);
+    for shard in [1, 2] {
+        let (mut process, root) = open_sequential_session(&mut client, shard, 2, component);
+        let response = process.run_command(&mut client, None, create_send(root, "fail", ()));
+        assert!(matches!(response, Response::Done | Response::Settled(Ok(_))), "{response:?}");
+    }
+    client.run_until_idle();
+    assert_eq!(client.list_dead_letters(service.root).len(), 2);
+    client.audit_state();
+}
+
+#[test]
+fn message_to_a_cached_target_that_has_terminated_is_refused_for_good() {
+    let mut client = Client::new(1);
+    let (service, component) = spawn_component(&mut client, 1);
+    let (mut process, root) = open_sequential_session(&mut client, 1, 2, component);
+    process.options.is_target_cached = true;
+    let send = create_send(root, "add", 1);
+    assert_eq!(process.run_command(&mut client, Some("old"), send.clone()), Response::Done);
+    client.call_method::<()>(
+        service.admin,
+        TERMINATE,
+        TerminateArguments { reason: "test".into() },
+    );
+
+    let mut operations = [None, Some("new"), Some("old")]
+        .map(|key| process.create_submission(key, send.clone()))
+        .to_vec();
+    operations.push(SessionOperation::Import(Capability::Root(component)));
+    for operation in operations.iter().chain(&operations) {
+        let response = process.run_operation(&mut client, operation.clone());
+        assert!(
+            matches!(response, Response::Refused(RequestError::NotFound { .. })),
+            "{response:?}"
+        );
+        client.restart_leader(1);
+    }
+    assert_eq!(client.list_dead_letters(service.root), []);
+}

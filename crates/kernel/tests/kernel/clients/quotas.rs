@@ -1,0 +1,194 @@
+//! What sessions store counts toward quotas, and ends with their tokens.
+
+use std::time::Duration;
+
+use vatwork_abi::{LocalName, Reason};
+use vatwork_kernel::KernelConfig;
+
+use super::*;
+
+const QUOTA_BYTES: u64 = 1 << 20;
+/// The result of `create` for this many objects is about 3 KiB, and has as many names.
+const OBJECT_COUNT: u64 = 1000;
+
+fn create_large_call(root: Slot, names_promise: bool) -> Command {
+    let arguments = to_value(("durable", OBJECT_COUNT, ()));
+    Command::Call { target: root.0, method: "create".into(), arguments, names_promise }
+}
+
+fn start_large_promise(client: &mut Client, process: &mut Process, root: Slot) -> LocalName {
+    let request_id = process.send_command(client, None, create_large_call(root, true));
+    client.run_until(|cluster| cluster.responses.contains_key(&request_id));
+    let Response::Accepted { promise: Some(promise) } = client.responses[&request_id][0] else {
+        panic!("the call was not accepted");
+    };
+    promise
+}
+
+fn is_fulfilled(response: &Response) -> bool {
+    matches!(response, Response::Settled(Ok(_)))
+}
+
+fn sum_bytes(client: &mut Client) -> u64 {
+    list_sessions(client).iter().map(|summary| summary.byte_count).sum()
+}
+
+#[test]
+fn session_above_its_quota_waits_for_discards_and_then_gets_an_error() {
+    let config = KernelConfig { session_quota_bytes: QUOTA_BYTES, ..Default::default() };
+    let mut client = Client::with_config(1, config);
+    let (_, component) = spawn_component(&mut client, 1);
+    let mut process = Process::open(&mut client, 1, create_principal(2, "a"), "key", 1);
+    let root = process.import_root(&mut client, component);
+    let watch = Command::Watch { promise: start_large_promise(&mut client, &mut process, root) };
+    let mut responses = (0..1000).map(|_| process.run_command(&mut client, None, watch.clone()));
+    let response = responses.find(|response| !is_fulfilled(response));
+    assert!(matches!(response, Some(Response::Refused(RequestError::Overloaded { .. }))));
+    assert!((QUOTA_BYTES..2 * QUOTA_BYTES).contains(&sum_bytes(&mut client)));
+
+    process.next_sequence -= 1;
+    client.run_for(Duration::from_secs(6));
+    assert_invalid(
+        process.run_command(&mut client, None, watch.clone()),
+        "session_quota_bytes=1048576",
+    );
+    let ranges = std::iter::once(0..process.next_sequence).collect();
+    process.run_operation(&mut client, SessionOperation::DiscardResults(ranges));
+    assert!(is_fulfilled(&process.run_command(&mut client, None, watch)));
+    client.audit_state();
+}
+
+#[test]
+fn pending_watches_and_calls_cannot_settle_far_past_the_quotas() {
+    let config = KernelConfig { client_quota_bytes: QUOTA_BYTES, ..Default::default() };
+    for is_call in [false, true] {
+        let mut client = Client::with_config(1, config.clone());
+        let (service, component) = spawn_component(&mut client, 1);
+        let mut process = Process::open(&mut client, 1, create_principal(2, "a"), "key", 1);
+        let root = process.import_root(&mut client, component);
+        client.call_method::<()>(service.admin, SUSPEND, ());
+        let promise = start_large_promise(&mut client, &mut process, root);
+        let (command, count) = match is_call {
+            true => (create_large_call(root, false), 30),
+            false => (Command::Watch { promise }, 1000),
+        };
+        let request_ids = Vec::from_iter(
+            (0..count).map(|_| process.send_command(&mut client, None, command.clone())),
+        );
+        client.run_for(Duration::from_secs(1));
+        client.call_method::<()>(service.admin, RESUME, ());
+
+        assert!(is_fulfilled(&client.wait_for_response(request_ids[0])));
+        match client.wait_for_response(request_ids[count - 1]) {
+            Response::Settled(Err(rejection)) if is_call => {
+                assert_eq!(rejection.reason, Reason::ResolverDropped)
+            }
+            response => assert_invalid(response, "client_quota_bytes=1048576"),
+        }
+        assert!(sum_bytes(&mut client) < 3 * QUOTA_BYTES);
+        client.run_until_idle();
+        client.audit_state();
+    }
+}
+
+#[test]
+fn keys_of_all_sessions_count_toward_their_clients_quota_until_they_expire() {
+    let config = KernelConfig { client_quota_bytes: QUOTA_BYTES, ..Default::default() };
+    let mut client = Client::with_config(1, config);
+    let (_, component) = spawn_component(&mut client, 1);
+    let call_in_session = |client: &mut Client, principal, session: u64, key: u64| {
+        let mut process = Process::open(client, 1, principal, &session.to_string(), 0);
+        let call = create_call(process.import_root(client, component), "add", 0);
+        process.run_command(client, Some(&format!("{key:1000}")), call)
+    };
+    let principal = create_principal(2, "a");
+    let count = (0..1000)
+        .take_while(|index| {
+            is_fulfilled(&call_in_session(&mut client, principal, index % 4, *index))
+        })
+        .count();
+    assert!((400..600).contains(&count), "count={count}");
+
+    client.restart_leader(1);
+    assert_invalid(
+        call_in_session(&mut client, create_principal(3, "a"), count as u64 % 4, 1000),
+        "client_quota_bytes",
+    );
+    assert!(is_fulfilled(&call_in_session(&mut client, principal, 0, 0)));
+    assert!(is_fulfilled(&call_in_session(&mut client, create_principal(4, "b"), 0, 1000)));
+    client.run_for(Duration::from_secs(11));
+    assert!(is_fulfilled(&call_in_session(&mut client, principal, 0, 1000)));
+}
+
+#[test]
+fn dead_letters_count_after_their_session_has_closed_until_they_are_discarded() {
+    let config = KernelConfig { client_quota_bytes: QUOTA_BYTES, ..Default::default() };
+    for shard in [1, 2] {
+        let mut client = Client::with_config(2, config.clone());
+        let (service, component) = spawn_component(&mut client, shard);
+        let send_in_new_session = |client: &mut Client| {
+            let mut process = Process::open(client, 1, create_principal(2, "a"), "key", 1);
+            let send = create_send(process.import_root(client, component), "fail", ());
+            let response = process.run_command(client, None, send);
+            client.run_until_idle();
+            process.run_operation(client, SessionOperation::Close);
+            response
+        };
+        (0..16).for_each(|_| assert_eq!(send_in_new_session(&mut client), Response::Done));
+        assert_invalid(send_in_new_session(&mut client), "client_quota_bytes");
+        client.audit_state();
+
+        for letter in client.list_dead_letters(service.root) {
+            let arguments = DeadLetterArguments { sequence: letter.sequence };
+            client.call_method::<()>(service.admin, DISCARD_DEAD_LETTER, arguments);
+        }
+        client.run_until_idle();
+        assert_eq!(send_in_new_session(&mut client), Response::Done);
+    }
+}
+
+#[test]
+fn idle_timeout_and_number_of_sessions_are_limited() {
+    let config = KernelConfig { max_client_session_count: 2, ..Default::default() };
+    let mut client = Client::with_config(1, config);
+    let principal = create_principal(2, "a");
+    let request_open = |client: &mut Client, key, idle_timeout_s| {
+        let request_id =
+            client.send_request(1, principal, create_open_request(key, idle_timeout_s, 0));
+        client.wait_for_response(request_id)
+    };
+    assert_invalid(request_open(&mut client, "a", u32::MAX), "idle_timeout_s=4294967295 exceeds");
+    let [first, _] = ["a", "b"].map(|key| Process::open(&mut client, 1, principal, key, 0));
+    assert_invalid(request_open(&mut client, "c", 10), "client_session_count=3 exceeds limit=2");
+    Process::open(&mut client, 1, principal, "b", 0);
+    first.run_operation(&mut client, SessionOperation::Close);
+    Process::open(&mut client, 1, principal, "c", 0);
+}
+
+#[test]
+fn revocation_frees_the_sessions_of_that_token_under_any_later_leader() {
+    let mut client = Client::new(1);
+    let (_, component) = spawn_component(&mut client, 1);
+    let bystander = Process::open(&mut client, 1, create_principal(3, "a"), "other", 1);
+    client.run_until_idle();
+    let initial_row_count = client.audit_state().row_count;
+    for key in 0..100 {
+        let mut process =
+            Process::open(&mut client, 1, create_principal(2, "a"), &key.to_string(), 1);
+        let call =
+            create_call(process.import_root(&mut client, component), "create", ("durable", 3, ()));
+        assert!(is_fulfilled(&process.run_command(&mut client, None, call)));
+    }
+    client.restart_leader(1);
+    revoke_tokens(&mut client, &[2]);
+
+    let sessions = Vec::from_iter(list_sessions(&mut client).iter().map(|summary| summary.session));
+    assert_eq!(sessions, [bystander.session]);
+    assert_eq!(client.audit_state().row_count, initial_row_count);
+    let request_id =
+        client.send_request(1, create_principal(2, "a"), create_open_request("late", 10, 1));
+    assert!(matches!(
+        client.wait_for_response(request_id),
+        Response::Refused(RequestError::PermissionDenied { .. })
+    ));
+}

@@ -1,0 +1,43 @@
+# Quotas for sessions
+
+## Problem
+
+A client token opened a session with an idle timeout of 136 years and watched a 1 MB promise 300 times. Each replica stored 278 MB outside every quota.
+Revoking the token freed nothing, and no command showed the session. Reading the schema found more of the kind:
+
+| What grows | Now |
+|---|---|
+| Pending watches or calls that all settle later with a large outcome | Checked again when each settles. |
+| The outcome of a pipelined call, which a 192-byte name keeps after its result is discarded | Charged to the session. |
+| One-way messages that become dead letters, and large messages to a suspended component | Charged to the session, also after it has closed. |
+| Keys, names, and the number of sessions | Charged, and limited. |
+
+## Two quotas
+
+One number could not serve. A day of keys at 1,000 calls/s is about 22 GB, and a client cannot free them, while 256 MiB of results that it could discard is
+already a fault. So the session's quota covers only what its client can free, and the client's quota covers everything.
+
+The Rust client discards after 256 results or 2 s, so with 1 MB results a correct client passes 256 MiB briefly. An error at once would break it, and
+`Overloaded` for ever would hang a client that never discards. A command therefore waits for 5 s, and fails after that.
+
+A watch that settles above a quota fails, and can be repeated. A call has had its effect, so its outcome is stored up to twice the client's quota, and
+is then replaced by a rejection that means "unknown". Keeping a reference to the promise in place of a copy was only reasoned about: it helps only where outcomes are shared.
+
+## Counting without writes
+
+A local call writes three rows. An exact total would add a row for the session and one for its client to each batch. Instead each result costs a flat 256 bytes
+through the count that the session's row already has, only larger results update a sum, and the client's account follows in steps of 16 KiB.
+Messages under 4 KiB are not charged while they are queued, because the queues' limits bound their number.
+
+Rows of format version 1 were never charged. The sums stop at 0 when such rows are freed, so they can be too low until those are gone.
+That avoids reading every stored result during the upgrade, but `recount` cannot check the sums of sessions.
+
+## Revocation
+
+A request from the control group to every shard would need retries and state of its own. Instead a leader reads all its sessions, 32 in each slice, when
+it starts and when the tokens change. A session that two tokens of a client have used ends with the second, so a rotation does not interrupt it.
+
+## What remains
+
+- A session that closes before another shard's first report of its large messages arrives is not charged for them. Only that target's queue limit bounds them.
+- Quotas apply in each shard, so a client's total is the quota times the number of shards.
