@@ -58,7 +58,7 @@ paths:
                 component:
                   type: string
                   description: Places the session in this component's shard, which makes calls to it faster.
-                idle_timeout_s: { type: integer, minimum: 1, default: 3600 }
+                idle_timeout_s: { type: integer, minimum: 1, maximum: 7776000, default: 3600 }
       responses:
         "200":
           description: The new session.
