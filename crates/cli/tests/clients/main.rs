@@ -13,6 +13,8 @@ mod limits;
 mod local_cluster;
 mod monitoring;
 mod projects;
+#[cfg(target_os = "linux")]
+mod released_data;
 mod resource_bounds;
 mod rollouts;
 mod sessions;

@@ -30,7 +30,7 @@ struct EncodedHandshake {
 pub enum HandshakeError {
     #[error("the remote endpoint is not the peer port of a Vatwork node")]
     UnknownProtocol,
-    #[error("peer has protocol_version={0}, but this build has {PROTOCOL_VERSION}")]
+    #[error("peer has format_version={0}, but this build has {PROTOCOL_VERSION}")]
     UnsupportedVersion(u8),
 }
 

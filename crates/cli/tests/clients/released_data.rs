@@ -1,0 +1,196 @@
+//! The stores, the archive and the modules that `scripts/record-fixtures` recorded from a release.
+
+use std::{
+    fs::{self, File},
+    io::{Read, Write},
+    net::TcpStream,
+    process::Command,
+    time::Instant,
+};
+
+use serde_json::{Value, json};
+use vatwork_launcher::{ClusterOptions, LocalCluster};
+use vatwork_types::{NodeId, format::FormatVersion};
+
+use crate::{
+    http::HttpClient,
+    support::{CONDITION_TIMEOUT, TestCluster, assert_contains, expect_success, wait_until},
+};
+
+const NODE_COUNT: u32 = 5;
+
+fn get_fixture_path(name: &str) -> String {
+    format!("{}/../../formats/v1/{name}", env!("CARGO_MANIFEST_DIR"))
+}
+
+/// The stores hold their nodes' addresses, so only one copy can run on a machine.
+fn lock_addresses() -> File {
+    let file = File::create(std::env::temp_dir().join("vatwork-released-cluster.lock")).unwrap();
+    file.lock().unwrap();
+    file
+}
+
+fn extract_stores(options: &ClusterOptions) {
+    let mut command = Command::new("tar");
+    command.args(["--extract", "--xz", "--file", &get_fixture_path("cluster.tar.xz")]);
+    expect_success(command.current_dir(options.data_directory.parent().unwrap()).output().unwrap());
+}
+
+/// A file that the script left in the cluster's directory.
+fn read_recorded_file(cluster: &TestCluster, name: &str) -> String {
+    fs::read_to_string(cluster.get_path(&format!("cluster/{name}"))).unwrap().trim().to_owned()
+}
+
+fn run_actions(cluster: &TestCluster, probe: &str, actions: Value) -> String {
+    cluster.run(&format!("call {probe} run {}", json!({"actions": actions})))
+}
+
+/// Takes the observations of `probe` until it has had `count`. Returns their labels and outcomes.
+fn take_observations(cluster: &TestCluster, probe: &str, count: usize) -> Vec<(u64, Value)> {
+    let mut observations = Vec::new();
+    wait_until(|| {
+        let page = cluster.run(&format!("call {probe} take_observations"));
+        for observation in serde_json::from_str::<Vec<Value>>(&page).unwrap() {
+            let label = observation["label"].as_u64().unwrap();
+            observations.push((label, observation["outcomes"].clone()));
+        }
+        observations.len() >= count
+    });
+    observations
+}
+
+/// What the stores and the archive have in common.
+fn assert_components_continue(cluster: &TestCluster) {
+    assert_eq!(cluster.run_json("list").as_array().unwrap().len(), 8);
+    assert_contains(&cluster.run("audit"), "revoke");
+    assert_contains(&cluster.run("dead-letters receiver"), "requested panic");
+    assert_eq!(cluster.run("call bank get_balance"), "96");
+
+    assert_eq!(run_actions(cluster, "receiver", json!([{"Resolve": [1, "late"]}])), "true");
+    assert_eq!(take_observations(cluster, "sender", 1), [(1, json!([{"Ok": "late"}]))]);
+    assert_eq!(run_actions(cluster, "sender", json!([{"CancelTimer": 3}])), "true");
+    cluster.run("resume suspended");
+    assert_eq!(cluster.run("call suspended get"), "7");
+
+    assert_contains(&cluster.run("rollout status 1"), "2 of 2");
+    cluster.run("rollout rollback 1 --allow-removed-methods");
+    cluster.assert_failure("call fleet-2 reset", "reset");
+    cluster.run("terminate fleet-1");
+    let [(2, outcomes)] = &take_observations(cluster, "sender", 1)[..] else { panic!() };
+    assert!(outcomes[0]["Ok"].is_object(), "{outcomes}");
+
+    // From the released SDK to the released SDK, and then to the current one.
+    cluster.run(&format!("upgrade ledger {}", get_fixture_path("modules/test_ledger_v2.wasm")));
+    assert_eq!(cluster.run(r#"call ledger get_total {"account":1999}"#), "199900");
+    cluster.run("upgrade ledger test_ledger_v3.wasm");
+    let totals: Vec<u64> = serde_json::from_str(&cluster.run("call ledger list_totals")).unwrap();
+    assert!(totals.into_iter().eq((0..2000).map(|units| units * 1000)));
+    cluster.run("upgrade counter counter_v2.wasm");
+    cluster.run("recount");
+}
+
+fn assert_stores_continue(cluster: &TestCluster) {
+    let in_transit = [11, 12, 13].map(|label| (label, json!([])));
+    assert_eq!(take_observations(cluster, "receiver", 3), in_transit);
+    assert_eq!(take_observations(cluster, "sender", 1), [(4, json!([]))]);
+
+    let increment_over_http = |token_file: &str, key: &str, amount: u64| {
+        let token = read_recorded_file(cluster, token_file);
+        let (header, body) = (format!("Idempotency-Key: {key}"), json!({"amount": amount}));
+        let options = ["--oauth2-bearer", &token, "-H", &header, "-d", &body.to_string()];
+        let path = "components/counter/call/increment";
+        HttpClient::new(cluster, 4).send_request("POST", path, &options)
+    };
+    let create_response = |total: u64| (200, json!({"result": total}).to_string());
+    assert_eq!(increment_over_http("web.token", "uncommitted", 100), create_response(111));
+    assert_eq!(increment_over_http("web.token", "order", 10), create_response(11));
+    assert_eq!(increment_over_http("web.token", "order", 20).0, 409);
+    assert_eq!(increment_over_http("former.token", "new", 1).0, 401);
+    let keyed_call =
+        r#"call counter increment {"amount":1} --session desk --idempotency-key first"#;
+    assert_eq!(cluster.run(keyed_call), "1");
+    assert_eq!(cluster.run("call counter get"), "111");
+
+    assert_eq!(run_actions(cluster, "receiver", json!([{"Resolve": [2, 5]}])), "true");
+    let pending_call = r#"call receiver run {"actions":[{"Defer":2}]} --idempotency-key pending"#;
+    assert_eq!(cluster.run(&format!("{pending_call} --session desk")), "5");
+
+    assert_components_continue(cluster);
+    let escrow: Value = serde_json::from_str(&read_recorded_file(cluster, "escrow.json")).unwrap();
+    cluster.run(&format!("call {} close --session desk", escrow["$ref"].as_str().unwrap()));
+    assert_eq!(cluster.run("call bank get_balance"), "100");
+    for probe in ["sender", "receiver"] {
+        assert_eq!(take_observations(cluster, probe, 0), []);
+    }
+}
+
+fn read_log(nodes: &LocalCluster, node: NodeId) -> String {
+    fs::read_to_string(nodes.get_log_path(node)).unwrap_or_default()
+}
+
+#[test]
+fn released_stores_continue_whole_and_lock_out_the_released_build() {
+    let _lock = lock_addresses();
+    let cluster = TestCluster::start_with(NODE_COUNT, |options| extract_stores(options));
+    assert_stores_continue(&cluster);
+
+    let header = read_recorded_file(&cluster, "node-1/store/store.toml");
+    assert_contains(&header, &format!("format_version = {}", FormatVersion::OLDEST_WRITABLE));
+    let released_handshake = fs::read(get_fixture_path("handshake.bin")).unwrap();
+    let (mut socket, mut handshake) = (TcpStream::connect("127.86.0.2:17401").unwrap(), Vec::new());
+    socket.write_all(&released_handshake).unwrap();
+    socket.read_to_end(&mut handshake).unwrap();
+    // The released build reads as many bytes as it sent, and names the version in the fifth.
+    assert_eq!(handshake.len(), released_handshake.len());
+    assert_eq!(handshake[..5], [&released_handshake[..4], &[FormatVersion::CURRENT.0]].concat());
+    wait_until(|| read_log(&cluster.nodes, NodeId(2)).contains("peer has format_version=1"));
+}
+
+#[test]
+fn released_stores_survive_a_kill_of_every_node_at_each_stage_of_the_migration() {
+    let _lock = lock_addresses();
+    let cluster = TestCluster::start_with(NODE_COUNT, |options| {
+        extract_stores(options);
+        let nodes = LocalCluster::create(options.clone()).unwrap();
+        let node_ids = nodes.get_node_ids();
+        let count_lines = |text: &str| -> usize {
+            node_ids.iter().map(|&node| read_log(&nodes, node).matches(text).count()).sum()
+        };
+        // Each round ends when a group starts its migration, or serves because it has finished it.
+        for round in 0..12 {
+            let count_events = || match round {
+                0 => count_lines("node started"),
+                _ => count_lines("converting the rows") + count_lines("became the leader"),
+            };
+            let (target_count, start_time) = (count_events() + 1 + round / 4, Instant::now());
+            node_ids.iter().for_each(|&node| nodes.start_node(node).unwrap());
+            while count_events() < target_count {
+                assert!(start_time.elapsed() < CONDITION_TIMEOUT, "round={round}");
+                std::thread::yield_now();
+            }
+            node_ids.iter().for_each(|&node| nodes.pause_node(node).unwrap());
+            node_ids.iter().for_each(|&node| nodes.kill_node(node).unwrap());
+        }
+        assert!(count_lines("converting the rows") > 0);
+    });
+    assert_stores_continue(&cluster);
+}
+
+#[test]
+fn node_without_its_released_store_gets_the_migrated_rows() {
+    let _lock = lock_addresses();
+    let cluster = TestCluster::start_with(NODE_COUNT, |options| {
+        extract_stores(options);
+        fs::remove_dir_all(options.data_directory.join("node-2/store")).unwrap();
+    });
+    assert_stores_continue(&cluster);
+}
+
+#[test]
+fn released_archive_is_recounted_and_restored_whole() {
+    let (cluster, path) = (TestCluster::start(1), get_fixture_path("backup.vwb"));
+    cluster.run(&format!("recount {path}"));
+    assert_eq!(cluster.run_json(&format!("restore {path}"))["shard_count"], 3);
+    assert_eq!(cluster.run("call counter get"), "11");
+    assert_components_continue(&cluster);
+}
