@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use vatwork_types::{
     NodeId, ShardId, TokenId,
     cluster_map::{ClusterMap, NodeDescriptor, ShardPlacement, TokenRecord},
+    format::FormatVersion,
 };
 
 /// The new value of one element of the map. `None` and `false` mean that it is absent.
@@ -19,6 +20,8 @@ pub(crate) enum MapChange {
     Shard(ShardId, Option<ShardPlacement>),
     Token(TokenId, Option<TokenRecord>),
     RevokedToken(TokenId, bool),
+    Format { version: FormatVersion, is_held: bool },
+    UpgradedNode(NodeId, Option<FormatVersion>),
 }
 
 impl MapChange {
@@ -42,6 +45,12 @@ impl MapChange {
             Self::RevokedToken(token, is_member) => {
                 set_member(&mut map.revoked_tokens, token, is_member)
             }
+            Self::Format { version, is_held } => {
+                (map.format.version, map.format.is_held) = (version, is_held)
+            }
+            Self::UpgradedNode(node, version) => {
+                set_entry(&mut map.format.upgraded_nodes, node, version)
+            }
         }
     }
 }
@@ -56,6 +65,9 @@ pub struct MapDelta {
 impl MapDelta {
     pub fn from_maps(base: &ClusterMap, next: &ClusterMap) -> Self {
         let ClusterMap { version, generation, replica_count, .. } = *next;
+        let [base_format, next_format] = [base, next].map(|ClusterMap { format, .. }| {
+            MapChange::Format { version: format.version, is_held: format.is_held }
+        });
         let changes = [MapChange::Header { version, generation, replica_count }]
             .into_iter()
             .chain(diff_entries(&base.nodes, &next.nodes, MapChange::Node))
@@ -72,6 +84,12 @@ impl MapDelta {
                 &base.revoked_tokens,
                 &next.revoked_tokens,
                 MapChange::RevokedToken,
+            ))
+            .chain((next_format != base_format).then_some(next_format))
+            .chain(diff_entries(
+                &base.format.upgraded_nodes,
+                &next.format.upgraded_nodes,
+                MapChange::UpgradedNode,
             ))
             .collect();
         Self { base_version: base.version, changes }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use vatwork_types::{NodeId, ShardId, cluster_map::NodeDescriptor};
+use vatwork_types::{NodeId, ShardId, cluster_map::NodeDescriptor, format::FormatVersion};
 
 /// The committed membership of a group.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,6 +27,8 @@ pub struct NodeReport {
     pub memberships: BTreeMap<ShardId, MembershipReport>,
     /// Sustained deliveries per second of shards that `node` leads.
     pub delivery_rates: BTreeMap<ShardId, u32>,
+    /// The newest format that the build of `node` supports. `None` if another node reports for it.
+    pub newest_version: Option<FormatVersion>,
 }
 
 impl NodeReport {
@@ -38,6 +40,7 @@ impl NodeReport {
             unreachable_peers: BTreeSet::new(),
             memberships: BTreeMap::new(),
             delivery_rates: BTreeMap::new(),
+            newest_version: None,
         }
     }
 }

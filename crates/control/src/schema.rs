@@ -127,6 +127,8 @@ pub fn encode_element_suffix(change: &MapChange) -> Vec<u8> {
         MapChange::Shard(shard, _) => (5, shard.0.into()),
         MapChange::Token(token, _) => (6, token.0),
         MapChange::RevokedToken(token, _) => (7, token.0),
+        MapChange::Format { .. } => (8, 0),
+        MapChange::UpgradedNode(node, _) => (9, node.0.into()),
     };
     [&[kind][..], &id.to_be_bytes()].concat()
 }

@@ -56,6 +56,12 @@ impl Pins {
     /// Declares the conversions of `format`, for the roots whose names start with `table TAG `.
     pub fn add_group_conversions(&mut self, format: GroupFormat) {
         for conversion in format.conversions {
+            assert!(
+                conversion.version <= FormatVersion::OLDEST_WRITABLE
+                    || conversion.to_reversible().is_some(),
+                "table={} needs a reversible conversion, or nodes cannot be upgraded in turn",
+                conversion.table
+            );
             self.add_conversion(&format!("table {} ", conversion.table), conversion.version);
         }
     }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ClientId, NodeId, ShardId, TokenId};
+use crate::{ClientId, NodeId, ShardId, TokenId, format::ClusterFormat};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterMap {
@@ -26,6 +26,8 @@ pub struct ClusterMap {
     pub tokens: BTreeMap<TokenId, TokenRecord>,
     /// Lets a leader refuse a token that a node with an older map has accepted.
     pub revoked_tokens: BTreeSet<TokenId>,
+    #[serde(default)]
+    pub format: ClusterFormat,
 }
 
 impl ClusterMap {

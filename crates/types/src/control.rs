@@ -104,6 +104,10 @@ pub enum ControlRequest {
         node: NodeId,
         boot_id: u64,
     },
+    /// Keeps the cluster version from rising, or lets it. Returns `ClusterMap`.
+    HoldVersion {
+        is_held: bool,
+    },
 }
 
 impl ControlRequest {

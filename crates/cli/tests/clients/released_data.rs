@@ -3,7 +3,7 @@
 use std::{
     fs::{self, File},
     io::{Read, Write},
-    net::TcpStream,
+    net::TcpListener,
     process::Command,
     time::Instant,
 };
@@ -137,13 +137,16 @@ fn released_stores_continue_whole_and_lock_out_the_released_build() {
     let header = read_recorded_file(&cluster, "node-1/store/store.toml");
     assert_contains(&header, &format!("format_version = {}", FormatVersion::OLDEST_WRITABLE));
     let released_handshake = fs::read(get_fixture_path("handshake.bin")).unwrap();
-    let (mut socket, mut handshake) = (TcpStream::connect("127.86.0.2:17401").unwrap(), Vec::new());
+    cluster.nodes.kill_node(NodeId(1)).unwrap();
+    let (mut socket, _) = TcpListener::bind("127.86.0.1:17401").unwrap().accept().unwrap();
+    let mut handshake = Vec::new();
     socket.write_all(&released_handshake).unwrap();
     socket.read_to_end(&mut handshake).unwrap();
     // The released build reads as many bytes as it sent, and names the version in the fifth.
     assert_eq!(handshake.len(), released_handshake.len());
     assert_eq!(handshake[..5], [&released_handshake[..4], &[FormatVersion::CURRENT.0]].concat());
-    wait_until(|| read_log(&cluster.nodes, NodeId(2)).contains("peer has format_version=1"));
+    let dialing_node = NodeId(handshake[24].into());
+    wait_until(|| read_log(&cluster.nodes, dialing_node).contains("peer has format_version=1"));
 }
 
 #[test]

@@ -19,7 +19,7 @@ const MAX_SHARD_WAITER_COUNT: usize = 4096;
 
 impl Controller {
     /// Records the `action` that changes the map.
-    fn record_map_change(&mut self, context: RequestContext, action: String) {
+    pub(super) fn record_map_change(&mut self, context: RequestContext, action: String) {
         self.is_map_dirty = true;
         self.append_audit_record(context, action);
     }

@@ -2,6 +2,7 @@
 
 mod administration;
 mod audit;
+mod cluster_version;
 mod names;
 mod registry;
 mod restore;
@@ -238,6 +239,9 @@ impl Controller {
             ControlRequest::RegisterFounder { node, boot_id } => {
                 result = Some(self.register_founder(node, boot_id))
             }
+            ControlRequest::HoldVersion { is_held } => {
+                result = Some(self.hold_version(context, is_held))
+            }
             ControlRequest::GetClusterMap
             | ControlRequest::VouchForDisk { .. }
             | ControlRequest::ForceSoleVoter { .. } => {
@@ -257,6 +261,7 @@ impl Controller {
         if self.map.down_nodes.remove(&node) {
             tracing::info!(%node, "node is up");
         }
+        self.record_newest_version(node, report.newest_version);
         self.health.reset_node(node);
         for peer in report.unreachable_peers {
             if self.map.nodes.contains_key(&peer) && !self.map.down_nodes.contains(&peer) {
@@ -306,6 +311,7 @@ impl LeaderStateMachine for Controller {
             self.apply_report(now, report);
         }
         self.needs_planning = self.update_placements(now);
+        self.raise_version();
         self.abandon_blocked_shards();
         self.answer_shard_waiters();
         self.is_map_dirty = true;

@@ -1,5 +1,6 @@
 //! The controller over an in-memory store that commits every batch at once.
 
+mod cluster_version;
 mod fixture;
 mod placement;
 mod requests;

@@ -198,8 +198,14 @@ impl Host {
             return;
         }
         let descriptor = self.config.descriptor.clone();
-        let report =
-            NodeReport { node, descriptor, unreachable_peers, memberships, delivery_rates };
+        let report = NodeReport {
+            node,
+            descriptor,
+            unreachable_peers,
+            memberships,
+            delivery_rates,
+            newest_version: None,
+        };
         self.route_input(now, ShardId::CONTROL, LeaderInput::Report(Box::new(report)));
     }
 }

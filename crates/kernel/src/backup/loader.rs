@@ -5,7 +5,7 @@ use std::{mem, ops::ControlFlow};
 
 use vatwork_types::{
     MonotonicTime, Now,
-    backup::{ArchiveId, BackupResponse, RestoreProgress, RestoreStep, decode_chunk},
+    backup::{ArchiveId, BackupResponse, RestoreProgress, RestoreStep, Row, decode_chunk},
     request::{ReplyAddress, RequestError, Response},
     state::{Overlay, StateReader, Write, WriteSet},
     state_machine::{Batch, LeaderStateMachine, Output},
@@ -89,7 +89,9 @@ impl ShardLoader {
                 if progress.is_replacement() {
                     self.apply_replacement_chunk(&chunk)?;
                 } else {
-                    for (key, value) in decode_chunk(&chunk)? {
+                    let rows = decode_chunk(&chunk)?;
+                    check_version(&rows)?;
+                    for (key, value) in rows {
                         self.state.put(key, value);
                     }
                 }
@@ -179,6 +181,20 @@ impl ShardLoader {
         self.state.delete_range(&fences.start, &fences.end);
         header.epoch = u64::from(generation) << 32 | u64::from(header.epoch as u32);
         self.state.put(&HeaderKey(()).to_bytes(), encode(&header));
+    }
+}
+
+/// The command converts an archive to its own version, which must be that of this build.
+fn check_version(rows: &[Row<'_>]) -> Result<(), RequestError> {
+    match rows.first() {
+        Some(&(&[HeaderKey::TAG], &[version, ..])) if version != SCHEMA_VERSION => {
+            let message = format!(
+                "the command sent format_version={version}, but the nodes have {SCHEMA_VERSION}; \
+                 restore into a new cluster with the nodes' build of vatwork"
+            );
+            Err(RequestError::Invalid { message })
+        }
+        _ => Ok(()),
     }
 }
 

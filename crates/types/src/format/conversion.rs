@@ -10,6 +10,14 @@ pub type ValueConverter = fn(&[u8]) -> Vec<u8>;
 /// Receives the state, and the key and value of one row.
 pub type RowRewriter = fn(&mut Overlay, &[u8], &[u8]);
 
+/// Maps an encoding between `version` and its predecessor.
+#[derive(Clone, Copy)]
+pub struct ReversibleConversion {
+    pub version: FormatVersion,
+    pub upgrade: ValueConverter,
+    pub downgrade: ValueConverter,
+}
+
 /// One pass over one table, in the migration to `version` from its predecessor.
 #[derive(Clone, Copy)]
 pub struct Conversion {
@@ -21,14 +29,30 @@ pub struct Conversion {
 
 #[derive(Clone, Copy)]
 pub(super) enum Action {
-    ConvertValue { upgrade: ValueConverter },
+    ConvertValue { upgrade: ValueConverter, downgrade: Option<ValueConverter> },
     RewriteRow(RowRewriter),
 }
 
 impl Conversion {
     /// Replaces each value of `table` by `upgrade(value)`.
     pub const fn from_values(version: FormatVersion, table: u8, upgrade: ValueConverter) -> Self {
-        Self { version, table, action: Action::ConvertValue { upgrade } }
+        Self { version, table, action: Action::ConvertValue { upgrade, downgrade: None } }
+    }
+
+    /// Like [`Self::from_values`], and lets this build run on the rows of the previous version.
+    /// Every conversion after [`FormatVersion::OLDEST_WRITABLE`] must be of this kind.
+    pub const fn from_reversible(table: u8, conversion: ReversibleConversion) -> Self {
+        let ReversibleConversion { version, upgrade, downgrade } = conversion;
+        Self {
+            version,
+            table,
+            action: Action::ConvertValue { upgrade, downgrade: Some(downgrade) },
+        }
+    }
+
+    pub fn to_reversible(&self) -> Option<ReversibleConversion> {
+        let Action::ConvertValue { upgrade, downgrade } = self.action else { return None };
+        Some(ReversibleConversion { version: self.version, upgrade, downgrade: downgrade? })
     }
 
     /// Calls `rewrite` exactly once for each row of `table`, in key order. It may read and write a
@@ -40,7 +64,7 @@ impl Conversion {
 
     pub(super) fn apply_to(&self, state: &mut Overlay, key: &[u8], value: &[u8]) {
         match self.action {
-            Action::ConvertValue { upgrade } => state.put(key, upgrade(value)),
+            Action::ConvertValue { upgrade, .. } => state.put(key, upgrade(value)),
             Action::RewriteRow(rewrite) => rewrite(state, key, value),
         }
     }

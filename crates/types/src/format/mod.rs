@@ -4,16 +4,20 @@
 mod conversion;
 mod memory_rows;
 mod migrator;
+mod translation;
 
-use std::fmt;
+use std::{collections::BTreeMap, fmt};
 
-pub use conversion::{Conversion, GroupFormat, convert_value};
+pub use conversion::{Conversion, GroupFormat, ReversibleConversion, convert_value};
 pub use memory_rows::Rows;
 pub use migrator::Migrator;
 use serde::{Deserialize, Serialize};
+pub use translation::{RowTranslation, translate_bytes};
+
+use crate::NodeId;
 
 /// A version of all formats together.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(transparent)]
 pub struct FormatVersion(pub u8);
 
@@ -37,5 +41,30 @@ impl FormatVersion {
 impl fmt::Display for FormatVersion {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.0.fmt(formatter)
+    }
+}
+
+/// The format that a cluster writes and speaks, and what its next rise waits for.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClusterFormat {
+    /// The *cluster version*. It never falls.
+    pub version: FormatVersion,
+    /// An operator keeps `version` from rising, so that the binary can be rolled back.
+    pub is_held: bool,
+    /// The newest version of each node whose build supports a later one than `version`.
+    pub upgraded_nodes: BTreeMap<NodeId, FormatVersion>,
+}
+
+impl Default for ClusterFormat {
+    /// The first version that had a cluster version.
+    fn default() -> Self {
+        Self { version: FormatVersion::V2, is_held: false, upgraded_nodes: BTreeMap::new() }
+    }
+}
+
+impl ClusterFormat {
+    /// As of the node's last report.
+    pub fn get_newest_version(&self, node: NodeId) -> FormatVersion {
+        self.upgraded_nodes.get(&node).copied().unwrap_or(self.version)
     }
 }

@@ -6,6 +6,7 @@ mod down;
 mod init;
 mod status;
 mod up;
+mod version;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -20,6 +21,8 @@ pub enum Command {
     Certificates(certificates::Command),
     /// Show each node and shard, and what an unhealthy shard waits for
     Status(status::Arguments),
+    /// Show the version of the formats that the nodes use, or keep it from rising
+    Version(version::Arguments),
     /// Move every replica away from a node
     Drain(administration::DrainArguments),
     /// Let a drained node hold replicas again
@@ -43,6 +46,7 @@ pub fn run(command: Command) -> anyhow::Result<()> {
         Command::Init(arguments) => init::run(arguments),
         Command::Certificates(command) => certificates::run(command),
         Command::Status(arguments) => status::run(arguments),
+        Command::Version(arguments) => version::run(arguments),
         Command::Drain(arguments) => administration::run_drain(arguments),
         Command::Undrain(arguments) => administration::run_undrain(arguments),
         Command::Remove(arguments) => administration::run_remove(arguments),
