@@ -5,6 +5,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     println!("cargo::rerun-if-changed={proto_directory}");
     let descriptors = protox::compile(["vatwork/v1/gateway.proto"], [proto_directory])?;
     tonic_prost_build::configure()
+        .build_server(false)
         .btree_map(".")
         .bytes(".vatwork.v1.Request.put_module")
         .bytes(".vatwork.v1.Response.module")

@@ -15,7 +15,7 @@ use vatwork_types::{
     rollout::RolloutRequest,
 };
 
-use crate::{http::MAX_BUFFERED_BODY_BYTES, local_client::LocalClient};
+use crate::local_client::LocalClient;
 
 /// An extension of each HTTP request whose token may inspect the cluster.
 #[derive(Clone, Copy)]
@@ -25,8 +25,6 @@ pub struct Inspector(pub TokenId);
 pub(crate) struct Caller {
     pub principal: Principal,
     grant: Grant,
-    /// In bytes.
-    pub body_budget: tokio::sync::Semaphore,
     /// Makes requests on the token's behalf. Created on first use.
     pub local_client: tokio::sync::OnceCell<LocalClient>,
 }
@@ -34,8 +32,7 @@ pub(crate) struct Caller {
 impl Caller {
     fn new(token: TokenId, client: ClientId, grant: Grant) -> Self {
         let principal = Principal { token, client, is_operator: grant == Grant::Operator };
-        let body_budget = tokio::sync::Semaphore::new(MAX_BUFFERED_BODY_BYTES);
-        Self { principal, grant, body_budget, local_client: Default::default() }
+        Self { principal, grant, local_client: Default::default() }
     }
 
     /// Whether the caller presented this node's recovery token.

@@ -25,6 +25,7 @@ use crate::{
     Gateway, IngressPermit, RequestBatch,
     admission::{Admission, Import, Origin, admit_request, prepare_import},
     authentication::Caller,
+    budget::Holder,
     gateway::Tables,
     outbox::Outbox,
 };
@@ -48,9 +49,10 @@ impl Gateway {
         &self,
         caller: Arc<Caller>,
         origin: Origin,
+        holder: Holder,
         frames: impl Stream<Item = Result<ClientFrame, Status>> + Send + 'static,
     ) -> ServerFrames {
-        let connection_id = self.open_outbox(caller.principal.token);
+        let connection_id = self.open_outbox(caller.principal.token, holder);
         let ingress_bytes = Arc::new(Semaphore::new(MAX_INGRESS_BYTES));
         let reader =
             FrameReader { gateway: self.clone(), caller, origin, connection_id, ingress_bytes };

@@ -1,6 +1,6 @@
 //! The state that a node's connections share, and the node's handle to it.
 
-use std::sync::{Arc, atomic::AtomicUsize};
+use std::sync::Arc;
 
 use axum::http::HeaderMap;
 use parking_lot::Mutex;
@@ -17,6 +17,8 @@ use vatwork_types::{
 use crate::{
     Backend,
     authentication::{Caller, CallerTable, describe_invalid_token},
+    budget::Holder,
+    limits::MemoryBudgets,
     outbox::Outbox,
 };
 
@@ -27,6 +29,7 @@ pub struct Gateway(pub(crate) Arc<GatewayState>);
 pub(crate) struct GatewayState {
     pub node: NodeId,
     pub backend: Arc<dyn Backend>,
+    pub budgets: MemoryBudgets,
     pub tables: Mutex<Tables>,
 }
 
@@ -36,8 +39,6 @@ pub(crate) struct Tables {
     callers: CallerTable,
     /// By connection ID.
     pub outboxes: FxHashMap<u64, Outbox>,
-    /// The sum over `outboxes`.
-    queued_bytes: Arc<AtomicUsize>,
     pub leaders: FxHashMap<ShardId, NodeId>,
     call_latency: LatencyHistogram,
     last_connection_id: u64,
@@ -48,7 +49,8 @@ impl Gateway {
         // A response addressed to this node's previous process must match no connection.
         let tables =
             Tables { last_connection_id: rand::random_range(0..1 << 62), ..Tables::default() };
-        Self(Arc::new(GatewayState { node, backend, tables: Mutex::new(tables) }))
+        let budgets = MemoryBudgets::default();
+        Self(Arc::new(GatewayState { node, backend, budgets, tables: Mutex::new(tables) }))
     }
 
     /// Queues each response on its connection, if that is still open.
@@ -110,9 +112,9 @@ impl Gateway {
     }
 
     /// Returns the new connection's ID.
-    pub(crate) fn open_outbox(&self, token: TokenId) -> u64 {
+    pub(crate) fn open_outbox(&self, token: TokenId, holder: Holder) -> u64 {
         let mut tables = self.0.tables.lock();
-        let mut outbox = Outbox::new(token, tables.queued_bytes.clone());
+        let mut outbox = Outbox::new(token, self.0.budgets.responses.clone(), holder);
         if !tables.map.as_ref().is_some_and(|map| is_valid_token(map, token)) {
             outbox.close(describe_invalid_token());
         }

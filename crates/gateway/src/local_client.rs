@@ -15,6 +15,7 @@ use crate::{
     Gateway,
     admission::Origin,
     authentication::{Caller, describe_invalid_token},
+    budget::{Holder, Owner},
     exchange::OVERLOADED,
     gateway::GatewayState,
     http::Targets,
@@ -73,9 +74,12 @@ impl Transport for LocalTransport {
     ) -> BoxFuture<'a, Result<ServerFrames>> {
         let open_stream = || {
             let caller = self.caller.upgrade().ok_or_else(describe_invalid_token)?;
+            // This stream is always read, and has no connection to close.
+            let owner = Owner::Token(caller.principal.token);
+            let holder = Holder { owner, close_signal: Arc::default() };
             Ok(self
                 .get_gateway()?
-                .exchange_frames(caller, Origin::Gateway, frames.map(Ok))
+                .exchange_frames(caller, Origin::Gateway, holder, frames.map(Ok))
                 .err_into()
                 .boxed())
         };

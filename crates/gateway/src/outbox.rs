@@ -3,10 +3,6 @@
 use std::{
     collections::{BTreeMap, VecDeque},
     mem,
-    sync::{
-        Arc,
-        atomic::{AtomicUsize, Ordering::Relaxed},
-    },
     task::{Context, Poll, Waker},
     time::Duration,
 };
@@ -17,12 +13,16 @@ use tonic::Status;
 use vatwork_api::{RouteUpdate, ServerFrame, TARGET_FRAME_BYTES, estimate_response_size};
 use vatwork_types::{NodeId, ShardId, TokenId, request::Response};
 
-use crate::call_timer::CallTimer;
+use crate::{
+    budget::{Budget, Holder, Lease},
+    call_timer::CallTimer,
+    limits::UNCHARGED_BYTES,
+};
 
-/// Responses beyond this are dropped, and the client is told to resend.
+/// Responses beyond this, or beyond the token's share of the budget, are dropped, and the client is told to resend.
 const MAX_QUEUED_BYTES: usize = 16 << 20;
-/// While all streams together have more queued, the limit of each is [`TARGET_FRAME_BYTES`].
-const MAX_NODE_QUEUED_BYTES: usize = 64 << 20;
+/// The capacity that an empty queue keeps.
+const RETAINED_RESPONSE_COUNT: usize = 256;
 /// How often a client is told that this node forwards its requests to another.
 const LEADER_HINT_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -31,7 +31,10 @@ pub(crate) struct Outbox {
     pub call_timer: CallTimer,
     responses: VecDeque<(u64, Response)>,
     queued_bytes: usize,
-    node_queued_bytes: Arc<AtomicUsize>,
+    budget: Budget,
+    holder: Holder,
+    /// Covers `responses`, unless they are few. Each frame renews it.
+    lease: Option<Lease>,
     /// Whether responses were dropped since `route_updates` was last sent.
     has_overflowed: bool,
     route_updates: BTreeMap<ShardId, RouteUpdate>,
@@ -42,20 +45,16 @@ pub(crate) struct Outbox {
     waker: Option<Waker>,
 }
 
-impl Drop for Outbox {
-    fn drop(&mut self) {
-        self.node_queued_bytes.fetch_sub(self.queued_bytes, Relaxed);
-    }
-}
-
 impl Outbox {
-    pub fn new(token: TokenId, node_queued_bytes: Arc<AtomicUsize>) -> Self {
+    pub fn new(token: TokenId, budget: Budget, holder: Holder) -> Self {
         Self {
             token,
             call_timer: CallTimer::default(),
             responses: VecDeque::new(),
             queued_bytes: 0,
-            node_queued_bytes,
+            budget,
+            holder,
+            lease: None,
             has_overflowed: false,
             route_updates: BTreeMap::new(),
             used_shards: FxHashMap::default(),
@@ -88,12 +87,13 @@ impl Outbox {
         response: Response,
         leaders: &FxHashMap<ShardId, NodeId>,
     ) {
-        let is_node_full = self.node_queued_bytes.load(Relaxed) > MAX_NODE_QUEUED_BYTES;
-        let max_bytes = if is_node_full { TARGET_FRAME_BYTES } else { MAX_QUEUED_BYTES };
-        if self.queued_bytes < max_bytes && !self.has_overflowed {
-            let byte_count = estimate_response_size(&response);
+        let byte_count = estimate_response_size(&response);
+        if !self.has_overflowed
+            && self.queued_bytes < MAX_QUEUED_BYTES
+            && (self.queued_bytes + byte_count <= UNCHARGED_BYTES
+                || self.budget.try_extend(&self.holder, &mut self.lease, byte_count))
+        {
             self.queued_bytes += byte_count;
-            self.node_queued_bytes.fetch_add(byte_count, Relaxed);
             self.responses.push_back((request_id, response));
         } else if !mem::replace(&mut self.has_overflowed, true) {
             self.route_updates.clear();
@@ -169,19 +169,26 @@ impl Outbox {
         });
         let response_count = responses.count();
         self.queued_bytes -= frame_bytes;
-        self.node_queued_bytes.fetch_sub(frame_bytes, Relaxed);
-        self.responses.drain(..response_count).collect()
+        let responses = self.responses.drain(..response_count).collect();
+        self.lease = None;
+        match self.queued_bytes {
+            0 => self.responses.shrink_to(RETAINED_RESPONSE_COUNT),
+            byte_count => self.lease = Some(self.budget.charge(&self.holder, byte_count)),
+        }
+        responses
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::budget::{Owner, Share};
 
     #[test]
     fn shard_first_used_after_an_overflow_is_reset_despite_leader_hints() {
         let (shard, leader, leaders) = (ShardId(1), NodeId(2), FxHashMap::default());
-        let mut outbox = Outbox::new(TokenId(1), Arc::default());
+        let holder = Holder { owner: Owner::Anonymous, close_signal: Default::default() };
+        let mut outbox = Outbox::new(TokenId(1), Budget::new(1 << 20, Share::Remainder), holder);
         outbox.send_leader_hint(shard, leader);
         while !outbox.has_overflowed {
             outbox.push_response(1, Response::Done, &leaders);

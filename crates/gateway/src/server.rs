@@ -1,40 +1,48 @@
-//! Accepts TLS connections and authenticates every request before routing it.
+//! Serves TLS connections, and authenticates every request before routing it.
 
 use std::{convert::Infallible, io, sync::Arc, time::Duration};
 
 use axum::{
     Router,
     body::Body,
-    http::Request,
+    http::{Request, Version},
     response::{IntoResponse, Response},
 };
+use futures::FutureExt;
 use hyper::{body::Incoming, service::service_fn};
 use hyper_util::{
     rt::{TokioExecutor, TokioIo, TokioTimer},
     server::conn::auto,
 };
+use parking_lot::Mutex;
 use tokio::{
     net::{TcpListener, TcpStream},
     runtime::Handle,
-    sync::{Notify, Semaphore},
-    task::JoinSet,
-    time::{sleep, timeout},
+    sync::Notify,
+    time::sleep,
 };
 use tokio_rustls::TlsAcceptor;
+use tonic::Status;
 use tower_service::Service;
 
-use crate::{Gateway, grpc, http};
+use crate::{
+    ConnectionLimits, Gateway, HandshakeSlot, accept_connections,
+    authentication::Caller,
+    budget::{Budget, Holder, Lease, Owner, Share},
+    grpc,
+    head_timer::{HeadTimer, RequestPhase},
+    http,
+    limits::{HEAD_TIMEOUT, TRANSFER_TIMEOUT},
+};
 
 /// Routes under this path need no token. They must serve only static files.
 pub const PUBLIC_PATH_PREFIX: &str = "/dashboard";
-/// Further connections wait to be accepted.
-pub const MAX_CONNECTION_COUNT: usize = 16_384;
-/// A connection that presents no valid token within this time is closed.
-const AUTHENTICATION_TIMEOUT: Duration = Duration::from_secs(30);
 /// Detects clients that vanished without closing their connections.
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(60);
-const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+const EXPIRY_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 const MAX_STREAM_COUNT: u32 = 1024;
+/// Also the limit of a request's head.
+const HTTP1_BUFFER_BYTES: usize = 64 << 10;
 
 impl Gateway {
     /// Serves gRPC, the HTTP API and `extra_routes`, each to holders of a valid token only,
@@ -49,33 +57,31 @@ impl Gateway {
         mut tls: rustls::ServerConfig,
         extra_routes: Router,
         runtimes: Vec<Handle>,
-        max_connection_count: usize,
+        limits: ConnectionLimits,
     ) -> io::Result<()> {
-        tracing::info!(address = %listener.local_addr()?, "serving clients");
+        tracing::info!(address = %listener.local_addr()?, ?limits, "serving clients");
         tls.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
-        let router = http::build_router(self.clone()).merge(grpc::build_router(self.clone()));
+        let ConnectionLimits { authenticated_count, unauthenticated_count } = limits;
         let server = Arc::new(Server {
             gateway: self.clone(),
             acceptor: TlsAcceptor::from(Arc::new(tls)),
-            router: router.merge(extra_routes),
+            router: http::build_router(self.clone()).merge(extra_routes),
+            connections: Budget::new(authenticated_count, Share::Whole),
         });
-        let mut connections = JoinSet::new();
-        let mut runtimes = runtimes.into_iter().cycle();
-        loop {
-            tokio::select! {
-                Some(_) = connections.join_next() => {}
-                result = listener.accept(), if connections.len() < max_connection_count => match result {
-                    Ok((stream, _)) => {
-                        let runtime = runtimes.next().unwrap_or_else(Handle::current);
-                        connections.spawn_on(server.clone().run_connection(stream), &runtime);
-                    }
-                    Err(error) => {
-                        tracing::warn!(%error, "cannot accept a client connection");
-                        sleep(ACCEPT_RETRY_DELAY).await;
-                    }
-                }
+        let accept_task = accept_connections(
+            listener,
+            unauthenticated_count,
+            authenticated_count,
+            runtimes,
+            |stream, slot| server.clone().run_connection(stream, slot),
+        );
+        let expiry_task = async {
+            loop {
+                sleep(EXPIRY_CHECK_INTERVAL).await;
+                self.0.budgets.responses.evict_expired_leases(TRANSFER_TIMEOUT);
             }
-        }
+        };
+        match futures::future::join(accept_task, expiry_task).await {}
     }
 }
 
@@ -83,78 +89,118 @@ struct Server {
     gateway: Gateway,
     acceptor: TlsAcceptor,
     router: Router,
+    /// Those that have authenticated, each charged to its first valid token.
+    connections: Budget,
+}
+
+/// The limit that a connection counts toward.
+enum Slot {
+    Unauthenticated { _slot: HandshakeSlot },
+    Authenticated { _lease: Lease },
+}
+
+struct Connection {
+    slot: Mutex<Slot>,
+    close_signal: Arc<Notify>,
+    phase: RequestPhase,
 }
 
 impl Server {
-    async fn run_connection(self: Arc<Self>, stream: TcpStream) {
-        let authentication_signal = Notify::new();
+    async fn run_connection(self: Arc<Self>, stream: TcpStream, slot: HandshakeSlot) {
+        let connection = Connection {
+            close_signal: slot.close_signal.clone(),
+            slot: Mutex::new(Slot::Unauthenticated { _slot: slot }),
+            phase: RequestPhase::default(),
+        };
+        let is_unauthenticated =
+            |()| matches!(*connection.slot.lock(), Slot::Unauthenticated { .. });
         tokio::select! {
-            result = self.serve_requests(stream, &authentication_signal) => {
+            result = self.serve_requests(stream, &connection) => {
                 if let Err(error) = result {
                     tracing::debug!(%error, "client connection failed");
                 }
             }
-            Err(_) = timeout(AUTHENTICATION_TIMEOUT, authentication_signal.notified()) => {}
+            true = sleep(HEAD_TIMEOUT).map(is_unauthenticated) => {}
         }
     }
 
     async fn serve_requests(
-        &self,
+        self: &Arc<Self>,
         stream: TcpStream,
-        authentication_signal: &Notify,
+        connection: &Connection,
     ) -> Result<(), axum::BoxError> {
         // This moves the socket from the listener's I/O driver to that of the current runtime.
         let stream = TcpStream::from_std(stream.into_std()?)?;
         stream.set_nodelay(true)?;
-        let stream = TokioIo::new(self.acceptor.accept(stream).await?);
+        let stream = HeadTimer::new(self.acceptor.accept(stream).await?, connection.phase.clone());
         let mut builder = auto::Builder::new(TokioExecutor::new());
+        builder.http1().max_buf_size(HTTP1_BUFFER_BYTES);
         builder
             .http2()
             .timer(TokioTimer::new())
             .keep_alive_interval(KEEP_ALIVE_INTERVAL)
             .max_frame_size(vatwork_api::MAX_HTTP2_FRAME_BYTES)
             .max_concurrent_streams(MAX_STREAM_COUNT);
-        let service = service_fn(|request| self.handle_request(request, authentication_signal));
-        builder.serve_connection(stream, service).await
+        let service = service_fn(|request| self.handle_request(request, connection));
+        builder.serve_connection(TokioIo::new(stream), service).await
     }
 
     fn handle_request(
-        &self,
-        mut request: Request<Incoming>,
-        authentication_signal: &Notify,
+        self: &Arc<Self>,
+        request: Request<Incoming>,
+        connection: &Connection,
     ) -> impl Future<Output = Result<Response, Infallible>> + use<> {
         let caller = self.gateway.authenticate(request.headers());
-        let caller = caller.inspect(|_| authentication_signal.notify_one());
-        let mut router = self.router.clone();
-        async move {
-            if let Ok(caller) = &caller {
-                if let Some(inspector) = caller.find_inspector() {
-                    request.extensions_mut().insert(inspector);
-                }
-                request.extensions_mut().insert(caller.clone());
-            }
-            let is_grpc = request.uri().path().starts_with(grpc::PATH_PREFIX);
-            match caller {
-                Ok(_) if is_grpc => router.call(request).await,
-                Ok(caller) => {
-                    let (head, body) = request.into_parts();
-                    match http::read_body(Body::new(body), &caller.body_budget).await {
-                        Ok((body, _permit)) => {
-                            router.call(Request::from_parts(head, Body::from(body))).await
-                        }
-                        Err(error) => Ok(error.into_response()),
-                    }
-                }
-                Err(_) if request.uri().path().starts_with(PUBLIC_PATH_PREFIX) => {
-                    router.call(request).await
-                }
-                Err(status) if is_grpc => Ok(status.into_http()),
-                Err(status) => {
-                    let _ =
-                        http::read_body(Body::new(request.into_body()), &Semaphore::new(0)).await;
-                    Ok(http::ApiError::from(vatwork_client::Error::from(status)).into_response())
-                }
-            }
+        let owner =
+            caller.as_ref().map_or(Owner::Anonymous, |caller| Owner::Token(caller.principal.token));
+        let holder = Holder { owner, close_signal: connection.close_signal.clone() };
+        if caller.is_ok()
+            && let slot @ Slot::Unauthenticated { .. } = &mut *connection.slot.lock()
+        {
+            *slot = Slot::Authenticated { _lease: self.connections.charge(&holder, 1) };
         }
+        let head_lease = self.gateway.0.budgets.charge_head(&holder, &request);
+        let phase = (request.version() != Version::HTTP_2).then(|| connection.phase.clone());
+        phase.as_ref().map_or_else(|| connection.phase.disable_timer(), RequestPhase::advance);
+        let server = self.clone();
+        async move {
+            let response = server.route_request(request.map(Body::new), caller, &holder).await;
+            phase.inspect(|phase| phase.advance());
+            let budgets = &server.gateway.0.budgets;
+            Ok(response.map(|body| budgets.charge_response(holder, head_lease, body)))
+        }
+    }
+
+    async fn route_request(
+        &self,
+        request: Request<Body>,
+        caller: Result<Arc<Caller>, Status>,
+        holder: &Holder,
+    ) -> Response {
+        let (mut head, body) = request.into_parts();
+        if let Some(method) = head.uri.path().strip_prefix(grpc::PATH_PREFIX) {
+            let response =
+                async { self.gateway.call_grpc_method(method, caller?, holder, body).await };
+            return response.await.unwrap_or_else(Status::into_http);
+        }
+        let (body, _lease) = match caller {
+            Ok(caller) => {
+                if let Some(inspector) = caller.find_inspector() {
+                    head.extensions.insert(inspector);
+                }
+                head.extensions.insert(caller);
+                match http::read_body(body, &self.gateway.0.budgets.bodies, holder).await {
+                    Ok((body, lease)) => (Body::from(body), lease),
+                    Err(error) => return error.into_response(),
+                }
+            }
+            Err(_) if head.uri.path().starts_with(PUBLIC_PATH_PREFIX) => (Body::empty(), None),
+            Err(status) => {
+                http::discard_body(body).await;
+                return http::ApiError::from(vatwork_client::Error::from(status)).into_response();
+            }
+        };
+        let Ok(response) = self.router.clone().call(Request::from_parts(head, body)).await;
+        response
     }
 }

@@ -5,7 +5,7 @@ mod support;
 use std::{collections::BTreeSet, pin::pin, sync::Arc, time::Duration};
 
 use futures::channel::mpsc;
-use support::{MAX_CONNECTION_COUNT, NODE, start_gateway};
+use support::{NODE, start_gateway};
 use tokio::time::timeout;
 use tonic::{
     Code, Status, Streaming,
@@ -230,29 +230,6 @@ async fn responses_beyond_the_queue_limit_are_replaced_by_a_route_reset() {
     assert!(answered_ids.into_iter().eq(0..16));
 }
 
-/// A slow machine can only make the wait for `new_stream` longer, which the check permits.
-async fn check_stream_waits_for_slot<T>(
-    new_stream: impl Future<Output = Result<RawStream, Status>>,
-    slot_holder: T,
-) {
-    let mut new_stream = pin!(new_stream);
-    assert!(timeout(Duration::from_millis(300), &mut new_stream).await.is_err());
-    drop(slot_holder);
-    new_stream.await.unwrap();
-}
-
-#[tokio::test]
-async fn connection_beyond_the_limit_waits_until_another_closes() {
-    let mut node = start_gateway(Grant::Operator).await;
-    let mut streams = Vec::new();
-    for _ in 0..MAX_CONNECTION_COUNT {
-        streams.push(RawStream::open(&node.config).await.unwrap());
-    }
-    check_stream_waits_for_slot(RawStream::open(&node.config), streams.pop()).await;
-    streams[0].send_requests([create_keep_alive()]);
-    assert_eq!(node.batches.recv().await.unwrap().requests.len(), 1);
-}
-
 #[tokio::test]
 async fn stream_beyond_the_limit_of_its_connection_waits_until_another_ends() {
     let node = start_gateway(Grant::Operator).await;
@@ -262,5 +239,9 @@ async fn stream_beyond_the_limit_of_its_connection_waits_until_another_ends() {
     for _ in 0..1024 {
         streams.push(open_stream().await.unwrap());
     }
-    check_stream_waits_for_slot(open_stream(), streams.pop()).await;
+    // A slow machine can only make the wait for `new_stream` longer, which the check permits.
+    let mut new_stream = pin!(open_stream());
+    assert!(timeout(Duration::from_millis(300), &mut new_stream).await.is_err());
+    streams.pop();
+    new_stream.await.unwrap();
 }

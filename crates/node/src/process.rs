@@ -13,6 +13,7 @@ use rustix::{
     io::Errno,
     process::{Flock, FlockType, Pid, Resource, Rlimit, fcntl_getlk, getrlimit, setrlimit},
 };
+use vatwork_gateway::ConnectionLimits;
 
 const PID_FILE_NAME: &str = "pid";
 
@@ -60,6 +61,12 @@ fn open_pid_file(data_directory: &Path) -> io::Result<File> {
 pub fn find_directory_owner(data_directory: &Path) -> Option<Pid> {
     let file = File::open(data_directory.join(PID_FILE_NAME)).ok()?;
     fcntl_getlk(&file, &Flock::from(FlockType::WriteLock)).ok()??.pid
+}
+
+/// How many connections the current limit on open files allows.
+pub(crate) fn compute_connection_limits() -> ConnectionLimits {
+    let file_limit = getrlimit(Resource::Nofile).current;
+    ConnectionLimits::from_file_limit(file_limit.map_or(usize::MAX, |limit| limit as usize))
 }
 
 /// Raises the soft limit on open files, often 1,024, to the hard limit.

@@ -8,7 +8,7 @@ use tokio::{
     signal::unix::{SignalKind, signal},
 };
 use vatwork_engine::CodeCache;
-use vatwork_gateway::{Gateway, MAX_CONNECTION_COUNT};
+use vatwork_gateway::Gateway;
 use vatwork_types::status::Installation;
 
 use crate::{
@@ -21,7 +21,7 @@ use crate::{
         endpoints::build_monitoring_routes, logging::install_logger, slow_steps::SlowStepLog,
     },
     peer::{Authenticator, PeerLinks},
-    process::{DirectoryLock, raise_file_limit},
+    process::{DirectoryLock, compute_connection_limits, raise_file_limit},
     restart::{restart_on_damage, restart_process},
     store::Scrubber,
     threads::{
@@ -127,7 +127,13 @@ async fn serve_node(
     let runtimes = gateway_threads.iter().map(|thread| thread.runtime.clone()).collect();
     let gateway_task = tokio::spawn(async move {
         gateway
-            .serve(client_listener, tls.inbound_client, routes, runtimes, MAX_CONNECTION_COUNT)
+            .serve(
+                client_listener,
+                tls.inbound_client,
+                routes,
+                runtimes,
+                compute_connection_limits(),
+            )
             .await
     });
     let NodeConfig { peer_address, client_address, worker_count, .. } = config;

@@ -1,11 +1,13 @@
 //! The limits of `docs/limits.md` that a client can reach, at each limit and just above it.
 
+mod connections;
+
 use std::fs;
 
 use futures::{StreamExt, stream};
 use rustix::process::{Pid, Resource, Rlimit, prlimit};
 use serde_json::json;
-use tonic::transport::{Certificate, ClientTlsConfig, Endpoint};
+use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint};
 use vatwork_abi::{Value, limits::*};
 use vatwork_api::{
     ClientFrame, ClientRequest, MAX_FRAME_BYTES, MAX_FRAME_REQUEST_COUNT, TLS_SERVER_NAME,
@@ -58,16 +60,21 @@ fn check_peak_memory(cluster: &TestCluster) {
     assert!(peak_mib <= MAX_MEMORY_MIB);
 }
 
+async fn open_channel(cluster: &TestCluster) -> Channel {
+    let config = cluster.load_config();
+    let certificate = Certificate::from_pem(&config.ca_certificate);
+    let tls = ClientTlsConfig::new().ca_certificate(certificate).domain_name(TLS_SERVER_NAME);
+    let endpoint = Endpoint::from_shared(format!("https://{}", config.endpoints[0])).unwrap();
+    endpoint.tls_config(tls).unwrap().connect().await.unwrap()
+}
+
 /// Sends one frame on a new connection, and leaves the stream open.
 async fn send_frame(
     cluster: &TestCluster,
     requests: Vec<ClientRequest>,
 ) -> tonic::Streaming<proto::ServerFrame> {
     let config = cluster.load_config();
-    let certificate = Certificate::from_pem(&config.ca_certificate);
-    let tls = ClientTlsConfig::new().ca_certificate(certificate).domain_name(TLS_SERVER_NAME);
-    let endpoint = Endpoint::from_shared(format!("https://{}", config.endpoints[0])).unwrap();
-    let channel = endpoint.tls_config(tls).unwrap().connect().await.unwrap();
+    let channel = open_channel(cluster).await;
     let frame = proto::ClientFrame::from(ClientFrame { requests: (0..).zip(requests).collect() });
     let mut request = tonic::Request::new(stream::iter([frame]).chain(stream::pending()));
     request

@@ -14,7 +14,7 @@ use axum::{
     middleware::map_request,
     routing::{delete, get, post},
 };
-pub(crate) use body::{MAX_BUFFERED_BODY_BYTES, read_body};
+pub(crate) use body::{discard_body, read_body};
 pub use error::ApiError;
 pub(crate) use targets::Targets;
 use vatwork_api::json::MAX_JSON_BYTES;

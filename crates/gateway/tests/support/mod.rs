@@ -6,7 +6,7 @@ use futures::future::BoxFuture;
 use rustls::ServerConfig;
 use tokio::{net::TcpListener, sync::mpsc};
 use vatwork_api::{ClientConfig, TLS_SERVER_NAME, token::generate_token};
-use vatwork_gateway::{Backend, Gateway, RequestBatch};
+use vatwork_gateway::{Backend, ConnectionLimits, Gateway, RequestBatch};
 use vatwork_types::{
     NodeId, ShardId,
     cluster_map::{ClusterMap, Grant, NodeDescriptor, ShardPlacement},
@@ -15,7 +15,10 @@ use vatwork_types::{
 
 pub const NODE: NodeId = NodeId(1);
 /// Reaching the limit of a node would take more file descriptors than a test may have.
-pub const MAX_CONNECTION_COUNT: usize = 64;
+pub const LIMITS: ConnectionLimits =
+    ConnectionLimits { authenticated_count: 64, unauthenticated_count: 16 };
+/// Of the response at `/large`. The sockets' buffers hold less.
+pub const LARGE_BODY_BYTES: usize = 48 << 20;
 
 pub struct TestGateway {
     pub gateway: Gateway,
@@ -62,9 +65,9 @@ pub async fn start_gateway(grant: Grant) -> TestGateway {
         ..ClusterMap::default()
     }));
     let server = gateway.clone();
-    tokio::spawn(async move {
-        server.serve(listener, tls, axum::Router::new(), Vec::new(), MAX_CONNECTION_COUNT).await
-    });
+    let routes =
+        axum::Router::new().route("/large", axum::routing::get(async || vec![0; LARGE_BODY_BYTES]));
+    tokio::spawn(async move { server.serve(listener, tls, routes, Vec::new(), LIMITS).await });
     let config = ClientConfig {
         endpoints: vec![address],
         token: token.text,

@@ -7,13 +7,11 @@ use bytes::Bytes;
 use tokio::{
     io::AsyncWriteExt,
     net::{TcpListener, TcpStream},
-    sync::{
-        Semaphore,
-        mpsc::{self, UnboundedReceiver, UnboundedSender},
-    },
+    sync::mpsc::{self, UnboundedReceiver, UnboundedSender},
     task::JoinHandle,
     time::{self, Instant},
 };
+use vatwork_gateway::accept_connections;
 use vatwork_types::NodeId;
 
 use super::{
@@ -22,6 +20,7 @@ use super::{
 };
 use crate::{
     code_exchange::CodeServer,
+    process::compute_connection_limits,
     threads::event::{Event, EventSender},
 };
 
@@ -34,8 +33,6 @@ const MIN_DIAL_INTERVAL: Duration = Duration::from_millis(50);
 const REJECTED_DIAL_INTERVAL: Duration = Duration::from_secs(2);
 /// Two connections this close in time result from both nodes dialing.
 const SIMULTANEOUS_DIAL_WINDOW: Duration = Duration::from_secs(2);
-const MAX_PENDING_HANDSHAKE_COUNT: usize = 1024;
-const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 
 pub(crate) enum LinkEvent {
     Accepted { peer: NodeId, stream: PeerStream },
@@ -222,26 +219,20 @@ impl PeerLinks {
 }
 
 impl TaskContext {
+    /// An authenticated connection leaves its task, so only handshakes count toward the limit.
     async fn accept_connections(self, listener: TcpListener) {
-        let handshake_slots = Arc::new(Semaphore::new(MAX_PENDING_HANDSHAKE_COUNT));
-        while let Ok(slot) = handshake_slots.clone().acquire_owned().await {
-            let (socket, address) = match listener.accept().await {
-                Ok(connection) => connection,
-                Err(error) => {
-                    tracing::warn!(%error, "cannot accept a peer connection");
-                    time::sleep(ACCEPT_RETRY_INTERVAL).await;
-                    continue;
-                }
-            };
-            let context = self.clone();
-            tokio::spawn(async move {
+        let max_handshake_count = compute_connection_limits().unauthenticated_count;
+        accept_connections(listener, max_handshake_count, 0, Vec::new(), |socket, slot| {
+            let (context, address) = (self.clone(), socket.peer_addr().ok());
+            async move {
                 if let Err(error) = context.accept_connection(socket).await {
                     // Anyone can cause this record. A misconfigured node logs a warning itself.
-                    tracing::debug!(%address, %error, "refused a peer connection");
+                    tracing::debug!(?address, %error, "refused a peer connection");
                 }
                 drop(slot);
-            });
-        }
+            }
+        })
+        .await;
     }
 
     async fn accept_connection(&self, socket: TcpStream) -> io::Result<()> {
