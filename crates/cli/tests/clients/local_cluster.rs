@@ -105,7 +105,7 @@ fn removed_node_exits_and_does_not_block_cluster_up() {
 }
 
 #[test]
-fn corrupt_block_stops_its_node_which_then_rejoins_as_empty() {
+fn corrupt_block_is_repaired_when_its_node_starts() {
     let workspace = Workspace::new();
     let cluster = workspace.start_counter_cluster();
     cluster.stop().unwrap();
@@ -117,7 +117,6 @@ fn corrupt_block_stops_its_node_which_then_rejoins_as_empty() {
     contents[..16].fill(0xAB);
     fs::write(table_file, contents).unwrap();
 
-    workspace.expect_error("cluster up --data-dir data", "exit status: 74");
     workspace.expect_success("cluster up --data-dir data");
     assert!(cluster.get_node_directory(NodeId(1)).join("store.damaged-1").exists());
     assert_eq!(workspace.expect_success("call counter get"), "2");
