@@ -279,7 +279,10 @@ impl Kernel {
 
     /// The clock of slice budgets. Only differences between readings have a meaning.
     pub(crate) fn read_clock_ns(&self) -> u64 {
-        self.config.slice_clock.map_or_else(|| self.store.get_cost_ns(), |read_clock| read_clock())
+        self.config.slice_clock.map_or_else(
+            || self.store.get_cost_ns(),
+            |read_clock| read_clock() + self.store.get_copied_bytes(),
+        )
     }
 
     fn set_time(&mut self, now: Now) {
@@ -316,7 +319,9 @@ impl Kernel {
     fn serve_frame(&mut self, source: ShardId, payload: &[u8]) {
         if self.store.get_unapplied_bytes() / 2 <= self.config.max_unapplied_bytes {
             self.receive_frame(source, payload);
-            self.run_settlements(TASK_BUDGET_NS);
+            if !self.is_replication_congested() {
+                self.run_settlements(TASK_BUDGET_NS);
+            }
         }
     }
 

@@ -35,6 +35,8 @@ use crate::{
 const STEP_COST_NS: u64 = 1000;
 /// Messages and subscribers of one promise served before the next promise gets a turn.
 const STEPS_PER_TURN: usize = 128;
+/// A turn also ends with the step whose copies reach this size.
+const BYTES_PER_TURN: u64 = 256 << 10;
 /// Ends the forwarding of a message around promises that are fulfilled with each other.
 const MAX_FORWARD_COUNT: u8 = 64;
 
@@ -182,7 +184,8 @@ impl Kernel {
     pub(crate) fn pipeline_message(&mut self, promise: PromiseId, mut message: Box<Message>) {
         self.report_message_waits(&mut message, promise);
         let Promise { outcome, messages, .. } = self.get_promise_mut(promise);
-        if outcome.is_some() && messages.is_empty() {
+        // A rejection is copied for each message, so it needs the budget of the settlement queue.
+        if matches!(outcome, Some(Ok(_))) && messages.is_empty() {
             return self.forward_message(promise, message);
         }
         let (first_index, index) = (messages.start, push_index(messages));
@@ -228,7 +231,10 @@ impl Kernel {
             let promise = index.and_then(|index| self.store.remove(SettlementKey(index)));
             let promise = promise.expect("settlement queue is dense");
             self.settlement_count -= 1;
-            let has_more = (0..STEPS_PER_TURN).all(|_| self.run_settlement_step(promise));
+            let byte_limit = self.store.get_copied_bytes() + BYTES_PER_TURN;
+            let has_more = (0..STEPS_PER_TURN).all(|_| {
+                self.store.get_copied_bytes() >= byte_limit || self.run_settlement_step(promise)
+            });
             self.get_promise_mut(promise).is_queued = false;
             if has_more {
                 self.queue_settlement(promise);
@@ -244,6 +250,7 @@ impl Kernel {
             let message = self.store.remove(PipelinedKey(promise, index));
             let message = message.expect("message queue is dense");
             self.remove_charge(get_message_charge(&message));
+            self.store.count_copy(message.arguments.estimate_size());
             self.forward_message(promise, message);
             return true;
         }
@@ -271,7 +278,7 @@ impl Kernel {
     /// Returns the outcome of a settled promise, without counts of its own.
     pub(crate) fn copy_outcome(&mut self, promise: PromiseId) -> Outcome<Identity> {
         let outcome = self.store.get_promise(promise).outcome.clone().expect("promise is settled");
-        self.store.add_cost(get_outcome_bytes(&outcome) as u64);
+        self.store.count_copy(get_outcome_bytes(&outcome));
         outcome
     }
 
@@ -301,7 +308,13 @@ impl Kernel {
     }
 
     fn forward_message(&mut self, promise: PromiseId, mut message: Box<Message>) {
-        let target = find_forwarding_target(self.copy_outcome(promise), message.forward_count);
+        let target = match &self.store.get_promise(promise).outcome {
+            Some(Ok(value)) => find_forwarding_target(value, message.forward_count),
+            _ => {
+                let cause = self.copy_outcome(promise).expect_err("promise is rejected");
+                Err(wrap_rejection("the target promise was rejected", cause))
+            }
+        };
         match target
             .and_then(|target| self.admit_forwarded_message(message.sender).map(|()| target))
         {
@@ -318,11 +331,9 @@ impl Kernel {
 }
 
 fn find_forwarding_target(
-    outcome: Outcome<Identity>,
+    value: &Value<Identity>,
     forward_count: u8,
 ) -> Result<Identity, Rejection<Identity>> {
-    let value =
-        outcome.map_err(|cause| wrap_rejection("the target promise was rejected", cause))?;
     match value.as_slot() {
         Some(Identity::Promise(_)) if forward_count >= MAX_FORWARD_COUNT => Err(create_failure(
             &format!("the chain of target promises exceeds max_length={MAX_FORWARD_COUNT}"),

@@ -1,6 +1,6 @@
 //! Durable continuations: watches, joins and timers.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use vatwork_abi::{LocalName, Reason, Record, Rejection};
 use vatwork_types::{ComponentId, TraceId};
@@ -148,10 +148,11 @@ impl Kernel {
 
     fn summarize_outcomes(&mut self, subscriptions: &[Subscription]) -> OutcomeSummary {
         let mut summary = OutcomeSummary::default();
+        let mut proofs = BTreeSet::new();
         for subscription in subscriptions {
             let promise = self.store.get_promise(subscription.promise);
             let slots = promise.outcome.iter().flat_map(iter_outcome_slots);
-            summary.proofs.extend(slots.filter_map(Identity::as_proof));
+            proofs.extend(slots.filter_map(Identity::as_proof));
             summary.has_upgrade_rejection |= matches!(
                 promise.outcome,
                 Some(Err(Rejection { reason: Reason::Upgraded { .. }, .. }))
@@ -161,8 +162,8 @@ impl Kernel {
                 (summary.retry, summary.callee) = (retry, promise.callee);
             }
         }
-        summary.proofs.sort_unstable();
-        summary.proofs.dedup();
+        summary.proofs.extend(proofs);
+        self.store.count_copy(size_of_val(&summary.proofs[..]));
         summary
     }
 }

@@ -52,11 +52,27 @@ impl PendingReply {
 }
 
 impl Kernel {
+    /// An earlier request whose copy would exceed the limit is refused, so its client repeats it.
     pub(super) fn answer_pending_reply(&mut self, pending: PendingReply, response: Response) {
         for reply_to in pending.earlier_addresses {
-            self.send_response(reply_to, response.clone());
+            let copy = self.check_copied_results().map(|()| response.clone());
+            self.send_result_copy(reply_to, copy.unwrap_or_else(Response::Refused));
         }
         self.send_response(pending.reply_to, response);
+    }
+
+    fn check_copied_results(&self) -> Result<(), RequestError> {
+        let (_, byte_count) = self.copied_results;
+        if byte_count > MAX_COPIED_RESULT_BYTES { Err(OVERLOADED) } else { Ok(()) }
+    }
+
+    fn send_result_copy(&mut self, reply_to: ReplyAddress, response: Response) {
+        if let Response::Settled(outcome) = &response {
+            let (batch_number, byte_count) = &mut self.copied_results;
+            *batch_number = self.batch_number;
+            *byte_count += get_outcome_size(outcome) as usize;
+        }
+        self.send_response(reply_to, response);
     }
 
     /// Holds `identity`, and counts its occurrence in a stored result.
@@ -97,10 +113,7 @@ impl Kernel {
         session: HolderId,
         id: CommandId,
     ) -> Result<(), RequestError> {
-        let (_, byte_count) = self.copied_results;
-        if byte_count > MAX_COPIED_RESULT_BYTES {
-            return Err(OVERLOADED);
-        }
+        self.check_copied_results()?;
         self.report_result(reply_to, session, id)
     }
 
@@ -119,12 +132,7 @@ impl Kernel {
             CommandState::Done => Some(Response::Done),
             CommandState::Shed => Some(Response::Refused(LOAD_SHED)),
             CommandState::StaleTarget => Some(Response::Refused(create_stale_target_error())),
-            CommandState::Settled(outcome) => {
-                let (batch_number, byte_count) = &mut self.copied_results;
-                *batch_number = self.batch_number;
-                *byte_count += get_outcome_size(outcome) as usize;
-                Some(Response::Settled(outcome.clone()))
-            }
+            CommandState::Settled(outcome) => Some(Response::Settled(outcome.clone())),
             CommandState::Invalid(message) => {
                 Some(Response::Refused(create_invalid_error(message.clone())))
             }
@@ -144,7 +152,7 @@ impl Kernel {
             self.send_response(reply_to, Response::Accepted { promise });
         }
         if let Some(response) = final_response {
-            self.send_response(reply_to, response);
+            self.send_result_copy(reply_to, response);
         }
         Ok(())
     }

@@ -80,6 +80,9 @@ pub struct Store {
     backend: Backend,
     pub empty_ranges: empty_ranges::EmptyRanges,
     pub key_filters: KeyFilters,
+    /// The total of [`Self::count_copy`], now and when every change was last encoded.
+    copied_bytes: u64,
+    encoded_copied_bytes: u64,
 }
 
 impl Store {
@@ -89,6 +92,8 @@ impl Store {
             caches: Caches::default(),
             backend: Backend::new(Overlay::new(reader)),
             key_filters: KeyFilters::default(),
+            copied_bytes: 0,
+            encoded_copied_bytes: 0,
         }
     }
 
@@ -251,6 +256,17 @@ impl Store {
         self.backend.cost_ns += cost_ns;
     }
 
+    /// A copy of a value shares its bytes, so it takes neither time nor memory until it is encoded.
+    /// This counts both in advance, at 1 ns a byte.
+    pub fn count_copy(&mut self, byte_count: usize) {
+        self.copied_bytes += byte_count as u64;
+        self.add_cost(byte_count as u64);
+    }
+
+    pub fn get_copied_bytes(&self) -> u64 {
+        self.copied_bytes
+    }
+
     /// Applies the limit of each table, and then the budget that `account` shares.
     pub fn evict_rows(&mut self, config: &KernelConfig, account: &mut CacheAccount) {
         self.caches.evict_all(&mut self.backend, config.table_cache_bytes);
@@ -275,11 +291,13 @@ impl Store {
     /// Encodes every change, and returns the approximate size of the next write set.
     pub fn flush_changes(&mut self) -> usize {
         self.caches.flush_all(&mut self.backend);
+        self.encoded_copied_bytes = self.copied_bytes;
         self.backend.overlay.get_unsealed_bytes()
     }
 
     pub fn get_unapplied_bytes(&self) -> usize {
         self.backend.overlay.get_unapplied_bytes()
+            + (self.copied_bytes - self.encoded_copied_bytes) as usize
     }
 
     pub fn seal_batch(&mut self, batch_number: u64) -> WriteSet {

@@ -7,6 +7,7 @@ mod disk_limits;
 mod forced_recovery;
 mod garbage_collection;
 mod ingress;
+mod large_values;
 mod load_shedding;
 mod lost_shards;
 mod overload;
