@@ -36,6 +36,7 @@ pub struct KernelConfig {
     pub client_quota_bytes: u64,
     /// Most sessions of one client in the shard.
     pub max_client_session_count: u64,
+    pub max_idle_timeout_s: u32,
 
     /// How long writes that no output depends on wait for a commit to share.
     pub lazy_commit_delay: Duration,
@@ -97,6 +98,7 @@ impl Default for KernelConfig {
             session_quota_bytes: 256 << 20,
             client_quota_bytes: 16 << 30,
             max_client_session_count: 65_536,
+            max_idle_timeout_s: 90 * 24 * 60 * 60,
             lazy_commit_delay: Duration::from_millis(50),
             lazy_frame_delay: Duration::from_millis(100),
             retransmit_timeout: Duration::from_millis(400),

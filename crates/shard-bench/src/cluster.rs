@@ -68,7 +68,7 @@ impl Cluster {
             next_sequence: 1,
             responses: Vec::new(),
         };
-        let (key, idle_timeout_s) = ("benchmark".to_owned(), u32::MAX);
+        let (key, idle_timeout_s) = ("benchmark".to_owned(), 24 * 60 * 60);
         cluster.send_request(
             0,
             ShardRequest::OpenSession {

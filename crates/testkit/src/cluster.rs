@@ -75,7 +75,13 @@ impl TestCluster {
         let engine = TracingEngine::new(WasmtimeEngine::new(MODULE_CACHE.clone()), trace.clone());
         let mut cluster = Self {
             factory: LeaderFactory {
-                config: KernelConfig { max_slice_event_count: 1, ..config },
+                // The test's session must outlast any advance of the clock, and keeps its results.
+                config: KernelConfig {
+                    max_slice_event_count: 1,
+                    max_idle_timeout_s: u32::MAX,
+                    session_quota_bytes: u64::MAX,
+                    ..config
+                },
                 engine: Rc::new(engine),
                 component_shard_count: shard_count,
                 created_count: 0,

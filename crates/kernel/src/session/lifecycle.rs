@@ -30,7 +30,6 @@ use crate::{
 
 /// The least idle timeout while a request waits for a result. Clients repeat it every 5 minutes.
 const WAITING_TIMEOUT: Duration = Duration::from_secs(600);
-const MAX_IDLE_TIMEOUT_S: u32 = 90 * 24 * 60 * 60;
 const KEY_PAGE_ROW_COUNT: usize = 64;
 
 pub struct SessionSettings {
@@ -96,7 +95,7 @@ impl Kernel {
         owner: ProcessId,
         SessionSettings { key, idle_timeout_s, sheds_load }: SessionSettings,
     ) -> Result<HolderId, RequestError> {
-        check_limit("idle_timeout_s", idle_timeout_s, MAX_IDLE_TIMEOUT_S)
+        check_limit("idle_timeout_s", idle_timeout_s, self.config.max_idle_timeout_s)
             .and_then(|()| self.check_session_count(client))
             .map_err(create_invalid_error)?;
         let session = self.names.allocate_holder(true);
