@@ -16,11 +16,12 @@ use crate::{
     program::Modules,
     rollout::run_rollout,
     scenario::Scenario,
-    workload::Workload,
+    workload::{Workload, run_takeovers},
 };
 
 /// How often the clients resend everything that is unanswered, through another node.
 const CLIENT_TIMEOUT: Duration = Duration::from_secs(2);
+const TAKEOVER_INTERVAL_STEP_COUNT: u32 = 50;
 const TASK_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// What a run without a violation did.
@@ -132,6 +133,9 @@ impl Simulation {
             }
             if has_components && scenario.rollout_step == Some(step) {
                 self.workload.spawn_task("rollout", run_rollout);
+            }
+            if has_components && step % TAKEOVER_INTERVAL_STEP_COUNT == 0 {
+                self.workload.spawn_task("takeovers", run_takeovers);
             }
             self.run_step(&scenario);
         }

@@ -40,6 +40,7 @@ const REQUIRED_PATHS: &[&str] = &[
     "restore: interrupted",
     "rollout: Completed",
     "rollout: another attempt had upgraded the target",
+    "takeover: the owner's command ran",
     "throttled message",
     "undeliverable one-way message kept",
 ];

@@ -20,6 +20,7 @@ pub fn find_charge_mismatches(readers: &Readers) -> Vec<String> {
     for (shard, reader) in readers {
         let parameter = format!("charge in shard={shard}");
         mismatches.extend(describe_differences(&parameter, compare_charges(*shard, *reader)));
+        mismatches.extend(compare_session_sums(*shard, *reader));
     }
     mismatches
 }
@@ -27,7 +28,7 @@ pub fn find_charge_mismatches(readers: &Readers) -> Vec<String> {
 fn describe_differences(parameter: &str, differences: Differences) -> Vec<String> {
     differences
         .into_iter()
-        .filter(|(sender, bytes)| *bytes != 0 && !sender.holder.is_session)
+        .filter(|(_, bytes)| *bytes != 0)
         .map(|(sender, bytes)| format!("{sender}: {parameter} differs from its recount by {bytes}"))
         .collect()
 }
@@ -36,7 +37,9 @@ fn compare_charges(shard: ShardId, reader: &dyn StateReader) -> Differences {
     let mut differences = Differences::new();
     visit_rows(reader, |ChargeKey(sender), bytes| differences.extend([(sender, bytes as i64)]));
     let mut subtract_charge = |(sender, bytes): Charge| {
-        *differences.entry(sender).or_default() -= bytes as i64;
+        if is_charged(sender.holder, bytes) {
+            *differences.entry(sender).or_default() -= bytes as i64;
+        }
     };
     let find_follower_charge = |subscriber| match subscriber {
         Subscriber::Follower(resolver) => Some(get_follower_charge(resolver)),
@@ -61,7 +64,37 @@ fn compare_charges(shard: ShardId, reader: &dyn StateReader) -> Differences {
     visit_rows(reader, |_: SubscriberKey, subscriber| {
         find_follower_charge(subscriber).into_iter().for_each(&mut subtract_charge);
     });
+    // Format version 1 did not charge for a session's rows, so only an excess is a mismatch.
+    differences.retain(|sender, bytes| !sender.holder.is_session || *bytes > 0);
     differences
+}
+
+/// Each client's account is the sum over its sessions, and each session's is that over its results.
+fn compare_session_sums(shard: ShardId, reader: &dyn StateReader) -> Vec<String> {
+    let (mut accounts, mut differences) = (BTreeMap::<_, ClientAccount>::new(), Differences::new());
+    visit_rows(reader, |SessionDetailsKey(holder), details| {
+        let account = accounts.entry(details.client).or_default();
+        account.session_count += 1;
+        account.byte_count += details.charged_bytes;
+        let is_open = reader.get(&SessionKey(holder).to_bytes()).is_some();
+        // Only a session of format version 1 has an `indexed_token`, and uncharged results.
+        if is_open && details.indexed_token.is_none() {
+            let bytes = details.numbered_bytes + details.keyed_bytes;
+            differences.insert(Sender { shard, holder }, bytes as i64);
+        }
+    });
+    visit_rows(reader, |ResultKey(holder, id), result| {
+        if let Some(bytes) = differences.get_mut(&Sender { shard, holder }) {
+            *bytes -= get_excess_result_bytes(&id, &result) as i64;
+        }
+    });
+    let mut mismatches = describe_differences("result_bytes", differences);
+    let mut stored_accounts = BTreeMap::new();
+    visit_rows(reader, |ClientAccountKey(client), row| stored_accounts.extend([(client, row)]));
+    if stored_accounts != accounts {
+        mismatches.push(format!("shard={shard} has accounts={stored_accounts:?}, but its sessions add up to {accounts:?}"));
+    }
+    mismatches
 }
 
 /// A component's `queued_bytes` and the changes in transit add up to what the shards have reported.

@@ -8,6 +8,7 @@
 pub mod disk_limits;
 
 use vatwork_abi::{Outcome, Value};
+use vatwork_types::session::CommandId;
 
 use crate::{
     Kernel,
@@ -15,7 +16,7 @@ use crate::{
     identity::{HolderId, Identity, Message, Resolver, Sender, iter_outcome_slots},
     promises::get_outcome_bytes,
     storage::{
-        rows::{Event, StoredDeadLetter, adjust_count},
+        rows::{CommandResult, CommandState, Event, StoredDeadLetter, adjust_count},
         schema::ChargeKey,
     },
 };
@@ -26,6 +27,8 @@ pub const ROW_BYTES: u64 = 64;
 pub const IMPORT_BYTES: u64 = 3 * ROW_BYTES;
 /// A component's row, usage and history outlast it, so its spawner is charged for them permanently.
 pub const SPAWN_BYTES: u64 = 1024;
+/// The charge for each result of a session, pending or not. It covers as much of its key and outcome.
+pub const RESULT_BYTES: u64 = 256;
 const REPORT_UNIT_BYTES: u64 = 64 << 10;
 /// An outcome up to this size is covered by the charge for whatever holds its promise.
 const MAX_UNCHARGED_OUTCOME_BYTES: u64 = 512;
@@ -63,6 +66,26 @@ pub fn get_outcome_charge(creator: Sender, outcome: &Outcome<Identity>) -> Charg
     }
 }
 
+/// The encoded size of a session's copy of an outcome.
+pub fn get_outcome_size(outcome: &Outcome) -> u64 {
+    postcard::experimental::serialized_size(outcome).unwrap_or(0) as u64
+}
+
+/// What a result costs beyond [`RESULT_BYTES`]. Its alarm or its subscriber repeats its key.
+pub fn get_excess_result_bytes(id: &CommandId, result: &CommandResult) -> u64 {
+    let key_bytes = if let CommandId::Key(key) = id { 2 * key.len() as u64 } else { 0 };
+    let outcome_bytes = match &result.state {
+        CommandState::Settled(outcome) => get_outcome_size(outcome),
+        _ => 0,
+    };
+    (key_bytes + outcome_bytes).saturating_sub(RESULT_BYTES)
+}
+
+/// Whether a row that is worth `bytes` counts toward the usage of `holder`.
+pub fn is_charged(holder: HolderId, bytes: u64) -> bool {
+    bytes >= if holder.is_session { MIN_SESSION_CHARGE_BYTES } else { 1 }
+}
+
 /// A follower has a subscriber row, and keeps the followed promise's row.
 pub fn get_follower_charge(resolver: Resolver) -> Charge {
     (resolver.get_creator(), 2 * ROW_BYTES)
@@ -87,14 +110,12 @@ impl Kernel {
     }
 
     fn adjust_charge(&mut self, sender: Sender, delta_bytes: i64) {
-        let is_session = sender.holder.is_session;
-        if delta_bytes == 0 || (is_session && delta_bytes.unsigned_abs() < MIN_SESSION_CHARGE_BYTES)
-        {
+        if !is_charged(sender.holder, delta_bytes.unsigned_abs()) {
             return;
         }
         let total_bytes = self.store.get_slot(ChargeKey(sender)).get_or_insert_default();
         let previous_bytes = get_reported_bytes(sender.holder, *total_bytes);
-        match is_session {
+        match sender.holder.is_session {
             // Format version 1 did not charge for a session's rows.
             true => *total_bytes = total_bytes.saturating_add_signed(delta_bytes),
             false => adjust_count(total_bytes, delta_bytes),

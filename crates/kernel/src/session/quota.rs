@@ -6,15 +6,15 @@
 
 use std::time::Duration;
 
-use vatwork_abi::Outcome;
 use vatwork_types::{ClientId, session::CommandId};
 
+pub use crate::quota::get_outcome_size;
 use crate::{
     Kernel,
     identity::HolderId,
-    quota::IMPORT_BYTES,
+    quota::{IMPORT_BYTES, RESULT_BYTES, get_excess_result_bytes},
     storage::{
-        rows::{ClientAccount, CommandResult, CommandState, SessionDetails},
+        rows::{ClientAccount, CommandResult, SessionDetails},
         schema::{ClientAccountKey, SessionDetailsKey, SessionKey, UsageKey},
     },
     transaction::check_limit,
@@ -22,8 +22,6 @@ use crate::{
 
 /// The charge for a session's own rows, apart from the three copies of its key.
 const SESSION_BYTES: u64 = 1024;
-/// The charge for each result, pending or not. It covers this many bytes of its key and outcome.
-const RESULT_BYTES: u64 = 256;
 const ACCOUNT_STEP_BYTES: u64 = 16 << 10;
 const RESULTS_PER_STEP: u64 = ACCOUNT_STEP_BYTES / RESULT_BYTES;
 /// How long commands wait for discards before an excess over the session's quota is an error.
@@ -46,20 +44,6 @@ pub enum QuotaVerdict {
     /// Nothing is stored, and the client resends.
     Wait,
     Refuse(String),
-}
-
-pub fn get_outcome_size<N: serde::Serialize>(outcome: &Outcome<N>) -> u64 {
-    postcard::experimental::serialized_size(outcome).unwrap_or(0) as u64
-}
-
-/// What a result costs beyond [`RESULT_BYTES`]. Its alarm or its subscriber repeats its key.
-fn get_excess_bytes(id: &CommandId, result: &CommandResult) -> u64 {
-    let key_bytes = if let CommandId::Key(key) = id { 2 * key.len() as u64 } else { 0 };
-    let state_bytes = match &result.state {
-        CommandState::Settled(outcome) => get_outcome_size(outcome),
-        _ => 0,
-    };
-    (key_bytes + state_bytes).saturating_sub(RESULT_BYTES)
 }
 
 impl Kernel {
@@ -149,7 +133,7 @@ impl Kernel {
         result: &CommandResult,
         sign: i64,
     ) {
-        let bytes = get_excess_bytes(id, result);
+        let bytes = get_excess_result_bytes(id, result);
         if bytes > 0
             && let Some(details) = self.store.get_mut(SessionDetailsKey(session))
         {

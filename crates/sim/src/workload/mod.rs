@@ -3,6 +3,7 @@
 mod expiry;
 mod operations;
 mod responses;
+mod takeover;
 mod tasks;
 
 use std::{collections::BTreeMap, rc::Rc};
@@ -20,7 +21,7 @@ use vatwork_types::{
 };
 
 use self::tasks::Tasks;
-pub use self::{operations::OPERATION_COUNT, tasks::TaskContext};
+pub use self::{operations::OPERATION_COUNT, takeover::run_takeovers, tasks::TaskContext};
 use crate::{
     backup::{Archive, run_restore},
     cluster::{Cluster, OPERATOR},
