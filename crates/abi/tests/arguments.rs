@@ -126,6 +126,9 @@ fn duplicate_map_key_is_refused_in_any_spelling() {
     for key in [item!({"7": 1, "07": 2}), item!({"7": 1, "+7": 2}), item!({"0": 1, "-0": 2})] {
         assert_refused::<Balances>(key, "input: invalid type: string, expected i128");
     }
+    let wide_keys = item!({"18446744073709551616": 1, (1_u128 << 64): 2});
+    assert_refused::<Balances>(wide_keys, "input: duplicate map key");
+    assert_accepted::<Balances>(item!({"18446744073709551616": 1, (1_u128 << 65): 2, (-1): 3}));
     assert_accepted::<BTreeMap<String, u8>>(item!({"7": 1, "07": 2, "+7": 3, "10": 4}));
 
     let body = b"\xa1\x65input\xbf\x07\x01\x19\x00\x07\x02\xff".to_vec();

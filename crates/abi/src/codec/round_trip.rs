@@ -11,7 +11,7 @@ use cbor4ii::core::{
 
 use super::{
     CodecError,
-    items::{Children, Key, index_entries},
+    items::{Children, Key, sort_keys},
     token::Token,
 };
 use crate::Value;
@@ -54,7 +54,7 @@ impl<'a> Comparison<'a> {
     fn compare_arrays(&mut self, input: &'a [u8], output: &'a [u8]) -> Result {
         let (inputs, outputs) = (Children::new(input), Children::new(output));
         if outputs.clone().count() < inputs.clone().count() && self.is_merging(input) {
-            index_entries(input, false, &self.input.slots)?;
+            sort_keys(input, false, &self.input.slots)?;
             return Err(CodecError::from_duplicate(false));
         }
         for (index, (element, output)) in inputs.zip(outputs).enumerate() {
@@ -68,20 +68,23 @@ impl<'a> Comparison<'a> {
     }
 
     fn compare_maps(&mut self, input: &'a [u8], output: &'a [u8]) -> Result {
-        let input_count = index_entries(input, true, &self.input.slots)?.len();
-        let outputs = index_entries(output, true, &self.output.slots)?;
+        let input_count = sort_keys(input, true, &self.input.slots)?.len();
+        let outputs = sort_keys(output, true, &self.output.slots)?;
+        let output_items: Vec<_> = Children::new(output).collect();
         let (mut entries, mut may_have_merged) = (Children::new(input), false);
         for (index, (key_item, value)) in std::iter::from_fn(|| entries.read_entry()).enumerate() {
             let key = Key::new(key_item, &self.input.slots);
-            let result = match (outputs.get(&key), key) {
-                (Some(output), _) => self.compare_items(value, output),
+            let result = match (outputs.binary_search_by_key(&key, |output| output.0).ok(), key) {
+                (Some(found), _) => {
+                    self.compare_items(value, output_items[2 * outputs[found].1 + 1])
+                }
                 (None, Key::Other(_)) => {
                     may_have_merged = true;
                     Ok(())
                 }
                 (None, _) if value == [NULL] => Ok(()),
                 (None, _) => {
-                    let output_keys = outputs.keys().copied().collect();
+                    let output_keys = outputs.iter().map(|output| output.0).collect();
                     self.check_field(value, (key, output_keys))
                         .map(|is_new| may_have_merged |= is_new)
                 }
