@@ -30,6 +30,8 @@ pub struct KernelConfig {
     pub max_unapplied_bytes: usize,
     /// A delivery traps if it would grow its component's state and queued rows past this.
     pub storage_quota_bytes: u64,
+    /// Most live descendants of a root in this shard. See `docs/limits.md`.
+    pub max_descendant_count: u64,
     /// A session's numbered commands are refused while its numbered results and names exceed this.
     pub session_quota_bytes: u64,
     /// A client's commands are refused while its sessions in the shard store more than this.
@@ -95,6 +97,7 @@ impl Default for KernelConfig {
             cache_usage: Arc::default(),
             max_unapplied_bytes: 32 << 20,
             storage_quota_bytes: 16 << 30,
+            max_descendant_count: 65_536,
             session_quota_bytes: 256 << 20,
             client_quota_bytes: 16 << 30,
             max_client_session_count: 65_536,

@@ -14,6 +14,7 @@
 //! | `flow_control` | When requests are admitted or refused, and senders are paused. |
 //! | `quota` | Charging components for what they queue, and limiting them to the space on disk. |
 //! | `lifecycle` | Modules, spawn, upgrade, migration, termination and the sweeper. |
+//! | `trees` | The ancestry, limits and termination of spawn trees. |
 //! | `session` | Durable client sessions. |
 //! | `inspect`, `audit` | Read-only reports. |
 //! | `backup` | Checking a consistent cut, and loading one. |
@@ -39,6 +40,7 @@ mod session;
 mod storage;
 mod time;
 mod transaction;
+mod trees;
 
 pub use audit::{AuditReport, AuditScratch, SortedTable, Sorter, audit_shards, audit_with_scratch};
 pub use backup::{CutChecker, CutError, ShardLoader, expire_sessions, parse_command_write};

@@ -10,7 +10,7 @@ use vatwork_types::{ShardId, state::StateReader};
 use crate::{cluster::Cluster, program::Marker};
 
 /// The tables whose rows are permanent: exit records, and what describes a shard or a channel.
-const PERMANENT_TABLES: [&str; 9] = [
+const PERMANENT_TABLES: [&str; 12] = [
     "header",
     "manifests",
     "components",
@@ -20,6 +20,9 @@ const PERMANENT_TABLES: [&str; 9] = [
     "channels",
     "epoch_fences",
     "restore",
+    "tree_members",
+    "tree_usage",
+    "terminated_trees",
 ];
 
 fn list_kernel_shards(cluster: &Cluster) -> Vec<ShardId> {

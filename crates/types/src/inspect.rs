@@ -162,6 +162,12 @@ pub struct ComponentSummary {
     pub pending_rejection_count: u64,
     /// Objects and entries of ended incarnations that the sweeper has yet to free.
     pub pending_cleanup_count: u64,
+    /// The component that spawned it. `None` if a client did, or a release that recorded no parent.
+    #[serde(default)]
+    pub parent: Option<ComponentId>,
+    /// From the root of its spawn tree on, as far as they are recorded.
+    #[serde(default)]
+    pub ancestors: Vec<ComponentId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -8,6 +8,7 @@ mod recount;
 mod scratch;
 #[cfg(test)]
 mod tests;
+mod trees;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -104,6 +105,7 @@ fn build_graph(
     }
     for shard in readers.keys() {
         ShardAuditor::new(*shard, readers, &mut graph, mismatches).recount_tables();
+        trees::check_tree_usage(*shard, readers[shard], mismatches);
     }
     graph
 }

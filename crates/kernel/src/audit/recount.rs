@@ -368,7 +368,7 @@ impl<'a> ShardAuditor<'a> {
         for item in decode_items(&segment.payload).expect("stored segment is well-formed") {
             item.iter_slots().for_each(|identity| self.add_root(*identity));
             match item {
-                Item::Message(message) => {
+                Item::Message(message) | Item::Spawn(message, _) => {
                     message
                         .reply
                         .into_iter()

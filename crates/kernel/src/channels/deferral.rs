@@ -51,7 +51,7 @@ pub fn is_deferrable(item: &Item) -> bool {
         Item::Settle(_, Err(Rejection { reason, .. })) => {
             matches!(reason, Reason::Upgraded { .. } | Reason::Terminated { .. })
         }
-        Item::Message(message) => message.retry.incarnation > 0,
+        Item::Message(message) | Item::Spawn(message, _) => message.retry.incarnation > 0,
         _ => false,
     }
 }

@@ -13,6 +13,7 @@ use crate::{
         value_cycles::CycleSearch,
     },
     storage::encode,
+    trees::{Ancestry, termination::TreeSignal},
 };
 
 const FRAME_VERSION: u8 = 1;
@@ -34,9 +35,18 @@ pub enum Item {
     Probe(PromiseId, Probe),
     /// Continues the search for outcomes that contain each other at rows of the receiver.
     CycleSearch(Box<CycleSearch>),
+    /// A message to the `Spawner` from a component, with the ancestry of the new one.
+    Spawn(Box<Message>, Box<Ancestry>),
 }
 
 impl Item {
+    pub fn get_message(&self) -> Option<&Message> {
+        match self {
+            Self::Message(message) | Self::Spawn(message, _) => Some(message),
+            _ => None,
+        }
+    }
+
     /// Whether the item waits for a frame to share.
     pub fn is_lazy(&self) -> bool {
         matches!(self, Self::Decrement(_) | Self::Wait(..) | Self::Probe(..) | Self::CycleSearch(_))
@@ -45,7 +55,9 @@ impl Item {
     /// The identities that the sending shard keeps counting on the receiver's behalf.
     pub fn iter_slots(&self) -> impl Iterator<Item = &Identity> {
         let (arguments, outcome) = match self {
-            Self::Message(message) => (&message.arguments.slots[..], None),
+            Self::Message(message) | Self::Spawn(message, _) => {
+                (&message.arguments.slots[..], None)
+            }
             Self::Settle(_, outcome) => (&[][..], Some(outcome)),
             _ => (&[][..], None),
         };
@@ -110,9 +122,19 @@ pub struct Signals {
     pub throttled_senders: Vec<(HolderId, u32)>,
     /// The holder and weight of each mark of [`crate::flow_control::congestion`].
     pub marked_senders: Vec<(HolderId, u8)>,
+    pub trees: Vec<TreeSignal>,
 }
 
 impl Frame<Bytes> {
+    pub fn expects_reply(&self) -> bool {
+        !self.segments.is_empty()
+            || self
+                .signals
+                .trees
+                .iter()
+                .any(|signal| matches!(signal, TreeSignal::Terminate { .. }))
+    }
+
     pub fn to_bytes(&self) -> Bytes {
         encode(&(FRAME_VERSION, self)).into()
     }

@@ -20,7 +20,7 @@ use crate::{
         deferral::{MAX_DEFERRABLE_SEGMENT_LENGTH, is_deferrable},
         frame::{Frame, Item, Signals},
     },
-    identity::{HolderId, Message},
+    identity::{HolderId, Identity, Message},
     quota::get_message_charge,
     references::is_counted,
     storage::{
@@ -152,7 +152,7 @@ impl Kernel {
     /// The counts of the item's slots stay in this shard until `peer` returns decrements, and that
     /// of a message's target until `peer` acknowledges it.
     pub(crate) fn send_item(&mut self, peer: ShardId, item: Item) {
-        if let Item::Message(message) = &item {
+        if let Some(message) = item.get_message() {
             self.record_item_sender(peer, message.sender.holder);
         }
         item.iter_slots().for_each(|slot| self.adjust_exported_count(slot, 1));
@@ -162,7 +162,7 @@ impl Kernel {
         self.store.add_cost(ITEM_COST_NS + (segment.payload.len() - previous_length) as u64);
         let summary = &mut segment.summary;
         summary.item_count += 1;
-        if let Item::Message(message) = &item {
+        if let Some(message) = item.get_message() {
             summary.targets.extend(Some(message.target).filter(is_counted));
         }
         segment.deferrable_item_count += u64::from(is_deferrable(&item));
@@ -188,7 +188,11 @@ impl Kernel {
             self.add_charge(charge);
             self.channels.open_segments.entry(peer).or_default().summary.charges.push(charge);
         }
-        self.send_item(peer, Item::Message(message));
+        let is_spawn = message.target == Identity::Spawner;
+        match is_spawn.then(|| self.derive_ancestry(message.sender)).flatten() {
+            Some(ancestry) => self.send_item(peer, Item::Spawn(message, Box::new(ancestry))),
+            None => self.send_item(peer, Item::Message(message)),
+        }
     }
 
     /// Attributes the next item for `peer` to `sender`. Does nothing if `peer` is this shard.
@@ -261,7 +265,7 @@ impl Kernel {
         for peer in std::mem::take(&mut self.channels.urgent_peers) {
             self.channels.lazy_peers.remove(&peer);
             let frame = self.build_frame(peer);
-            let (payload, expects_reply) = (frame.to_bytes(), !frame.segments.is_empty());
+            let (payload, expects_reply) = (frame.to_bytes(), frame.expects_reply());
             self.outputs.push(Some(Output::Frame { destination: peer, payload, expects_reply }));
         }
     }

@@ -42,6 +42,9 @@ impl Kernel {
         for (component, quota_bytes) in frame.signals.exceeded_quotas {
             self.receive_remote_quota(peer, component, quota_bytes);
         }
+        for signal in frame.signals.trees {
+            self.receive_tree_signal(peer, signal);
+        }
         for holder in frame.signals.quota_queries {
             self.send_remote_quota(Sender { shard: peer, holder });
         }
@@ -92,6 +95,7 @@ impl Kernel {
                 self.retain_identity(&message.target);
                 self.receive_message(message);
             }
+            Item::Spawn(request, ancestry) => self.begin_spawn(request, Some(*ancestry)),
             Item::Settle(promise, outcome) => self.settle_promise(promise, outcome),
             Item::Subscribe(promise) => self.handle_subscribe(peer, promise),
             Item::Decrement(identity) => {

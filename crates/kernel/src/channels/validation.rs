@@ -51,6 +51,11 @@ impl Kernel {
         item.iter_slots().try_for_each(|slot| self.validate_identity(*slot))?;
         match item {
             Item::Message(message) => self.validate_received_message(message),
+            Item::Spawn(request, ancestry) => {
+                let is_valid = request.target == Identity::Spawner && ancestry.is_valid();
+                require_condition(is_valid, || format!("{ancestry:?} belongs to no valid spawn"))?;
+                self.validate_received_message(request)
+            }
             Item::Settle(promise, outcome) if promise.shard == peer => validate_outcome(outcome),
             Item::Settle(promise, outcome) => {
                 self.validate_resolvable(*promise).and(validate_outcome(outcome))
@@ -162,7 +167,9 @@ impl Kernel {
             self.send_item(peer, Item::Decrement(*slot));
         }
         match item {
-            Item::Message(message) => self.refuse_message(*message, &cause),
+            Item::Message(message) | Item::Spawn(message, _) => {
+                self.refuse_message(*message, &cause)
+            }
             Item::Subscribe(promise) if promise.shard == self.shard => {
                 self.send_item(peer, Item::Settle(promise, Err(create_loss_rejection())));
             }

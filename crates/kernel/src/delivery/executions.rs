@@ -1,23 +1,23 @@
 //! Deliveries that have yielded. Each holds a guest instance, so their number is bounded: one that
 //! yields without a free slot is discarded, and starts again when a slot is reserved for it.
 
-use std::collections::VecDeque;
-
 use rustc_hash::FxHashMap;
 
 use crate::{
     Kernel,
-    delivery::ActiveDelivery,
+    delivery::{ActiveDelivery, scheduler::FairQueue},
     identity::HolderId,
     storage::{rows::Lane, schema::LaneKey},
     transaction::Changes,
+    trees::Owners,
 };
 
 #[derive(Default)]
 pub struct Executions {
     pub yielded: FxHashMap<HolderId, ActiveDelivery>,
-    /// Discarded deliveries, in the order in which they get slots.
-    discarded: VecDeque<(HolderId, Lane)>,
+    /// The components whose deliveries were discarded, and the lanes of those.
+    discarded: FairQueue,
+    discarded_lanes: FxHashMap<HolderId, (Lane, Owners)>,
     /// Slots held until each component's next turn.
     reserved: FxHashMap<HolderId, Lane>,
     /// The emptied tables of the latest committed transaction.
@@ -36,7 +36,9 @@ impl Kernel {
             self.executions.yielded.insert(component, delivery);
         } else {
             self.scheduler.block_lane(component, delivery.lane);
-            self.executions.discarded.push_back((component, delivery.lane));
+            let owners = self.store.get_owners(component);
+            self.executions.discarded.insert(component, &owners);
+            self.executions.discarded_lanes.entry(component).or_insert((delivery.lane, owners));
         }
     }
 
@@ -55,8 +57,11 @@ impl Kernel {
     /// Call it between turns, so that no new delivery takes a slot ahead of a discarded one.
     pub(crate) fn reserve_execution_slots(&mut self) {
         while self.has_free_execution_slot()
-            && let Some((component, lane)) = self.executions.discarded.pop_front()
+            && let Some(component) = self.executions.discarded.select_next()
         {
+            let entry = self.executions.discarded_lanes.remove(&component);
+            let (lane, owners) = entry.expect("discarded delivery has a lane");
+            self.executions.discarded.remove(component, &owners);
             if self.scheduler.get_queue_length(component) > 0 {
                 self.executions.reserved.insert(component, lane);
                 self.scheduler.wake_component(component);

@@ -50,6 +50,7 @@ impl Store {
 impl Kernel {
     pub(crate) fn load_lanes(&mut self) {
         for LaneKey(component, lane) in self.store.load_table() {
+            self.scheduler.open_inbox(component, || self.store.get_owners(component));
             let bounds = self.store.get(LaneKey(component, lane)).expect("lane was just loaded");
             let length = (bounds.events.end - bounds.events.start) as i64;
             self.overload.inherit_lane(component, lane, &bounds.events);
@@ -65,6 +66,7 @@ impl Kernel {
     pub(crate) fn push_event(&mut self, component: HolderId, lane: Lane, event: Event) {
         let message = if let Event::Message(message) = &event { Some(message) } else { None };
         let is_retry = message.is_some_and(|message| message.retry.length > 0);
+        self.scheduler.open_inbox(component, || self.store.get_owners(component));
         let bounds = self.store.get_slot(LaneKey(component, lane)).get_or_insert_default();
         let old_class = classify_lane(lane, bounds);
         let index = push_index(&mut bounds.events);

@@ -60,7 +60,8 @@ impl Kernel {
     pub(crate) fn receive_message(&mut self, mut message: Box<Message>) {
         let Some(component) = message.target.get_component() else {
             self.end_transit(&mut message);
-            return self.begin_spawn(message);
+            let ancestry = self.derive_ancestry(message.sender);
+            return self.begin_spawn(message, ancestry);
         };
         if self.store.find_component(component.into()).is_none() {
             let rejection = self.reject_absent_component(component);

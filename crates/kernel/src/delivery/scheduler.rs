@@ -1,42 +1,25 @@
 //! Chooses the next component, and the next lane of its inbox. All of this state is volatile; a new
 //! leader rebuilds it from the stored lanes.
 //!
-//! Components take turns, and so do the senders within one inbox. Background work (upgrade
+//! Components take turns [by their ancestry](FairQueue), and so do the senders within one inbox. Background work (upgrade
 //! rejections, retries, migrations and long deliveries) gets one turn in [`BACKGROUND_PERIOD`] while
 //! foreground work waits, so it neither delays that work much nor starves.
 
+mod fair_queue;
+mod round_robin;
 mod rounds;
 
-use std::{collections::BTreeSet, ops::Bound};
+use std::collections::BTreeSet;
 
+pub use fair_queue::FairQueue;
+use round_robin::RoundRobin;
 use rounds::{Rounds, WaitStart};
 use rustc_hash::FxHashMap;
 use vatwork_types::MonotonicTime;
 
-use crate::{identity::HolderId, storage::rows::Lane};
+use crate::{identity::HolderId, storage::rows::Lane, trees::Owners};
 
 const BACKGROUND_PERIOD: u64 = 8;
-
-/// A set whose members take turns in cyclic order.
-pub struct RoundRobin<T> {
-    pub members: BTreeSet<T>,
-    previous: Option<T>,
-}
-
-impl<T> Default for RoundRobin<T> {
-    fn default() -> Self {
-        Self { members: BTreeSet::new(), previous: None }
-    }
-}
-
-impl<T: Copy + Ord> RoundRobin<T> {
-    pub fn select_next(&mut self) -> Option<T> {
-        let start = self.previous.map_or(Bound::Unbounded, Bound::Excluded);
-        let later = self.members.range((start, Bound::Unbounded)).next();
-        self.previous = Some(*later.or(self.members.first())?);
-        self.previous
-    }
-}
 
 /// The scheduling class of a non-empty lane.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -67,6 +50,7 @@ pub struct Holds {
 
 #[derive(Default)]
 struct Inbox {
+    owners: Owners,
     lanes: [RoundRobin<Lane>; 4],
     event_count: u64,
     turn: u64,
@@ -79,7 +63,7 @@ struct Inbox {
 
 impl Inbox {
     fn has_lanes(&self, class: LaneClass) -> bool {
-        !self.lanes[class as usize].members.is_empty()
+        !self.lanes[class as usize].is_empty()
     }
 
     fn is_admin_ready(&self) -> bool {
@@ -105,7 +89,7 @@ impl Inbox {
 pub struct Scheduler {
     /// Only non-empty inboxes.
     inboxes: FxHashMap<HolderId, Inbox>,
-    run_queues: [RoundRobin<HolderId>; 2],
+    run_queues: [FairQueue; 2],
     rounds: Rounds,
     wake_times: BTreeSet<(MonotonicTime, HolderId)>,
     turn: u64,
@@ -117,6 +101,13 @@ impl Scheduler {
         self.inboxes.shrink_to_fit();
     }
 
+    /// Call this before a component's lane becomes non-empty.
+    pub fn open_inbox(&mut self, component: HolderId, get_owners: impl FnOnce() -> Owners) {
+        self.inboxes
+            .entry(component)
+            .or_insert_with(|| Inbox { owners: get_owners(), ..Inbox::default() });
+    }
+
     /// Records that `lane` changed from class `old` to `new` (`None` is empty) and by `delta` events.
     pub fn update_lane(
         &mut self,
@@ -126,16 +117,16 @@ impl Scheduler {
         delta: i64,
     ) {
         self.event_count = self.event_count.strict_add_signed(delta);
-        let inbox = self.inboxes.entry(component).or_default();
+        let inbox = self.inboxes.get_mut(&component).expect("the inbox is open");
         inbox.event_count = inbox.event_count.strict_add_signed(delta);
         if old == new {
             return;
         }
         if let Some(old) = old {
-            inbox.lanes[old as usize].members.remove(&lane);
+            inbox.lanes[old as usize].remove(&lane);
         }
         if let Some(new) = new {
-            inbox.lanes[new as usize].members.insert(lane);
+            inbox.lanes[new as usize].insert(lane);
         }
         update_run_queues(&mut self.run_queues, &mut self.rounds, component, inbox);
         if inbox.event_count == 0 {
@@ -182,7 +173,7 @@ impl Scheduler {
     }
 
     pub fn has_runnable_components(&self) -> bool {
-        self.run_queues.iter().any(|queue| !queue.members.is_empty())
+        self.run_queues.iter().any(|queue| !queue.is_empty())
     }
 
     pub fn is_runnable(&self, component: HolderId) -> bool {
@@ -194,7 +185,7 @@ impl Scheduler {
     }
 
     pub fn count_foreground_components(&self) -> usize {
-        self.run_queues[Priority::Foreground as usize].members.len()
+        self.run_queues[Priority::Foreground as usize].len()
     }
 
     /// The number of events that share an inbox with an earlier one.
@@ -203,7 +194,7 @@ impl Scheduler {
     }
 
     pub fn count_background_components(&self) -> usize {
-        self.run_queues[Priority::Background as usize].members.len()
+        self.run_queues[Priority::Background as usize].len()
     }
 
     pub fn select_component(&mut self) -> Option<HolderId> {
@@ -255,7 +246,8 @@ impl Scheduler {
             .inboxes
             .get(&component)
             .filter(|inbox| inbox.priority == Some(Priority::Foreground));
-        inbox.map_or(0, |inbox| inbox.event_count * self.count_foreground_components() as u64)
+        let queue = &self.run_queues[Priority::Foreground as usize];
+        inbox.map_or(0, |inbox| inbox.event_count.saturating_mul(queue.get_period(&inbox.owners)))
     }
 
     pub fn get_total_queue_length(&self) -> u64 {
@@ -264,7 +256,7 @@ impl Scheduler {
 }
 
 fn update_run_queues(
-    queues: &mut [RoundRobin<HolderId>; 2],
+    queues: &mut [FairQueue; 2],
     rounds: &mut Rounds,
     component: HolderId,
     inbox: &mut Inbox,
@@ -275,9 +267,9 @@ fn update_run_queues(
     }
     rounds.restart_wait(&mut inbox.foreground_wait, priority == Some(Priority::Foreground));
     if let Some(old) = std::mem::replace(&mut inbox.priority, priority) {
-        queues[old as usize].members.remove(&component);
+        queues[old as usize].remove(component, &inbox.owners);
     }
     if let Some(new) = priority {
-        queues[new as usize].members.insert(component);
+        queues[new as usize].insert(component, &inbox.owners);
     }
 }

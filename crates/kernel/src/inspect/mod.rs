@@ -25,7 +25,7 @@ use crate::{
         rows::{Component, Referent, Status, Usage},
         schema::{
             ComponentKey, DeadLetterKey, EntryKey, HistoryKey, ImportNameKey, LogKey, ManifestKey,
-            SweepKey, WatcherKey,
+            SweepKey, TreeMemberKey, WatcherKey,
         },
     },
     transaction::get_schema_name,
@@ -131,7 +131,10 @@ impl Kernel {
         };
         let usage = self.store.get_usage(holder);
         let (pending_rejection_count, pending_cleanup_count) = self.count_unswept_rows(holder);
+        let ancestry = self.store.get(TreeMemberKey(holder)).map(|member| &member.ancestry);
         Some(ComponentSummary {
+            parent: ancestry.map(|ancestry| ancestry.parent),
+            ancestors: ancestry.map_or(Vec::new(), |ancestry| ancestry.ancestors.to_vec()),
             component: holder.to_component(self.shard),
             module: row.module,
             incarnation: row.incarnation,

@@ -38,6 +38,7 @@ use crate::{
         schema::{ChargeKey, ConfirmedEpochKey, EpochFenceKey, HeaderKey, SCHEMA_VERSION},
     },
     time::{alarms::Alarms, service_clock::ServiceClock},
+    trees::Trees,
 };
 
 /// The time for one slice's deliveries, and for each other kind of work in it.
@@ -72,6 +73,7 @@ pub struct Kernel {
     pub(crate) scheduler: Scheduler,
     pub(crate) sessions: Sessions,
     pub(crate) sweeper: Sweeper,
+    pub(crate) trees: Trees,
     /// The lengths of the two task queues.
     pub(crate) garbage_count: u64,
     pub(crate) settlement_count: u64,
@@ -156,6 +158,7 @@ impl Kernel {
             scheduler: Scheduler::default(),
             sessions: Sessions::default(),
             sweeper: Sweeper::default(),
+            trees: Trees::default(),
             statistics: ShardStatistics::default(),
             unmeasured_pause: None,
             batch_number: 1,
@@ -179,6 +182,7 @@ impl Kernel {
         self.load_lanes();
         self.load_channels();
         self.load_sweeps();
+        self.load_terminated_trees();
         self.load_module_uses();
         self.report_admin_records();
         self.restore_hook_scan = RestoreHookScan::new(self.generation);

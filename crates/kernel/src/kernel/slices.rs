@@ -31,6 +31,7 @@ impl Kernel {
         if self.scheduler.has_runnable_components()
             || self.garbage_count + self.settlement_count + self.deferred.get_item_count() > 0
             || !self.early_frames.is_empty()
+            || self.trees.has_work()
             || !self.ingress.is_empty()
             || self.has_unreviewed_sessions()
         {
@@ -99,6 +100,7 @@ impl LeaderStateMachine for Kernel {
         self.review_sessions();
         let is_backlogged = self.is_foreground_backlogged || self.is_thread_backlogged;
         self.run_sweeper(if is_backlogged { TASK_BUDGET_NS } else { SWEEP_BUDGET_NS });
+        self.scan_terminated_trees(TASK_BUDGET_NS);
         self.apply_overdue_segments();
         self.run_settlements(TASK_BUDGET_NS);
         let is_storm = !is_backlogged && self.deferred.get_item_count() > 0;

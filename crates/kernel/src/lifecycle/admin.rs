@@ -58,6 +58,7 @@ impl Kernel {
             (_, services::REDELIVER_DEAD_LETTER | services::DISCARD_DEAD_LETTER) => {
                 self.handle_dead_letter_request(component)
             }
+            (_, services::TERMINATE_TREE) => return self.run_tree_termination(component),
             (Status::Terminated { .. }, _) => Err(create_failure(&ServiceError::AlreadyTerminated)),
             (_, services::UPGRADE) => return self.prepare_upgrade(component),
             (_, services::MIGRATE) => match self.check_no_arguments(component) {
@@ -106,7 +107,7 @@ impl Kernel {
     }
 
     /// Consumes the request at the head of the admin lane. `outcome` holds no counted identity.
-    pub(super) fn answer_admin_request(&mut self, component: HolderId, outcome: Outcome<Identity>) {
+    pub(crate) fn answer_admin_request(&mut self, component: HolderId, outcome: Outcome<Identity>) {
         let mut request = self.pop_message(component, Lane::Admin);
         match outcome {
             Ok(value) => {

@@ -16,9 +16,10 @@ use crate::{
     identity::{HolderId, Identity, Message},
     storage::{
         rows::{Component, Event, Lane, Status},
-        schema::ComponentKey,
+        schema::{ComponentKey, TreeMemberKey},
     },
     transaction::check_limit,
+    trees::Ancestry,
 };
 
 const MAX_LABEL_COUNT: usize = 64;
@@ -88,18 +89,45 @@ impl Kernel {
     }
 
     /// Reserves a component for a request that was placed in this shard.
-    pub(crate) fn begin_spawn(&mut self, request: Box<Message>) {
-        let arguments = match decode_spawn_request(&request) {
+    pub(crate) fn begin_spawn(&mut self, request: Box<Message>, ancestry: Option<Ancestry>) {
+        let arguments = match self.validate_spawn(&request, ancestry.as_ref()) {
             Ok(arguments) => arguments,
             Err(rejection) => return self.return_to_sender(request, rejection),
         };
         let component = self.names.allocate_holder(false);
         let row = Component::new(Status::Spawning, arguments.module, arguments.labels);
         self.store.insert(ComponentKey(component), row);
+        if let Some(ancestry) = ancestry {
+            self.add_tree_member(component, ancestry);
+        }
         self.push_event(component, Lane::Admin, Event::Message(request));
     }
 
+    fn validate_spawn(
+        &mut self,
+        request: &Message,
+        ancestry: Option<&Ancestry>,
+    ) -> Result<SpawnArguments, Rejection<Identity>> {
+        if let Some(ancestry) = ancestry {
+            self.check_ancestors_live(ancestry)
+                .and_then(|()| self.check_descendant_counts(ancestry))
+                .map_err(|message| create_failure(&ServiceError::StartFailed { message }))?;
+        }
+        decode_spawn_request(request)
+    }
+
     pub(super) fn prepare_spawn(&mut self, component: HolderId) {
+        let member = self.store.get(TreeMemberKey(component)).cloned();
+        if let Some(Err(message)) = member.map(|member| self.check_ancestors_live(&member.ancestry))
+        {
+            let module = self.store.get_component(component).module;
+            return self.fail_start(
+                component,
+                module,
+                false,
+                ServiceError::StartFailed { message },
+            );
+        }
         let requester = self.store.peek_message(component, Lane::Admin).sender;
         if !self.admit_spawn(component, requester) {
             return;

@@ -4,7 +4,10 @@
 //! so its progress changes no outcome. Entries and elements are only read, to release what they
 //! hold, and then removed by one range deletion: the log does not grow with their number.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use rustc_hash::FxHashMap;
 use vatwork_abi::{Incarnation, NameKind};
@@ -17,13 +20,14 @@ use super::{
 use crate::{
     Kernel,
     channels::AcknowledgementStatus,
-    delivery::scheduler::RoundRobin,
+    delivery::scheduler::FairQueue,
     identity::HolderId,
     storage::{
         Key, KeyRange,
         rows::{Object, Referent, Sweep, SweepPhase},
         schema::{ElementKey, EntryKey, ResultKey, SweepKey, UsageKey, WatcherKey},
     },
+    trees::Owners,
 };
 
 /// The `incarnation` of the jobs of an ended holder.
@@ -35,11 +39,17 @@ const MAX_CREDIT: Duration = Duration::from_millis(4);
 const MIN_STEP_TIME: Duration = Duration::from_micros(50);
 const MAX_STEP_ROW_COUNT: usize = 256;
 
+struct HolderJobs {
+    owners: Owners,
+    jobs: BTreeSet<(SweepPhase, Incarnation)>,
+}
+
 #[derive(Default)]
 pub struct Sweeper {
-    jobs: FxHashMap<HolderId, BTreeSet<(SweepPhase, Incarnation)>>,
+    holders: BTreeMap<HolderId, HolderJobs>,
+    job_count: u64,
     /// Each holder with jobs either takes turns, or waits for an acknowledgement.
-    active_holders: RoundRobin<HolderId>,
+    active_holders: FairQueue,
     waiting_holders: BTreeSet<HolderId>,
     pub(super) windows: FxHashMap<HolderId, RejectionWindow>,
     pub(super) recent_upgrades: RecentUpgrades,
@@ -50,7 +60,7 @@ pub struct Sweeper {
 
 impl Sweeper {
     pub fn get_deadline(&self) -> Option<MonotonicTime> {
-        (!self.active_holders.members.is_empty()).then_some(self.next_tick)
+        (!self.active_holders.is_empty()).then_some(self.next_tick)
     }
 
     pub fn is_rejecting(&self) -> bool {
@@ -58,51 +68,63 @@ impl Sweeper {
     }
 
     pub fn get_job_count(&self) -> u64 {
-        self.jobs.values().map(|jobs| jobs.len() as u64).sum()
+        self.job_count
     }
 
     pub fn resume_waiting_jobs(&mut self) {
-        self.active_holders.members.append(&mut self.waiting_holders);
+        for holder in std::mem::take(&mut self.waiting_holders) {
+            self.active_holders.insert(holder, &self.holders[&holder].owners);
+        }
+    }
+
+    fn await_acknowledgement(&mut self, holder: HolderId) {
+        self.active_holders.remove(holder, &self.holders[&holder].owners);
+        self.waiting_holders.insert(holder);
     }
 
     pub fn record_delivery_cost(&mut self, cost_ns: u64) {
         self.mean_delivery_cost_ns = (self.mean_delivery_cost_ns * 63 + cost_ns) / 64;
     }
 
-    fn register_job(&mut self, SweepKey(holder, phase, incarnation): SweepKey) {
-        self.jobs.entry(holder).or_default().insert((phase, incarnation));
-        self.active_holders.members.insert(holder);
+    fn register_job(&mut self, SweepKey(holder, phase, incarnation): SweepKey, owners: Owners) {
+        self.active_holders.insert(holder, &owners);
+        let entry =
+            self.holders.entry(holder).or_insert(HolderJobs { owners, jobs: BTreeSet::new() });
+        self.job_count += u64::from(entry.jobs.insert((phase, incarnation)));
     }
 
     fn unregister_job(&mut self, SweepKey(holder, phase, incarnation): SweepKey) {
-        let jobs = self.jobs.get_mut(&holder).expect("job is registered");
-        jobs.remove(&(phase, incarnation));
+        let HolderJobs { owners, jobs } = self.holders.get_mut(&holder).expect("job is registered");
+        self.job_count -= u64::from(jobs.remove(&(phase, incarnation)));
         if jobs.is_empty() {
-            self.jobs.remove(&holder);
-            self.active_holders.members.remove(&holder);
+            self.active_holders.remove(holder, owners);
+            self.holders.remove(&holder);
         }
     }
 
     /// Components come before sessions.
     pub fn iter_active_holders(&self) -> impl Iterator<Item = HolderId> {
-        self.active_holders.members.iter().copied()
+        self.holders.keys().copied().filter(|holder| !self.waiting_holders.contains(holder))
     }
 
     /// The holder's jobs, in the order in which they run.
     pub fn iter_job_keys(&self, holder: HolderId) -> impl Iterator<Item = SweepKey> {
-        let jobs = self.jobs.get(&holder).into_iter().flatten();
+        let jobs = self.holders.get(&holder).into_iter().flat_map(|entry| &entry.jobs);
         jobs.map(move |(phase, incarnation)| SweepKey(holder, *phase, *incarnation))
     }
 }
 
 impl Kernel {
     pub(crate) fn load_sweeps(&mut self) {
-        self.store.load_table().into_iter().for_each(|key| self.sweeper.register_job(key));
+        for key @ SweepKey(holder, ..) in self.store.load_table() {
+            self.sweeper.register_job(key, self.store.get_owners(holder));
+        }
     }
 
     fn add_job(&mut self, key: SweepKey, job: Sweep) {
         self.store.insert(key.clone(), job);
-        self.sweeper.register_job(key);
+        let owners = self.store.get_owners(key.0);
+        self.sweeper.register_job(key, owners);
     }
 
     fn add_range_job(&mut self, key: SweepKey, remaining: KeyRange, remaining_count: u64) {
@@ -111,6 +133,10 @@ impl Kernel {
     }
 
     fn remove_job(&mut self, key: SweepKey) {
+        // A terminated component's last job.
+        if let SweepKey(component, SweepPhase::Elements, WHOLE_HOLDER) = key {
+            self.retire_tree_member(component);
+        }
         self.store.delete(key.clone());
         self.sweeper.unregister_job(key);
     }
@@ -267,8 +293,7 @@ impl Kernel {
         match phase {
             SweepPhase::FinalMessages => {
                 if self.await_final_messages(holder, job) == AcknowledgementStatus::Awaited {
-                    self.sweeper.active_holders.members.remove(&holder);
-                    self.sweeper.waiting_holders.insert(holder);
+                    self.sweeper.await_acknowledgement(holder);
                 }
                 0
             }

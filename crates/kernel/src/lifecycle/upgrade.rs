@@ -218,7 +218,7 @@ impl Kernel {
         self.append_history(component, plan.module, None);
     }
 
-    fn fail_start(
+    pub(super) fn fail_start(
         &mut self,
         component: HolderId,
         module: ModuleHash,
@@ -229,6 +229,7 @@ impl Kernel {
         if self.store.find_component(component).is_none() {
             self.store.delete(ComponentKey(component));
             self.names.remove_holder(component);
+            self.remove_tree_member(component);
         } else if !is_dry_run {
             self.append_history(component, module, Some(truncate_text(error.to_string())));
         }

@@ -69,8 +69,12 @@ impl Kernel {
         }
     }
 
+    pub(crate) fn get_majority_disk_quota(&self) -> u64 {
+        get_disk_quota(self.disk_limits.median)
+    }
+
     fn get_majority_quota(&self) -> u64 {
-        self.config.storage_quota_bytes.min(get_disk_quota(self.disk_limits.median))
+        self.config.storage_quota_bytes.min(self.get_majority_disk_quota())
     }
 
     /// Another program can fill a disk too. The shard survives the loss of a minority, so the disks
@@ -85,6 +89,7 @@ impl Kernel {
         if let Some(&granted_bytes) = self.disk_limits.granted_quotas.get(&component) {
             shard_quota = granted_bytes.clamp(shard_quota, self.get_majority_quota());
         }
+        shard_quota = shard_quota.min(self.find_tree_disk_share(component).unwrap_or(u64::MAX));
         let Some(remote) = self.disk_limits.remote_quotas.get_mut(&component) else {
             return shard_quota;
         };
@@ -183,11 +188,15 @@ impl Kernel {
     pub(crate) fn admit_spawn(&mut self, component: HolderId, requester: Sender) -> bool {
         let is_short =
             |space: DiskSpace| space.get_free_bytes() < space.get_reserve_bytes() / 2 * 3;
+        let is_tree_full = self.find_tree_disk_share(component).is_some();
         let (limits, now) = (&mut self.disk_limits, self.now.monotonic);
-        if requester.holder.is_session || !is_short(limits.fullest) {
+        if requester.holder.is_session || !(is_tree_full || is_short(limits.fullest)) {
             return true;
         }
-        if !is_short(limits.median) && limits.next_spawn_time < now + RETRY_INTERVAL {
+        if !is_tree_full
+            && !is_short(limits.median)
+            && limits.next_spawn_time < now + RETRY_INTERVAL
+        {
             limits.next_spawn_time = limits.next_spawn_time.max(now) + SLOW_SPAWN_INTERVAL;
             return true;
         }

@@ -139,5 +139,6 @@ impl Kernel {
             return self.charge_session_messages(component, delta_bytes);
         }
         adjust_count(&mut self.store.get_usage_mut(component).queued_bytes, delta_bytes);
+        self.update_tree_storage(component);
     }
 }

@@ -60,6 +60,7 @@ impl Kernel {
             Garbage::Entry(holder, name) => {
                 if let Some(incarnation) = self.store.get_live_incarnation(holder) {
                     self.free_entry(holder, incarnation, name);
+                    self.update_tree_storage(holder);
                 }
             }
             Garbage::Elements(holder, collection, range) => {
@@ -67,6 +68,7 @@ impl Kernel {
                 let lifetime = incarnation.map(|current| collection.view_from(current).lifetime);
                 if lifetime == Some(collection.lifetime) {
                     self.free_elements(holder, collection, range);
+                    self.update_tree_storage(holder);
                 }
             }
             Garbage::Results(session, range) => {

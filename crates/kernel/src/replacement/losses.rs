@@ -122,7 +122,7 @@ impl Losses {
                 return;
             }
             for item in decode_items(&segment.payload).expect("stored segment is well-formed") {
-                if let Item::Message(message) = item {
+                if let Item::Message(message) | Item::Spawn(message, _) = item {
                     self.add_message(*message, "in its sender's outbox");
                 }
             }

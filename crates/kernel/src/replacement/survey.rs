@@ -138,7 +138,7 @@ impl Survey {
 
     /// The lost shard may or may not have received `item`, so its replacement skips it.
     fn add_undeliverable_item(&mut self, lost_shard: ShardId, item: Item) {
-        let Item::Message(message) = item else { return };
+        let (Item::Message(message) | Item::Spawn(message, _)) = item else { return };
         self.orphaned_promises.extend(message.iter_resolvers().map(|resolver| resolver.promise));
         self.unacknowledged_messages.entry(lost_shard).or_default().push(*message);
     }

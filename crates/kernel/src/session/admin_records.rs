@@ -29,7 +29,7 @@ fn describe_arguments(request: &Message) -> Option<String> {
             let module = module.map_or("previous".to_owned(), |module| module.to_string());
             format!(" module={module} dry_run={}", options.dry_run)
         }
-        services::TERMINATE => {
+        services::TERMINATE | services::TERMINATE_TREE => {
             let TerminateArguments { reason } = decode_arguments(request).ok()?;
             format!(" reason={:?}", format!("{reason:.64}"))
         }

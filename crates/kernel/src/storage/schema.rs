@@ -10,7 +10,7 @@
 use bytes::Bytes;
 use vatwork_abi::{Incarnation, LocalName, Manifest, ModuleHash, Record};
 use vatwork_types::{
-    ClientId, ShardId, TokenId,
+    ClientId, ComponentId, ShardId, TokenId,
     backup::RestoreProgress,
     format::FormatVersion,
     inspect::{LogRecord, UpgradeRecord},
@@ -209,4 +209,12 @@ define_tables! {
     41 Lazy confirmed_epoch: ConfirmedEpochKey(unit: ()) => u32;
     /// For each shard that has been forced, a sequence number above those of its lost epochs.
     42 Resident epoch_fences: EpochFenceKey(shard: ShardId) => u32;
+
+    /// The ancestry of each component that another one spawned.
+    44 Lazy tree_members: TreeMemberKey(component: HolderId) => crate::trees::TreeMember;
+    /// The sum of the charges of this shard's descendants of each ancestor that has a limit.
+    45 Lazy tree_usage: TreeUsageKey(ancestor: ComponentId) => crate::trees::limits::TreeUsage;
+    /// Every tree that was terminated as a whole, whether or not it had members here.
+    46 Lazy terminated_trees: TerminatedTreeKey(tree: ComponentId)
+        => crate::trees::termination::TerminatedTree;
 }

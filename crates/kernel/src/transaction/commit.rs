@@ -62,6 +62,7 @@ impl Kernel {
                 self.store.evict_row(EntryKey(component, name));
             }
         }
+        self.update_tree_storage(component);
         if let Some(reason) = changes.exit_reason.take() {
             self.terminate_component(component, reason);
         }

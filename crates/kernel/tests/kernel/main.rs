@@ -20,6 +20,7 @@ mod scans;
 mod scheduling;
 mod service_arguments;
 mod sessions;
+mod spawn_trees;
 mod storage_quota;
 mod support;
 mod termination;

@@ -1,0 +1,219 @@
+//! `Admin.terminate_tree`: ends a component and its descendants in every shard.
+//!
+//! Each shard stores a permanent record of the tree, refuses its spawns from then on, and scans its
+//! members. So the tree cannot outgrow the request, however deep it is. Each member then ends like
+//! any other component.
+//!
+//! The request stays at the head of the admin lane until every shard has confirmed its scan. Orders
+//! and confirmations are repeated signals: channel items would wait behind the tree's own traffic.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use vatwork_abi::{Rejection, Value, services::TerminateArguments};
+use vatwork_types::{ComponentId, ShardId};
+
+use super::{Ancestry, MAX_ANCESTOR_COUNT, Trees};
+use crate::{
+    Kernel,
+    delivery::routing::create_failure,
+    identity::{HolderId, Identity},
+    lifecycle::admin::decode_arguments,
+    storage::{
+        KeyRange,
+        rows::{Lane, Status},
+        schema::{TerminatedTreeKey, TreeMemberKey},
+    },
+};
+
+const PAGE_ROW_COUNT: usize = 32;
+/// Every member's exit record repeats the reason.
+const MAX_REASON_LENGTH: usize = 256;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct TerminatedTree {
+    reason: String,
+    /// The tree members of this shard that have yet to be examined.
+    unscanned: KeyRange,
+}
+
+/// Between the shard of `tree` and another.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum TreeSignal {
+    Terminate {
+        tree: ComponentId,
+        reason: String,
+    },
+    /// The sender has no running member. It may have placed some in any of its `shard_count` shards.
+    Terminated {
+        tree: ComponentId,
+        shard_count: usize,
+    },
+}
+
+#[derive(Default)]
+pub(super) struct TreeTerminations {
+    /// Those with `unscanned` rows.
+    unfinished_trees: BTreeSet<ComponentId>,
+    /// The shards that have confirmed each request in progress. A new leader asks them again.
+    confirmations: BTreeMap<ComponentId, BTreeSet<ShardId>>,
+}
+
+impl Trees {
+    pub fn has_work(&self) -> bool {
+        !self.terminations.unfinished_trees.is_empty()
+    }
+}
+
+impl Kernel {
+    pub(crate) fn load_terminated_trees(&mut self) {
+        for key in self.store.load_table::<TerminatedTreeKey>() {
+            if self.store.get(key.clone()).is_some_and(|row| !row.unscanned.is_empty()) {
+                self.trees.terminations.unfinished_trees.insert(key.0);
+            }
+        }
+    }
+
+    pub(crate) fn check_ancestors_live(&mut self, ancestry: &Ancestry) -> Result<(), String> {
+        match ancestry
+            .ancestors
+            .iter()
+            .any(|tree| self.store.get(TerminatedTreeKey(*tree)).is_some())
+        {
+            true => Err("the spawner belongs to a terminated tree".to_owned()),
+            false => Ok(()),
+        }
+    }
+
+    /// Serves the request at the head of the admin lane, and again whenever `component` is woken.
+    pub(crate) fn run_tree_termination(&mut self, component: HolderId) {
+        let reason = match self.validate_tree_termination(component) {
+            Ok(reason) => reason,
+            Err(rejection) => return self.answer_admin_request(component, Err(rejection)),
+        };
+        let tree = component.to_component(self.shard);
+        self.record_terminated_tree(tree, &reason);
+        self.terminate_tree_member(component, &reason);
+        self.trees.terminations.confirmations.entry(tree).or_default();
+        let unconfirmed_shards = self.list_unconfirmed_shards(tree);
+        if unconfirmed_shards.is_empty() {
+            self.trees.terminations.confirmations.remove(&tree);
+            return self.answer_admin_request(component, Ok(Value::null()));
+        }
+        for shard in unconfirmed_shards.into_iter().filter(|shard| *shard != self.shard) {
+            let signal = TreeSignal::Terminate { tree, reason: reason.clone() };
+            self.channels.get_signals_mut(shard).trees.push(signal);
+        }
+        self.scheduler
+            .schedule_wake(component, self.now.monotonic + self.config.retransmit_timeout);
+        self.scheduler.block_lane(component, Lane::Admin);
+    }
+
+    /// Returns the reason.
+    fn validate_tree_termination(
+        &mut self,
+        component: HolderId,
+    ) -> Result<String, Rejection<Identity>> {
+        let request = self.store.peek_message(component, Lane::Admin);
+        let TerminateArguments { reason } = decode_arguments(request)?;
+        // It ends components whose `Admin` the caller lacks, and leaves a row in every shard.
+        if !request.sender.holder.is_session {
+            return Err(create_failure("only a client can call terminate_tree"));
+        }
+        if self.store.get_ancestors(component).len() == MAX_ANCESTOR_COUNT {
+            return Err(create_failure(&format!(
+                "the component has at least max_ancestor_count={MAX_ANCESTOR_COUNT} ancestors, so \
+                 its descendants do not record it: terminate the tree of one of its ancestors"
+            )));
+        }
+        Ok(format!("{reason:.MAX_REASON_LENGTH$}"))
+    }
+
+    fn list_unconfirmed_shards(&self, tree: ComponentId) -> BTreeSet<ShardId> {
+        let TreeTerminations { unfinished_trees, confirmations } = &self.trees.terminations;
+        let peers = self.directory.get_shards().difference(&confirmations[&tree]).copied();
+        let own_shard = unfinished_trees.contains(&tree).then_some(self.shard);
+        peers.filter(|shard| *shard != self.shard).chain(own_shard).collect()
+    }
+
+    fn record_terminated_tree(&mut self, tree: ComponentId, reason: &str) {
+        if self.store.get(TerminatedTreeKey(tree)).is_none() {
+            let (reason, unscanned) =
+                (reason.to_owned(), KeyRange::from_prefix::<TreeMemberKey>(()));
+            self.store.insert(TerminatedTreeKey(tree), TerminatedTree { reason, unscanned });
+            self.trees.terminations.unfinished_trees.insert(tree);
+        }
+    }
+
+    pub(crate) fn receive_tree_signal(&mut self, peer: ShardId, signal: TreeSignal) {
+        match signal {
+            TreeSignal::Terminate { tree, reason } if tree.shard == peer => {
+                self.record_terminated_tree(tree, &reason);
+                if !self.trees.terminations.unfinished_trees.contains(&tree) {
+                    self.confirm_tree_termination(tree);
+                }
+            }
+            // Otherwise the peer is asked again, until this shard knows every shard that it knows.
+            TreeSignal::Terminated { tree, shard_count }
+                if shard_count <= self.directory.get_shards().len() =>
+            {
+                self.receive_tree_confirmation(peer, tree);
+            }
+            _ => {}
+        }
+    }
+
+    fn confirm_tree_termination(&mut self, tree: ComponentId) {
+        if tree.shard == self.shard {
+            return self.receive_tree_confirmation(self.shard, tree);
+        }
+        let signal =
+            TreeSignal::Terminated { tree, shard_count: self.directory.get_shards().len() };
+        self.channels.get_signals_mut(tree.shard).trees.push(signal);
+    }
+
+    fn receive_tree_confirmation(&mut self, shard: ShardId, tree: ComponentId) {
+        let Some(shards) = self.trees.terminations.confirmations.get_mut(&tree) else { return };
+        shards.insert(shard);
+        if self.list_unconfirmed_shards(tree).is_empty() {
+            self.scheduler.wake_component(tree.into());
+        }
+    }
+
+    pub(crate) fn scan_terminated_trees(&mut self, budget_ns: u64) {
+        if !self.trees.has_work() {
+            return;
+        }
+        let end_ns = self.read_clock_ns() + budget_ns;
+        while self.read_clock_ns() < end_ns
+            && let Some(&tree) = self.trees.terminations.unfinished_trees.first()
+        {
+            let row = self.store.get_slot(TerminatedTreeKey(tree)).take();
+            let mut row = row.expect("unfinished tree has a row");
+            for (TreeMemberKey(component), member) in
+                self.store.scan_bounded_page(&mut row.unscanned, PAGE_ROW_COUNT)
+            {
+                if member.ancestry.ancestors.contains(&tree) {
+                    self.terminate_tree_member(component, &row.reason);
+                }
+            }
+            if row.unscanned.is_empty() {
+                self.trees.terminations.unfinished_trees.remove(&tree);
+                self.confirm_tree_termination(tree);
+            }
+            self.store.insert(TerminatedTreeKey(tree), row);
+        }
+    }
+
+    fn terminate_tree_member(&mut self, component: HolderId, reason: &str) {
+        if self.unpark_delivery(component).is_some() {
+            self.reserve_execution_slots();
+        }
+        match self.store.get_component(component).status {
+            // Its spawn request runs again, and is refused.
+            Status::Spawning => self.scheduler.wake_component(component),
+            Status::Terminated { .. } => {}
+            _ => self.terminate_component(component, reason.to_owned()),
+        }
+    }
+}

@@ -1,0 +1,397 @@
+//! Components that spawn components: fairness, limits, and the termination of a whole tree.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use vatwork_abi::{codec::Slot, services::*, *};
+use vatwork_kernel::KernelConfig;
+use vatwork_types::{inspect::*, request::*, session::*, *};
+
+use crate::support::*;
+
+const SHARD_COUNT: u32 = 3;
+
+/// What a component does in its `start`, and passes on to its children.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Growth {
+    spawner: Slot,
+    module: ModuleHash,
+    child_count: u32,
+    /// The generations below this component.
+    height: u64,
+    activity: Activity,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+enum Activity {
+    None,
+    Exit,
+    SendToSelf,
+    /// Sends itself a message whose delivery yields this often, again and again.
+    Spin(u64),
+    /// Spins in `start`.
+    SpinAtStart(u64),
+    /// Stores a record of this size.
+    Store(usize),
+    /// Sends `add` to this object.
+    Send(Slot),
+}
+
+fn send_message(
+    guest: &mut Guest,
+    target: LocalName,
+    method: &str,
+    arguments: impl Serialize,
+    reply: ReplyMode,
+) -> GuestResult<()> {
+    let (method, arguments) = (method.into(), to_value(arguments));
+    guest.run_syscall(Syscall::Send { target, method, arguments, reply }).map(drop)
+}
+
+fn spawn_children(guest: &mut Guest, growth: Growth) -> GuestResult<()> {
+    let Some(height) = growth.height.checked_sub(1) else { return Ok(()) };
+    let (arguments, labels) = (to_value(Growth { height, ..growth }), Default::default());
+    let request =
+        SpawnArguments { module: growth.module, arguments, labels, placement: Placement::Any };
+    (0..growth.child_count).try_for_each(|_| {
+        send_message(guest, growth.spawner.0, SPAWN, &request, ReplyMode::Promise)
+    })
+}
+
+fn run_activity(guest: &mut Guest, activity: Activity) -> GuestResult<()> {
+    let root = guest.root;
+    match activity {
+        Activity::None => Ok(()),
+        Activity::Exit => guest.run_syscall(Syscall::Exit { reason: "finished".into() }).map(drop),
+        Activity::SendToSelf | Activity::Spin(_) => {
+            send_message(guest, root, "act", activity, ReplyMode::OneWay)
+        }
+        Activity::SpinAtStart(count) => (0..count).try_for_each(|_| guest.yield_thread()),
+        Activity::Store(byte_count) => {
+            let record = to_record("x".repeat(byte_count));
+            guest.run_syscall(Syscall::WriteObject { object: root, record }).map(drop)
+        }
+        Activity::Send(target) => send_message(guest, target.0, "add", 1, ReplyMode::OneWay),
+    }
+}
+
+fn run_member(guest: &mut Guest, event: Event) -> GuestResult {
+    match event {
+        Event::Start { arguments, .. } => {
+            let growth: Growth = from_value(&arguments);
+            guest
+                .run_syscall(Syscall::WriteObject { object: guest.root, record: to_record(()) })?;
+            spawn_children(guest, growth)?;
+            run_activity(guest, growth.activity)?;
+        }
+        Event::Message { method, arguments, .. } if method == "grow" => {
+            spawn_children(guest, from_value(&arguments))?
+        }
+        Event::Message { method, arguments, .. } if method == "call" => {
+            let (target, method, reason): (Slot, String, String) = from_value(&arguments);
+            send_message(
+                guest,
+                target.0,
+                &method,
+                TerminateArguments { reason },
+                ReplyMode::OneWay,
+            )?;
+        }
+        Event::Message { arguments, .. } => {
+            let activity = from_value(&arguments);
+            if let Activity::Spin(count) = activity {
+                (0..count).try_for_each(|_| guest.yield_thread())?;
+            }
+            run_activity(guest, activity)?;
+        }
+        _ => unreachable!("a member has no handler"),
+    }
+    Ok(Completion::Return(Value::null()))
+}
+
+fn import_capability(client: &mut Client, capability: Capability) -> Slot {
+    match client.run_operation(SessionOperation::Import(capability)) {
+        Response::Imported(name) => Slot(name),
+        response => panic!("expected a name, not {response:?}"),
+    }
+}
+
+/// Returns a client, and the growth of an endless binary tree.
+fn start_cluster(shard_count: u32, max_descendant_count: u64) -> (Client, Growth) {
+    let mut client = Client::with_config(
+        shard_count,
+        KernelConfig { max_descendant_count, ..KernelConfig::default() },
+    );
+    let module = client
+        .engine
+        .register_module(create_manifest(&["grow", "act", "call"], &[], 1), run_member);
+    let spawner = import_capability(&mut client, Capability::Spawner);
+    (client, Growth { spawner, module, child_count: 2, height: u64::MAX, activity: Activity::None })
+}
+
+fn spawn_root(client: &mut Client, growth: Growth) -> Spawned {
+    from_value(&client.try_spawn(1, growth.module, growth).unwrap())
+}
+
+fn list_components(client: &mut Client) -> Vec<ComponentSummary> {
+    let mut summaries = Vec::<ComponentSummary>::new();
+    for shard in Vec::from_iter(client.shards.keys().copied()) {
+        let mut after = None;
+        while let Response::Report(report) = client
+            .run_request(shard, ShardRequest::Inspect(Query::Components { after, limit: 1000 }))
+            && let Report::Components(page) = *report
+            && let Some(last) = page.last()
+        {
+            after = Some(last.component);
+            summaries.extend(page);
+        }
+    }
+    summaries
+}
+
+fn list_running(client: &mut Client) -> Vec<ComponentSummary> {
+    let mut summaries = list_components(client);
+    summaries.retain(|summary| summary.status == ComponentStatus::Running);
+    summaries
+}
+
+fn create_tree_termination(admin: Slot) -> Command {
+    create_call(admin, TERMINATE_TREE, TerminateArguments { reason: "runaway".into() })
+}
+
+fn terminate_tree(client: &mut Client, admin: Slot) {
+    assert_eq!(
+        client.run_command(create_tree_termination(admin)),
+        Response::Settled(Ok(Value::null()))
+    );
+}
+
+fn count_rounds(client: &mut Client, target: Slot, method: &str, arguments: impl Serialize) -> u64 {
+    let request_id = client.submit_command(create_call(target, method, arguments));
+    let round_count = client.run_until(|cluster| cluster.find_final_response(request_id).is_some());
+    assert!(matches!(client.find_final_response(request_id), Some(Response::Settled(Ok(_)))));
+    round_count
+}
+
+#[test]
+fn bystanders_in_every_shard_are_answered_at_once_while_a_tree_grows() {
+    let (mut client, growth) = start_cluster(SHARD_COUNT, u64::MAX);
+    let bystanders = [1, 2, 3].map(|shard| client.spawn_service(shard).root);
+    spawn_root(&mut client, Growth { activity: Activity::SendToSelf, ..growth });
+    for bystander in bystanders.into_iter().cycle().take(120) {
+        assert!(count_rounds(&mut client, bystander, "add", 1) <= 4);
+    }
+    assert!(client.get_statistics(2).queued_event_count > 2000);
+}
+
+#[test]
+fn sibling_of_a_runaway_subtree_is_answered_and_can_spawn() {
+    let (mut client, growth) = start_cluster(1, 8000);
+    spawn_root(&mut client, Growth { height: 1, ..growth });
+    client.run_until_idle();
+    let children = list_running(&mut client).split_off(1);
+    let [runaway, sibling] = [0, 1]
+        .map(|index| import_capability(&mut client, Capability::Root(children[index].component)));
+    client.call_method::<()>(runaway, "grow", Growth { activity: Activity::SendToSelf, ..growth });
+    for _ in 0..300 {
+        assert!(count_rounds(&mut client, sibling, "act", Activity::None) <= 2);
+    }
+    client.run_for(Duration::from_secs(2));
+    assert_eq!(list_running(&mut client).len(), 3 + 4000);
+    client.call_method::<()>(sibling, "grow", Growth { height: 1, ..growth });
+    client.run_for(Duration::from_millis(10));
+    assert_eq!(list_running(&mut client).len(), 3 + 4000 + 2);
+}
+
+#[test]
+fn long_deliveries_of_a_tree_do_not_take_every_execution_slot() {
+    let (mut client, growth) = start_cluster(1, u64::MAX);
+    let bystander = client.spawn_service(1).root;
+    spawn_root(
+        &mut client,
+        Growth { child_count: 1000, height: 1, activity: Activity::Spin(5), ..growth },
+    );
+    client.run_for(Duration::from_millis(2000));
+    assert!(count_rounds(&mut client, bystander, "spin", 5) < 200);
+}
+
+#[test]
+fn exits_of_a_tree_do_not_delay_the_proof_of_a_bystander() {
+    let (mut client, growth) = start_cluster(1, u64::MAX);
+    let bystander = client.spawn_service(1);
+    spawn_root(&mut client, Growth { activity: Activity::Exit, ..growth });
+    client.run_for(Duration::from_millis(200));
+    assert!(client.get_statistics(1).pending_sweep_count > 10_000);
+    let monitor = client.submit_command(Command::Monitor { object: bystander.root.0 });
+    client.call_method::<()>(
+        bystander.admin,
+        TERMINATE,
+        TerminateArguments { reason: "test".into() },
+    );
+    assert!(client.run_until(|cluster| cluster.find_final_response(monitor).is_some()) <= 5);
+}
+
+#[test]
+fn tree_stops_growing_at_its_limit_and_termination_frees_it() {
+    let (mut client, growth) = start_cluster(SHARD_COUNT, 64);
+    let root = spawn_root(&mut client, Growth { child_count: 300, height: 1, ..growth });
+    client.run_until_idle();
+    let children = list_running(&mut client).split_off(1);
+    assert_eq!(children.len(), 3 * 64);
+    for child in &children[..3] {
+        let admin = import_capability(&mut client, Capability::Admin(child.component));
+        client.call_method::<()>(admin, TERMINATE, TerminateArguments { reason: "test".into() });
+    }
+    client.run_until_idle();
+    client.call_method::<()>(root.root, "grow", Growth { child_count: 300, height: 1, ..growth });
+    client.run_until_idle();
+    assert_eq!(list_running(&mut client).len(), 1 + 3 * 64);
+    client.audit_state();
+}
+
+#[test]
+fn tree_that_outgrows_the_disk_quota_waits_while_other_components_grow() {
+    const MIB: u64 = 1 << 20;
+    let (mut client, growth) = start_cluster(1, u64::MAX);
+    // The reserve is 1 MiB, so the quota is 4 MiB.
+    client.get_shard(1).kernel.set_disk_spaces(vec![DiskSpace::new(3 * MIB, 4 * MIB)]);
+    let growth = Growth { height: 4, activity: Activity::Store(500_000), ..growth };
+    spawn_root(&mut client, growth);
+    client.run_for(Duration::from_secs(3));
+    let members = list_running(&mut client);
+    assert_eq!(members.len(), 1 + 9);
+
+    let member = import_capability(&mut client, Capability::Root(members[1].component));
+    let request_id = client.submit_command(create_call(member, "act", Activity::Store(600_000)));
+    let bystander = spawn_root(&mut client, Growth { height: 0, ..growth }).root;
+    client.call_method::<()>(bystander, "act", Activity::Store(900_000));
+    client.run_for(Duration::from_secs(3));
+    assert_eq!(client.find_final_response(request_id), None);
+    client.get_shard(1).kernel.set_disk_spaces(vec![DiskSpace::new(20 * MIB, 4 * MIB)]);
+    assert!(matches!(client.wait_for_response(request_id), Response::Settled(Ok(_))));
+    client.audit_state();
+}
+
+#[test]
+fn termination_ends_a_growing_tree_of_any_shape() {
+    let activities =
+        [Activity::None, Activity::Exit, Activity::Spin(1000), Activity::SpinAtStart(3)];
+    for (child_count, activity) in
+        [1, 2].into_iter().flat_map(|count| activities.map(|next| (count, next)))
+    {
+        let (mut client, growth) = start_cluster(SHARD_COUNT, u64::MAX);
+        let bystander = client.spawn_service(2).root;
+        let root = spawn_root(&mut client, Growth { child_count, activity, ..growth });
+        client.run_for(Duration::from_millis(60));
+        terminate_tree(&mut client, root.admin);
+        assert_eq!(list_running(&mut client).len(), 1);
+        client.run_until_idle();
+        assert_eq!(list_running(&mut client).len(), 1);
+        assert!(list_components(&mut client).len() > 5);
+        client.call_method::<()>(bystander, "spin", 2);
+        client.audit_state();
+    }
+}
+
+#[test]
+fn termination_completes_despite_a_failover_at_any_step() {
+    for (round_count, shard) in (0..12).flat_map(|count| [1, 2].map(|shard| (count, shard))) {
+        let (mut client, growth) = start_cluster(SHARD_COUNT, u64::MAX);
+        let root = spawn_root(&mut client, growth);
+        client.run_for(Duration::from_millis(15));
+        let Command::Call { target, method, arguments, .. } = create_tree_termination(root.admin)
+        else {
+            unreachable!("it is a call")
+        };
+        assert_eq!(client.run_command(Command::Send { target, method, arguments }), Response::Done);
+        (0..round_count).for_each(|_| client.run_round());
+        client.run_slice(shard);
+        client.restart_leader(shard);
+        client.frames.clear();
+        client.run_until_idle();
+        assert_eq!(list_running(&mut client), []);
+        client.audit_state();
+    }
+}
+
+#[test]
+fn termination_is_answered_only_once_every_shard_has_ended_its_members() {
+    let (mut client, growth) = start_cluster(SHARD_COUNT, u64::MAX);
+    let root = spawn_root(&mut client, Growth { height: 5, ..growth });
+    client.run_until_idle();
+    client.broken_links.insert((1, 3));
+    let request_id = client.submit_command(create_tree_termination(root.admin));
+    client.run_for(Duration::from_secs(2));
+    assert_eq!(client.find_final_response(request_id), None);
+    let shards =
+        Vec::from_iter(list_running(&mut client).iter().map(|summary| summary.component.shard));
+    assert!(!shards.is_empty() && shards.iter().all(|shard| *shard == ShardId(3)));
+    client.broken_links.clear();
+    assert_eq!(client.wait_for_response(request_id), Response::Settled(Ok(Value::null())));
+    assert_eq!(list_running(&mut client), []);
+    terminate_tree(&mut client, root.admin);
+}
+
+#[test]
+fn termination_of_a_subtree_spares_its_ancestors_and_siblings() {
+    let (mut client, growth) = start_cluster(SHARD_COUNT, u64::MAX);
+    let root = spawn_root(&mut client, Growth { height: 4, ..growth });
+    let root = client.inspect_owner(root.root).summary;
+    assert_eq!((root.parent, &root.ancestors[..]), (None, &[][..]));
+    client.run_until_idle();
+    let before = list_running(&mut client);
+    let child =
+        before.iter().find(|summary| summary.parent == Some(root.component)).unwrap().component;
+    let admin = import_capability(&mut client, Capability::Admin(child));
+    terminate_tree(&mut client, admin);
+    let after = list_running(&mut client);
+    assert_eq!((before.len(), after.len()), (31, 16));
+    assert!(
+        after
+            .iter()
+            .all(|summary| summary.component != child && !summary.ancestors.contains(&child))
+    );
+}
+
+#[test]
+fn proof_of_a_terminated_member_follows_its_messages() {
+    let (mut client, growth) = start_cluster(SHARD_COUNT, u64::MAX);
+    let receiver = client.spawn_service(3).root;
+    client.broken_links.insert((2, 3));
+    let root = spawn_root(
+        &mut client,
+        Growth { child_count: 3, height: 1, activity: Activity::Send(receiver), ..growth },
+    );
+    client.run_for(Duration::from_millis(50));
+    let member =
+        list_running(&mut client).into_iter().find(|summary| summary.component.shard == ShardId(2));
+    let member = import_capability(&mut client, Capability::Root(member.unwrap().component));
+    let monitor = client.submit_command(Command::Monitor { object: member.0 });
+    terminate_tree(&mut client, root.admin);
+    client.run_for(Duration::from_secs(1));
+    assert_eq!(client.find_final_response(monitor), None);
+    client.broken_links.clear();
+    assert!(matches!(client.wait_for_response(monitor), Response::Settled(Ok(_))));
+    assert_eq!(client.call_method::<u64>(receiver, "add", 0), 4);
+}
+
+#[test]
+fn termination_is_refused_to_a_component_and_below_the_recorded_depth() {
+    let (mut client, growth) = start_cluster(1, u64::MAX);
+    let root = spawn_root(&mut client, Growth { child_count: 1, height: 20, ..growth });
+    client.call_method::<()>(root.root, "call", (root.admin, TERMINATE_TREE, "test"));
+    client.run_until_idle();
+    assert!(client.list_dead_letters(root.root)[0].cause.contains("only a client"));
+
+    let chain = list_running(&mut client);
+    assert_eq!((chain[20].parent, chain[20].ancestors.len()), (Some(chain[19].component), 16));
+    let [last_recorded, unrecorded] = [15, 16]
+        .map(|depth| import_capability(&mut client, Capability::Admin(chain[depth].component)));
+    assert!(matches!(
+        client.run_command(create_tree_termination(unrecorded)),
+        Response::Settled(Err(_))
+    ));
+    assert_eq!(list_running(&mut client).len(), 21);
+    terminate_tree(&mut client, last_recorded);
+    assert_eq!(list_running(&mut client).len(), 15);
+}
