@@ -24,6 +24,7 @@
 pub mod codec;
 mod delivery;
 mod envelope;
+pub mod layout;
 pub mod limits;
 mod manifest;
 mod module_hash;

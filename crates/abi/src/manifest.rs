@@ -4,9 +4,9 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::Durability;
+use crate::{Durability, layout::Layouts};
 
-/// The output of `vatwork_describe`.
+/// The output of `vatwork_describe`, in which `layouts` may follow the other fields.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Manifest {
     /// The package name and version, for display only.
@@ -19,6 +19,9 @@ pub struct Manifest {
     pub handlers: Vec<Schema>,
     /// One element for each type that collections store.
     pub entry_schemas: Vec<Schema>,
+    /// If this is absent, the kernel infers what it can from each `type_name`.
+    #[serde(skip)]
+    pub layouts: Option<Layouts>,
 }
 
 /// What the kernel does after rolling back a trapped delivery.
@@ -90,6 +93,16 @@ impl fmt::Display for SchemaOwner {
 }
 
 impl Manifest {
+    /// The schemas of the kinds, then of the handlers, then of the entries.
+    pub fn iter_schemas(&self) -> impl Iterator<Item = (SchemaOwner, &Schema)> {
+        type CreateOwner = fn(String) -> SchemaOwner;
+        let kinds = self.kinds.iter().map(|kind| (SchemaOwner::Kind as CreateOwner, &kind.schema));
+        let handlers = self.handlers.iter().map(|schema| (SchemaOwner::Handler as _, schema));
+        let entries = self.entry_schemas.iter().map(|schema| (SchemaOwner::Entry as _, schema));
+        let schemas = kinds.chain(handlers).chain(entries);
+        schemas.map(|(create_owner, schema)| (create_owner(schema.name.clone()), schema))
+    }
+
     pub fn find_kind(&self, name: &str) -> Option<&KindSpec> {
         self.kinds.iter().find(|kind| kind.schema.name == name)
     }

@@ -84,6 +84,9 @@ pub struct UpgradeReport {
     pub incarnation: Incarnation,
     /// Interface and schema differences, one sentence each.
     pub changes: Vec<String>,
+    /// Sentences that start with `irreversible`, `depends on live records` or `a rollback needs`.
+    #[serde(default)]
+    pub warnings: Vec<String>,
     pub rejected_promise_count: u64,
     pub abandoned_object_count: u64,
 }

@@ -21,6 +21,7 @@ fn create_manifest() -> Manifest {
         kinds: vec![KindSpec { schema, durability: Durability::Durable, methods: vec![] }],
         handlers: vec![],
         entry_schemas: vec![],
+        layouts: None,
     }
 }
 

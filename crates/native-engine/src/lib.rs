@@ -259,5 +259,6 @@ pub fn create_manifest(methods: &[&str], handlers: &[&str], version: u32) -> Man
         kinds: kinds.map(create_kind).into(),
         handlers: handlers.iter().copied().map(create_schema).collect(),
         entry_schemas: vec![create_schema("entry")],
+        layouts: None,
     }
 }

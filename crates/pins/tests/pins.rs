@@ -3,7 +3,7 @@
 use vatwork_pins::Pins;
 use vatwork_types::{
     ShardId,
-    abi::{Completion, Delivery, IMPORT_MODULE, Manifest, Syscall, SyscallResult},
+    abi::{Completion, Delivery, IMPORT_MODULE, Manifest, Syscall, SyscallResult, layout::Layouts},
     backup::{BackupRequest, BackupResponse},
     state::{Write, WriteSet},
 };
@@ -14,6 +14,7 @@ fn guest_encodings_are_pinned() {
     let mut pins = Pins::default();
     pins.add_text("import module", IMPORT_MODULE);
     pins.add_stored::<Manifest>("manifest");
+    pins.add_stored::<Layouts>("layouts");
     pins.add_stored::<Delivery>("delivery");
     pins.add_stored::<Syscall>("syscall");
     pins.add_stored::<SyscallResult>("result of a syscall");

@@ -29,6 +29,16 @@ pub fn generate_reference_type(
             }
         }
 
+        impl ::vatwork_sdk::private::Layout for #name {
+            fn describe_layout(
+                collector: &mut ::vatwork_sdk::private::LayoutCollector,
+            ) -> ::vatwork_sdk::abi::layout::TypeIndex {
+                <::vatwork_sdk::AnyRef as ::vatwork_sdk::private::Layout>::describe_layout(collector)
+            }
+        }
+
+        impl ::vatwork_sdk::private::ScalarKey for #name {}
+
         impl ::vatwork_sdk::Key for #name {
             fn write_key(&self, writer: &mut ::vatwork_sdk::KeyWriter) {
                 ::vatwork_sdk::Key::write_key(&self.0, writer)

@@ -6,6 +6,7 @@ use syn::{DeriveInput, Generics, Result, parse_quote};
 
 use crate::{
     key::generate_key_impl,
+    layout::{generate_named_shape, generate_value_shape},
     structure::{Template, describe_structure, generate_field_specs},
     versioning::SchemaOptions,
 };
@@ -40,8 +41,9 @@ pub fn expand_derive(input: DeriveInput) -> Result<TokenStream> {
     let name = describe_name(&input, &options);
     let structure = describe_structure(&input)?;
     let field_specs = generate_field_specs(&input)?;
+    let shape = generate_named_shape(&input, &options, generate_value_shape(&input)?);
     let previous = options.previous.iter();
-    let key_impl = options.is_key.then(|| generate_key_impl(&input)).transpose()?;
+    let key_impl = options.is_key.then(|| generate_key_impl(&input, &options)).transpose()?;
     Ok(quote! {
         #[automatically_derived]
         impl #impl_generics ::vatwork_sdk::Data for #identifier #type_generics #where_clause {
@@ -67,13 +69,22 @@ pub fn expand_derive(input: DeriveInput) -> Result<TokenStream> {
         #[automatically_derived]
         impl #impl_generics ::vatwork_sdk::PlainData for #identifier #type_generics #where_clause {}
 
+        #[automatically_derived]
+        impl #impl_generics ::vatwork_sdk::private::Layout for #identifier #type_generics #where_clause {
+            fn describe_layout(
+                collector: &mut ::vatwork_sdk::private::LayoutCollector,
+            ) -> ::vatwork_sdk::abi::layout::TypeIndex {
+                collector.describe_value_type(::std::any::TypeId::of::<Self>(), #shape)
+            }
+        }
+
         #gap_check
         #key_impl
     })
 }
 
 fn describe_name(input: &DeriveInput, options: &SchemaOptions) -> Template {
-    let name = options.name.as_ref().map_or_else(|| input.ident.to_string(), syn::LitStr::value);
+    let name = options.get_type_name(&input.ident);
     let parameters = input.generics.type_params().map(|syn::TypeParam { ident, .. }| ident);
     let parameters: Vec<_> =
         parameters.map(|name| Template::from_type(parse_quote!(#name))).collect();

@@ -45,6 +45,8 @@ pub fn generate_method_entry(object_type: &Ident, method: &Function) -> Option<T
             is_idempotent: #is_idempotent,
             describe_parameters: <#struct_name as ::vatwork_sdk::Data>::describe_fields,
             describe_result: <#output as ::vatwork_sdk::Data>::describe_type,
+            parameters_layout: <#struct_name as ::vatwork_sdk::private::Layout>::describe_layout,
+            result_layout: <#output as ::vatwork_sdk::private::Layout>::describe_layout,
             invoke: |object, record, arguments| {
                 let arguments: #struct_name = ::vatwork_sdk::private::decode_arguments(arguments)?;
                 ::vatwork_sdk::private::run_method::<#object_type, #return_type>(
@@ -67,6 +69,7 @@ pub fn generate_handler_entry(
 ) -> TokenStream {
     let Function { conditions, input_type, .. } = handler;
     let (name, struct_name) = (get_handler_name(kind_name, handler), handler.get_struct_name());
+    let has_receiver = handler.access.is_some();
     let mut body = generate_fallible_invocation(object_type, handler, quote!(()));
     if let Some(access) = &handler.access {
         body = quote!(::vatwork_sdk::private::run_handler::<#object_type>(object, #access, |state| #body));
@@ -76,6 +79,8 @@ pub fn generate_handler_entry(
         ::vatwork_sdk::private::HandlerEntry {
             name: #name,
             context: ::vatwork_sdk::private::RecordType::of::<#struct_name>(),
+            describe_outcomes: <#input_type as ::vatwork_sdk::HandlerInput>::describe_outcomes,
+            has_receiver: #has_receiver,
             invoke: |context, outcomes| {
                 let context = ::vatwork_sdk::private::Stored::<#struct_name>::from_record(context);
                 let (object, arguments) = (context.get_bound_object(), context.value);

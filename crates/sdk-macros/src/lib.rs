@@ -6,7 +6,9 @@ mod dispatch;
 mod function;
 mod interface;
 mod key;
+mod layout;
 mod object;
+mod serde_options;
 mod structure;
 mod versioning;
 

@@ -1,14 +1,11 @@
-//! Describes a type's encoding for the manifest.
-//!
-//! Two types must have equal descriptions only if they have the same encoding. So every serde
-//! option that this module does not interpret is copied into the description.
+//! Generates a type's `type_name`: the text that `vatwork inspect` shows, and that the kernel compares
+//! with the text of a module that has no layouts.
 
 use proc_macro2::TokenStream;
 use quote::{ToTokens, quote, quote_spanned};
-use syn::{
-    Attribute, Data, DeriveInput, Expr, ExprLit, Fields, Ident, Lit, Meta, MetaNameValue, Result,
-    Token, Type, ext::IdentExt, punctuated::Punctuated, spanned::Spanned,
-};
+use syn::{Attribute, Data, DeriveInput, Fields, Ident, Result, Type, spanned::Spanned};
+
+use crate::serde_options::SerdeOptions;
 
 /// Text with a NUL character in the position of each of `types`.
 #[derive(Default)]
@@ -44,45 +41,6 @@ impl ToTokens for Template {
     }
 }
 
-#[derive(Default)]
-struct SerdeOptions {
-    rename: Option<String>,
-    has_default: bool,
-    is_skipped: bool,
-    /// The options that can change the encoding in other ways, such as ` #[flatten]`.
-    suffix: String,
-}
-
-impl SerdeOptions {
-    fn parse(attributes: &[Attribute]) -> Result<Self> {
-        let mut options = Self::default();
-        for attribute in attributes.iter().filter(|attribute| attribute.path().is_ident("serde")) {
-            for option in
-                attribute.parse_args_with(Punctuated::<Meta, Token![,]>::parse_terminated)?
-            {
-                match (option.path().to_token_stream().to_string().as_str(), &option) {
-                    ("default", _) => options.has_default = true,
-                    ("skip", _) => options.is_skipped = true,
-                    ("crate" | "bound" | "alias" | "expecting" | "deny_unknown_fields", _) => {}
-                    (
-                        "rename",
-                        Meta::NameValue(MetaNameValue {
-                            value: Expr::Lit(ExprLit { lit: Lit::Str(name), .. }),
-                            ..
-                        }),
-                    ) => options.rename = Some(name.value()),
-                    _ => {
-                        // The compiler's spacing of tokens is not stable across versions.
-                        let text = option.to_token_stream().to_string().replace([' ', '\n'], "");
-                        options.suffix += &format!(" #[{text}]");
-                    }
-                }
-            }
-        }
-        Ok(options)
-    }
-}
-
 /// A field of a struct, or a variant of an enum.
 struct Member {
     name: String,
@@ -99,13 +57,11 @@ impl Member {
         template: Template,
         is_optional: TokenStream,
     ) -> Result<Option<Self>> {
-        let SerdeOptions { rename, has_default, is_skipped, suffix } =
-            SerdeOptions::parse(attributes)?;
-        let name = rename.or(identifier.map(|identifier| identifier.unraw().to_string()));
-        Ok((!is_skipped).then(|| Self {
-            name: name.unwrap_or_default(),
-            template: template.enclose("", &suffix),
-            is_optional: if has_default { quote!(true) } else { is_optional },
+        let options = SerdeOptions::parse(attributes)?;
+        Ok((!options.is_skipped).then(|| Self {
+            name: identifier.map(|name| options.get_declared_name(name)).unwrap_or_default(),
+            template: template.enclose("", &options.suffix),
+            is_optional: if options.default.is_some() { quote!(true) } else { is_optional },
         }))
     }
 }
@@ -176,7 +132,7 @@ pub fn generate_field_specs(input: &DeriveInput) -> Result<Vec<TokenStream>> {
     };
     let specs = members.into_iter().map(|Member { name, template, is_optional }| {
         let template = template.enclose("", &options.suffix);
-        let is_optional = if options.has_default { quote!(true) } else { is_optional };
+        let is_optional = if options.default.is_some() { quote!(true) } else { is_optional };
         quote!(collector.describe_field(#name, #is_optional, #template))
     });
     Ok(specs.collect())

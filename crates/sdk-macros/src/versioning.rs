@@ -2,7 +2,7 @@
 
 use proc_macro2::TokenStream;
 use quote::{quote, quote_spanned};
-use syn::{Error, LitInt, LitStr, Result, Type, parse::Parser, spanned::Spanned};
+use syn::{Error, Ident, LitInt, LitStr, Result, Type, parse::Parser, spanned::Spanned};
 
 #[derive(Default)]
 pub struct SchemaOptions {
@@ -30,6 +30,10 @@ impl SchemaOptions {
         });
         parser.parse2(tokens)?;
         Ok(options)
+    }
+
+    pub fn get_type_name(&self, identifier: &Ident) -> String {
+        self.name.as_ref().map_or_else(|| identifier.to_string(), LitStr::value)
     }
 
     /// `compatible_since` and `version`.

@@ -1,12 +1,11 @@
 //! Values of unknown type.
 
-use std::{collections::BTreeMap, fmt};
+use std::collections::BTreeMap;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
-use serde_bytes::ByteBuf;
 use vatwork_abi::{
     Value,
-    codec::{CodecError, Slot, VERBATIM_TYPE_NAME, decode_value, encode_value},
+    codec::{CodecError, Item, decode_value, encode_value},
 };
 
 use crate::{Data, data::implement_named_data, record::encode};
@@ -74,90 +73,5 @@ pub(crate) mod unparsed {
 
     pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<AnyValue, D::Error> {
         nested_value::deserialize(deserializer).map(AnyValue)
-    }
-}
-
-/// A parsed body. Moving a value into another body renumbers its slots.
-#[derive(Serialize)]
-#[serde(untagged)]
-enum Item {
-    Null,
-    Bool(bool),
-    Unsigned(u128),
-    Signed(i128),
-    Float(f64),
-    Bytes(ByteBuf),
-    Text(String),
-    Array(Vec<Item>),
-    Map(#[serde(serialize_with = "serialize_entries")] Vec<(Item, Item)>),
-    Name(Slot),
-}
-
-fn serialize_entries<S: Serializer>(
-    map: &[(Item, Item)],
-    serializer: S,
-) -> Result<S::Ok, S::Error> {
-    serializer.collect_map(map.iter().map(|(key, value)| (key, value)))
-}
-
-impl<'de> Deserialize<'de> for Item {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_newtype_struct(VERBATIM_TYPE_NAME, ItemVisitor)
-    }
-}
-
-struct ItemVisitor;
-
-macro_rules! visit_scalars {
-    ($($method:ident($scalar:ty) => $variant:ident,)*) => {$(
-        fn $method<E>(self, scalar: $scalar) -> Result<Item, E> {
-            Ok(Item::$variant(scalar.into()))
-        }
-    )*};
-}
-
-impl<'de> de::Visitor<'de> for ItemVisitor {
-    type Value = Item;
-
-    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str("any value")
-    }
-
-    visit_scalars! {
-        visit_bool(bool) => Bool,
-        visit_u64(u64) => Unsigned,
-        visit_u128(u128) => Unsigned,
-        visit_i64(i64) => Signed,
-        visit_i128(i128) => Signed,
-        visit_f64(f64) => Float,
-        visit_str(&str) => Text,
-    }
-
-    /// Serde's buffers do not recognize `VERBATIM_TYPE_NAME`.
-    fn visit_newtype_struct<D: Deserializer<'de>>(self, deserializer: D) -> Result<Item, D::Error> {
-        deserializer.deserialize_any(self)
-    }
-
-    fn visit_bytes<E>(self, bytes: &[u8]) -> Result<Item, E> {
-        Ok(Item::Bytes(ByteBuf::from(bytes)))
-    }
-
-    fn visit_unit<E>(self) -> Result<Item, E> {
-        Ok(Item::Null)
-    }
-
-    fn visit_seq<A: de::SeqAccess<'de>>(self, array: A) -> Result<Item, A::Error> {
-        Vec::deserialize(de::value::SeqAccessDeserializer::new(array)).map(Item::Array)
-    }
-
-    fn visit_map<A: de::MapAccess<'de>>(self, mut map: A) -> Result<Item, A::Error> {
-        let entries = std::iter::from_fn(|| map.next_entry().transpose());
-        let entries = entries.collect::<Result<Vec<_>, _>>()?;
-        match entries[..] {
-            [(Item::Null, Item::Unsigned(index))] => {
-                Slot::from_index(index.try_into().unwrap_or(usize::MAX)).map(Item::Name)
-            }
-            _ => Ok(Item::Map(entries)),
-        }
     }
 }

@@ -7,9 +7,16 @@ use std::{
 
 use serde::{Serialize, de::DeserializeOwned};
 use serde_bytes::ByteBuf;
-use vatwork_abi::{FieldSpec, Record};
+use vatwork_abi::{
+    FieldSpec, Record,
+    layout::{Type, TypeIndex},
+};
 
-use crate::{Error, SchemaCollector, record::Stored};
+use crate::{
+    Error, SchemaCollector,
+    layout::{Layout, LayoutCollector, MemberName, NamedShape, Shape},
+    record::Stored,
+};
 
 /// A type that can be an argument, a result, an error or stored state. Implement it with
 /// [`#[data]`](macro@crate::data).
@@ -18,7 +25,7 @@ use crate::{Error, SchemaCollector, record::Stored};
     note = "if it is your own type, add #[data] to its definition",
     note = "use u32 or u64 for usize, BTreeMap or Map for HashMap, and BTreeSet or Set for HashSet"
 )]
-pub trait Data: Serialize + DeserializeOwned {
+pub trait Data: Serialize + DeserializeOwned + Layout {
     /// The schema version that this type writes.
     const VERSION: u32 = 1;
     /// Records of this version and later decode as this type without a migration step.
@@ -28,7 +35,7 @@ pub trait Data: Serialize + DeserializeOwned {
     /// Whether a field of this type can be absent.
     const IS_OPTIONAL: bool = false;
 
-    /// Describes the encoding. Types with equal descriptions must decode each other's values.
+    /// The type's `type_name` in the manifest.
     fn describe_type(collector: &mut SchemaCollector) -> String;
 
     #[doc(hidden)]
@@ -65,9 +72,24 @@ macro_rules! implement_named_data {
         }
 
         impl $crate::PlainData for $name {}
+
+        $crate::data::implement_scalar_layout!($name, stringify!($name));
     )*};
 }
 pub(crate) use implement_named_data;
+
+macro_rules! implement_scalar_layout {
+    ($rust_type:ty, $name:expr) => {
+        impl $crate::layout::Layout for $rust_type {
+            fn describe_layout(
+                collector: &mut $crate::layout::LayoutCollector,
+            ) -> ::vatwork_abi::layout::TypeIndex {
+                collector.add_scalar($name)
+            }
+        }
+    };
+}
+pub(crate) use implement_scalar_layout;
 
 implement_named_data!(u8, u16, u32, u64, u128, i8, i16, i32, i64, i128, f32, f64);
 implement_named_data!((), bool, char, String, ByteBuf, Duration);
@@ -125,3 +147,62 @@ where
 }
 
 impl<T, const LENGTH: usize> PlainData for [T; LENGTH] where Self: Data {}
+
+/// Implements [`Layout`] for generic types.
+macro_rules! implement_generic_layout {
+    ($collector:ident: $(<$($parameter:ident),+> $name:ty => $layout:expr;)*) => {$(
+        impl<$($parameter: Layout),+> Layout for $name {
+            fn describe_layout($collector: &mut LayoutCollector) -> TypeIndex {
+                $layout
+            }
+        }
+    )*};
+}
+
+implement_generic_layout! { collector:
+    <T> Option<T> => collector.add_wrapper(Type::Optional, T::describe_layout);
+    <T> Vec<T> => collector.add_wrapper(Type::Sequence, T::describe_layout);
+    <T> VecDeque<T> => Vec::<T>::describe_layout(collector);
+    <T> BTreeSet<T> => collector.add_wrapper(Type::Set, T::describe_layout);
+    <K, V> BTreeMap<K, V> => {
+        let (key, value) = (K::describe_layout(collector), V::describe_layout(collector));
+        collector.add_type(Type::Map { key, value })
+    };
+    // A record of type `Box<T>` has version 1, whatever the version of `T` is.
+    <T> Box<T> => collector.describe_value_type(std::any::TypeId::of::<Self>(), &NamedShape {
+        name: "Box",
+        version: 1,
+        compatible_since: 1,
+        previous: None,
+        shape: Shape::Newtype(T::describe_layout),
+    });
+    <T, E> Result<T, E> => collector.describe_shape(&Shape::Enum {
+        tag: None,
+        content: None,
+        variants: &[
+            (MemberName { name: "Ok", rule: None, aliases: &[] }, Shape::Newtype(T::describe_layout)),
+            (MemberName { name: "Err", rule: None, aliases: &[] }, Shape::Newtype(E::describe_layout)),
+        ],
+    });
+}
+
+macro_rules! implement_tuple_layout {
+    ($(($($element:ident),+))*) => {
+        implement_generic_layout! { collector: $(
+            <$($element),+> ($($element,)+) => {
+                collector.describe_shape(&Shape::Tuple(&[$($element::describe_layout),+]))
+            };
+        )*}
+    };
+}
+
+implement_tuple_layout!((A)(A, B)(A, B, C)(A, B, C, D)(A, B, C, D, E)(A, B, C, D, E, F));
+
+impl<T: Layout, const LENGTH: usize> Layout for [T; LENGTH] {
+    fn describe_layout(collector: &mut LayoutCollector) -> TypeIndex {
+        collector.add_wrapper(
+            |element| Type::Array { element, length: LENGTH as u32 },
+            T::describe_layout,
+        )
+    }
+}

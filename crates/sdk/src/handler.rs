@@ -6,12 +6,14 @@ use serde::{Deserialize, Serialize};
 use vatwork_abi::{
     self as abi, LocalName, NameKind, Record, Syscall,
     codec::{Slot, decode_value},
+    layout::TypeIndex,
 };
 
 use crate::{
     AnyRef, Data, Outcome, Promise, Reason, Reference, Rejection,
     data::implement_named_data,
     environment::get_environment,
+    layout::{Layout, LayoutCollector, Shape},
     name::Name,
     record::encode_record,
     runtime::host::{invoke_syscall, request_flag, request_name},
@@ -71,6 +73,10 @@ pub fn set_timer(delay: Duration, handler: Handler<()>) -> Timer {
 pub trait HandlerInput: Sized {
     #[doc(hidden)]
     fn from_outcomes(outcomes: Vec<abi::Outcome>) -> Self;
+
+    /// Describes the values of the outcomes, as a tuple or a sequence.
+    #[doc(hidden)]
+    fn describe_outcomes(collector: &mut LayoutCollector) -> TypeIndex;
 }
 
 /// A value of the wrong type is another component's fault, so it must not trap this one.
@@ -90,6 +96,10 @@ impl HandlerInput for () {
     fn from_outcomes(outcomes: Vec<abi::Outcome>) {
         let [] = convert_to_array(outcomes);
     }
+
+    fn describe_outcomes(collector: &mut LayoutCollector) -> TypeIndex {
+        collector.describe_shape(&Shape::Tuple(&[]))
+    }
 }
 
 impl<T: Data> HandlerInput for Outcome<T> {
@@ -97,11 +107,19 @@ impl<T: Data> HandlerInput for Outcome<T> {
         let [outcome] = convert_to_array(outcomes);
         decode_outcome(outcome)
     }
+
+    fn describe_outcomes(collector: &mut LayoutCollector) -> TypeIndex {
+        <(T,)>::describe_layout(collector)
+    }
 }
 
 impl<T: Data> HandlerInput for Vec<Outcome<T>> {
     fn from_outcomes(outcomes: Vec<abi::Outcome>) -> Self {
         outcomes.into_iter().map(decode_outcome).collect()
+    }
+
+    fn describe_outcomes(collector: &mut LayoutCollector) -> TypeIndex {
+        Vec::<T>::describe_layout(collector)
     }
 }
 
@@ -127,6 +145,10 @@ macro_rules! implement_tuple_join {
             fn from_outcomes(outcomes: Vec<abi::Outcome>) -> Self {
                 let [$($element),+] = convert_to_array(outcomes);
                 ($(decode_outcome($element)),+)
+            }
+
+            fn describe_outcomes(collector: &mut LayoutCollector) -> TypeIndex {
+                <($($value_type),+)>::describe_layout(collector)
             }
         }
 

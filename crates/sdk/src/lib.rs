@@ -32,6 +32,7 @@ mod data;
 mod environment;
 mod error;
 mod handler;
+mod layout;
 mod name;
 mod object;
 mod promise;
@@ -94,6 +95,7 @@ pub mod private {
     pub use vatwork_sdk_macros::Data as DeriveData;
 
     pub use crate::{
+        layout::*,
         object::{find_running_object, start_root},
         record::Stored,
         runtime::{component::*, dispatch::*},

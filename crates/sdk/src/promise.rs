@@ -3,10 +3,14 @@
 use std::{fmt, marker::PhantomData};
 
 use serde::{Deserialize, Serialize};
-use vatwork_abi::{LocalName, NameKind, Resolution, Syscall, SyscallResult};
+use vatwork_abi::{
+    LocalName, NameKind, Resolution, Syscall, SyscallResult,
+    layout::{Type, TypeIndex},
+};
 
 use crate::{
     AnyRef, Data, Error, Handler, Outcome, PlainData, Reference, SchemaCollector,
+    layout::{Layout, LayoutCollector},
     name::Name,
     record::encode,
     runtime::host::{invoke_syscall, report_abi_mismatch},
@@ -73,7 +77,13 @@ impl<T> fmt::Debug for Promise<T> {
     }
 }
 
-impl<T> Data for Promise<T> {
+impl<T: Data> Layout for Promise<T> {
+    fn describe_layout(collector: &mut LayoutCollector) -> TypeIndex {
+        collector.add_wrapper(|value| Type::Promise(Some(value)), T::describe_layout)
+    }
+}
+
+impl<T: Data> Data for Promise<T> {
     fn describe_type(_: &mut SchemaCollector) -> String {
         "Promise".into()
     }
@@ -153,13 +163,19 @@ impl<T> fmt::Debug for Resolver<T> {
     }
 }
 
-impl<T> Data for Resolver<T> {
+impl<T: Data> Layout for Resolver<T> {
+    fn describe_layout(collector: &mut LayoutCollector) -> TypeIndex {
+        collector.add_wrapper(|value| Type::Resolver(Some(value)), T::describe_layout)
+    }
+}
+
+impl<T: Data> Data for Resolver<T> {
     fn describe_type(_: &mut SchemaCollector) -> String {
         "Resolver".into()
     }
 }
 
-impl<T> PlainData for Resolver<T> {}
+impl<T: Data> PlainData for Resolver<T> {}
 
 /// Creates an unresolved promise that this component decides.
 pub fn create_promise<T: Data>() -> (Promise<T>, Resolver<T>) {

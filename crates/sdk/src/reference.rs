@@ -7,7 +7,7 @@ use vatwork_abi::{LocalName, NameKind, Syscall};
 
 use crate::{
     Call, Data, Key, PlainData, Promise, SchemaCollector,
-    data::implement_named_data,
+    data::{implement_named_data, implement_scalar_layout},
     name::{Name, ObjectName},
     runtime::host::{request_flag, request_name},
 };
@@ -56,6 +56,8 @@ impl Data for AnyRef {
 }
 
 impl PlainData for AnyRef {}
+
+implement_scalar_layout!(AnyRef, "Reference");
 
 impl fmt::Display for AnyRef {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {

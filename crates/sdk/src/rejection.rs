@@ -9,7 +9,10 @@ use vatwork_abi::{
 
 use crate::{
     AnyValue, Data, Error, PlainData, Reference, SchemaCollector, Termination,
-    data::implement_named_data, name::Name, record::encode, runtime::host::request_flag,
+    data::{implement_named_data, implement_scalar_layout},
+    name::Name,
+    record::encode,
+    runtime::host::request_flag,
 };
 
 /// How a promise settled.
@@ -160,6 +163,8 @@ impl Data for Rejection {
 }
 
 impl PlainData for Rejection {}
+
+implement_scalar_layout!(Rejection, "Rejection");
 
 impl From<abi::Rejection> for Rejection {
     fn from(abi::Rejection { reason, causes }: abi::Rejection) -> Self {

@@ -3,7 +3,7 @@
 use vatwork_abi::{NameKind, Outcome, Record, ReplyMode};
 
 use crate::{
-    AnyValue, Handler, Promise, Reason, Rejection, Resolver, Result, UpgradeMarker,
+    AnyValue, Handler, HandlerInput, Promise, Reason, Rejection, Resolver, Result, UpgradeMarker,
     call::Message,
     create_promise,
     prelude::data,
@@ -17,6 +17,8 @@ use crate::{
 pub(crate) static RETRY_HANDLER: HandlerEntry = HandlerEntry {
     name: "vatwork.retry_on_upgrade",
     context: RecordType::of::<Attempt>(),
+    describe_outcomes: crate::Outcome::<AnyValue>::describe_outcomes,
+    has_receiver: false,
     invoke: handle_outcome,
 };
 

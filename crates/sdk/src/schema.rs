@@ -1,11 +1,10 @@
-//! Describes Rust types for the manifest, so that the kernel can refuse an upgrade whose code could
-//! not read the stored records.
+//! Describes Rust types by text for the manifest, and finds the types that collections store.
 
 use std::any::type_name;
 
 use vatwork_abi::{FieldSpec, Record, Schema, Value};
 
-use crate::{Data, record::Stored};
+use crate::{Data, layout::DescribeLayout, record::Stored};
 
 pub(crate) type DescribeFields = fn(&mut SchemaCollector) -> Vec<FieldSpec>;
 
@@ -15,6 +14,7 @@ pub struct RecordType {
     version: u32,
     oldest_version: u32,
     describe_fields: DescribeFields,
+    pub(crate) describe_layout: DescribeLayout,
     pub(crate) migrate: fn(&Record) -> Value,
 }
 
@@ -24,6 +24,7 @@ impl RecordType {
             version: T::VERSION,
             oldest_version: T::OLDEST_VERSION,
             describe_fields: T::describe_fields,
+            describe_layout: T::describe_layout,
             migrate: |record| Stored::<T>::from_record(record).to_record().value,
         }
     }
@@ -43,7 +44,8 @@ pub struct SchemaCollector {
     /// The `#[data]` types being described, outermost first.
     enclosing_types: Vec<&'static str>,
     visited_entry_types: Vec<&'static str>,
-    entries: Vec<(Schema, RecordType)>,
+    /// Each entry schema, and the types that have its name.
+    entries: Vec<(Schema, Vec<RecordType>)>,
 }
 
 impl SchemaCollector {
@@ -111,13 +113,23 @@ impl SchemaCollector {
         let enclosing_types = std::mem::take(&mut self.enclosing_types);
         let schema = record_type.describe(name, self);
         self.enclosing_types = enclosing_types;
-        match self.entries.iter().find(|(existing, _)| existing.name == name) {
-            None => self.entries.push((schema, record_type)),
-            Some((existing, _)) => assert!(
-                *existing == schema,
-                "collections store two different types named {name}: rename one with #[data(name)]"
-            ),
+        match self.entries.iter_mut().find(|(existing, _)| existing.name == name) {
+            None => self.entries.push((schema, vec![record_type])),
+            Some((existing, types)) => {
+                assert!(
+                    *existing == schema,
+                    "collections store two different types named {name}: rename one with #[data(name)]"
+                );
+                types.push(record_type);
+            }
         }
+    }
+
+    /// For each entry schema, the functions that describe the types of that name.
+    pub(crate) fn iter_entry_layouts(&self) -> impl Iterator<Item = Vec<DescribeLayout>> {
+        self.entries
+            .iter()
+            .map(|(_, types)| types.iter().map(|entry| entry.describe_layout).collect())
     }
 
     pub(crate) fn get_entry_schemas(&self) -> Vec<Schema> {
@@ -125,6 +137,6 @@ impl SchemaCollector {
     }
 
     pub(crate) fn find_entry_type(&self, name: &str) -> Option<RecordType> {
-        self.entries.iter().find(|(schema, _)| schema.name == name).map(|entry| entry.1)
+        self.entries.iter().find(|(schema, _)| schema.name == name).map(|entry| entry.1[0])
     }
 }

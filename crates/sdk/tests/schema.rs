@@ -35,8 +35,8 @@ fn serde_options_and_conditional_fields_are_reflected() {
         r#type: Option<String>,
         #[serde(default)]
         limit: u64,
-        #[serde(flatten)]
-        extra: std::collections::BTreeMap<String, u8>,
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        extra: Vec<u8>,
         #[cfg(false)]
         absent: u8,
     }
@@ -44,7 +44,7 @@ fn serde_options_and_conditional_fields_are_reflected() {
         "id: u32",
         "type?: Option<String>",
         "limit?: u64",
-        "extra: BTreeMap<String, u8> #[flatten]",
+        r#"extra?: Vec<u8> #[skip_serializing_if="Vec::is_empty"]"#,
     ];
     assert_eq!(describe_fields::<Account>(), expected);
 }

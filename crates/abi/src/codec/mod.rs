@@ -11,6 +11,7 @@ mod error;
 mod items;
 mod round_trip;
 mod token;
+mod tree;
 
 use std::{cell::RefCell, fmt};
 
@@ -24,6 +25,7 @@ use serde::{
 use crate::{LocalName, Value};
 use decoder::Decoder;
 pub use error::CodecError;
+pub use tree::Item;
 
 /// A type that keeps every item of its input passes this name to `deserialize_newtype_struct`. That
 /// acts as `deserialize_any`, but spares [`decode_arguments`] a search for dropped input.

@@ -43,7 +43,7 @@ struct SwitchOptions {
     /// Run the checks and the new version's start on the real state, report, and change nothing
     #[arg(long)]
     dry_run: bool,
-    /// Proceed although the new version lacks methods of the current one
+    /// Proceed although the new version removes methods, or changes their parameters or results
     #[arg(long)]
     allow_removed_methods: bool,
     /// Refuse unless this is the current incarnation, so that repeating the command is safe
@@ -130,7 +130,8 @@ fn find_earlier_module(
 }
 
 fn describe_report(text: &mut Text, name: &str, report: &Report) {
-    let UpgradeReport { previous_module, module, incarnation, changes, .. } = &report.upgrade;
+    let UpgradeReport { previous_module, module, incarnation, changes, warnings, .. } =
+        &report.upgrade;
     let verb = if report.dry_run { "Dry run: start succeeded. Would upgrade" } else { "Upgraded" };
     text.add_line(format_args!(
         "{verb} {name} to incarnation {incarnation}: module {previous_module:.12} -> {module:.12}"
@@ -141,6 +142,7 @@ fn describe_report(text: &mut Text, name: &str, report: &Report) {
         text.add_line("  No interface or schema changes");
     }
     changes.iter().for_each(|change| text.add_line(format_args!("  Change: {change}")));
+    warnings.iter().for_each(|warning| text.add_line(format_args!("  Warning: {warning}")));
     if let Some(impact) = &report.impact {
         impact.describe_holders(text);
     }

@@ -19,7 +19,7 @@ use crate::{
     storage::{
         encode,
         rows::{Event, Lane, Status},
-        schema::WatcherKey,
+        schema::{StampsKey, WatcherKey},
     },
     transaction::{MigrationTarget, Scope, Transaction, Version},
 };
@@ -125,7 +125,8 @@ impl Kernel {
             Poll::Ready(Err(error)) => self.suspend_after_trap(component, error.to_string()),
             Poll::Ready(Ok(module)) => {
                 let manifest = module.get_manifest().clone();
-                let version = Version { incarnation, manifest, schemas };
+                let stamps = self.store.get(StampsKey(component)).cloned();
+                let version = Version { incarnation, manifest, schemas, stamps };
                 if self.is_restore_hook_due(component) {
                     return self.start_restore_hook(component, lane, &module, version);
                 }

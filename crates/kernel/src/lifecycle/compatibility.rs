@@ -2,294 +2,246 @@
 
 use std::collections::BTreeMap;
 
-use vatwork_abi::{Durability, FieldSpec, KindSpec, Manifest, Schema, SchemaOwner};
+use vatwork_abi::{Durability, KindSpec, RESTORE_HANDLER, SchemaOwner};
 
-use crate::delivery::dead_letters::truncate_text;
+use crate::{
+    delivery::dead_letters::truncate_text,
+    layouts::{
+        Budget, TooComplex,
+        comparison::{Effect, Usage, compare_types},
+        description::ModuleDescription,
+        records::{
+            RecordCheck, compare_records, describe_record_difference, list_record_problems,
+            retain_breaks_of_equal_text,
+        },
+        stamps::Stamps,
+    },
+};
+
+type Result<T = ()> = std::result::Result<T, TooComplex>;
 
 /// Keeps an upgrade's answer within `MAX_BODY_BYTES`, above which another shard refuses it.
 const MAX_SENTENCE_COUNT: usize = 200;
+const MAX_WARNING_COUNT: usize = 32;
 
-/// The differences between two manifests, one sentence each.
+/// The findings of an upgrade's check, one sentence each.
 #[derive(Debug, Default, PartialEq, Eq)]
-pub struct Comparison {
+pub struct Verdict {
     /// The upgrade is refused unless this is empty.
     pub problems: Vec<String>,
-    /// Compatible differences.
+    /// Accepted differences.
     pub changes: Vec<String>,
+    /// What would prevent a rollback, and what would be refused with other live records.
+    pub warnings: Vec<String>,
 }
 
-/// Compares the running module with its replacement. `live_counts` gives, for each schema and
-/// version, the number of records that outlive the upgrade. `allow_removed_methods` permits every
-/// change that breaks only callers; nothing permits one that makes stored state unreadable.
-pub fn compare_manifests(
-    old: &Manifest,
-    new: &Manifest,
-    live_counts: &BTreeMap<(SchemaOwner, u32), u64>,
-    allow_removed_methods: bool,
-) -> Comparison {
-    let mut comparison = Comparison::default();
-    if old.root_kind != new.root_kind {
-        let text = format!("the root kind changes from {:?} to {:?}", old.root_kind, new.root_kind);
-        comparison.problems.push(text);
-    }
-    if old.on_trap != new.on_trap {
-        comparison.changes.push(format!("on_trap changes to {:?}", new.on_trap));
-    }
-    for ((owner, version), &record_count) in live_counts.iter().filter(|(_, count)| **count > 0) {
-        comparison.check_readable(owner, new.find_schema(owner), *version, record_count);
-    }
-    // Every version counts: a module may decode older records with its current fields.
-    let has_records =
-        |owner: &SchemaOwner| live_counts.iter().any(|(key, count)| key.0 == *owner && *count > 0);
-    for (owner, old_schema) in iter_schemas(old) {
-        comparison.compare_schemas(
-            &owner,
-            old_schema,
-            new.find_schema(&owner),
-            has_records(&owner),
-        );
-    }
-    for (owner, _) in iter_schemas(new).filter(|(owner, _)| old.find_schema(owner).is_none()) {
-        comparison.changes.push(format!("{owner} is added"));
-    }
-    for old_kind in &old.kinds {
-        let Some(new_kind) = new.find_kind(&old_kind.schema.name) else { continue };
-        let owner = SchemaOwner::Kind(old_kind.schema.name.clone());
-        if old_kind.durability != new_kind.durability {
-            let text = format!("{owner} changes durability to {:?}", new_kind.durability);
-            comparison.add_difference(text, has_records(&owner));
-        }
-        // References to transient objects end with the upgrade, so their interface is free to change.
-        let protects_callers = old_kind.durability == Durability::Durable && !allow_removed_methods;
-        let first_index = comparison.problems.len();
-        comparison.compare_methods(old_kind, new_kind, protects_callers);
-        for problem in &mut comparison.problems[first_index..] {
-            problem.push_str(" (--allow-removed-methods permits this)");
-        }
-    }
-    Comparison {
-        problems: truncate_sentences(comparison.problems),
-        changes: truncate_sentences(comparison.changes),
-    }
+/// A difference between two modules' interfaces.
+struct InterfaceChange {
+    text: String,
+    breaks_callers: bool,
 }
 
-fn truncate_sentences(sentences: Vec<String>) -> Vec<String> {
-    let omitted_count = sentences.len().saturating_sub(MAX_SENTENCE_COUNT);
+/// Compares the running module with its replacement, and returns the stamps for the latter.
+/// `allows_broken_callers` permits every change that breaks only callers; nothing permits one that
+/// changes a stored value.
+pub fn check_upgrade(check: &RecordCheck) -> Result<(Verdict, Stamps)> {
+    let RecordCheck { running: old, new, budget, .. } = *check;
+    let (stamps, problems, discarded_fields) = check.check_live_records()?;
+    let mut verdict = Verdict { problems, ..Verdict::default() };
+    verdict.warnings.extend(discarded_fields.iter().map(|text| format!("irreversible: {text}")));
+    let (old_root, new_root) = (&old.manifest.root_kind, &new.manifest.root_kind);
+    if old_root != new_root {
+        verdict.problems.push(format!("the root kind changes from {old_root:?} to {new_root:?}"));
+    }
+    if old.manifest.on_trap != new.manifest.on_trap {
+        verdict.changes.push(format!("on_trap changes to {:?}", new.manifest.on_trap));
+    }
+    for owner in old.iter_owners() {
+        verdict.describe_schema_changes(owner, check)?;
+    }
+    for owner in new.iter_owners().filter(|owner| old.find_schema(owner).is_none()) {
+        verdict.changes.push(format!("{owner} is added"));
+    }
+    for InterfaceChange { text, breaks_callers } in compare_interfaces(old, new, budget)? {
+        match breaks_callers && !check.allows_broken_callers {
+            true => verdict.problems.push(text + " (--allow-removed-methods permits this)"),
+            false => verdict.changes.push(text),
+        }
+    }
+    if verdict.problems.is_empty() {
+        verdict.warn_of_rollback_obstacles(old, new, budget)?;
+    }
+    truncate_sentences(&mut verdict.problems, MAX_SENTENCE_COUNT);
+    truncate_sentences(&mut verdict.changes, MAX_SENTENCE_COUNT);
+    verdict.warnings.sort_by_key(|warning| !warning.starts_with("irreversible"));
+    truncate_sentences(&mut verdict.warnings, MAX_WARNING_COUNT);
+    Ok((verdict, stamps))
+}
+
+fn truncate_sentences(sentences: &mut Vec<String>, max_count: usize) {
+    let omitted_count = sentences.len().saturating_sub(max_count);
     let summary = (omitted_count > 0).then(|| format!("and {omitted_count} more"));
-    sentences.into_iter().take(MAX_SENTENCE_COUNT).map(truncate_text).chain(summary).collect()
+    *sentences = sentences.drain(..).take(max_count).map(truncate_text).chain(summary).collect();
 }
 
-pub fn iter_schemas(manifest: &Manifest) -> impl Iterator<Item = (SchemaOwner, &Schema)> {
-    type CreateOwner = fn(String) -> SchemaOwner;
-    let kinds = manifest.kinds.iter().map(|kind| (SchemaOwner::Kind as CreateOwner, &kind.schema));
-    let handlers = manifest.handlers.iter().map(|schema| (SchemaOwner::Handler as _, schema));
-    let entries = manifest.entry_schemas.iter().map(|schema| (SchemaOwner::Entry as _, schema));
-    let schemas = kinds.chain(handlers).chain(entries);
-    schemas.map(|(create_owner, schema)| (create_owner(schema.name.clone()), schema))
+/// Whether a record of `owner` that `module` writes can outlive it.
+fn can_have_live_records(module: &ModuleDescription, owner: &SchemaOwner) -> bool {
+    match owner {
+        SchemaOwner::Kind(_) => {
+            module.find_kind(owner).is_some_and(|(kind, _)| kind.durability == Durability::Durable)
+        }
+        SchemaOwner::Handler(name) => name != RESTORE_HANDLER,
+        SchemaOwner::Entry(_) => true,
+    }
 }
 
-impl Comparison {
-    fn add_difference(&mut self, text: String, is_problem: bool) {
-        if is_problem { &mut self.problems } else { &mut self.changes }.push(text);
+/// Why `reader` would be refused while a record of `owner` that `writer` wrote is live.
+fn find_obstacle(
+    owner: &SchemaOwner,
+    writer: &ModuleDescription,
+    reader: &ModuleDescription,
+    budget: &Budget,
+) -> Result<Option<String>> {
+    let Some(written) = writer.find_schema(owner).filter(|_| can_have_live_records(writer, owner))
+    else {
+        return Ok(None);
+    };
+    if reader.find_schema(owner).is_none() {
+        // Entries are reached through handles, which are compared in the records that hold them.
+        return Ok((!matches!(owner, SchemaOwner::Entry(_))).then(|| "it is missing".into()));
     }
-
-    fn check_readable(
-        &mut self,
-        owner: &SchemaOwner,
-        new_schema: Option<&Schema>,
-        version: u32,
-        record_count: u64,
-    ) {
-        let problem = match new_schema {
-            Some(schema) if (schema.oldest_version..=schema.version).contains(&version) => return,
-            Some(schema) => format!(
-                "{owner} has no migration from schema version={version}, which has \
-                 record_count={record_count}: the new module reads versions {} to {}",
-                schema.oldest_version, schema.version
-            ),
-            None => format!("{owner} is missing but has live record_count={record_count}"),
-        };
-        self.problems.push(problem);
+    if !can_have_live_records(reader, owner) {
+        return Ok(Some("it becomes transient".into()));
     }
+    Ok(match compare_records(owner, writer, reader, budget)? {
+        Some(differences) => list_record_problems(&differences).into_iter().next(),
+        None => Some(format!("it has no migration from schema version={}", written.version)),
+    })
+}
 
-    fn compare_schemas(
-        &mut self,
-        owner: &SchemaOwner,
-        old: &Schema,
-        new: Option<&Schema>,
-        has_records: bool,
-    ) {
-        match new {
+impl Verdict {
+    fn describe_schema_changes(&mut self, owner: &SchemaOwner, check: &RecordCheck) -> Result {
+        let RecordCheck { running: old, new, budget, .. } = *check;
+        let old_schema = old.find_schema(owner).expect("the owner is the old module's");
+        let mut obstacle = find_obstacle(owner, old, new, budget)?;
+        match new.find_schema(owner) {
             None => self.changes.push(format!("{owner} is removed")),
-            Some(new) if new.version != old.version => self.changes.push(format!(
-                "{owner} changes from schema version {} to {}",
-                old.version, new.version
-            )),
-            Some(new) => {
-                let subject = format!("{owner} keeps schema version={}, and field", old.version);
-                self.compare_fields(&subject, &old.fields, &new.fields, has_records);
+            Some(schema) => {
+                let (old_version, version) = (old_schema.version, schema.version);
+                if old_version != version {
+                    let text = format!("changes from schema version {old_version} to {version}");
+                    self.changes.push(format!("{owner} {text}"));
+                }
+                if schema.oldest_version > old_schema.oldest_version {
+                    let version = old_schema.oldest_version;
+                    obstacle.get_or_insert(format!(
+                        "it has no migration from schema version={version}"
+                    ));
+                }
             }
         }
+        for difference in compare_records(owner, old, new, budget)?.unwrap_or_default() {
+            let text = format!("{owner}: {}", describe_record_difference(&difference));
+            if difference.effect == Effect::BreaksCallers && !check.allows_broken_callers {
+                obstacle.get_or_insert(describe_record_difference(&difference));
+            }
+            self.changes.push(text);
+        }
+        if let Some(((old_kind, _), (new_kind, _))) = old.find_kind(owner).zip(new.find_kind(owner))
+            && old_kind.durability != new_kind.durability
+        {
+            self.changes.push(format!("{owner} changes durability to {:?}", new_kind.durability));
+        }
+        self.warnings.extend(obstacle.map(|cause| {
+            format!(
+                "depends on live records: refused if {owner} has such a record, because {cause}"
+            )
+        }));
+        Ok(())
     }
 
-    fn compare_methods(&mut self, old: &KindSpec, new: &KindSpec, protects_callers: bool) {
-        let describe = |name: &str| format!("method {name:?} of kind {:?}", old.schema.name);
-        for old_method in &old.methods {
-            let subject = describe(&old_method.name);
-            let Some(new_method) = new.find_method(&old_method.name) else {
-                self.add_difference(format!("{subject} is removed"), protects_callers);
-                continue;
-            };
-            self.compare_fields(
-                &format!("{subject}: parameter"),
-                &old_method.parameters,
-                &new_method.parameters,
-                protects_callers,
-            );
-            if old_method.is_idempotent && !new_method.is_idempotent {
-                self.add_difference(format!("{subject} is no longer idempotent"), protects_callers);
-            }
-            let (old_type, new_type) = (&old_method.result_type, &new_method.result_type);
-            if old_type != new_type {
-                self.changes.push(format!("{subject} returns {new_type:?}, not {old_type:?}"));
-            }
-        }
-        for method in new.methods.iter().filter(|method| old.find_method(&method.name).is_none()) {
-            self.changes.push(format!("{} is added", describe(&method.name)));
-        }
-    }
-
-    /// With `must_decode`, bodies written for `old` must decode as `new` without losing a field.
-    fn compare_fields(
+    fn warn_of_rollback_obstacles(
         &mut self,
-        subject: &str,
-        old: &[FieldSpec],
-        new: &[FieldSpec],
-        must_decode: bool,
-    ) {
-        let mut removed_fields: BTreeMap<_, _> =
-            old.iter().map(|field| (&field.name, field)).collect();
-        for FieldSpec { name, type_name, is_optional } in new {
-            let (difference, is_breaking) = match removed_fields.remove(name) {
-                Some(old_field) if old_field.type_name != *type_name => {
-                    (format!("changes type from {:?} to {type_name:?}", old_field.type_name), true)
-                }
-                Some(old_field) if old_field.is_optional && !is_optional => {
-                    ("loses its default".to_owned(), true)
-                }
-                Some(_) => continue,
-                None if *is_optional => ("is added".to_owned(), false),
-                None => ("is added without a default".to_owned(), true),
-            };
-            let text = format!("{subject} {name:?} {difference}");
-            self.add_difference(text, must_decode && is_breaking);
+        old: &ModuleDescription,
+        new: &ModuleDescription,
+        budget: &Budget,
+    ) -> Result {
+        for owner in new.iter_owners() {
+            self.warnings.extend(find_obstacle(owner, new, old, budget)?.map(|cause| {
+                format!(
+                    "irreversible while {owner} has a record that the new module wrote: in a \
+                     rollback, {cause}"
+                )
+            }));
         }
-        for name in removed_fields.into_keys() {
-            let text = format!("{subject} {name:?} is removed");
-            self.add_difference(text, must_decode);
-        }
+        let changes = compare_interfaces(new, old, budget)?;
+        let first_break = changes.into_iter().find(|change| change.breaks_callers);
+        self.warnings.extend(first_break.map(|InterfaceChange { text, .. }| {
+            format!("a rollback needs --allow-removed-methods, because {text}")
+        }));
+        Ok(())
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use vatwork_abi::{MethodSpec, TrapPolicy};
-
-    use super::*;
-
-    type Edit = fn(&mut Manifest);
-
-    fn create_field(name: &str, is_optional: bool) -> FieldSpec {
-        FieldSpec { name: name.into(), type_name: "u64".into(), is_optional }
-    }
-
-    fn create_schema(name: &str) -> Schema {
-        let fields = vec![create_field("total", true)];
-        Schema { name: name.into(), version: 2, oldest_version: 1, fields }
-    }
-
-    /// Compares a manifest with its edited copy. Only the entry schema has no live record.
-    fn compare_edited(edit: Edit, allow_removed_methods: bool) -> Comparison {
-        let methods = vec![MethodSpec {
-            name: "add".into(),
-            parameters: vec![create_field("amount", false)],
-            result_type: "u64".into(),
-            is_idempotent: true,
-        }];
-        let (schema, durability) = (create_schema("Root"), Durability::Durable);
-        let old = Manifest {
-            name: "test".into(),
-            version: "1".into(),
-            root_kind: "Root".into(),
-            on_trap: TrapPolicy::Reject,
-            kinds: vec![KindSpec { schema, durability, methods }],
-            handlers: vec![create_schema("on_reply")],
-            entry_schemas: vec![create_schema("Row")],
+fn compare_interfaces(
+    old: &ModuleDescription,
+    new: &ModuleDescription,
+    budget: &Budget,
+) -> Result<Vec<InterfaceChange>> {
+    let mut changes = Vec::new();
+    for owner in old.iter_owners() {
+        let Some((old_kind, new_kind)) = old.find_kind(owner).zip(new.find_kind(owner)) else {
+            continue;
         };
-        let mut new = old.clone();
-        edit(&mut new);
-        let live_counts = BTreeMap::from([
-            ((SchemaOwner::Kind("Root".into()), 2), 1),
-            ((SchemaOwner::Handler("on_reply".into()), 1), 7),
-            ((SchemaOwner::Entry("Row".into()), 2), 0),
-        ]);
-        compare_manifests(&old, &new, &live_counts, allow_removed_methods)
-    }
-
-    #[track_caller]
-    fn assert_single_sentence(sentences: &[String], expected: &str) {
-        assert!(matches!(sentences, [sentence] if sentence.contains(expected)), "{sentences:?}");
-    }
-
-    #[test]
-    fn identical_manifests_have_no_difference() {
-        assert_eq!(compare_edited(|_| {}, false), Comparison::default());
-    }
-
-    #[test]
-    fn change_that_makes_stored_state_unreadable_is_always_refused() {
-        let cases: [(Edit, &str); 10] = [
-            (|new| new.kinds[0].schema.fields[0].is_optional = false, "loses its default"),
-            (|new| new.handlers[0].fields[0].type_name = "bool".into(), "changes type"),
-            (|new| new.root_kind = "Other".into(), "root kind"),
-            (|new| new.handlers.clear(), "\"on_reply\" is missing but has live record_count=7"),
-            (|new| new.handlers[0].oldest_version = 2, "no migration from schema version=1"),
-            (|new| new.kinds[0].schema.version = 1, "no migration from schema version=2"),
-            (|new| new.kinds[0].durability = Durability::Transient, "durability"),
-            (|new| new.kinds[0].schema.fields.clear(), "\"total\" is removed"),
-            (|new| new.kinds[0].schema.fields[0].type_name = "bool".into(), "changes type"),
-            (|new| new.kinds[0].schema.fields.push(create_field("fee", false)), "\"fee\" is added"),
-        ];
-        for (edit, expected) in cases {
-            assert_single_sentence(&compare_edited(edit, true).problems, expected);
+        let first_index = changes.len();
+        compare_methods((old, old_kind), (new, new_kind), budget, &mut changes)?;
+        // References to transient objects end with the upgrade, so their interface is free to change.
+        if old_kind.0.durability == Durability::Transient {
+            changes[first_index..].iter_mut().for_each(|change| change.breaks_callers = false);
         }
     }
+    Ok(changes)
+}
 
-    #[test]
-    fn change_that_breaks_callers_is_refused_unless_allowed() {
-        let cases: [(Edit, &str); 3] = [
-            (|new| new.kinds[0].methods.clear(), "method \"add\" of kind \"Root\" is removed"),
-            (|new| new.kinds[0].methods[0].parameters.clear(), "\"amount\" is removed"),
-            (|new| new.kinds[0].methods[0].is_idempotent = false, "no longer idempotent"),
-        ];
-        for (edit, expected) in cases {
-            assert_single_sentence(&compare_edited(edit, false).problems, expected);
-            assert_single_sentence(&compare_edited(edit, true).changes, expected);
+fn compare_methods(
+    (old, (old_kind, old_index)): (&ModuleDescription, (&KindSpec, usize)),
+    (new, (new_kind, new_index)): (&ModuleDescription, (&KindSpec, usize)),
+    budget: &Budget,
+    changes: &mut Vec<InterfaceChange>,
+) -> Result {
+    let mut add_change = |method: &str, predicate: &str, breaks_callers| {
+        let text = format!("method {method:?} of kind {:?}{predicate}", old_kind.schema.name);
+        budget.add_text(&text).map(|()| changes.push(InterfaceChange { text, breaks_callers }))
+    };
+    let new_methods = new_kind.methods.iter().zip(&new.get_layouts().methods[new_index]);
+    let mut new_methods: BTreeMap<_, _> =
+        new_methods.map(|(method, layout)| (&method.name, (method, layout))).collect();
+    for (method, layout) in old_kind.methods.iter().zip(&old.get_layouts().methods[old_index]) {
+        let Some((new_method, new_layout)) = new_methods.remove(&method.name) else {
+            add_change(&method.name, " is removed", true)?;
+            continue;
+        };
+        if method.is_idempotent && !new_method.is_idempotent {
+            add_change(&method.name, " is no longer idempotent", true)?;
+        }
+        let has_same_parameters = method.parameters == new_method.parameters;
+        let has_same_result = method.result_type == new_method.result_type;
+        for (usage, old_type, new_type, is_text_equal) in [
+            (Usage::Arguments, layout.parameters, new_layout.parameters, has_same_parameters),
+            (Usage::Result, layout.result, new_layout.result, has_same_result),
+        ] {
+            let mut differences = compare_types((old, old_type), (new, new_type), usage, budget)?;
+            if is_text_equal {
+                retain_breaks_of_equal_text(old, new, &mut differences);
+            }
+            for difference in differences {
+                let text = match usage {
+                    Usage::Result => difference.describe("the result", "the result's field"),
+                    _ => difference.describe("the parameter list", "parameter"),
+                };
+                add_change(&method.name, &format!(": {text}"), difference.is_breaking())?;
+            }
         }
     }
-
-    #[test]
-    fn compatible_change_is_reported_and_accepted() {
-        let cases: [(Edit, &str); 4] = [
-            (|new| new.entry_schemas.clear(), "\"Row\" is removed"),
-            (|new| new.handlers.push(create_schema("on_timer")), "\"on_timer\" is added"),
-            (|new| new.kinds[0].schema.version = 3, "from schema version 2 to 3"),
-            (|new| new.kinds[0].schema.fields.push(create_field("fee", true)), "\"fee\" is added"),
-        ];
-        for (edit, expected) in cases {
-            let comparison = compare_edited(edit, false);
-            assert_eq!(comparison.problems, Vec::<String>::new());
-            assert_single_sentence(&comparison.changes, expected);
-        }
-    }
+    new_methods.into_keys().try_for_each(|name| add_change(name, " is added", false))
 }

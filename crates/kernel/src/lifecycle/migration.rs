@@ -1,4 +1,4 @@
-//! The background pass that rewrites every record of an old schema version. It is an event in the
+//! The background pass that rewrites every record of an old layout. It is an event in the
 //! component's own background lane, and migrates one record in each turn.
 
 use std::rc::Rc;
@@ -77,8 +77,13 @@ fn search_page<K: Key>(
     store.scan_bounded_page::<K>(range, PAGE_ROW_COUNT).into_iter().find_map(|(key, row)| {
         let (location, schema, record) = extract_record(store, key.clone(), row)?;
         let current_version = version.manifest.find_schema(&version.schemas[schema.0])?.version;
-        (record.schema_version != current_version).then(|| {
+        let is_current = match &version.stamps {
+            Some(stamps) => stamps.is_current(schema, &record),
+            None => record.schema_version == current_version,
+        };
+        (!is_current).then(|| {
             range.start = key.to_bytes();
+            let record = version.restore_schema_version(Some(schema), record);
             (MigrationTarget { location, schema, current_version }, record)
         })
     })

@@ -12,3 +12,4 @@ pub mod spawn;
 pub mod sweeper;
 mod termination;
 pub mod upgrade;
+mod upgrade_check;

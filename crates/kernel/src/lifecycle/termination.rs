@@ -14,7 +14,7 @@ use crate::{
     lifecycle::sweeper::WHOLE_HOLDER,
     storage::{
         rows::{Status, Sweep, SweepPhase},
-        schema::SweepKey,
+        schema::{StampsKey, SweepKey},
     },
 };
 
@@ -25,6 +25,7 @@ impl Kernel {
         for module in [Some(row.module), row.previous_module.take()].into_iter().flatten() {
             self.adjust_module_use(module, -1);
         }
+        self.store.delete(StampsKey(component));
         self.prune_modules(component);
         self.remove_restore_hook(component);
         self.sweep_holder(component);

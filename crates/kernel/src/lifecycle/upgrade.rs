@@ -1,21 +1,22 @@
 //! Starts a new incarnation, atomically and in time independent of the component's size.
 //!
 //! The old version serves until the new module is compiled and committed. Then, between two
-//! deliveries, the manifests are compared against the live counts and the new `start` runs as a
+//! deliveries, the new module is checked against the live counts and the new `start` runs as a
 //! transaction. Its commit changes the component's row, which by itself ends everything transient:
 //! the sweeper only tells waiters and reclaims space.
 
 use std::{rc::Rc, task::Poll, time::Duration};
 
 use vatwork_abi::{
-    Manifest, ModuleHash, Rejection, SchemaOwner, Value,
+    ModuleHash, Rejection, Value,
     services::{ServiceError, Spawned, UpgradeArguments, UpgradeOptions, UpgradeReport},
 };
 use vatwork_types::{MonotonicTime, engine::GuestModule, inspect::UpgradeRecord};
 
 use super::{
     admin::{create_index_slot, decode_arguments, encode_result, get_slot_indexes},
-    compatibility::{compare_manifests, iter_schemas},
+    compatibility::Verdict,
+    upgrade_check::AcceptedModule,
 };
 use crate::{
     Kernel,
@@ -25,12 +26,12 @@ use crate::{
         routing::{create_failure, create_plain_value},
     },
     identity::{HolderId, Identity},
-    names::MAX_INCARNATION,
+    layouts::description::ModuleLayouts,
     storage::{
         rows::{Lane, Status},
-        schema::{ComponentKey, HistoryKey, ManifestKey},
+        schema::{ComponentKey, HistoryKey},
     },
-    transaction::{Transaction, Version, check_limit},
+    transaction::{Transaction, Version},
 };
 
 const HISTORY_CAPACITY: usize = 128;
@@ -38,17 +39,11 @@ const HISTORY_CAPACITY: usize = 128;
 /// What is decided before `start` runs.
 pub struct StartPlan {
     pub module: ModuleHash,
-    changes: Vec<String>,
+    verdict: Verdict,
+    layouts: Option<Rc<ModuleLayouts>>,
     is_dry_run: bool,
     /// When the old version stopped receiving deliveries.
     pause_start: MonotonicTime,
-}
-
-/// Appends the schemas of `manifest` that `known` lacks.
-fn extend_schemas(known: &[SchemaOwner], manifest: &Manifest) -> Rc<[SchemaOwner]> {
-    let added =
-        iter_schemas(manifest).map(|(owner, _)| owner).filter(|owner| !known.contains(owner));
-    known.iter().cloned().chain(added).collect()
 }
 
 impl Kernel {
@@ -104,44 +99,15 @@ impl Kernel {
                 "a proof in the arguments would overtake queued messages or results".into();
             return Err(ServiceError::StartFailed { message });
         }
-        let manifest = module.get_manifest().clone();
-        let changes = self.check_compatibility(component, &manifest, options)?;
-        let row = self.store.get_component(component);
-        let schemas = extend_schemas(&row.schemas, &manifest);
-        let version = Version { incarnation: row.incarnation + 1, manifest, schemas };
+        let AcceptedModule { version, verdict, layouts } =
+            self.check_module(component, hash, module.get_manifest().clone(), options)?;
         let mut transaction = self.begin_transaction(component, version);
         let event = self.open_scope(&mut transaction).import_start(get_slot_indexes(arguments));
         let event = event.map_err(|message| ServiceError::InvalidModule { message })?;
         let (is_dry_run, pause_start) = (options.dry_run, self.now.monotonic);
-        let plan = Box::new(StartPlan { module: hash, changes, is_dry_run, pause_start });
+        let plan = Box::new(StartPlan { module: hash, verdict, layouts, is_dry_run, pause_start });
         self.start_delivery(module, transaction, event, Lane::Admin, Purpose::Start(plan));
         Ok(())
-    }
-
-    /// Returns the differences between the current manifest and `new`.
-    fn check_compatibility(
-        &mut self,
-        component: HolderId,
-        new: &Manifest,
-        options: &UpgradeOptions,
-    ) -> Result<Vec<String>, ServiceError> {
-        let Some(row) = self.store.find_component(component).cloned() else {
-            return Ok(Vec::new());
-        };
-        let records = self.store.get_usage(component).live.records.into_iter();
-        let live_counts = records
-            .map(|((schema, version), count)| ((row.schemas[schema.0].clone(), version), count))
-            .collect();
-        let old = self.store.get(ManifestKey(row.module)).expect("running module has a manifest");
-        let mut comparison =
-            compare_manifests(old, new, &live_counts, options.allow_removed_methods);
-        comparison
-            .problems
-            .extend(check_limit("incarnation", row.incarnation + 1, MAX_INCARNATION).err());
-        match comparison.problems.is_empty() {
-            true => Ok(comparison.changes),
-            false => Err(ServiceError::Incompatible { problems: comparison.problems }),
-        }
     }
 
     pub(crate) fn finish_start(
@@ -188,7 +154,8 @@ impl Kernel {
             previous_module,
             module: plan.module,
             incarnation,
-            changes: plan.changes.clone(),
+            changes: plan.verdict.changes.clone(),
+            warnings: plan.verdict.warnings.clone(),
             rejected_promise_count: counts.transient_resolvers,
             abandoned_object_count: counts.transient_objects,
         })
@@ -197,9 +164,7 @@ impl Kernel {
     fn switch_version(&mut self, component: HolderId, plan: &StartPlan, version: &Version) {
         self.adjust_module_use(plan.module, 1);
         self.update_restore_hook(component, &version.manifest);
-        if self.store.get(ManifestKey(plan.module)).is_none() {
-            self.store.insert(ManifestKey(plan.module), (*version.manifest).clone());
-        }
+        self.store_description(component, plan.module, version, plan.layouts.clone());
         let row = self.store.get_component_mut(component);
         let old_module = std::mem::replace(&mut row.module, plan.module);
         let ended_incarnation = std::mem::replace(&mut row.incarnation, version.incarnation);

@@ -179,6 +179,12 @@ impl Collection {
         }
     }
 
+    /// The schema of elements that outlive an upgrade. That of a transient collection may have been
+    /// renamed or removed.
+    pub fn get_counted_schema(&self) -> Option<SchemaIndex> {
+        self.schema.filter(|_| self.lifetime == crate::names::DURABLE)
+    }
+
     pub fn get_element_role(&self, key: &[u8]) -> RecordRole {
         match self.lifetime {
             crate::names::DURABLE => {

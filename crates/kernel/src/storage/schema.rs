@@ -7,6 +7,8 @@
 //! of work, not the amount of state. Every other table is read lazily through a bounded cache.
 //! Queues have dense indexes between stored bounds, so they are read without scans.
 
+use std::rc::Rc;
+
 use bytes::Bytes;
 use vatwork_abi::{Incarnation, LocalName, Manifest, ModuleHash, Record};
 use vatwork_types::{
@@ -24,7 +26,10 @@ use super::{
     key::KeyPart,
     rows::*,
 };
-use crate::identity::{HolderId, Identity, Message, ObjectId, PromiseId, Sender};
+use crate::{
+    identity::{HolderId, Identity, Message, ObjectId, PromiseId, Sender},
+    layouts::{description::ModuleLayouts, stamps::Stamps},
+};
 
 pub const SCHEMA_VERSION: u8 = FormatVersion::CURRENT.0;
 
@@ -192,6 +197,11 @@ define_tables! {
     30 Lazy admin_records: AdminRecordKey(index: u64) => AdminRecord;
     /// The bytes in this shard that each component is charged for outside its own tables. Never 0.
     31 Resident charges: ChargeKey(component: Sender) => u64;
+
+    /// The layouts that each stamp number in a component's records stands for.
+    32 Lazy stamps: StampsKey(component: HolderId) => Rc<Stamps>;
+    /// The layouts of each module in `manifests`, except those that last started in format version 1.
+    33 Lazy layouts: LayoutsKey(module: ModuleHash) => Rc<ModuleLayouts>;
 
     /// Absent for a session of format version 1 until the client of its token is known.
     36 Lazy session_details: SessionDetailsKey(session: HolderId) => SessionDetails;

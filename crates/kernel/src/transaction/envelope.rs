@@ -49,8 +49,8 @@ impl Scope<'_> {
         }
         let object = self.find_object(target.name).ok().flatten().cloned();
         let Object { kind, record } = object.expect("a message keeps its target alive");
-        let record = record.ok_or(Reason::Revoked)?;
         let version = &self.transaction.version;
+        let record = version.restore_schema_version(Some(kind), record.ok_or(Reason::Revoked)?);
         let (kind, method) = (get_schema_name(&version.schemas, kind).to_owned(), message.method);
         if version.manifest.find_kind(&kind).and_then(|kind| kind.find_method(&method)).is_none() {
             return Err(Reason::NoSuchMethod { kind, method });
@@ -89,7 +89,12 @@ impl Scope<'_> {
         }
         let handler =
             get_schema_name(&self.transaction.version.schemas, watcher.handler).to_owned();
-        Ok(Event::Notification { handler, context: watcher.context, outcomes })
+        if let Some(reads) = &mut self.transaction.reads {
+            reads.context = Some((watcher.handler, watcher.context.clone()));
+        }
+        let context =
+            self.transaction.version.restore_schema_version(Some(watcher.handler), watcher.context);
+        Ok(Event::Notification { handler, context, outcomes })
     }
 
     /// Translates the spawn or upgrade request at the head of the admin lane. The slots of
@@ -132,13 +137,12 @@ impl Scope<'_> {
         }
         self.check_final_messages()?;
         if let Purpose::Migration(target) = purpose {
-            return self.stage_migrated_record(target, value);
-        }
-        if let Reply::Pending(resolver) = self.transaction.reply {
+            self.stage_migrated_record(target, value)?;
+        } else if let Reply::Pending(resolver) = self.transaction.reply {
             let value = self.export_result(value)?;
             self.stage_effect(Effect::Resolve(resolver, Ok(value)));
         }
-        Ok(())
+        self.preserve_unknown_fields()
     }
 
     /// A write that the guest made to the same record takes precedence.
@@ -147,7 +151,7 @@ impl Scope<'_> {
         target: &MigrationTarget,
         value: Value,
     ) -> Result<(), Trap> {
-        let record = Record { schema_version: target.current_version, value };
+        let mut record = Record { schema_version: target.current_version, value };
         let changes = &self.transaction.changes;
         match &target.location {
             RecordLocation::Object(name) if changes.objects.contains_key(name) => Ok(()),
@@ -160,7 +164,7 @@ impl Scope<'_> {
             }
             RecordLocation::Watcher(name) if changes.ended_timers.contains(name) => Ok(()),
             RecordLocation::Watcher(name) => {
-                self.check_record(Some(target.schema), &record)?;
+                self.check_record(Some(target.schema), &mut record)?;
                 self.stage_effect(Effect::ReplaceContext(*name, record));
                 Ok(())
             }

@@ -161,10 +161,10 @@ impl Scope<'_> {
         &mut self,
         trigger: Trigger,
         handler: String,
-        context: Record,
+        mut context: Record,
     ) -> Result<LocalName, Trap> {
         let handler = self.find_schema_index(&SchemaOwner::Handler(handler))?;
-        self.check_record(Some(handler), &context)?;
+        self.check_record(Some(handler), &mut context)?;
         let name = self.names.allocate_name(self.holder, NameKind::Timer, DURABLE);
         self.stage_effect(Effect::Watch { name, handler, context, trigger });
         Ok(name)

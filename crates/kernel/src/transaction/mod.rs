@@ -8,6 +8,7 @@
 mod commit;
 mod envelope;
 mod messaging;
+mod preservation;
 mod quota;
 mod state;
 mod translation;
@@ -19,6 +20,7 @@ use std::{
 };
 
 pub use envelope::{MigrationTarget, RecordLocation};
+use preservation::ReadSet;
 use rustc_hash::FxHashMap;
 pub use translation::{
     check_method_name, check_name_kind, check_value_size, describe_unknown_name,
@@ -35,6 +37,7 @@ use vatwork_types::{
 use crate::{
     delivery::dead_letters::truncate_text,
     identity::{HolderId, Identity, Message, PromiseId, Resolver, RetryChain},
+    layouts::stamps::Stamps,
     names::NameAllocator,
     promises::watchers::Trigger,
     storage::{
@@ -61,6 +64,23 @@ pub struct Version {
     pub incarnation: Incarnation,
     pub manifest: Arc<Manifest>,
     pub schemas: Rc<[SchemaOwner]>,
+    pub stamps: Option<Rc<Stamps>>,
+}
+
+impl Version {
+    /// Replaces the stamp of a stored or staged record with the version that the guest knows.
+    pub fn restore_schema_version(
+        &self,
+        schema: Option<SchemaIndex>,
+        mut record: Record,
+    ) -> Record {
+        if let Some((stamps, schema)) = self.stamps.as_ref().zip(schema)
+            && let Some(stamp) = stamps.find_stamp(schema, &record)
+        {
+            record.schema_version = stamp.version;
+        }
+        record
+    }
 }
 
 pub fn get_schema_name(schemas: &[SchemaOwner], index: SchemaIndex) -> &str {
@@ -169,6 +189,8 @@ pub struct Transaction {
     /// The first `start` has yet to write the root object.
     is_root_unwritten: bool,
     changes: Box<Changes>,
+    /// Present if stored records may hold fields that the module does not know.
+    reads: Option<Box<ReadSet>>,
     staged_count: usize,
     staged_bytes: usize,
     total_cost_ns: u64,
@@ -182,6 +204,8 @@ impl Transaction {
         unix_us: u64,
         changes: Box<Changes>,
     ) -> Self {
+        let has_unknown_fields =
+            version.stamps.as_ref().is_some_and(|stamps| stamps.has_unknown_fields);
         Self {
             component,
             version,
@@ -191,6 +215,7 @@ impl Transaction {
             reply: Reply::NotExpected,
             is_root_unwritten: false,
             changes,
+            reads: has_unknown_fields.then(Box::default),
             staged_count: 0,
             staged_bytes: 0,
             total_cost_ns: 0,

@@ -8,7 +8,9 @@ use vatwork_abi::{
     limits::MAX_KEY_BYTES,
 };
 
-use super::{Scope, Staged, Trap, check_limit, check_name_kind, get_schema_name};
+use super::{
+    Scope, Staged, Trap, check_limit, check_name_kind, get_schema_name, preservation::ElementAccess,
+};
 use crate::{
     names::{DURABLE, is_root},
     quota::get_value_bytes,
@@ -34,12 +36,12 @@ impl Scope<'_> {
     pub(super) fn create_object(
         &mut self,
         kind: String,
-        record: Record,
+        mut record: Record,
     ) -> Result<SyscallResult, Trap> {
         let durability =
             self.transaction.version.manifest.find_kind(&kind).map(|kind| kind.durability);
         let kind = self.find_schema_index(&SchemaOwner::Kind(kind))?;
-        self.check_record(Some(kind), &record)?;
+        self.check_record(Some(kind), &mut record)?;
         let lifetime = self.get_lifetime(durability.expect("kind is in the manifest"));
         let name = self.names.allocate_name(self.holder, NameKind::Object, lifetime);
         let value = Object { kind, record: Some(record) };
@@ -69,6 +71,7 @@ impl Scope<'_> {
         let Some(Object { kind, record: Some(record) }) = self.find_object(name)?.cloned() else {
             return Ok(SyscallResult::Absent);
         };
+        let record = self.transaction.version.restore_schema_version(Some(kind), record);
         let kind = get_schema_name(&self.transaction.version.schemas, kind).to_owned();
         Ok(SyscallResult::Object { kind, record })
     }
@@ -77,7 +80,7 @@ impl Scope<'_> {
     pub(super) fn write_object(
         &mut self,
         name: LocalName,
-        record: Option<Record>,
+        mut record: Option<Record>,
     ) -> Result<SyscallResult, Trap> {
         let is_abandoned = self.is_abandoned(name);
         let is_unwritten = is_root(name) && std::mem::take(&mut self.transaction.is_root_unwritten);
@@ -86,7 +89,7 @@ impl Scope<'_> {
             None if !is_abandoned => return Err(format!("another component owns name={name}")),
             _ => return Ok(SyscallResult::Absent),
         };
-        if let Some(record) = &record {
+        if let Some(record) = &mut record {
             self.check_record(Some(kind), record)?;
         }
         let unchanged = Staged { value: Object { kind, record: None }, is_new: false };
@@ -153,22 +156,42 @@ impl Scope<'_> {
         name: LocalName,
         key: Vec<u8>,
     ) -> Result<SyscallResult, Trap> {
-        Ok(self
-            .find_element(name, &key)?
-            .cloned()
-            .map_or(SyscallResult::Absent, SyscallResult::Record))
+        let Some(record) = self.find_element(name, &key)?.cloned() else {
+            return Ok(SyscallResult::Absent);
+        };
+        Ok(SyscallResult::Record(self.export_element(name, &key, record, ElementAccess::Read)?))
+    }
+
+    /// Prepares an element's record for the guest.
+    fn export_element(
+        &mut self,
+        name: LocalName,
+        key: &[u8],
+        record: Record,
+        access: ElementAccess,
+    ) -> Result<Record, Trap> {
+        if self.transaction.version.stamps.is_none() {
+            return Ok(record);
+        }
+        let schema = self.get_collection(name)?.get_counted_schema();
+        if let Some(reads) = &mut self.transaction.reads {
+            reads.record_access(name, key, access);
+        }
+        Ok(self.transaction.version.restore_schema_version(schema, record))
     }
 
     pub(super) fn put_element(
         &mut self,
         name: LocalName,
         key: Vec<u8>,
-        record: Record,
+        mut record: Record,
     ) -> Result<SyscallResult, Trap> {
         let was_present = self.find_element(name, &key)?.is_some();
-        let collection = self.get_collection(name)?;
-        // No upgrade check covers a transient collection, so its schema may have been renamed.
-        self.check_record(collection.schema.filter(|_| collection.lifetime == DURABLE), &record)?;
+        let schema = self.get_collection(name)?.get_counted_schema();
+        self.check_record(schema, &mut record)?;
+        if let Some(reads) = &mut self.transaction.reads {
+            reads.record_access(name, &key, ElementAccess::Replaced);
+        }
         self.stage_element(name, key, Some(record), i64::from(!was_present))?;
         Ok(SyscallResult::Flag(was_present))
     }
@@ -181,6 +204,7 @@ impl Scope<'_> {
         let Some(record) = self.find_element(name, &key)?.cloned() else {
             return Ok(SyscallResult::Absent);
         };
+        let record = self.export_element(name, &key, record, ElementAccess::Removed)?;
         self.stage_element(name, key, None, -1)?;
         Ok(SyscallResult::Record(record))
     }
@@ -226,9 +250,11 @@ impl Scope<'_> {
             }
             stored_limit = (2 * stored_limit).min(MAX_PAGE_LENGTH);
         }
-        let entries =
-            page.into_iter().take(limit).map(|(key, record)| (ByteBuf::from(key), record));
-        Ok(SyscallResult::Entries(entries.collect()))
+        let entries = page.into_iter().take(limit).map(|(key, record)| {
+            let record = self.export_element(name, &key, record, ElementAccess::Read)?;
+            Ok((ByteBuf::from(key), record))
+        });
+        entries.collect::<Result<_, _>>().map(SyscallResult::Entries)
     }
 
     /// Returns the next page of `range`, which is empty at a long run of deleted rows.

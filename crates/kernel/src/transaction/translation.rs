@@ -188,22 +188,24 @@ impl Scope<'_> {
         index.map(SchemaIndex).ok_or_else(|| format!("{owner} is not in the manifest"))
     }
 
-    /// Validates a record that the guest stores.
+    /// Validates a record that the guest stores, and replaces its version with its stamp.
     pub(super) fn check_record(
         &mut self,
         schema: Option<SchemaIndex>,
-        record: &Record,
+        record: &mut Record,
     ) -> Result<(), Trap> {
         check_value_size(&record.value)?;
-        if let Some(SchemaIndex(index)) = schema {
+        if let Some(schema) = schema {
             let (version, written) = (&self.transaction.version, record.schema_version);
-            let owner = &version.schemas[index];
-            let schema = version.manifest.find_schema(owner);
-            if !schema
-                .is_some_and(|schema| (schema.oldest_version..=schema.version).contains(&written))
-            {
-                return Err(format!("the manifest lacks schema_version={written} of {owner}"));
-            }
+            let owner = &version.schemas[schema.0];
+            let number = match &version.stamps {
+                Some(stamps) => stamps.find_written_number(schema, written),
+                None => (version.manifest.find_schema(owner))
+                    .filter(|schema| (schema.oldest_version..=schema.version).contains(&written))
+                    .map(|_| written),
+            };
+            record.schema_version = number
+                .ok_or_else(|| format!("the manifest lacks schema_version={written} of {owner}"))?;
         }
         self.transaction.staged_bytes += size_of_val(&record.value.slots[..]);
         record.value.slots.iter().try_for_each(|name| self.check_stored_name(*name))

@@ -1,9 +1,12 @@
 //! The encoding of collection keys.
 
 use serde_bytes::ByteBuf;
-use vatwork_abi::{LocalName, ModuleHash, NameKind, codec::Slot};
+use vatwork_abi::{LocalName, ModuleHash, NameKind, codec::Slot, layout::TypeIndex};
 
-use crate::{AnyRef, Data, Reference};
+use crate::{
+    AnyRef, Data, Reference,
+    layout::{KeyLayout, LayoutCollector, ScalarKey, Shape},
+};
 
 /// A type that can index a `Map` or a `Set`. Implement it with `#[data(key)]`.
 ///
@@ -12,7 +15,7 @@ use crate::{AnyRef, Data, Reference};
     message = "`{Self}` cannot be a collection key",
     note = "add #[data(key)] to its definition"
 )]
-pub trait Key: Data {
+pub trait Key: Data + KeyLayout {
     fn write_key(&self, writer: &mut KeyWriter);
 
     /// Consumes what `write_key` wrote.
@@ -50,6 +53,8 @@ fn read_array<const LENGTH: usize>(input: &mut &[u8]) -> [u8; LENGTH] {
 /// Big-endian, with the sign bit inverted.
 macro_rules! implement_integer_key {
     ($($integer:ty),*) => {$(
+        impl ScalarKey for $integer {}
+
         impl Key for $integer {
             fn write_key(&self, writer: &mut KeyWriter) {
                 writer.bytes.extend_from_slice(&(self ^ Self::MIN).to_be_bytes());
@@ -63,6 +68,8 @@ macro_rules! implement_integer_key {
 }
 
 implement_integer_key!(u8, u16, u32, u64, u128, i8, i16, i32, i64, i128);
+
+impl ScalarKey for bool {}
 
 impl Key for bool {
     fn write_key(&self, writer: &mut KeyWriter) {
@@ -91,6 +98,8 @@ fn read_escaped(input: &mut &[u8]) -> Vec<u8> {
     std::iter::from_fn(read_byte).collect()
 }
 
+impl ScalarKey for String {}
+
 impl Key for String {
     fn write_key(&self, writer: &mut KeyWriter) {
         write_escaped(self.as_bytes(), writer);
@@ -100,6 +109,8 @@ impl Key for String {
         Self::from_utf8(read_escaped(input)).unwrap_or_else(|_| panic!("a stored key is not UTF-8"))
     }
 }
+
+impl ScalarKey for ByteBuf {}
 
 impl Key for ByteBuf {
     fn write_key(&self, writer: &mut KeyWriter) {
@@ -111,6 +122,8 @@ impl Key for ByteBuf {
     }
 }
 
+impl ScalarKey for ModuleHash {}
+
 impl Key for ModuleHash {
     fn write_key(&self, writer: &mut KeyWriter) {
         writer.bytes.extend_from_slice(&self.0);
@@ -120,6 +133,8 @@ impl Key for ModuleHash {
         Self(read_array(input))
     }
 }
+
+impl ScalarKey for AnyRef {}
 
 impl Key for AnyRef {
     fn write_key(&self, writer: &mut KeyWriter) {
@@ -137,6 +152,12 @@ impl Key for AnyRef {
 
 macro_rules! implement_tuple_key {
     ($($index:tt: $element:ident),+) => {
+        impl<$($element: Key),+> KeyLayout for ($($element),+) {
+            fn describe_key(collector: &mut LayoutCollector) -> TypeIndex {
+                collector.describe_shape(&Shape::Tuple(&[$($element::describe_key),+]))
+            }
+        }
+
         impl<$($element: Key),+> Key for ($($element),+) {
             fn write_key(&self, writer: &mut KeyWriter) {
                 $(self.$index.write_key(writer);)+

@@ -7,11 +7,15 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
-use vatwork_abi::{Durability, LocalName, NameKind, Record, Syscall, SyscallResult};
+use vatwork_abi::{LocalName, NameKind, Record, Syscall, SyscallResult, layout::TypeIndex};
 
-use super::key::{Key, encode_key, find_successor};
+use super::{
+    describe_handle, get_durability,
+    key::{Key, encode_key, find_successor},
+};
 use crate::{
     Data, SchemaCollector,
+    layout::{Layout, LayoutCollector},
     name::Name,
     record::{Stored, encode_record},
     runtime::host::{
@@ -37,7 +41,7 @@ impl<K: Key, V: Data, const IS_TRANSIENT: bool> Map<K, V, IS_TRANSIENT> {
 
     /// `schema` is `None` if the SDK defines the value type, so that no upgrade can change it.
     pub(super) fn with_schema(schema: Option<String>) -> Self {
-        let durability = if IS_TRANSIENT { Durability::Transient } else { Durability::Durable };
+        let durability = get_durability(IS_TRANSIENT);
         let name = request_name(Syscall::CreateCollection { durability, schema });
         Self { name: Name(name), entry_type: PhantomData }
     }
@@ -174,5 +178,16 @@ impl<K: Key, V: Data, const IS_TRANSIENT: bool> Data for Map<K, V, IS_TRANSIENT>
     fn describe_type(collector: &mut SchemaCollector) -> String {
         let template = if IS_TRANSIENT { "TransientMap<\0, \0>" } else { "Map<\0, \0>" };
         collector.fill_template(template, &[K::describe_type, SchemaCollector::register_entry::<V>])
+    }
+}
+
+impl<K: Key, V: Data, const IS_TRANSIENT: bool> Layout for Map<K, V, IS_TRANSIENT> {
+    fn describe_layout(collector: &mut LayoutCollector) -> TypeIndex {
+        describe_handle(
+            collector,
+            IS_TRANSIENT,
+            Some(K::describe_key),
+            Some(SchemaCollector::get_entry_name::<V>()),
+        )
     }
 }

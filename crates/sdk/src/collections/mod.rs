@@ -12,6 +12,12 @@ pub use key::{Key, KeyWriter};
 pub use map::Map;
 pub use queue::Queue;
 pub use set::Set;
+use vatwork_abi::{
+    Durability,
+    layout::{CollectionType, Type, TypeIndex},
+};
+
+use crate::layout::{DescribeLayout, LayoutCollector};
 
 /// A [`Map`] that is empty after each upgrade.
 pub type TransientMap<K, V> = Map<K, V, true>;
@@ -19,3 +25,17 @@ pub type TransientMap<K, V> = Map<K, V, true>;
 pub type TransientSet<K> = Set<K, true>;
 /// A [`Queue`] that is empty after each upgrade.
 pub type TransientQueue<V> = Queue<V, true>;
+
+const fn get_durability(is_transient: bool) -> Durability {
+    if is_transient { Durability::Transient } else { Durability::Durable }
+}
+
+fn describe_handle(
+    collector: &mut LayoutCollector,
+    is_transient: bool,
+    describe_key: Option<DescribeLayout>,
+    entry_schema: Option<String>,
+) -> TypeIndex {
+    let (durability, key) = (get_durability(is_transient), describe_key.map(|key| key(collector)));
+    collector.add_type(Type::Collection(CollectionType { durability, key, entry_schema }))
+}

@@ -1,9 +1,13 @@
 //! The first-in, first-out queue.
 
 use serde::{Deserialize, Serialize};
+use vatwork_abi::layout::TypeIndex;
 
-use super::Map;
-use crate::{Data, SchemaCollector};
+use super::{Map, describe_handle};
+use crate::{
+    Data, SchemaCollector,
+    layout::{Layout, LayoutCollector},
+};
 
 const FRONT_INDEX_KEY: u8 = 0;
 
@@ -67,5 +71,11 @@ impl<V: Data, const IS_TRANSIENT: bool> Data for Queue<V, IS_TRANSIENT> {
     fn describe_type(collector: &mut SchemaCollector) -> String {
         let template = if IS_TRANSIENT { "TransientQueue<\0>" } else { "Queue<\0>" };
         collector.fill_template(template, &[SchemaCollector::register_entry::<V>])
+    }
+}
+
+impl<V: Data, const IS_TRANSIENT: bool> Layout for Queue<V, IS_TRANSIENT> {
+    fn describe_layout(collector: &mut LayoutCollector) -> TypeIndex {
+        describe_handle(collector, IS_TRANSIENT, None, Some(SchemaCollector::get_entry_name::<V>()))
     }
 }

@@ -3,9 +3,13 @@
 use std::ops::RangeBounds;
 
 use serde::{Deserialize, Serialize};
+use vatwork_abi::layout::TypeIndex;
 
-use super::{Key, Map};
-use crate::{Data, SchemaCollector};
+use super::{Key, Map, describe_handle};
+use crate::{
+    Data, SchemaCollector,
+    layout::{Layout, LayoutCollector},
+};
 
 /// An ordered set whose elements are read and written one at a time.
 #[derive(Debug, Serialize, Deserialize)]
@@ -63,5 +67,11 @@ impl<K: Key, const IS_TRANSIENT: bool> Data for Set<K, IS_TRANSIENT> {
     fn describe_type(collector: &mut SchemaCollector) -> String {
         let template = if IS_TRANSIENT { "TransientSet<\0>" } else { "Set<\0>" };
         collector.fill_template(template, &[K::describe_type])
+    }
+}
+
+impl<K: Key, const IS_TRANSIENT: bool> Layout for Set<K, IS_TRANSIENT> {
+    fn describe_layout(collector: &mut LayoutCollector) -> TypeIndex {
+        describe_handle(collector, IS_TRANSIENT, Some(K::describe_key), None)
     }
 }

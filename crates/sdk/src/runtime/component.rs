@@ -3,12 +3,18 @@
 use vatwork_abi::{
     Completion, KindSpec, LocalName, Manifest, MethodSpec, Outcome, RESTORE_HANDLER, Record,
     SchemaOwner, Value,
+    layout::{HandlerInputLayout, Layouts, MethodLayout, RecordLayout},
 };
 pub use vatwork_abi::{Durability, TrapPolicy};
 
 use super::host;
 pub use crate::schema::RecordType;
-use crate::{Result, SchemaCollector, retry::RETRY_HANDLER, schema::DescribeFields};
+use crate::{
+    HandlerInput, Result, SchemaCollector,
+    layout::{DescribeLayout, LayoutCollector},
+    retry::RETRY_HANDLER,
+    schema::DescribeFields,
+};
 
 /// Defines the module's exports. The first type is the root object; list every other kind that the
 /// component creates after it. End with `; on_trap = suspend` to hold the queue after a trap.
@@ -72,26 +78,67 @@ pub struct MethodEntry {
     pub is_idempotent: bool,
     pub describe_parameters: DescribeFields,
     pub describe_result: fn(&mut SchemaCollector) -> String,
+    pub parameters_layout: DescribeLayout,
+    pub result_layout: DescribeLayout,
     pub invoke: fn(LocalName, Record, &Value) -> DeliveryResult<Value>,
 }
 
 pub struct HandlerEntry {
     pub name: &'static str,
     pub context: RecordType,
+    pub describe_outcomes: DescribeLayout,
+    pub has_receiver: bool,
     pub invoke: fn(&Record, Vec<Outcome>) -> Result<()>,
 }
 
 impl HandlerEntry {
     /// The entry of an `#[on_restore]` function.
     pub const fn from_restore_hook(invoke: fn(&Record, Vec<Outcome>) -> Result<()>) -> Self {
-        Self { name: RESTORE_HANDLER, context: RecordType::of::<()>(), invoke }
+        Self {
+            name: RESTORE_HANDLER,
+            context: RecordType::of::<()>(),
+            describe_outcomes: <()>::describe_outcomes,
+            has_receiver: true,
+            invoke,
+        }
     }
 }
 
 impl Component {
     pub fn write_manifest(&self) {
         host::install_panic_hook();
-        host::write_output(&self.build_manifest(&mut SchemaCollector::default()));
+        let mut schemas = SchemaCollector::default();
+        let manifest = self.build_manifest(&mut schemas);
+        host::write_output(&(manifest, self.build_layouts(&schemas)));
+    }
+
+    /// `schemas` has built the manifest.
+    fn build_layouts(&self, schemas: &SchemaCollector) -> Layouts {
+        let (mut collector, mut records, mut methods) =
+            (LayoutCollector::default(), Vec::new(), Vec::new());
+        for kind in self.kinds {
+            let value = (kind.state.describe_layout)(&mut collector);
+            records.push(RecordLayout { value, input: None });
+            let signatures = kind.methods.iter().map(|method| MethodLayout {
+                parameters: (method.parameters_layout)(&mut collector),
+                result: (method.result_layout)(&mut collector),
+            });
+            methods.push(signatures.collect());
+        }
+        for handler in self.iter_handlers() {
+            let is_of_root = self.kinds[0].handlers.iter().any(|own| own.name == handler.name);
+            let input = HandlerInputLayout {
+                outcomes: (handler.describe_outcomes)(&mut collector),
+                needs_object: handler.has_receiver && !is_of_root,
+            };
+            let value = (handler.context.describe_layout)(&mut collector);
+            records.push(RecordLayout { value, input: Some(input) });
+        }
+        for types in schemas.iter_entry_layouts() {
+            let value = collector.describe_shared_entry(&types);
+            records.push(RecordLayout { value, input: None });
+        }
+        Layouts { records, methods, ..collector.into_layouts() }
     }
 
     fn build_manifest(&self, collector: &mut SchemaCollector) -> Manifest {
@@ -106,6 +153,7 @@ impl Component {
                 .map(|handler| handler.context.describe(handler.name, collector))
                 .collect(),
             entry_schemas: collector.get_entry_schemas(),
+            layouts: None,
         }
     }
 

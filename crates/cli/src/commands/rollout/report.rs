@@ -124,6 +124,8 @@ fn describe_upgrades(text: &mut Text, upgrades: &[&UpgradeReport], target_count:
     text.add_row(&[&"  Objects abandoned:", &object_count]);
     let changes: BTreeSet<_> = upgrades.iter().flat_map(|upgrade| &upgrade.changes).collect();
     changes.iter().for_each(|change| text.add_line(format_args!("  Change: {change}")));
+    let warnings: BTreeSet<_> = upgrades.iter().flat_map(|upgrade| &upgrade.warnings).collect();
+    warnings.iter().for_each(|warning| text.add_line(format_args!("  Warning: {warning}")));
 }
 
 fn describe_causes(text: &mut Text, causes: &[(ComponentId, impl Display)]) {

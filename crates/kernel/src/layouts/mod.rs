@@ -1,0 +1,47 @@
+//! Knows how each stored record is encoded, and what a module would read from it.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | [`description`], `inference` | A module's layouts, as it declares them or as its type names imply. |
+//! | [`comparison`] | The differences between two types. |
+//! | [`stamps`] | Which modules' layouts each stored record has. |
+//! | [`records`] | Whether a module reads every live record. |
+//! | [`unknown_fields`] | Keeps the fields that the running module does not know. |
+
+pub mod comparison;
+pub mod description;
+mod inference;
+pub mod records;
+pub mod stamps;
+pub mod unknown_fields;
+
+use std::cell::Cell;
+
+/// The work that one upgrade's checks may do. A step is one type, one member or 32 bytes of text.
+pub const MAX_STEP_COUNT: usize = 1 << 19;
+const TEXT_BYTES_PER_STEP: usize = 32;
+
+/// The checks need more than [`MAX_STEP_COUNT`] steps.
+#[derive(Debug, PartialEq, Eq)]
+pub struct TooComplex;
+
+/// Counts the steps of one upgrade's checks.
+#[derive(Default)]
+pub struct Budget {
+    step_count: Cell<usize>,
+}
+
+impl Budget {
+    pub fn add_steps(&self, count: usize) -> Result<(), TooComplex> {
+        self.step_count.update(|total| total + count);
+        (self.get_step_count() <= MAX_STEP_COUNT).then_some(()).ok_or(TooComplex)
+    }
+
+    pub fn add_text(&self, text: &str) -> Result<(), TooComplex> {
+        self.add_steps(1 + text.len() / TEXT_BYTES_PER_STEP)
+    }
+
+    pub fn get_step_count(&self) -> usize {
+        self.step_count.get()
+    }
+}

@@ -1,0 +1,427 @@
+//! Checks a new module against the layouts of a component's live records, and derives their stamps.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    rc::Rc,
+};
+
+use vatwork_abi::{Durability, ModuleHash, SchemaOwner, layout::HandlerInputLayout};
+
+use super::{
+    Budget, TooComplex,
+    comparison::{Cause, Difference, Effect, FieldId, UnknownFieldPolicy, Usage, compare_types},
+    description::{ModuleDescription, ReaderKind},
+    stamps::{RecordCounts, SchemaStamps, Stamp, Stamps, Writer},
+};
+use crate::storage::rows::SchemaIndex;
+
+type Result<T = ()> = std::result::Result<T, TooComplex>;
+
+/// A module without declared layouts may write this many versions below its own.
+const MAX_WRITABLE_OLD_VERSION_COUNT: usize = 16;
+
+/// The modules that a component's stamps name.
+pub type Modules = BTreeMap<ModuleHash, Rc<ModuleDescription>>;
+
+/// How `new` reads the records of `owner` that `old` wrote. `None` if it does not read their version.
+pub fn compare_records(
+    owner: &SchemaOwner,
+    old: &ModuleDescription,
+    new: &ModuleDescription,
+    budget: &Budget,
+) -> Result<Option<Vec<Difference>>> {
+    let (Some((old_schema, old_layout)), Some((new_schema, new_layout))) =
+        (old.find_record(owner), new.find_record(owner))
+    else {
+        return Ok(None);
+    };
+    let version = old_schema.version;
+    let (Some(writer), Some(reader)) =
+        (old.find_reader(owner, version, budget)?, new.find_reader(owner, version, budget)?)
+    else {
+        return Ok(None);
+    };
+    let policy = match reader.kind {
+        _ if reader.version > version => UnknownFieldPolicy::Discard,
+        ReaderKind::Current => UnknownFieldPolicy::Preserve,
+        ReaderKind::Previous | ReaderKind::Undeclared => UnknownFieldPolicy::RefuseInStep,
+    };
+    let usage = Usage::Record(policy);
+    let mut differences = compare_types((old, writer.body), (new, reader.body), usage, budget)?;
+    if reader.kind == ReaderKind::Undeclared {
+        // A step may convert anything, except the collections that it passes on.
+        differences.retain(|difference| {
+            use {Cause::*, Effect::*};
+            matches!(difference.effect, Breaks(Collection | KeyVariant) | AddedKeyVariant)
+        });
+    } else if old_schema.version == new_schema.version && old_schema.fields == new_schema.fields {
+        retain_breaks_of_equal_text(old, new, &mut differences);
+    }
+    if let Some((old_input, new_input)) = old_layout.input.zip(new_layout.input) {
+        differences.extend(compare_inputs((old, old_input), (new, new_input), budget)?);
+    }
+    Ok(Some(differences))
+}
+
+/// For types with equal `type_name`s, keeps only what those do not show, if a layout is inferred.
+/// Inference can misread a text, and a module that is rebuilt from the same source must be accepted.
+pub fn retain_breaks_of_equal_text(
+    old: &ModuleDescription,
+    new: &ModuleDescription,
+    differences: &mut Vec<Difference>,
+) {
+    if !old.has_declared_layouts() || !new.has_declared_layouts() {
+        differences.retain(|difference| {
+            matches!(difference.effect, Effect::Breaks(Cause::NestedVersion | Cause::KeyVariant))
+        });
+    }
+}
+
+fn compare_inputs(
+    (old, old_input): (&ModuleDescription, HandlerInputLayout),
+    (new, new_input): (&ModuleDescription, HandlerInputLayout),
+    budget: &Budget,
+) -> Result<Vec<Difference>> {
+    let (old_type, new_type) = ((old, old_input.outcomes), (new, new_input.outcomes));
+    let mut differences = compare_types(old_type, new_type, Usage::Outcome, budget)?;
+    for difference in &mut differences {
+        difference.path.insert_str(0, "outcomes");
+    }
+    if old_input.needs_object != new_input.needs_object {
+        let (effect, text) = match new_input.needs_object {
+            true => (Effect::Breaks(Cause::Structure), "is added, but the context names no object"),
+            false => (Effect::Compatible, "is removed"),
+        };
+        differences.push(Difference { effect, path: "self".into(), text: text.into() });
+    }
+    Ok(differences)
+}
+
+pub fn describe_record_difference(difference: &Difference) -> String {
+    difference.describe("the value", "field")
+}
+
+fn iter_lost_fields(differences: &[Difference]) -> impl Iterator<Item = (FieldId, &Difference)> {
+    differences.iter().filter_map(|difference| match difference.effect {
+        Effect::PreservedField(field) | Effect::DiscardedField(field) => Some((field, difference)),
+        _ => None,
+    })
+}
+
+/// A field that is removed while another is added has probably been renamed or moved, and the new
+/// one would read as its default.
+fn describe_replacement(removed: &Difference, differences: &[Difference]) -> Option<String> {
+    let added = differences.iter().find(|other| matches!(other.effect, Effect::AddedField(_)))?;
+    Some(format!(
+        "field {:?} is removed while {:?} is added: to rename a field, use #[serde(alias)] or a \
+         migration step, and otherwise make the changes in two upgrades",
+        removed.path, added.path
+    ))
+}
+
+/// Why a module would refuse records with `differences`, if their writer were the running module.
+pub fn list_record_problems(differences: &[Difference]) -> Vec<String> {
+    let breaks =
+        differences.iter().filter(|difference| matches!(difference.effect, Effect::Breaks(_)));
+    let replacement = iter_lost_fields(differences)
+        .next()
+        .and_then(|(_, removed)| describe_replacement(removed, differences));
+    breaks.map(describe_record_difference).chain(replacement).collect()
+}
+
+fn has_unknown_fields(differences: &[Difference]) -> bool {
+    differences.iter().any(|difference| matches!(difference.effect, Effect::PreservedField(_)))
+}
+
+/// The stamps of a component that has none. Its records may have been written by any module of
+/// `history`, newest first, that has their version and whose records the newest such module reads.
+pub fn infer_stamps(
+    schemas: &[SchemaOwner],
+    counts: &RecordCounts,
+    history: &[Rc<ModuleDescription>],
+    budget: &Budget,
+) -> Result<Stamps> {
+    let mut inferred = vec![SchemaStamps::default(); schemas.len()];
+    for &(SchemaIndex(index), version) in counts.keys() {
+        let owner = &schemas[index];
+        budget.add_steps(history.len())?;
+        let mut candidates = history.iter().filter(|module| {
+            module.find_schema(owner).is_some_and(|schema| schema.version == version)
+        });
+        let newest = candidates.next();
+        let mut modules = Vec::from_iter(newest.map(|module| module.hash));
+        for (candidate, newest) in candidates.zip(newest.into_iter().cycle()) {
+            let differences =
+                compare_records(owner, candidate, newest, budget)?.unwrap_or_default();
+            if !differences.is_empty() && list_record_problems(&differences).is_empty() {
+                modules.push(candidate.hash);
+            }
+        }
+        let stamp = Stamp { number: version, version, modules, has_unknown_fields: false };
+        inferred[index].stamps.push(stamp);
+    }
+    Ok(Stamps::new(history[0].hash, inferred))
+}
+
+/// The stamps of a new component.
+pub fn create_first_stamps(
+    module: &ModuleDescription,
+    schemas: &[SchemaOwner],
+    budget: &Budget,
+) -> Result<Stamps> {
+    let (modules, counts) = Default::default();
+    let (stamps, allows_broken_callers) = (&Stamps::new(module.hash, Vec::new()), false);
+    let (running, new, modules, counts) = (module, module, &modules, &counts);
+    let check = RecordCheck {
+        running,
+        new,
+        modules,
+        schemas,
+        stamps,
+        counts,
+        allows_broken_callers,
+        budget,
+    };
+    check.check_live_records().map(|(stamps, ..)| stamps)
+}
+
+/// The inputs of one upgrade's check.
+pub struct RecordCheck<'a> {
+    pub running: &'a ModuleDescription,
+    pub new: &'a ModuleDescription,
+    /// Includes `running` and `new`.
+    pub modules: &'a Modules,
+    /// Includes those of `new`.
+    pub schemas: &'a [SchemaOwner],
+    pub stamps: &'a Stamps,
+    pub counts: &'a RecordCounts,
+    pub allows_broken_callers: bool,
+    pub budget: &'a Budget,
+}
+
+#[derive(Default)]
+struct RecordVerdict {
+    problems: Vec<String>,
+    discarded_fields: Vec<String>,
+}
+
+impl RecordCheck<'_> {
+    /// Returns the stamps for the new module, the reasons to refuse it, and the stored fields that
+    /// it discards.
+    pub fn check_live_records(&self) -> Result<(Stamps, Vec<String>, Vec<String>)> {
+        let mut schemas = vec![SchemaStamps::default(); self.schemas.len()];
+        let mut verdict = RecordVerdict::default();
+        let described_entries = self.running.collect_described_entries();
+        for (SchemaIndex(index), stamp, count) in self.stamps.iter_live_stamps(self.counts) {
+            let owner = &self.schemas[index];
+            // Entries are reached through handles, which are checked in the records that hold them.
+            let is_unreachable = matches!(owner, SchemaOwner::Entry(name)
+                if described_entries.contains(name) || self.running.find_schema(owner).is_none())
+                && self.new.find_schema(owner).is_none();
+            schemas[index].stamps.push(match is_unreachable {
+                true => Stamp { has_unknown_fields: false, ..stamp.clone() },
+                false => self.check_stamp(owner, stamp, count, &mut verdict)?,
+            });
+        }
+        let stamps = schemas.iter().flat_map(|schema| &schema.stamps);
+        let newer_modules =
+            stamps.filter(|stamp| stamp.has_unknown_fields).flat_map(|stamp| &stamp.modules);
+        let newer_modules: BTreeSet<_> = newer_modules.copied().collect();
+        for (owner, stamps) in self.schemas.iter().zip(&mut schemas) {
+            stamps.writer = self.add_writer(owner, stamps, &newer_modules)?;
+        }
+        verdict.discarded_fields.dedup();
+        Ok((Stamps::new(self.new.hash, schemas), verdict.problems, verdict.discarded_fields))
+    }
+
+    /// Returns `stamp` as it is under the new module.
+    fn check_stamp(
+        &self,
+        owner: &SchemaOwner,
+        stamp: &Stamp,
+        count: u64,
+        verdict: &mut RecordVerdict,
+    ) -> Result<Stamp> {
+        let mut updated = Stamp { modules: Vec::new(), has_unknown_fields: false, ..*stamp };
+        let (mut causes, mut all_differences) = (Vec::new(), Vec::new());
+        if let Some(problem) = self.check_version(owner, stamp.version, count)? {
+            verdict.problems.push(problem);
+            return Ok(updated);
+        }
+        for hash in &stamp.modules {
+            let writer = &self.modules[hash];
+            let Some(differences) = compare_records(owner, writer, self.new, self.budget)? else {
+                causes.push("its collections may hold the keys of a later schema version".into());
+                continue;
+            };
+            for difference in &differences {
+                let cause = describe_record_difference(difference);
+                match difference.effect {
+                    Effect::Breaks(_) => causes.push(cause),
+                    Effect::BreaksCallers if !self.allows_broken_callers => {
+                        causes.push(cause + " (--allow-removed-methods permits this)");
+                    }
+                    Effect::DiscardedField(_) => {
+                        verdict.discarded_fields.push(format!("{owner}: {cause}"))
+                    }
+                    // Keys change without a write to the record that holds their collection.
+                    Effect::AddedKeyVariant => updated.modules.push(self.new.hash),
+                    _ => {}
+                }
+            }
+            causes.extend(self.find_replaced_field(owner, writer, &differences)?);
+            updated.has_unknown_fields |= has_unknown_fields(&differences);
+            let is_superseded = self.is_equivalent(owner, writer, &differences)
+                && (self.new.has_declared_layouts() || !writer.has_declared_layouts());
+            updated.modules.push(if is_superseded { self.new.hash } else { *hash });
+            all_differences.push(differences);
+        }
+        causes.extend(self.find_alias_collision(&all_differences)?);
+        causes.sort_unstable();
+        causes.dedup();
+        verdict.problems.extend(causes.into_iter().map(|cause| {
+            format!(
+                "{owner} has live record_count={count} of schema version={}: {cause}",
+                stamp.version
+            )
+        }));
+        updated.modules.sort_unstable();
+        updated.modules.dedup();
+        Ok(updated)
+    }
+
+    /// Whether the new module writes exactly what `writer` does.
+    fn is_equivalent(
+        &self,
+        owner: &SchemaOwner,
+        writer: &ModuleDescription,
+        differences: &[Difference],
+    ) -> bool {
+        let get_version =
+            |module: &ModuleDescription| module.find_schema(owner).map(|schema| schema.version);
+        differences.is_empty() && get_version(writer) == get_version(self.new)
+    }
+
+    fn check_version(
+        &self,
+        owner: &SchemaOwner,
+        version: u32,
+        count: u64,
+    ) -> Result<Option<String>> {
+        let Some(schema) = self.new.find_schema(owner) else {
+            return Ok(Some(format!("{owner} is missing but has live record_count={count}")));
+        };
+        if self
+            .new
+            .find_kind(owner)
+            .is_some_and(|(kind, _)| kind.durability == Durability::Transient)
+        {
+            return Ok(Some(format!(
+                "{owner} changes durability but has live record_count={count}"
+            )));
+        }
+        let Some(reader) = self.new.find_reader(owner, version, self.budget)? else {
+            return Ok(Some(format!(
+                "{owner} has no migration from schema version={version}, which has \
+                 record_count={count}: the new module reads versions {} to {}",
+                schema.oldest_version, schema.version
+            )));
+        };
+        // Some records have been through the running module's step, so the others need it too.
+        let running_reader = self.running.find_reader(owner, version, self.budget)?;
+        let skips_step = reader.kind != ReaderKind::Undeclared
+            && running_reader.is_some_and(|running| {
+                running.kind == ReaderKind::Previous && running.version < reader.version
+            });
+        Ok(skips_step.then(|| {
+            format!(
+                "{owner} has live record_count={count} of schema version={version}, which the \
+                 running module converts with a migration step and the new one would read without it"
+            )
+        }))
+    }
+
+    fn find_replaced_field(
+        &self,
+        owner: &SchemaOwner,
+        writer: &ModuleDescription,
+        differences: &[Difference],
+    ) -> Result<Option<String>> {
+        if iter_lost_fields(differences).next().is_none() {
+            return Ok(None);
+        }
+        let earlier =
+            compare_records(owner, writer, self.running, self.budget)?.unwrap_or_default();
+        let earlier: BTreeSet<_> = iter_lost_fields(&earlier).map(|(field, _)| field).collect();
+        let Some((_, removed)) =
+            iter_lost_fields(differences).find(|(field, _)| !earlier.contains(field))
+        else {
+            return Ok(None);
+        };
+        Ok(match compare_records(owner, self.running, self.new, self.budget)? {
+            Some(changes) => describe_replacement(removed, &changes),
+            None => describe_replacement(removed, differences),
+        })
+    }
+
+    /// A record that merges the fields of several modules may hold a field under two of its names.
+    fn find_alias_collision(&self, all_differences: &[Vec<Difference>]) -> Result<Option<String>> {
+        for renamed in all_differences.iter().flatten() {
+            let Effect::RenamedField(field) = renamed.effect else { continue };
+            let has_no_other_name =
+                |other: &Difference| other == renamed || other.effect == Effect::AddedField(field);
+            for differences in all_differences {
+                self.budget.add_steps(differences.len())?;
+                if !differences.iter().any(has_no_other_name) {
+                    let cause = describe_record_difference(renamed);
+                    return Ok(Some(cause + ", but may also be stored under another of its names"));
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    /// Adds the stamps that the new module writes. `newer_modules` have the fields that it preserves.
+    fn add_writer(
+        &self,
+        owner: &SchemaOwner,
+        stamps: &mut SchemaStamps,
+        newer_modules: &BTreeSet<ModuleHash>,
+    ) -> Result<Option<Writer>> {
+        let Some((schema, layout)) = self.new.find_record(owner) else { return Ok(None) };
+        self.budget.add_steps(newer_modules.len() + stamps.stamps.len())?;
+        let merged_stamps = stamps.stamps.iter().filter(|stamp| stamp.has_unknown_fields);
+        let mut merged_modules: Vec<_> =
+            merged_stamps.flat_map(|stamp| stamp.modules.clone()).collect();
+        // A value can move here from a record of another schema.
+        for hash in newer_modules {
+            if let Some(differences) =
+                compare_records(owner, &self.modules[hash], self.new, self.budget)?
+                && has_unknown_fields(&differences)
+                && !differences.iter().any(Difference::is_breaking)
+            {
+                merged_modules.push(*hash);
+            }
+        }
+        let merged_number = (!merged_modules.is_empty()).then(|| {
+            merged_modules.push(self.new.hash);
+            stamps.intern_stamp(schema.version, merged_modules, true)
+        });
+        // Nothing is known of such a record's layout.
+        let older_versions =
+            (schema.oldest_version..schema.version).filter(|_| !self.new.has_declared_layouts());
+        for version in older_versions.rev().take(MAX_WRITABLE_OLD_VERSION_COUNT) {
+            self.budget.add_steps(stamps.stamps.len())?;
+            stamps.intern_stamp(version, Vec::new(), false);
+        }
+        let number = stamps.intern_stamp(schema.version, vec![self.new.hash], false);
+        let is_handler = matches!(owner, SchemaOwner::Handler(_));
+        Ok(Some(Writer {
+            value_type: layout.value,
+            is_handler,
+            version: schema.version,
+            number,
+            merged_number,
+        }))
+    }
+}

@@ -1,0 +1,172 @@
+//! Reads what an upgrade's check needs from the store, and stores its result. No record is read.
+
+use std::{
+    collections::{BTreeSet, btree_map::Entry},
+    rc::Rc,
+    sync::Arc,
+};
+
+use vatwork_abi::{
+    Manifest, ModuleHash, SchemaOwner,
+    services::{ServiceError, UpgradeOptions},
+};
+
+use super::compatibility::{Verdict, check_upgrade};
+use crate::{
+    Kernel,
+    identity::HolderId,
+    layouts::{
+        Budget, MAX_STEP_COUNT, TooComplex,
+        description::{ModuleDescription, ModuleLayouts},
+        records::{Modules, RecordCheck, create_first_stamps, infer_stamps},
+    },
+    names::MAX_INCARNATION,
+    storage::schema::{HistoryKey, LayoutsKey, ManifestKey, StampsKey},
+    transaction::{Version, check_limit},
+};
+
+const STEP_COST_NS: u64 = 50;
+
+/// A module that may replace the running one, or start a new component.
+pub struct AcceptedModule {
+    pub version: Version,
+    pub verdict: Verdict,
+    /// `None` until the check has inferred them.
+    pub layouts: Option<Rc<ModuleLayouts>>,
+}
+
+/// Appends the schemas of `manifest` that `known` lacks.
+fn extend_schemas(known: &[SchemaOwner], manifest: &Manifest) -> Rc<[SchemaOwner]> {
+    let known_set = BTreeSet::from_iter(known);
+    let owners = manifest.iter_schemas().map(|(owner, _)| owner);
+    known.iter().cloned().chain(owners.filter(|owner| !known_set.contains(owner))).collect()
+}
+
+impl Kernel {
+    pub(super) fn check_module(
+        &mut self,
+        component: HolderId,
+        hash: ModuleHash,
+        manifest: Arc<Manifest>,
+        options: &UpgradeOptions,
+    ) -> Result<AcceptedModule, ServiceError> {
+        let row = self.store.get_component(component);
+        let (incarnation, schemas) = (row.incarnation + 1, extend_schemas(&row.schemas, &manifest));
+        let layouts = match self.store.get(LayoutsKey(hash)) {
+            Some(layouts) => Some(layouts.clone()),
+            None => manifest.layouts.clone().map(ModuleLayouts::from_declaration),
+        };
+        let version = Version { incarnation, manifest, schemas, stamps: None };
+        let mut module = AcceptedModule { version, verdict: Verdict::default(), layouts };
+        let budget = Budget::default();
+        if let Err(TooComplex) =
+            self.compare_modules(component, hash, &mut module, options, &budget)
+        {
+            module.verdict.problems.push(format!(
+                "comparing the layouts takes more than step_count={MAX_STEP_COUNT}: simplify the \
+                 types, or run `vatwork migrate` so that fewer layouts have live records"
+            ));
+        }
+        self.store.add_cost(budget.get_step_count() as u64 * STEP_COST_NS);
+        module
+            .verdict
+            .problems
+            .extend(check_limit("incarnation", incarnation, MAX_INCARNATION).err());
+        match module.verdict.problems.is_empty() {
+            true => Ok(module),
+            false => Err(ServiceError::Incompatible { problems: module.verdict.problems }),
+        }
+    }
+
+    fn compare_modules(
+        &mut self,
+        component: HolderId,
+        hash: ModuleHash,
+        candidate: &mut AcceptedModule,
+        options: &UpgradeOptions,
+        budget: &Budget,
+    ) -> Result<(), TooComplex> {
+        let Version { manifest, schemas, .. } = &candidate.version;
+        let new = ModuleDescription::new(hash, manifest.clone(), candidate.layouts.take(), budget)?;
+        let new = Rc::new(new);
+        candidate.layouts = Some(new.layouts.clone());
+        let Some(running) = self.store.find_component(component).map(|row| row.module) else {
+            candidate.version.stamps = Some(Rc::new(create_first_stamps(&new, schemas, budget)?));
+            return Ok(());
+        };
+        let counts = self.store.get_usage(component).live.records;
+        let stored_stamps = self.store.get(StampsKey(component)).cloned();
+        let hashes: Vec<_> = match &stored_stamps {
+            Some(stamps) => stamps
+                .iter_live_stamps(&counts)
+                .flat_map(|(_, stamp, _)| stamp.modules.clone())
+                .collect(),
+            None => self.list_past_modules(component),
+        };
+        let (mut modules, mut history) = (Modules::from([(hash, new.clone())]), Vec::new());
+        for hash in [running].into_iter().chain(hashes) {
+            budget.add_steps(1)?;
+            history.push(match modules.entry(hash) {
+                Entry::Occupied(entry) => entry.get().clone(),
+                Entry::Vacant(entry) => {
+                    entry.insert(Rc::new(self.describe_module(hash, budget)?)).clone()
+                }
+            });
+        }
+        let stamps = match stored_stamps {
+            Some(stamps) => stamps,
+            None => Rc::new(infer_stamps(schemas, &counts, &history, budget)?),
+        };
+        let (verdict, stamps) = check_upgrade(&RecordCheck {
+            running: &modules[&running],
+            new: &new,
+            modules: &modules,
+            schemas,
+            stamps: &stamps,
+            counts: &counts,
+            allows_broken_callers: options.allow_removed_methods,
+            budget,
+        })?;
+        candidate.verdict = verdict;
+        candidate.version.stamps = Some(Rc::new(stamps));
+        Ok(())
+    }
+
+    /// The distinct modules of the component's earlier incarnations, newest first.
+    fn list_past_modules(&mut self, component: HolderId) -> Vec<ModuleHash> {
+        let mut listed = BTreeSet::from([self.store.get_component(component).module]);
+        let records = self.store.get(HistoryKey(component)).into_iter().flatten().rev();
+        let modules = records.filter(|record| record.failure.is_none()).map(|record| record.module);
+        modules.filter(|module| listed.insert(*module)).collect()
+    }
+
+    fn describe_module(
+        &mut self,
+        hash: ModuleHash,
+        budget: &Budget,
+    ) -> Result<ModuleDescription, TooComplex> {
+        let manifest = self.store.get(ManifestKey(hash)).expect("a module that ran has a manifest");
+        let manifest = Arc::new(manifest.clone());
+        ModuleDescription::new(hash, manifest, self.store.get(LayoutsKey(hash)).cloned(), budget)
+    }
+
+    /// Keeps what later checks need to know about a module that is about to run.
+    pub(super) fn store_description(
+        &mut self,
+        component: HolderId,
+        hash: ModuleHash,
+        version: &Version,
+        layouts: Option<Rc<ModuleLayouts>>,
+    ) {
+        if self.store.get(ManifestKey(hash)).is_none() {
+            let manifest = Manifest { layouts: None, ..(*version.manifest).clone() };
+            self.store.insert(ManifestKey(hash), manifest);
+        }
+        if let Some(layouts) = layouts.filter(|_| self.store.get(LayoutsKey(hash)).is_none()) {
+            self.store.insert(LayoutsKey(hash), layouts);
+        }
+        if let Some(stamps) = &version.stamps {
+            *self.store.get_slot(StampsKey(component)) = Some(stamps.clone());
+        }
+    }
+}

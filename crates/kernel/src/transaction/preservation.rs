@@ -1,0 +1,220 @@
+//! Adds the [unknown fields](crate::layouts::unknown_fields) of the records that a delivery read to
+//! those that it wrote. A component whose module knows every stored field skips all of this.
+
+use std::collections::BTreeMap;
+
+use vatwork_abi::{
+    LocalName, Record,
+    codec::{Item, decode_value, encode_value},
+};
+
+use super::{Effect, Scope, Trap, check_limit, check_value_size};
+use crate::{
+    layouts::{
+        stamps::{Stamps, Writer},
+        unknown_fields::Transfer,
+    },
+    storage::{
+        rows::{Referent, SchemaIndex},
+        schema::{ElementKey, EntryKey, LayoutsKey},
+    },
+};
+
+/// Bounds the sum of [`measure_item`] over the records of one delivery.
+const MAX_TRANSFER_COST: usize = 1 << 24;
+const COST_UNIT_NS: u64 = 30;
+
+/// What a delivery has done with the stored record of a collection's element.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum ElementAccess {
+    Read,
+    Removed,
+    /// It was overwritten unread, so nothing that the delivery writes derives from it.
+    Replaced,
+}
+
+/// What a delivery has read, besides objects.
+#[derive(Default)]
+pub struct ReadSet {
+    elements: BTreeMap<(LocalName, Vec<u8>), ElementAccess>,
+    /// The context of the running handler.
+    pub context: Option<(SchemaIndex, Record)>,
+}
+
+impl ReadSet {
+    pub fn record_access(&mut self, collection: LocalName, key: &[u8], access: ElementAccess) {
+        let recorded = self.elements.entry((collection, key.to_vec())).or_insert(access);
+        if (*recorded, access) == (ElementAccess::Read, ElementAccess::Removed) {
+            *recorded = access;
+        }
+    }
+}
+
+/// A stored record that the delivery has read and then replaced or removed, or a new record.
+struct Change<'a> {
+    schema: SchemaIndex,
+    old: Option<Record>,
+    new: Option<&'a mut Record>,
+}
+
+/// A [`Change`] with its records decoded.
+struct Rewrite<'a> {
+    writer: Writer,
+    old: Option<Item>,
+    new: Item,
+    record: &'a mut Record,
+    is_changed: bool,
+}
+
+/// A record's body is `[retained, value]`.
+fn select_value(body: &mut Item) -> &mut Item {
+    match body {
+        Item::Array(parts) if !matches!(parts[..], [Item::Array(_), _]) => body,
+        Item::Array(parts) => &mut parts[1],
+        _ => body,
+    }
+}
+
+/// An upper bound of the work on `item`, which is copied once for each item that encloses it.
+fn measure_item(item: &Item, depth: usize) -> usize {
+    let measure = |part| measure_item(part, depth + 1);
+    depth
+        + match item {
+            Item::Array(elements) => elements.iter().map(measure).sum(),
+            Item::Map(entries) => {
+                entries.iter().map(|(key, value)| measure(key) + measure(value)).sum()
+            }
+            Item::Bytes(bytes) => depth * bytes.len() / 256,
+            Item::Text(text) => depth * text.len() / 256,
+            _ => 0,
+        }
+}
+
+impl Scope<'_> {
+    /// Call it once everything is staged.
+    pub(super) fn preserve_unknown_fields(&mut self) -> Result<(), Trap> {
+        let Some(reads) = self.transaction.reads.take() else { return Ok(()) };
+        let stamps = self.transaction.version.stamps.clone().expect("unknown fields have stamps");
+        let layouts = self.store.get(LayoutsKey(stamps.module)).cloned();
+        let layouts = layouts.expect("only an upgrade to a stored module leaves unknown fields");
+        let mut cost = 0;
+        let result = transfer_fields(
+            self.list_changes(*reads),
+            &stamps,
+            Transfer::new(&layouts.layouts),
+            &mut cost,
+        );
+        self.store.add_cost(cost as u64 * COST_UNIT_NS);
+        result
+    }
+
+    fn list_changes(&mut self, reads: ReadSet) -> Vec<Change<'_>> {
+        let (staged, mut changes) = (&mut *self.transaction.changes, Vec::new());
+        for (name, object) in &mut staged.objects {
+            let entry = (!object.is_new).then(|| self.store.get(EntryKey(self.holder, *name)));
+            let old = match entry.flatten().map(|entry| &entry.referent) {
+                Some(Referent::Object(stored)) => stored.record.clone(),
+                _ => None,
+            };
+            changes.push(Change {
+                schema: object.value.kind,
+                old,
+                new: object.value.record.as_mut(),
+            });
+        }
+        for (name, elements) in &mut staged.elements {
+            let collection = staged.collections[name].value;
+            let Some(schema) = collection.get_counted_schema() else { continue };
+            for (key, new) in elements {
+                let access = reads.elements.get(&(*name, key.clone())).copied();
+                let key = ElementKey(self.holder, collection.lifetime, *name, key.clone());
+                let mut old = match access {
+                    None | Some(ElementAccess::Replaced) => None,
+                    Some(_) => self.store.get(key).cloned(),
+                };
+                if access == Some(ElementAccess::Removed) {
+                    changes.push(Change { schema, old: old.take(), new: None });
+                }
+                changes.push(Change { schema, old, new: new.as_mut() });
+            }
+        }
+        for effect in &mut staged.effects {
+            if let Effect::Watch { handler, context, .. } = effect {
+                changes.push(Change { schema: *handler, old: None, new: Some(context) });
+            }
+        }
+        let context =
+            reads.context.map(|(schema, old)| Change { schema, old: Some(old), new: None });
+        changes.extend(context);
+        changes
+    }
+}
+
+fn transfer_fields(
+    changes: Vec<Change>,
+    stamps: &Stamps,
+    mut transfer: Transfer,
+    cost: &mut usize,
+) -> Result<(), Trap> {
+    let mut decode_record = |record: &Record| {
+        let item = decode_value(&record.value)
+            .map_err(|error| format!("cannot preserve unknown fields: {error}"))?;
+        *cost += measure_item(&item, 1);
+        check_limit("unknown_field_transfer_cost", *cost, MAX_TRANSFER_COST).map(|()| item)
+    };
+    let has_unknown_fields = |Change { schema, old, .. }: &Change| {
+        let stamp = old.as_ref().and_then(|old| stamps.find_stamp(*schema, old));
+        stamp.is_some_and(|stamp| stamp.has_unknown_fields)
+    };
+    let (sources, others): (Vec<_>, Vec<_>) = changes.into_iter().partition(has_unknown_fields);
+    let mut rewrites = Vec::new();
+    for Change { schema, old, new } in sources {
+        let (Some(writer), Some(old)) = (stamps.find_writer(schema), old) else { continue };
+        let mut old = decode_record(&old)?;
+        let Some(record) = new else {
+            transfer.add_removed_value(
+                writer.value_type,
+                select_value(&mut old),
+                !writer.is_handler,
+            );
+            continue;
+        };
+        let mut new = decode_record(record)?;
+        let is_changed =
+            transfer.keep_fields(writer.value_type, select_value(&mut old), select_value(&mut new));
+        rewrites.push(Rewrite { writer, old: Some(old), new, record, is_changed });
+    }
+    if transfer.has_removed_values() {
+        for Change { schema, old, new } in others {
+            let (Some(writer), Some(record)) = (stamps.find_writer(schema), new) else { continue };
+            let (old, new) =
+                (old.as_ref().map(&mut decode_record).transpose()?, decode_record(record)?);
+            rewrites.push(Rewrite { writer, old, new, record, is_changed: false });
+        }
+        for Rewrite { writer, old, new, is_changed, .. } in &mut rewrites {
+            let (old, new) = (old.as_mut().map(|old| &*select_value(old)), select_value(new));
+            *is_changed |= transfer.attach_moved_fields(
+                writer.value_type,
+                old,
+                new,
+                writer.merged_number.is_some(),
+            );
+        }
+    }
+    if let Some(field) = transfer.find_ambiguous_field() {
+        return Err(format!(
+            "this delivery removes a value that holds the field {field:?} of a later version, and \
+             stores another value of its type that the field may or may not belong to: upgrade to a \
+             module that has the field"
+        ));
+    }
+    for Rewrite { writer, new, record, .. } in
+        rewrites.into_iter().filter(|rewrite| rewrite.is_changed)
+    {
+        record.value = encode_value(&new)
+            .map_err(|error| format!("cannot preserve unknown fields: {error}"))?;
+        record.schema_version = writer.merged_number.expect("the schema can hold unknown fields");
+        check_value_size(&record.value)?;
+    }
+    Ok(())
+}

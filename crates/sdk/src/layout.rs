@@ -1,0 +1,278 @@
+//! Builds the graph of types by which the kernel checks upgrades.
+
+use std::any::TypeId;
+
+use serde_bytes::ByteBuf;
+use vatwork_abi::layout::{
+    EnumType, Field, FieldDefault, Layouts, MemberKind, NamedType, StructType, Tagging, Type,
+    TypeIndex, Variant, apply_rename_rule,
+};
+
+pub type DescribeLayout = fn(&mut LayoutCollector) -> TypeIndex;
+
+/// Describes what serde writes for a type.
+#[diagnostic::on_unimplemented(
+    message = "`{Self}` cannot be sent or stored",
+    note = "if it is your own type, add #[data] to its definition",
+    note = "upgrades could not check a hand-written implementation of Data"
+)]
+pub trait Layout: 'static {
+    fn describe_layout(collector: &mut LayoutCollector) -> TypeIndex;
+}
+
+/// Describes what `Key::write_key` writes.
+#[diagnostic::on_unimplemented(
+    message = "`{Self}` cannot be a collection key",
+    note = "add #[data(key)] to its definition",
+    note = "upgrades could not check a hand-written implementation of Key"
+)]
+pub trait KeyLayout {
+    fn describe_key(collector: &mut LayoutCollector) -> TypeIndex;
+}
+
+/// A key whose layout is a `Scalar`.
+pub trait ScalarKey: Layout {}
+
+#[diagnostic::do_not_recommend]
+impl<T: ScalarKey> KeyLayout for T {
+    fn describe_key(collector: &mut LayoutCollector) -> TypeIndex {
+        T::describe_layout(collector)
+    }
+}
+
+/// Describes what `serde_bytes` writes for a type.
+#[diagnostic::on_unimplemented(message = "#[data] does not support serde_bytes for `{Self}`")]
+pub trait Bytes {
+    fn describe_bytes(collector: &mut LayoutCollector) -> TypeIndex {
+        ByteBuf::describe_layout(collector)
+    }
+}
+
+impl Bytes for Vec<u8> {}
+
+impl Bytes for ByteBuf {}
+
+impl<const LENGTH: usize> Bytes for [u8; LENGTH] {
+    fn describe_bytes(collector: &mut LayoutCollector) -> TypeIndex {
+        collector.add_scalar(&format!("ByteArray<{LENGTH}>"))
+    }
+}
+
+impl<T: Bytes> Bytes for Option<T> {
+    fn describe_bytes(collector: &mut LayoutCollector) -> TypeIndex {
+        collector.add_wrapper(Type::Optional, T::describe_bytes)
+    }
+}
+
+/// What `#[data]` knows about a type.
+pub struct NamedShape<'a> {
+    pub name: &'a str,
+    pub version: u32,
+    pub compatible_since: u32,
+    pub previous: Option<DescribeLayout>,
+    pub shape: Shape<'a>,
+}
+
+pub enum Shape<'a> {
+    Unit,
+    Newtype(DescribeLayout),
+    Tuple(&'a [DescribeLayout]),
+    Struct {
+        fields: &'a [FieldShape<'a>],
+        denies_unknown_fields: bool,
+    },
+    Enum {
+        tag: Option<&'a str>,
+        content: Option<&'a str>,
+        variants: &'a [(MemberName<'a>, Shape<'a>)],
+    },
+}
+
+pub struct FieldShape<'a> {
+    pub name: MemberName<'a>,
+    pub value: DescribeLayout,
+    pub default: FieldDefault,
+    pub is_omitted_if_empty: bool,
+}
+
+pub struct MemberName<'a> {
+    pub name: &'a str,
+    /// The `rename_all` rule that applies to `name`.
+    pub rule: Option<&'a str>,
+    pub aliases: &'a [&'a str],
+}
+
+impl MemberName<'_> {
+    /// The encoded name and the aliases.
+    fn resolve_names(&self, kind: MemberKind) -> (String, Vec<String>) {
+        let name = self.rule.and_then(|rule| apply_rename_rule(rule, kind, self.name));
+        let aliases = self.aliases.iter().map(|&alias| alias.into()).collect();
+        (name.unwrap_or_else(|| self.name.into()), aliases)
+    }
+}
+
+/// The state of a traversal of [`Layout`] types. Each `#[data]` type is described once.
+#[derive(Default)]
+pub struct LayoutCollector {
+    layouts: Layouts,
+    named_types: Vec<(TypeId, TypeIndex)>,
+}
+
+impl LayoutCollector {
+    #[inline(never)]
+    pub fn add_type(&mut self, added: Type) -> TypeIndex {
+        self.layouts.add_type(added)
+    }
+
+    #[inline(never)]
+    pub fn add_scalar(&mut self, name: &str) -> TypeIndex {
+        self.add_type(Type::Scalar(name.into()))
+    }
+
+    #[inline(never)]
+    pub fn add_wrapper(&mut self, wrap: fn(TypeIndex) -> Type, part: DescribeLayout) -> TypeIndex {
+        let part = part(self);
+        self.add_type(wrap(part))
+    }
+
+    #[inline(never)]
+    pub fn describe_value_type(&mut self, rust_type: TypeId, named: &NamedShape) -> TypeIndex {
+        if let Some((_, index)) = self.named_types.iter().find(|(known, _)| *known == rust_type) {
+            return *index;
+        }
+        // A recursive occurrence needs the index before the type is complete.
+        let index = self.add_scalar(Type::UNIT);
+        self.named_types.push((rust_type, index));
+        *self.layouts.get_type_mut(index) = self.build_named_type(named);
+        index
+    }
+
+    /// A key cannot contain itself.
+    #[inline(never)]
+    pub fn describe_key_type(&mut self, named: &NamedShape) -> TypeIndex {
+        let named = self.build_named_type(named);
+        self.add_type(named)
+    }
+
+    fn build_named_type(&mut self, named: &NamedShape) -> Type {
+        Type::Named(NamedType {
+            name: named.name.into(),
+            version: named.version,
+            compatible_since: named.compatible_since,
+            previous: named.previous.map(|describe| describe(self)),
+            body: self.describe_shape(&named.shape),
+        })
+    }
+
+    #[inline(never)]
+    pub fn describe_shape(&mut self, shape: &Shape) -> TypeIndex {
+        let described = match *shape {
+            Shape::Unit => Type::Scalar(Type::UNIT.into()),
+            Shape::Newtype(describe) => return describe(self),
+            Shape::Tuple(parts) => Type::Tuple(parts.iter().map(|part| part(self)).collect()),
+            Shape::Struct { fields, denies_unknown_fields } => {
+                let fields = fields.iter().map(|field| self.describe_field(field)).collect();
+                Type::Struct(StructType { fields, denies_unknown_fields })
+            }
+            Shape::Enum { tag, content, variants } => {
+                let tagging = match (tag.map(String::from), content.map(String::from)) {
+                    (Some(tag), Some(content)) => Tagging::Adjacent { tag, content },
+                    (Some(tag), None) => Tagging::Internal { tag },
+                    (None, _) => Tagging::External,
+                };
+                let variants = variants.iter().map(|variant| self.describe_variant(variant));
+                Type::Enum(EnumType { tagging, variants: variants.collect() })
+            }
+        };
+        self.add_type(described)
+    }
+
+    fn describe_field(&mut self, field: &FieldShape) -> Field {
+        let FieldShape { default, is_omitted_if_empty, .. } = *field;
+        let (name, aliases) = field.name.resolve_names(MemberKind::Field);
+        Field { name, aliases, value: (field.value)(self), default, is_omitted_if_empty }
+    }
+
+    fn describe_variant(&mut self, (name, payload): &(MemberName, Shape)) -> Variant {
+        let (name, aliases) = name.resolve_names(MemberKind::Variant);
+        let payload = (!matches!(payload, Shape::Unit)).then(|| self.describe_shape(payload));
+        Variant { name, aliases, payload }
+    }
+
+    /// Describes types that share the name of an entry schema. They have equal `type_name`s, which
+    /// omit the types of promises' values. The result omits those in which they differ.
+    pub(crate) fn describe_shared_entry(&mut self, types: &[DescribeLayout]) -> TypeIndex {
+        let first = types[0](self);
+        for describe in &types[1..] {
+            let other = describe(self);
+            let is_equal = self.unify_types(first, other, &mut Vec::new());
+            assert!(is_equal, "collections store two different types under one name");
+        }
+        first
+    }
+
+    /// Returns whether the types are equal after that, apart from their names.
+    fn unify_types(
+        &mut self,
+        kept: TypeIndex,
+        other: TypeIndex,
+        assumed_equal: &mut Vec<(TypeIndex, TypeIndex)>,
+    ) -> bool {
+        if kept == other || assumed_equal.contains(&(kept, other)) {
+            return true;
+        }
+        assumed_equal.push((kept, other));
+        let [(kept_shell, kept_parts), (other_shell, other_parts)] = [kept, other].map(|index| {
+            let mut shell = self.layouts.get_type(index).clone();
+            if let Type::Named(named) = &mut shell {
+                named.name.clear();
+            }
+            let parts = shell.list_parts_mut().into_iter();
+            let parts: Vec<_> = parts.map(|part| std::mem::replace(part, TypeIndex(0))).collect();
+            (shell, parts)
+        });
+        let mut pairs = kept_parts.into_iter().zip(other_parts);
+        let is_equal = kept_shell == other_shell
+            && pairs.all(|(kept, other)| self.unify_types(kept, other, assumed_equal));
+        match self.layouts.get_type_mut(kept) {
+            Type::Promise(value) | Type::Resolver(value) if !is_equal => *value = None,
+            _ => return is_equal,
+        }
+        true
+    }
+
+    /// Panics if a value could be written and then not be read.
+    pub fn into_layouts(self) -> Layouts {
+        for candidate in &self.layouts.types {
+            if let Type::Named(NamedType { name, body, .. }) = candidate
+                && let Type::Enum(EnumType { tagging: Tagging::Internal { .. }, .. }) =
+                    self.layouts.get_type(*body)
+                && let Some(scalar) = self.find_unbufferable_scalar(*body)
+            {
+                panic!(
+                    "serde cannot read the {scalar} in {name}, which has #[serde(tag)]: add the \
+                     option `content`"
+                );
+            }
+        }
+        self.layouts
+    }
+
+    /// Serde copies the payload of an internally tagged enum to a buffer, which has no 128-bit
+    /// integers.
+    fn find_unbufferable_scalar(&self, root: TypeIndex) -> Option<&str> {
+        let (mut pending, mut is_visited) = (vec![root], vec![false; self.layouts.types.len()]);
+        while let Some(index) = pending.pop() {
+            match self.layouts.get_type(index) {
+                _ if std::mem::replace(&mut is_visited[index.0 as usize], true) => {}
+                Type::Scalar(name) if ["u128", "i128", Type::ANY_VALUE].contains(&&**name) => {
+                    return Some(name);
+                }
+                Type::Named(named) => pending.push(named.body),
+                Type::Promise(_) | Type::Resolver(_) | Type::Collection(_) => {}
+                container => pending.extend(container.list_parts()),
+            }
+        }
+        None
+    }
+}
