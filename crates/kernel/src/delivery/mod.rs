@@ -126,7 +126,7 @@ impl Kernel {
             Poll::Ready(Ok(module)) => {
                 let manifest = module.get_manifest().clone();
                 let stamps = self.store.get(StampsKey(component)).cloned();
-                let version = Version { incarnation, manifest, schemas, stamps };
+                let version = Version { incarnation, manifest, schemas, stamps, layouts: None };
                 if self.is_restore_hook_due(component) {
                     return self.start_restore_hook(component, lane, &module, version);
                 }

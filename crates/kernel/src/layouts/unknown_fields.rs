@@ -71,12 +71,26 @@ pub struct Transfer<'a> {
     removed_indexes: BTreeMap<TypeIndex, BTreeMap<Content, Vec<usize>>>,
     /// The types of the inserted structs that match no removed one, or several different ones.
     ambiguous_types: BTreeSet<TypeIndex>,
+    /// What the module saw of the records that it removed and then replaced with other contents,
+    /// each with a valuable field.
+    displaced_contents: BTreeMap<(TypeIndex, Content), String>,
+    /// Those other contents.
+    reinserted_contents: BTreeSet<(TypeIndex, Content)>,
 }
 
 impl<'a> Transfer<'a> {
     pub fn new(layouts: &'a Layouts) -> Self {
         let (member_indexes, removed, removed_indexes, ambiguous_types) = Default::default();
-        Self { layouts, member_indexes, removed, removed_indexes, ambiguous_types }
+        let (displaced_contents, reinserted_contents) = Default::default();
+        Self {
+            layouts,
+            member_indexes,
+            removed,
+            removed_indexes,
+            ambiguous_types,
+            displaced_contents,
+            reinserted_contents,
+        }
     }
 
     /// Copies the unknown fields of `old` whose paths `new` still has. Returns whether there are any.
@@ -97,6 +111,21 @@ impl<'a> Transfer<'a> {
             self.removed[first_index..]
                 .iter_mut()
                 .for_each(|removed| removed.valuable_field = None);
+        }
+    }
+
+    /// A record that is removed and inserted under its key stays the same record. But if it gets the
+    /// content of another such record, the module may have exchanged them.
+    pub fn add_reinsertion(&mut self, value_type: TypeIndex, old: &Item, new: &Item) {
+        let mut known = old.clone();
+        let removed =
+            (std::mem::take(&mut self.removed), std::mem::take(&mut self.removed_indexes));
+        let field = self.strip_fields(create_root(value_type), &mut known);
+        (self.removed, self.removed_indexes) = removed;
+        if known != *new {
+            self.reinserted_contents.insert((value_type, encode_item(new)));
+            let displaced = field.flatten().map(|field| ((value_type, encode_item(&known)), field));
+            self.displaced_contents.extend(displaced);
         }
     }
 
@@ -125,7 +154,12 @@ impl<'a> Transfer<'a> {
         let lost = self.removed.iter().filter(|removed| !removed.is_moved);
         let mut ambiguous =
             lost.filter(|removed| self.ambiguous_types.contains(&removed.node.index));
-        ambiguous.find_map(|removed| removed.valuable_field.as_deref())
+        let mut exchanged = self
+            .reinserted_contents
+            .iter()
+            .filter_map(|content| self.displaced_contents.get(content));
+        let field = ambiguous.find_map(|removed| removed.valuable_field.as_ref());
+        field.or_else(|| exchanged.next()).map(String::as_str)
     }
 
     /// Skips the types that add nothing to the encoding of a value that is not `null`.

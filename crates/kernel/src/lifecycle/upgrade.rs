@@ -26,7 +26,6 @@ use crate::{
         routing::{create_failure, create_plain_value},
     },
     identity::{HolderId, Identity},
-    layouts::description::ModuleLayouts,
     storage::{
         rows::{Lane, Status},
         schema::{ComponentKey, HistoryKey},
@@ -40,7 +39,6 @@ const HISTORY_CAPACITY: usize = 128;
 pub struct StartPlan {
     pub module: ModuleHash,
     verdict: Verdict,
-    layouts: Option<Rc<ModuleLayouts>>,
     is_dry_run: bool,
     /// When the old version stopped receiving deliveries.
     pause_start: MonotonicTime,
@@ -99,13 +97,13 @@ impl Kernel {
                 "a proof in the arguments would overtake queued messages or results".into();
             return Err(ServiceError::StartFailed { message });
         }
-        let AcceptedModule { version, verdict, layouts } =
+        let AcceptedModule { version, verdict } =
             self.check_module(component, hash, module.get_manifest().clone(), options)?;
         let mut transaction = self.begin_transaction(component, version);
         let event = self.open_scope(&mut transaction).import_start(get_slot_indexes(arguments));
         let event = event.map_err(|message| ServiceError::InvalidModule { message })?;
         let (is_dry_run, pause_start) = (options.dry_run, self.now.monotonic);
-        let plan = Box::new(StartPlan { module: hash, verdict, layouts, is_dry_run, pause_start });
+        let plan = Box::new(StartPlan { module: hash, verdict, is_dry_run, pause_start });
         self.start_delivery(module, transaction, event, Lane::Admin, Purpose::Start(plan));
         Ok(())
     }
@@ -164,7 +162,7 @@ impl Kernel {
     fn switch_version(&mut self, component: HolderId, plan: &StartPlan, version: &Version) {
         self.adjust_module_use(plan.module, 1);
         self.update_restore_hook(component, &version.manifest);
-        self.store_description(component, plan.module, version, plan.layouts.clone());
+        self.store_description(component, plan.module, version);
         let row = self.store.get_component_mut(component);
         let old_module = std::mem::replace(&mut row.module, plan.module);
         let ended_incarnation = std::mem::replace(&mut row.incarnation, version.incarnation);

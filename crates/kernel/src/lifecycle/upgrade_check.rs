@@ -31,8 +31,6 @@ const STEP_COST_NS: u64 = 50;
 pub struct AcceptedModule {
     pub version: Version,
     pub verdict: Verdict,
-    /// `None` until the check has inferred them.
-    pub layouts: Option<Rc<ModuleLayouts>>,
 }
 
 /// Appends the schemas of `manifest` that `known` lacks.
@@ -56,8 +54,8 @@ impl Kernel {
             Some(layouts) => Some(layouts.clone()),
             None => manifest.layouts.clone().map(ModuleLayouts::from_declaration),
         };
-        let version = Version { incarnation, manifest, schemas, stamps: None };
-        let mut module = AcceptedModule { version, verdict: Verdict::default(), layouts };
+        let version = Version { incarnation, manifest, schemas, stamps: None, layouts };
+        let mut module = AcceptedModule { version, verdict: Verdict::default() };
         let budget = Budget::default();
         if let Err(TooComplex) =
             self.compare_modules(component, hash, &mut module, options, &budget)
@@ -86,10 +84,10 @@ impl Kernel {
         options: &UpgradeOptions,
         budget: &Budget,
     ) -> Result<(), TooComplex> {
-        let Version { manifest, schemas, .. } = &candidate.version;
-        let new = ModuleDescription::new(hash, manifest.clone(), candidate.layouts.take(), budget)?;
+        let Version { manifest, schemas, layouts, .. } = &mut candidate.version;
+        let new = ModuleDescription::new(hash, manifest.clone(), layouts.take(), budget)?;
         let new = Rc::new(new);
-        candidate.layouts = Some(new.layouts.clone());
+        *layouts = Some(new.layouts.clone());
         let Some(running) = self.store.find_component(component).map(|row| row.module) else {
             candidate.version.stamps = Some(Rc::new(create_first_stamps(&new, schemas, budget)?));
             return Ok(());
@@ -156,13 +154,14 @@ impl Kernel {
         component: HolderId,
         hash: ModuleHash,
         version: &Version,
-        layouts: Option<Rc<ModuleLayouts>>,
     ) {
         if self.store.get(ManifestKey(hash)).is_none() {
             let manifest = Manifest { layouts: None, ..(*version.manifest).clone() };
             self.store.insert(ManifestKey(hash), manifest);
         }
-        if let Some(layouts) = layouts.filter(|_| self.store.get(LayoutsKey(hash)).is_none()) {
+        if let Some(layouts) =
+            version.layouts.clone().filter(|_| self.store.get(LayoutsKey(hash)).is_none())
+        {
             self.store.insert(LayoutsKey(hash), layouts);
         }
         if let Some(stamps) = &version.stamps {

@@ -37,7 +37,7 @@ use vatwork_types::{
 use crate::{
     delivery::dead_letters::truncate_text,
     identity::{HolderId, Identity, Message, PromiseId, Resolver, RetryChain},
-    layouts::stamps::Stamps,
+    layouts::{description::ModuleLayouts, stamps::Stamps},
     names::NameAllocator,
     promises::watchers::Trigger,
     storage::{
@@ -65,6 +65,8 @@ pub struct Version {
     pub manifest: Arc<Manifest>,
     pub schemas: Rc<[SchemaOwner]>,
     pub stamps: Option<Rc<Stamps>>,
+    /// Present in a `start`, before which they may not be stored.
+    pub layouts: Option<Rc<ModuleLayouts>>,
 }
 
 impl Version {

@@ -55,6 +55,14 @@ struct Change<'a> {
     schema: SchemaIndex,
     old: Option<Record>,
     new: Option<&'a mut Record>,
+    /// The delivery removed the element before it inserted one under the same key.
+    is_reinserted: bool,
+}
+
+impl<'a> Change<'a> {
+    fn new(schema: SchemaIndex, old: Option<Record>, new: Option<&'a mut Record>) -> Self {
+        Self { schema, old, new, is_reinserted: false }
+    }
 }
 
 /// A [`Change`] with its records decoded.
@@ -95,8 +103,9 @@ impl Scope<'_> {
     pub(super) fn preserve_unknown_fields(&mut self) -> Result<(), Trap> {
         let Some(reads) = self.transaction.reads.take() else { return Ok(()) };
         let stamps = self.transaction.version.stamps.clone().expect("unknown fields have stamps");
-        let layouts = self.store.get(LayoutsKey(stamps.module)).cloned();
-        let layouts = layouts.expect("only an upgrade to a stored module leaves unknown fields");
+        let layouts = self.transaction.version.layouts.clone();
+        let layouts = layouts.or_else(|| self.store.get(LayoutsKey(stamps.module)).cloned());
+        let layouts = layouts.expect("a module with stamps has layouts");
         let mut cost = 0;
         let result = transfer_fields(
             self.list_changes(*reads),
@@ -116,11 +125,7 @@ impl Scope<'_> {
                 Some(Referent::Object(stored)) => stored.record.clone(),
                 _ => None,
             };
-            changes.push(Change {
-                schema: object.value.kind,
-                old,
-                new: object.value.record.as_mut(),
-            });
+            changes.push(Change::new(object.value.kind, old, object.value.record.as_mut()));
         }
         for (name, elements) in &mut staged.elements {
             let collection = staged.collections[name].value;
@@ -128,23 +133,20 @@ impl Scope<'_> {
             for (key, new) in elements {
                 let access = reads.elements.get(&(*name, key.clone())).copied();
                 let key = ElementKey(self.holder, collection.lifetime, *name, key.clone());
-                let mut old = match access {
+                let old = match access {
                     None | Some(ElementAccess::Replaced) => None,
                     Some(_) => self.store.get(key).cloned(),
                 };
-                if access == Some(ElementAccess::Removed) {
-                    changes.push(Change { schema, old: old.take(), new: None });
-                }
-                changes.push(Change { schema, old, new: new.as_mut() });
+                let is_reinserted = access == Some(ElementAccess::Removed) && new.is_some();
+                changes.push(Change { schema, old, new: new.as_mut(), is_reinserted });
             }
         }
         for effect in &mut staged.effects {
             if let Effect::Watch { handler, context, .. } = effect {
-                changes.push(Change { schema: *handler, old: None, new: Some(context) });
+                changes.push(Change::new(*handler, None, Some(context)));
             }
         }
-        let context =
-            reads.context.map(|(schema, old)| Change { schema, old: Some(old), new: None });
+        let context = reads.context.map(|(schema, old)| Change::new(schema, Some(old), None));
         changes.extend(context);
         changes
     }
@@ -168,7 +170,7 @@ fn transfer_fields(
     };
     let (sources, others): (Vec<_>, Vec<_>) = changes.into_iter().partition(has_unknown_fields);
     let mut rewrites = Vec::new();
-    for Change { schema, old, new } in sources {
+    for Change { schema, old, new, is_reinserted } in sources {
         let (Some(writer), Some(old)) = (stamps.find_writer(schema), old) else { continue };
         let mut old = decode_record(&old)?;
         let Some(record) = new else {
@@ -180,12 +182,19 @@ fn transfer_fields(
             continue;
         };
         let mut new = decode_record(record)?;
+        if is_reinserted {
+            transfer.add_reinsertion(
+                writer.value_type,
+                select_value(&mut old),
+                select_value(&mut new),
+            );
+        }
         let is_changed =
             transfer.keep_fields(writer.value_type, select_value(&mut old), select_value(&mut new));
         rewrites.push(Rewrite { writer, old: Some(old), new, record, is_changed });
     }
     if transfer.has_removed_values() {
-        for Change { schema, old, new } in others {
+        for Change { schema, old, new, .. } in others {
             let (Some(writer), Some(record)) = (stamps.find_writer(schema), new) else { continue };
             let (old, new) =
                 (old.as_ref().map(&mut decode_record).transpose()?, decode_record(record)?);
