@@ -12,6 +12,7 @@
 //! scrub.toml           the progress of the scrub
 //! ```
 
+mod findings;
 mod replacement;
 mod scrub;
 

@@ -3,7 +3,7 @@
 //!
 //! No method returns an error. An implementation that meets an I/O error or corruption after it
 //! has opened stops the process, because continuing could acknowledge a write that was lost. Only
-//! the scrub and the salvage of the stores on disk report damage to their callers.
+//! a scrub, a salvage and the prefetching of a snapshot outlive damage.
 
 mod buffered_state;
 mod incomplete_log;
@@ -21,6 +21,6 @@ pub use buffered_state::BufferedState;
 pub use incomplete_log::{is_log_incomplete, mark_log_incomplete};
 pub use log::{EntryKind, LogEntry, LogRecord, LogSequence, LogStore, StoredReplica};
 pub use memory::{MemoryDisk, log::MemoryLog, state::MemoryState};
-pub use state::{AppliedState, SnapshotReader, StateStore};
+pub use state::{AppliedState, DamagedRows, SnapshotReader, StateStore};
 #[cfg(feature = "rocksdb")]
 pub use uncached::UncachedReader;

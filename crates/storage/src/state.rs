@@ -51,15 +51,30 @@ pub trait StateStore: Send + Sync {
     fn clear_shard(&self, shard: ShardId);
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct DamagedRows;
+
 /// Iterates over one shard's rows as they were at one instant.
 pub trait SnapshotReader: Send {
     /// Returns the next rows as an encoded write set of puts, ending with the row with which it
     /// reaches `max_bytes`. `None` once every row has been returned.
     fn read_chunk(&mut self, max_bytes: usize) -> Option<Bytes>;
 
+    /// Like `read_chunk`, but reports damage to the store's listener instead of stopping the process.
+    fn try_read_chunk(&mut self, max_bytes: usize) -> Result<Option<Bytes>, DamagedRows> {
+        Ok(self.read_chunk(max_bytes))
+    }
+
     /// Returns whether [`Self::read_chunk`] would return at once, and prepares that in the
     /// background. The first call fixes `max_bytes` for all remaining chunks.
+    ///
+    /// A chunk with damaged rows never becomes ready, so the shard can keep serving its other rows.
     fn prefetch_chunk(&mut self, _max_bytes: usize) -> bool {
         true
+    }
+
+    /// Whether `prefetch_chunk` has failed for good.
+    fn is_damaged(&self) -> bool {
+        false
     }
 }

@@ -4,6 +4,7 @@ use std::{
     fs,
     ops::ControlFlow,
     path::{Path, PathBuf},
+    sync::{Arc, mpsc},
     thread,
     time::{Duration, Instant},
 };
@@ -13,7 +14,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tempfile::{TempDir, tempdir, tempdir_in};
 use vatwork_storage::{
-    AppliedState, MemoryState, StateStore,
+    AppliedState, BufferedState, MemoryState, StateStore,
     rocks::{OpenError, OpenMode, RocksState, StateOptions, StateView},
 };
 use vatwork_types::{
@@ -334,4 +335,27 @@ fn disk_view_finds_damage_that_the_running_store_hides() {
         assert!(matches!(result, Err(OpenError::Damaged { .. })), "index={index}: {result:?}");
         assert_eq!(salvage_shards(&state.open_live_view(), &model), 3, "index={index}");
     }
+}
+
+#[test]
+fn prefetched_snapshot_stops_at_damage_and_the_store_keeps_serving() {
+    let (model, shard) = (MemoryState::default(), TABLE_SHARDS[0]);
+    let directory = create_layered_store(&model);
+    let path = &list_tables(directory.path())[0];
+    let mut contents = fs::read(path).unwrap();
+    contents[30_000] ^= 1;
+    fs::write(path, contents).unwrap();
+    let database = RocksState::open(directory.path(), OpenMode::Existing, STATE_OPTIONS).unwrap();
+    let (sender, damaged_shards) = mpsc::channel();
+    database.set_snapshot_damage_listener(move |shard, _| sender.send(shard).unwrap());
+    let state = BufferedState::new(Arc::new(database), 1 << 20).unwrap();
+
+    let (mut snapshot, start_time) = (state.open_snapshot(shard), Instant::now());
+    while !snapshot.is_damaged() {
+        assert!(start_time.elapsed() < TIMEOUT);
+        assert!(!snapshot.prefetch_chunk(1000) || snapshot.read_chunk(1000).is_some());
+    }
+    assert!(!snapshot.prefetch_chunk(1000));
+    assert_eq!(Vec::from_iter(damaged_shards.try_iter()), [shard]);
+    assert_eq!(state.create_reader(shard).get(&[0]), model.create_reader(shard).get(&[0]));
 }

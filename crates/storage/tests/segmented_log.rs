@@ -367,6 +367,31 @@ fn mutated_operations_with_a_valid_checksum_are_reported_as_damaged_or_are_reada
     assert!((400..3600).contains(&readable_count), "readable_count={readable_count}");
 }
 
+/// Changes the payload that `create_append_batch` gives to the entry with `index`.
+fn damage_entry(directory: &Path, index: u8) {
+    for (name, contents) in read_files(directory) {
+        if let Some(offset) = contents.windows(300).position(|window| window == [index; 300]) {
+            let file = fs::File::options().write(true).open(directory.join(name)).unwrap();
+            file.write_all_at(&[!index], offset as u64).unwrap();
+        }
+    }
+}
+
+#[test]
+fn writer_leaves_a_damaged_idle_entry_to_the_scrub() {
+    let (directory, shard) = (create_directory(), SHARDS[1]);
+    let log = open_log(directory.path());
+    commit_batches(&log, [create_append_batch(SHARDS[0], 5)]);
+    damage_entry(directory.path(), 5);
+    for first_index in 6..200 {
+        let mut batch = create_append_batch(shard, first_index);
+        batch.push(LogRecord::TruncatePrefix { shard, first_index });
+        commit_batches(&log, [batch]);
+    }
+    assert!(matches!(scrub_log(&log), Err(OpenError::Damaged { .. })));
+    assert_eq!(copy_salvage(&log.into_salvage(), 5).1, []);
+}
+
 fn scrub_log(log: &SegmentedLog) -> Result<(), OpenError> {
     let scrubber = log.create_scrubber();
     let mut numbers = scrubber.list_segment_numbers().into_iter();
@@ -415,12 +440,7 @@ fn running_log_loses_only_the_entries_up_to_a_damaged_one_of_the_same_shard() {
         expected.1[1].1.entry_indexes.start = 6;
         expected.1[1].2.drain(..5);
 
-        for (name, contents) in read_files(directory.path()) {
-            if let Some(offset) = contents.windows(300).position(|window| window == [5; 300]) {
-                let file = fs::File::options().write(true).open(directory.path().join(name));
-                file.unwrap().write_all_at(&[4], offset as u64).unwrap();
-            }
-        }
+        damage_entry(directory.path(), 5);
         assert!(matches!(scrub_log(&log), Err(OpenError::Damaged { .. })));
         assert_eq!(copy_salvage(&log.into_salvage(), applied_index), (expected, incomplete_shards));
     }

@@ -2,13 +2,12 @@
 //! while the other replicas are still intact. See `journal/scrub-and-repair.md`.
 
 use std::{
-    collections::BTreeSet,
     fs,
     io::{self, Read},
     ops::ControlFlow,
     path::{Path, PathBuf},
     sync::{
-        Arc, Mutex, MutexGuard,
+        Arc, MutexGuard,
         mpsc::{self, Receiver, RecvTimeoutError, Sender},
     },
     thread::{self, JoinHandle},
@@ -19,13 +18,15 @@ use serde::{Deserialize, Serialize};
 use vatwork_engine::{CodeCache, lower_thread_priority};
 use vatwork_storage::{
     LogStore, UncachedReader,
-    rocks::{OpenError, RocksState, StateView, measure_disk_space},
+    rocks::{OpenError, RocksState, StateView},
     segmented_log::{LogScrubber, SegmentedLogHandle},
 };
 use vatwork_types::{ShardId, storage_status::StorageStatus};
 
 use super::{
-    HEADER_FILE_NAME, STORE_DIRECTORY_NAME, Store, StoreHeader, replacement::list_preserved_stores,
+    HEADER_FILE_NAME, STORE_DIRECTORY_NAME, Store, StoreHeader,
+    findings::{Findings, RepairCallback},
+    replacement::list_preserved_stores,
     write_header,
 };
 
@@ -59,23 +60,12 @@ struct Cursor {
     key: Vec<u8>,
 }
 
-/// Findings that need the store to be rebuilt.
-#[derive(Default)]
-struct Damage {
-    findings: BTreeSet<String>,
-    shards: BTreeSet<ShardId>,
-}
-
 /// Dropping it stops the thread.
 pub(crate) struct Scrubber {
     data_directory: PathBuf,
-    status: Arc<Mutex<StorageStatus>>,
+    findings: Arc<Findings>,
     thread: Option<(Sender<()>, JoinHandle<()>)>,
 }
-
-/// Called on the scrub's thread with the damaged shards once the store should be rebuilt, and with
-/// `None` once it should not.
-pub(crate) type RepairCallback = Box<dyn Fn(Option<BTreeSet<ShardId>>) + Send>;
 
 impl Scrubber {
     pub(crate) fn start(
@@ -84,32 +74,44 @@ impl Scrubber {
         bytes_per_second: u64,
         set_repair: RepairCallback,
     ) -> io::Result<Self> {
-        let (status, (stop_sender, stop_receiver)) = (Arc::<Mutex<_>>::default(), mpsc::channel());
+        let data_directory = store.data_directory.clone();
+        let text = fs::read(data_directory.join(PROGRESS_FILE_NAME)).unwrap_or_default();
+        let progress: Progress = toml::from_slice(&text).unwrap_or_default();
+        let status = StorageStatus {
+            pass_bytes: progress.pass_bytes,
+            previous_pass_bytes: progress.previous_pass_bytes,
+            pass_end_unix_s: progress.pass_end_unix_s,
+            preserved_stores: list_preserved_stores(&data_directory),
+            ..StorageStatus::default()
+        };
+        let findings = Arc::new(Findings::new(data_directory.clone(), status, set_repair));
+        let listener = findings.clone();
+        store.database.set_snapshot_damage_listener(move |shard, error| {
+            listener.report_damage(error, Some(shard));
+        });
+        let (stop_sender, stop_receiver) = mpsc::channel();
         let task = ScrubTask {
-            data_directory: store.data_directory.clone(),
+            data_directory: data_directory.clone(),
             header: store.header,
             log: store.log.create_handle(|| ()),
             segments: store.log.create_scrubber(),
             database: store.database.clone(),
             code_cache,
-            set_repair,
             pacer: Pacer {
-                status: status.clone(),
+                findings: findings.clone(),
                 stop_receiver,
                 bytes_per_second,
                 slice_bytes: 0,
                 is_stopped: false,
             },
-            damage: Damage::default(),
         };
-        let thread =
-            thread::Builder::new().name("scrubber".to_owned()).spawn(|| task.run_passes())?;
-        let data_directory = store.data_directory.clone();
-        Ok(Self { data_directory, status, thread: Some((stop_sender, thread)) })
+        let builder = thread::Builder::new().name("scrubber".to_owned());
+        let thread = builder.spawn(|| task.run_passes(progress))?;
+        Ok(Self { data_directory, findings, thread: Some((stop_sender, thread)) })
     }
 
     pub(crate) fn get_status(&self) -> StorageStatus {
-        let mut status = lock_status(&self.status).clone();
+        let mut status = self.findings.lock_status().clone();
         // The list was read at the start. It is usually empty, so this costs no system call.
         status.preserved_stores.retain(|name| self.data_directory.join(name).exists());
         status
@@ -125,13 +127,9 @@ impl Drop for Scrubber {
     }
 }
 
-fn lock_status(status: &Mutex<StorageStatus>) -> MutexGuard<'_, StorageStatus> {
-    status.lock().expect("a panic ends the process")
-}
-
 /// Counts the bytes that are read, and limits their rate.
 struct Pacer {
-    status: Arc<Mutex<StorageStatus>>,
+    findings: Arc<Findings>,
     stop_receiver: Receiver<()>,
     bytes_per_second: u64,
     slice_bytes: u64,
@@ -157,7 +155,7 @@ impl Pacer {
 
     fn end_slice(&mut self) {
         let byte_count = std::mem::take(&mut self.slice_bytes);
-        let mut status = lock_status(&self.status);
+        let mut status = self.findings.lock_status();
         status.scrubbed_bytes += byte_count;
         status.pass_bytes += byte_count;
         drop(status);
@@ -191,28 +189,16 @@ struct ScrubTask {
     segments: LogScrubber,
     database: Arc<RocksState>,
     code_cache: Arc<CodeCache>,
-    set_repair: RepairCallback,
     pacer: Pacer,
-    /// What the pass in progress has found.
-    damage: Damage,
 }
 
 impl ScrubTask {
     fn lock_status(&self) -> MutexGuard<'_, StorageStatus> {
-        lock_status(&self.pacer.status)
+        self.pacer.findings.lock_status()
     }
 
-    fn run_passes(mut self) {
+    fn run_passes(mut self, mut progress: Progress) {
         lower_thread_priority();
-        let text = fs::read(self.data_directory.join(PROGRESS_FILE_NAME)).unwrap_or_default();
-        let mut progress: Progress = toml::from_slice(&text).unwrap_or_default();
-        *self.lock_status() = StorageStatus {
-            pass_bytes: progress.pass_bytes,
-            previous_pass_bytes: progress.previous_pass_bytes,
-            pass_end_unix_s: progress.pass_end_unix_s,
-            preserved_stores: list_preserved_stores(&self.data_directory),
-            ..StorageStatus::default()
-        };
         loop {
             self.pacer.sleep_for(self.get_remaining_pause(&progress));
             match self.run_pass(progress.cursor.take()) {
@@ -245,18 +231,13 @@ impl ScrubTask {
         Ok(())
     }
 
-    /// Drops the findings that this pass has not repeated, such as those in a released segment.
-    fn finish_pass(&mut self) -> Progress {
-        let mut status = lock_status(&self.pacer.status);
+    fn finish_pass(&self) -> Progress {
+        let mut status = self.lock_status();
         status.previous_pass_bytes = std::mem::take(&mut status.pass_bytes);
         status.pass_end_unix_s = read_unix_s();
-        status.findings.clone_from(&self.damage.findings);
-        status.damaged_shards.clone_from(&self.damage.shards);
         drop(status);
-        self.update_repair();
-        let progress = self.save_progress(None);
-        self.damage = Damage::default();
-        progress
+        self.pacer.findings.finish_pass();
+        self.save_progress(None)
     }
 
     fn save_progress(&self, cursor: Option<Cursor>) -> Progress {
@@ -264,7 +245,8 @@ impl ScrubTask {
             *self.lock_status();
         let progress = Progress { cursor, pass_bytes, previous_pass_bytes, pass_end_unix_s };
         // Findings are not stored, so the next process has to start a pass to repeat them.
-        let text = match self.damage.findings.is_empty() {
+        let is_intact = self.lock_status().findings.is_empty();
+        let text = match is_intact {
             true => toml::to_string(&progress).expect("the progress is serializable"),
             false => String::new(),
         };
@@ -275,41 +257,10 @@ impl ScrubTask {
     }
 
     /// Records `error` if it is damage, and returns it otherwise.
-    fn report_damage(&mut self, error: OpenError, shard: Option<ShardId>) -> Result<(), OpenError> {
+    fn report_damage(&self, error: OpenError, shard: Option<ShardId>) -> Result<(), OpenError> {
         let OpenError::Damaged { .. } = error else { return Err(error) };
-        let finding = match shard {
-            Some(shard) => format!("the rows of shard={shard} are unreadable: {error}"),
-            None => error.to_string(),
-        };
-        let mut status = lock_status(&self.pacer.status);
-        if status.findings.insert(finding.clone()) {
-            tracing::error!(finding, "the scrub found damage");
-        }
-        status.damaged_shards.extend(shard);
-        drop(status);
-        self.damage.findings.insert(finding);
-        self.damage.shards.extend(shard);
-        self.update_repair();
+        self.pacer.findings.report_damage(&error, shard);
         Ok(())
-    }
-
-    fn update_repair(&self) {
-        let is_damaged = !self.lock_status().findings.is_empty();
-        let reason = is_damaged.then(|| self.describe_missing_space()).flatten();
-        let mut status = self.lock_status();
-        (self.set_repair)((is_damaged && reason.is_none()).then(|| status.damaged_shards.clone()));
-        status.repair_waiting_for = reason;
-    }
-
-    /// A repair writes a second copy of the store.
-    fn describe_missing_space(&self) -> Option<String> {
-        let store_bytes = measure_directory(&self.data_directory.join(STORE_DIRECTORY_NAME));
-        let available_bytes = measure_disk_space(&self.data_directory).ok()?.get_available_bytes();
-        (available_bytes < store_bytes).then(|| {
-            format!(
-                "it needs byte_count={store_bytes} of disk space, and {available_bytes} are free"
-            )
-        })
     }
 
     fn read_file(&mut self, path: &Path) -> io::Result<Vec<u8>> {
@@ -406,14 +357,4 @@ impl ScrubTask {
 
 fn read_unix_s() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()
-}
-
-/// The size of the files in `directory` and below it.
-fn measure_directory(directory: &Path) -> u64 {
-    let entries = fs::read_dir(directory).into_iter().flatten().flatten();
-    let measure_entry = |entry: fs::DirEntry| match entry.metadata() {
-        Ok(metadata) if metadata.is_dir() => measure_directory(&entry.path()),
-        metadata => metadata.map_or(0, |metadata| metadata.len()),
-    };
-    entries.map(measure_entry).sum()
 }

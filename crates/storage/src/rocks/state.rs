@@ -10,7 +10,7 @@ use std::{
     ops::{ControlFlow, Range},
     path::Path,
     sync::{
-        Arc,
+        Arc, OnceLock,
         mpsc::{self, SyncSender},
     },
     thread::{self, JoinHandle},
@@ -28,12 +28,15 @@ use vatwork_types::{
 
 use super::{
     compaction_pacer::pace_compactions,
-    database::{OpenError, OpenMode, build_common_options, open_database, scan_rows},
-    failure::{exit_on_corruption, unwrap_or_exit},
+    database::{
+        OpenError, OpenMode, build_common_options, convert_error, open_database, scan_rows,
+        try_scan_rows,
+    },
+    failure::{exit_on_corruption, is_damage, unwrap_or_exit},
     space::SpaceReclaimer,
     tombstones::{create_bounded_options, find_scan_end},
 };
-use crate::{AppliedState, SnapshotReader, StateStore};
+use crate::{AppliedState, DamagedRows, SnapshotReader, StateStore};
 
 const APPLIED_TAG: u8 = 0;
 const ROW_TAG: u8 = 1;
@@ -47,6 +50,8 @@ pub struct StateOptions {
     pub memtable_bytes: usize,
 }
 
+type DamageListener = Arc<dyn Fn(ShardId, &OpenError) + Send + Sync>;
+
 /// Dropping the store and all of its readers flushes it.
 pub struct RocksState {
     database: Arc<DB>,
@@ -54,6 +59,7 @@ pub struct RocksState {
     cache: Cache,
     cache_bytes: usize,
     write_options: WriteOptions,
+    damage_listener: OnceLock<DamageListener>,
     /// Even starting a flush can wait for earlier ones, so a separate thread does it.
     flusher: Option<(SyncSender<()>, JoinHandle<()>)>,
     _reclaimer: SpaceReclaimer,
@@ -78,7 +84,16 @@ impl RocksState {
             cache,
             cache_bytes,
             write_options,
+            damage_listener: OnceLock::new(),
         })
+    }
+
+    /// `listener` runs on the thread that prefetches a later snapshot. Only the first call has an effect.
+    pub fn set_snapshot_damage_listener(
+        &self,
+        listener: impl Fn(ShardId, &OpenError) + Send + Sync + 'static,
+    ) {
+        self.damage_listener.get_or_init(|| Arc::new(listener));
     }
 
     pub(super) fn get_database(&self) -> &Arc<DB> {
@@ -253,7 +268,9 @@ impl StateStore for RocksState {
 
     fn open_snapshot(&self, shard: ShardId) -> Box<dyn SnapshotReader> {
         let snapshot = OwnedSnapshot::new(self.database.clone(), |database| database.snapshot());
-        Box::new(RocksSnapshot { snapshot, shard, next_key: encode_key(shard, ROW_TAG, &[]) })
+        let (next_key, damage_listener) =
+            (encode_key(shard, ROW_TAG, &[]), self.damage_listener.get().cloned());
+        Box::new(RocksSnapshot { snapshot, shard, next_key, damage_listener })
     }
 
     fn write_snapshot_chunk(&self, shard: ShardId, chunk: &[u8]) {
@@ -321,24 +338,46 @@ struct RocksSnapshot {
     snapshot: OwnedSnapshot,
     shard: ShardId,
     next_key: Vec<u8>,
+    damage_listener: Option<DamageListener>,
 }
 
 impl SnapshotReader for RocksSnapshot {
     fn read_chunk(&mut self, max_bytes: usize) -> Option<Bytes> {
+        let result = self.scan_chunk(max_bytes);
+        unwrap_or_exit(self.snapshot.borrow_owner(), result)
+    }
+
+    fn try_read_chunk(&mut self, max_bytes: usize) -> Result<Option<Bytes>, DamagedRows> {
+        let result = self.scan_chunk(max_bytes);
+        let database = self.snapshot.borrow_owner();
+        match (result, &self.damage_listener) {
+            (Err(error), Some(listener)) if is_damage(&error) => {
+                listener(self.shard, &convert_error(database.path(), error));
+                Err(DamagedRows)
+            }
+            (result, _) => Ok(unwrap_or_exit(database, result)),
+        }
+    }
+}
+
+impl RocksSnapshot {
+    /// After an error, the next call starts at the same key, so that it cannot pass for the end.
+    fn scan_chunk(&mut self, max_bytes: usize) -> Result<Option<Bytes>, rocksdb::Error> {
         let mut options = ReadOptions::default();
         options.set_snapshot(self.snapshot.borrow_dependent());
         options.fill_cache(false);
-        let end_key = encode_key(self.shard, END_TAG, &[]);
-        let keys = std::mem::replace(&mut self.next_key, end_key.clone())..end_key;
+        let mut next_key = encode_key(self.shard, END_TAG, &[]);
+        let keys = self.next_key.clone()..next_key.clone();
         let mut chunk = WriteSet::default();
-        scan_rows(self.snapshot.borrow_owner(), options, keys, |key, value| {
+        try_scan_rows(self.snapshot.borrow_owner(), options, keys, |key, value| {
             chunk.push(Write::Put { key: &key[PREFIX_BYTES..], value });
             if chunk.as_bytes().len() < max_bytes {
                 return ControlFlow::Continue(());
             }
-            self.next_key = [key, &[0]].concat();
+            next_key = [key, &[0]].concat();
             ControlFlow::Break(())
-        });
-        (!chunk.is_empty()).then(|| chunk.into_bytes())
+        })?;
+        self.next_key = next_key;
+        Ok((!chunk.is_empty()).then(|| chunk.into_bytes()))
     }
 }

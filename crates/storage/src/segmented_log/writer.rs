@@ -18,6 +18,7 @@ use super::{
     frame::{FrameHeader, HEADER_BYTES, encode_header, encode_record},
     index::Location,
     index::LogIndex,
+    is_damage,
     segment::{AllocatorEvent, Segment},
 };
 
@@ -103,9 +104,14 @@ impl LogWriter {
         while budget_bytes > 0
             && let Some(location) = self.pending_copies.pop()
         {
-            if index.find_location(&index.read_operation(location, &mut buffer)?) == Some(location)
-            {
-                self.frame.extend_from_slice(&buffer);
+            match index.read_operation(location, &mut buffer) {
+                Ok(operation) if index.find_location(&operation) == Some(location) => {
+                    self.frame.extend_from_slice(&buffer);
+                }
+                Err(error) if !is_damage(&error) => return Err(error),
+                // A damaged value retains its segment, where the scrub finds it. Stopping here
+                // would lose the index, which limits the damage to one shard.
+                _ => {}
             }
             budget_bytes = budget_bytes.saturating_sub(buffer.len());
         }
