@@ -33,7 +33,8 @@ fn open_log(directory: &Path) -> SegmentedLog {
 
 fn read_files(directory: &Path) -> Files {
     let entries = fs::read_dir(directory).unwrap().map(Result::unwrap);
-    entries.map(|entry| (entry.file_name(), fs::read(entry.path()).unwrap())).collect()
+    // The allocator of a running log renames and removes the files that it no longer needs.
+    entries.filter_map(|entry| Some((entry.file_name(), fs::read(entry.path()).ok()?))).collect()
 }
 
 fn write_files(files: &Files) -> TempDir {
@@ -154,11 +155,17 @@ fn torn_frame_loses_only_its_own_batch_and_the_log_continues() {
     for _ in 0..300 {
         assert_equal_logs(&open_log(directory.path()).create_handle(|| ()), &model);
         let (mut files, next_model) = (read_files(directory.path()), model.clone_durable());
-        commit_batches(&open_log(directory.path()), [generate_batch(random, &next_model)]);
+        // The writer thread runs this callback right after the sync, before any later write.
+        let (log, path) = (open_log(directory.path()), directory.path().to_owned());
+        let (sender, copies) = mpsc::channel();
+        let handle = log.create_handle(move || sender.send(read_files(&path)).unwrap());
+        handle.submit_batch(generate_batch(random, &next_model));
+        let synced_files = copies.recv_timeout(TIMEOUT).unwrap();
+        drop(log);
 
         // The crash keeps some sectors of the frame, and none of the later changes to the directory.
         let (loss_probability, mut is_torn) = ([0.0, 0.05, 0.5][random.random_range(0..3)], false);
-        for (name, new_contents) in read_files(directory.path()) {
+        for (name, new_contents) in synced_files {
             let Some(contents) = files.get_mut(&name) else { continue };
             let old_length = contents.len();
             contents.resize(new_contents.len(), 0);
@@ -217,14 +224,13 @@ fn batch_is_in_a_segment_before_it_is_reported_durable() {
 }
 
 #[test]
-fn corruption_before_the_last_frame_is_reported_as_damage() {
+fn corruption_of_any_synced_frame_is_reported_as_damage() {
     let directory = create_directory();
     let log = open_log(directory.path());
-    (1..=2).for_each(|index| commit_batches(&log, [create_append_batch(SHARDS[1], index)]));
-    let last_frame_offset = log.get_statistics().written_bytes as usize;
-    commit_batches(&log, [create_append_batch(SHARDS[1], 3)]);
+    (1..=3).for_each(|index| commit_batches(&log, [create_append_batch(SHARDS[1], index)]));
+    let end_offset = log.get_statistics().written_bytes as usize;
     drop(log);
-    for offset in (0..last_frame_offset).step_by(3) {
+    for offset in (0..end_offset).step_by(3) {
         let mut files = read_files(directory.path());
         files.first_entry().unwrap().get_mut()[offset] ^= 1 << (offset % 8);
         assert!(is_reported_as_damaged(&files), "offset={offset}");
@@ -246,6 +252,18 @@ fn truncated_zeroed_or_missing_segment_is_reported_as_damage() {
             inject_fault(&mut files, name);
             assert!(is_reported_as_damaged(&files), "name={name:?} fault_index={fault_index}");
         }
+    }
+}
+
+#[test]
+fn truncation_of_the_newest_segment_is_reported_as_damage() {
+    let intact_files = create_filled_log();
+    let is_written = |contents: &Vec<u8>| contents.iter().any(|&byte| byte != 0);
+    let (name, contents) = intact_files.iter().rfind(|(_, contents)| is_written(contents)).unwrap();
+    for byte_count in (0..contents.len().min(SEGMENT_BYTES as usize)).step_by(128) {
+        let mut files = intact_files.clone();
+        files.get_mut(name).unwrap().truncate(byte_count);
+        assert!(is_reported_as_damaged(&files), "byte_count={byte_count}");
     }
 }
 
@@ -360,7 +378,7 @@ fn mutated_operations_with_a_valid_checksum_are_reported_as_damaged_or_are_reada
         let fields = [&length, &frame[20..HEADER_BYTES], &operations].concat();
         let checksum = crc32fast::hash(&[&0_u64.to_le_bytes(), &fields[..]].concat());
         *files.values_mut().next().unwrap() =
-            [&frame[..8], &checksum.to_le_bytes(), &fields].concat();
+            [&frame[..8], &checksum.to_le_bytes(), &fields, &[0; SEGMENT_BYTES as usize]].concat();
         recover_contents(&files).is_some()
     });
     let readable_count = readable_seeds.count();

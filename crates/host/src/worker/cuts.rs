@@ -182,12 +182,12 @@ impl Cuts {
 }
 
 impl Cut {
-    /// `None` if the client has not been reading this snapshot.
+    /// `None` if the client has not been reading this snapshot, or if its rows are damaged.
     fn read_chunk(&mut self, chunk_index: u64) -> Option<Response> {
         if chunk_index == self.read_count {
             let snapshot = self.snapshot.as_mut()?;
             if !snapshot.prefetch_chunk(CHUNK_BYTES) {
-                return Some(Response::Refused(CHUNK_NOT_READY));
+                return (!snapshot.is_damaged()).then_some(Response::Refused(CHUNK_NOT_READY));
             }
             self.last_chunk = snapshot.read_chunk(CHUNK_BYTES);
             self.read_count += 1;
@@ -201,7 +201,7 @@ impl Cut {
 pub fn describe_lost_cut(shard: ShardId) -> RequestError {
     let message = format!(
         "shard={shard} has lost the cut: its leader changed during the capture, its node \
-         failed, or the cut expired"
+         failed or found damaged rows, or the cut expired"
     );
     RequestError::NotFound { message }
 }

@@ -135,7 +135,8 @@ impl SegmentedLog {
             events,
             spares: spare_sender,
         };
-        for spare in spares {
+        for mut spare in spares {
+            spare.extend_to_min_bytes()?;
             assert!(allocator.spares.send(spare).is_ok(), "the receiver exists");
         }
         let shared = Arc::new(SharedLog {

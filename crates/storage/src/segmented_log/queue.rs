@@ -56,6 +56,10 @@ impl CommitQueue {
         LogSequence(self.durable_sequence.load(Ordering::Acquire))
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.state.lock().group.batches.is_empty()
+    }
+
     pub fn close(&self) {
         self.state.lock().is_closed = true;
         self.state_changed.notify_one();

@@ -2,8 +2,9 @@
 //!
 //! Each sync covers one frame, and the next frame is written only after it. A crash can therefore
 //! tear only the last frame: an invalid frame with the start of another after it is damage.
-//! Damage to the last frame alone looks like a torn write. The log is then an older copy of itself,
-//! which replication's recovery rule covers.
+//! The writer starts the next frame early, so that this also holds for the last one that was synced.
+//! Damage that erases that start too looks like a torn write. The log is then an older copy of
+//! itself, which replication's recovery rule covers.
 
 use std::{
     fs,
@@ -31,6 +32,7 @@ pub(super) fn recover_log(directory: &Path) -> io::Result<(LogIndex, Vec<Segment
         let contents = read_durable_contents(&segment)?;
         let (mut end_offset, mut search_offset) = (0, 0);
         if std::mem::take(&mut last_header.ends_segment) {
+            name.check_size(segment.capacity_bytes)?;
             index.push_segment(segment);
             while let Some((header, frame)) = decode_frame(&contents, name.salt, end_offset) {
                 index.apply_frame(frame)?;

@@ -27,7 +27,11 @@ impl LogScrubber {
             index.segments.get(&number).map(|usage| (usage.segment.name, usage.written_bytes))
         };
         let Some((name, written_bytes)) = find_extent() else { return Ok(()) };
-        let result = UncachedReader::open(&name.to_path(&self.0.directory), on_read)
+        let path = name.to_path(&self.0.directory);
+        let result = path
+            .metadata()
+            .and_then(|metadata| name.check_size(metadata.len()))
+            .and_then(|()| UncachedReader::open(&path, on_read))
             .and_then(|reader| verify_frames(reader, name.salt, written_bytes));
         match result.map_err(classify_read_error) {
             // The allocator renames and overwrites a file only after the index has dropped it.

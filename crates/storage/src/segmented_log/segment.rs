@@ -1,4 +1,4 @@
-//! Segment files, named `NUMBER-SALT.log`, and the thread that prepares them ahead of the writer.
+//! Segment files, named `NUMBER-SALT-BYTES.log`, and the thread that prepares them ahead of the writer.
 
 use std::{
     fs::{self, File},
@@ -7,6 +7,8 @@ use std::{
     path::{Path, PathBuf},
     sync::mpsc::{Receiver, Sender},
 };
+
+use super::index::create_damage_error;
 
 /// The first segment has this fraction of the full size, as a power of two, and each later one is
 /// twice as large. An idle node thus takes little disk space.
@@ -22,20 +24,39 @@ const PAGES_PER_SYNC: u64 = 64;
 pub(super) struct SegmentName {
     pub number: u64,
     pub salt: u64,
+    /// The size of the file before its first frame. 0 if the name lacks it, as in format version 1.
+    pub min_bytes: u64,
 }
 
 impl SegmentName {
-    fn generate(number: u64) -> Self {
-        Self { number, salt: RandomState::new().hash_one(number) }
+    fn generate(number: u64, min_bytes: u64) -> Self {
+        Self { number, salt: RandomState::new().hash_one(number), min_bytes }
     }
 
     pub fn parse(file_name: &str) -> Option<Self> {
         let (number, salt) = file_name.strip_suffix(".log")?.split_once('-')?;
-        Some(Self { number: number.parse().ok()?, salt: u64::from_str_radix(salt, 16).ok()? })
+        let (salt, min_bytes) = salt.split_once('-').unwrap_or((salt, "0"));
+        let salt = u64::from_str_radix(salt, 16).ok()?;
+        Some(Self { number: number.parse().ok()?, salt, min_bytes: min_bytes.parse().ok()? })
     }
 
     pub fn to_path(self, directory: &Path) -> PathBuf {
-        directory.join(format!("{:012}-{:016x}.log", self.number, self.salt))
+        let Self { number, salt, min_bytes } = self;
+        directory.join(match min_bytes {
+            0 => format!("{number:012}-{salt:016x}.log"),
+            _ => format!("{number:012}-{salt:016x}-{min_bytes}.log"),
+        })
+    }
+
+    /// Only the name can show a truncation, which removes every sign of the later frames.
+    pub fn check_size(self, byte_count: u64) -> io::Result<()> {
+        let Self { number, min_bytes, .. } = self;
+        if byte_count >= min_bytes {
+            return Ok(());
+        }
+        Err(create_damage_error(format!(
+            "segment={number} has byte_count={byte_count}, expected at least {min_bytes}"
+        )))
     }
 }
 
@@ -54,9 +75,9 @@ impl Segment {
 
     /// Writes zeros, because the first write to a block from `fallocate` still changes metadata.
     pub fn create(directory: &Path, number: u64, full_bytes: u64) -> io::Result<Self> {
-        let name = SegmentName::generate(number);
-        let mut file = File::create_new(name.to_path(directory))?;
         let capacity_bytes = full_bytes >> GROWTH_STEP_COUNT.saturating_sub(number);
+        let name = SegmentName::generate(number, capacity_bytes);
+        let mut file = File::create_new(name.to_path(directory))?;
         for remaining_page_count in (0..capacity_bytes.div_ceil(ZERO_PAGE.len() as u64)).rev() {
             file.write_all(&ZERO_PAGE)?;
             if remaining_page_count.is_multiple_of(PAGES_PER_SYNC) {
@@ -67,9 +88,19 @@ impl Segment {
         Self::open(directory, name)
     }
 
+    /// Completes the size of a spare whose creation was interrupted.
+    pub fn extend_to_min_bytes(&mut self) -> io::Result<()> {
+        if self.capacity_bytes < self.name.min_bytes {
+            self.capacity_bytes = self.name.min_bytes;
+            self.file.set_len(self.capacity_bytes)?;
+            self.file.sync_all()?;
+        }
+        Ok(())
+    }
+
     /// Empties the segment atomically, since no frame in it has the new salt.
     fn reuse(self, directory: &Path, number: u64) -> io::Result<Self> {
-        let name = SegmentName::generate(number);
+        let name = SegmentName::generate(number, self.capacity_bytes);
         fs::rename(self.name.to_path(directory), name.to_path(directory))?;
         sync_directory(directory)?;
         Self::open(directory, name)

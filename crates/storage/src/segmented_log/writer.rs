@@ -82,8 +82,21 @@ impl LogWriter {
             record_bytes = self.frame.len() - records_offset;
             self.write_frame(first_segment_number)?;
             self.shared.queue.report_durable(group);
+            if self.shared.queue.is_empty() {
+                self.start_next_frame()?;
+            }
         }
         Ok(())
+    }
+
+    /// Writes an invalid header where the next frame will begin, and does not sync. Recovery then knows
+    /// that the frame before it was synced, and reports damage to it instead of dropping it as torn.
+    fn start_next_frame(&self) -> io::Result<()> {
+        let (segment, offset) = self.shared.index.read().get_write_position();
+        // The salt alone could complete a frame from the file's earlier use. No frame has this length.
+        let mut header = [u8::MAX; HEADER_BYTES];
+        header[..size_of::<u64>()].copy_from_slice(&segment.name.salt.to_le_bytes());
+        segment.file.write_all_at(&header, offset)
     }
 
     fn copy_live_values(&mut self, segment_number: u64, extra_bytes: usize) -> io::Result<()> {
