@@ -43,6 +43,24 @@ paths:
       operationId: fetchComponentResult
       summary: Wait for the outcome of an earlier request with an idempotency key
       responses: *outcome
+  /v1/components/{name}/generation:
+    parameters:
+      - $ref: "#/components/parameters/Name"
+    get:
+      operationId: getComponentGeneration
+      summary: Read the ID and generation, one of which changes whenever the component's state is rewound
+      responses:
+        "200":
+          description: The component that has the name, and its generation.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [component, generation]
+                properties:
+                  component: { type: string }
+                  generation: { type: integer }
+        default: { $ref: "#/components/responses/Error" }
 
   /v1/sessions:
     post:
@@ -207,6 +225,16 @@ components:
              permission_denied, not_found, unknown_session, no_stored_result, conflict, overloaded,
              unavailable]
         message: { type: string }
+        outcome_unknown: { type: boolean, description: Whether the request may have taken effect. Absent in a cause. }
+        upgrade:
+          type: object
+          description: The outermost upgrade marker among the error and its causes.
+          required: [component, incarnation, is_cause]
+          properties:
+            component: { $ref: "#/components/schemas/Value" }
+            component_id: { type: string, description: The upgraded component. Absent if the session has just ended. }
+            incarnation: { type: integer }
+            is_cause: { type: boolean, description: Whether a component could have supplied the marker. }
         value: { $ref: "#/components/schemas/Value", description: The application's error (failed). }
         component: { $ref: "#/components/schemas/Value", description: "The component (upgraded, abandoned)." }
         retry_after_ms: { type: integer, description: When to repeat the request (overloaded). }

@@ -79,10 +79,31 @@ A peer already stores the latest epoch from which it accepted a segment. An epoc
 conservative: the successor may only have retransmitted a segment that the survivor has too. A running checksum of each channel would be exact,
 but would hash every segment on the hot path; it was only reasoned about.
 
+## Four more ways to diverge
+
+Kernel tests then showed that a diverged shard still served in each of these cases:
+
+| Case | Remedy |
+|---|---|
+| The survivor was elected again, and proposed but never replicated the epoch number that its successor took. | A proposal stores the last epoch known to have committed, and the next batch deletes that row. The comparison uses it. |
+| Another replica had been forced first, and its new epoch had the number of one that the survivor had used. | A forced shard skips 65,536 epochs. |
+| A lost leader's frame reached a peer after the comparison. The peer applied it, and dropped the survivor's segment of that number: 3 messages of 5 arrived. | The query stores a fence in the peer, which drops frames from the skipped epochs and earlier ones. |
+| The survivor had applied a segment that its peer then lost in a forced recovery of its own, and numbered again. | A survivor that lacks the peer's fence is a conflict. |
+
+An epoch that committed has one leader, and every log that continues it is a prefix of that leader's. So if the survivor has seen every epoch commit from which a peer
+got segments, equal cursors do mean equal segments.
+
+The running checksum was the first plan. It would have hashed each segment at both ends, changed the channel's row, and needed both ends of each existing channel
+to agree on where it starts. And it would have missed the late frame. The epochs cost one small write for each election and one lookup for each frame.
+
+## The random test's client
+
+Seed 75 of the random test failed, as did 3 more of the first 1,500. We expected a diverged shard. In fact the session had got a congestion mark, and the kernel refused
+one command as `Overloaded`. The test's client took that retryable refusal for a final answer. It now resends, and requires an idle cluster to admit everything.
+
 ## What remains
 
-- A diverged survivor still passes if it was elected again, and proposed but never replicated the epoch number that its successor then took.
-  This was reasoned about, not observed.
+- A survivor whose last election was under release 0.1 has no record of which epochs committed, so the first of the four cases still applies to it.
 - A shard without any surviving replica cannot be forced, so it cannot be replaced.
 - The lost components' state cannot be taken from the stale replica or from a backup.
 - One-way messages that existed only in the lost commits cannot be listed.

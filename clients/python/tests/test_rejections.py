@@ -61,3 +61,46 @@ def test_upgrade_is_distinct_from_termination(cluster, session):
     with pytest.raises(errors.FailedError) as wrapped:
         bystander.call("run", actions=[{"TailCall": [probe, []]}])
     assert [type(cause) for cause in wrapped.value.causes] == [errors.TerminatedError]
+
+
+def test_relayed_upgrade_is_an_unknown_outcome_with_its_marker(cluster, client, session):
+    name = cluster.deploy_component("test_probe")
+    decider = session.import_name(name)
+    relay = session.import_name(cluster.deploy_component("test_probe"))
+    relayed_call = relay.start_call("run", actions=[{"Relay": [decider, [{"Defer": 1}]]}])
+    promise = relay.call("run", actions=[{"TailCall": [decider, [{"CreatePromise": 2}]]}])
+    pipelined_call = promise.start_call("run", actions=[])
+    direct_call = promise.watch()
+
+    cluster.run_command("upgrade", name, "test_probe.wasm")
+    for pending, kind in [
+        (relayed_call, errors.FailedError),
+        (pipelined_call, errors.FailedError),
+        (direct_call, errors.UpgradedError),
+    ]:
+        with pytest.raises(kind) as failure:
+            pending.wait_for_result()
+        assert failure.value.is_outcome_unknown
+        upgrade = failure.value.upgrade
+        assert (upgrade.component.identify(), upgrade.incarnation) == (client.resolve_name(name), 1)
+    assert client.get_generation(name) == (client.resolve_name(name), 0)
+
+
+def test_failure_says_whether_its_outcome_is_unknown(cluster, client):
+    session = client.open_session()
+    probe = session.import_name(cluster.deploy_component("test_probe"))
+
+    def get_verdict(operation):
+        with pytest.raises(errors.VatworkError) as failure:
+            operation()
+        assert failure.value.upgrade is None
+        return failure.value.is_outcome_unknown
+
+    assert not get_verdict(lambda: probe.call("run", actions=["Fail"]))
+    assert not get_verdict(lambda: probe.call("run", actions=object()))
+    assert not get_verdict(lambda: session.import_name("absent"))
+    assert get_verdict(lambda: probe.call("run", actions=[{"Defer": 1}, {"DropResolver": 1}]))
+    pending = probe.start_call("run", actions=[{"Defer": 2}])
+    assert get_verdict(lambda: pending.wait_for_result(0))
+    session.close()
+    assert get_verdict(pending.wait_for_result)

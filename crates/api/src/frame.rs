@@ -70,6 +70,16 @@ impl ClientRequest {
     }
 
     /// The group whose leader answers this request.
+    pub fn get_session(&self) -> Option<SessionId> {
+        match self {
+            Self::ImportName { session, .. }
+            | Self::Routed(RequestBody::Shard(_, ShardRequest::Session { session, .. })) => {
+                Some(*session)
+            }
+            Self::Routed(_) => None,
+        }
+    }
+
     pub fn get_shard(&self) -> ShardId {
         match self {
             Self::Routed(body) => body.get_shard(),

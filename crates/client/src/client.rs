@@ -3,7 +3,7 @@
 use std::{future::poll_fn, sync::Arc, time::Duration};
 
 use tokio::{sync::mpsc, time::Instant};
-use vatwork_abi::limits::MAX_IDENTIFIER_BYTES;
+use vatwork_abi::{Outcome, limits::MAX_IDENTIFIER_BYTES};
 use vatwork_api::{ClientConfig, ClientRequest, Topology};
 use vatwork_types::{
     ComponentId, NodeId, ProcessId, SessionId, ShardId, TraceId,
@@ -74,6 +74,30 @@ impl Client {
     }
 
     /// If `options.key` names an existing session, this takes it over: see [`Session`].
+    /// A number that changes whenever the state of `component` may have been rewound, as by a restore.
+    pub async fn get_generation(&self, component: ComponentId) -> Result<u32> {
+        let body = RequestBody::Shard(component.shard, ShardRequest::GetGeneration(component));
+        match self.send_request(ClientRequest::Routed(body)).await? {
+            Response::Generation(generation) => Ok(generation),
+            response => Err(Error::from_unexpected_response(response)),
+        }
+    }
+
+    /// The component whose upgrade marker is in `outcome`, which `session` received. `None` if there
+    /// is no marker, or if the session has ended since.
+    pub async fn identify_upgrade(
+        &self,
+        session: SessionId,
+        outcome: &Outcome,
+    ) -> Option<ComponentId> {
+        let operation =
+            SessionOperation::Identify(*outcome.as_ref().err()?.get_upgrade()?.component);
+        match self.send_request(ClientRequest::from_operation(session, operation)).await {
+            Ok(Response::Identified(component)) => Some(component),
+            _ => None,
+        }
+    }
+
     pub async fn open_session(&self, options: SessionOptions) -> Result<Session> {
         let opened = self.send_open_request(&options).await?;
         Ok(self.start_session(self.take_over_session(opened).await?, &options))

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use vatwork_abi::{Reason, Rejection, codec::CodecError, services::ServiceError};
+use vatwork_abi::{Reason, Rejection, Upgrade, codec::CodecError, services::ServiceError};
 use vatwork_api::json::JsonRejection;
 use vatwork_types::request::RequestError;
 
@@ -10,13 +10,15 @@ use crate::Reference;
 
 pub type Result<T> = std::result::Result<T, Error>;
 
+/// Starts the text of an [`Error::Codec`] that follows a successful call.
+pub(crate) const RESULT_ERROR_PREFIX: &str = "cannot decode the result: ";
+
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum Error {
     /// The command was saved, and its promise was rejected.
     #[error("{}", JsonRejection::new(.0))]
     Rejected(Box<Rejection<Reference>>),
-    /// The request was not performed. After `UnknownSession`, the outcome of a command that was in
-    /// flight is unknown.
+    /// The latest attempt of the request was not performed.
     #[error(transparent)]
     Refused(RequestError),
     /// This submission was not saved and will never be delivered. An earlier one with the same
@@ -60,6 +62,25 @@ impl Error {
     pub fn get_reason(&self) -> Option<&Reason<Reference>> {
         match self {
             Self::Rejected(rejection) => Some(&rejection.reason),
+            _ => None,
+        }
+    }
+
+    /// Whether the request may have taken effect. If not, it had none, or its decider reported failure.
+    pub fn is_outcome_unknown(&self) -> bool {
+        match self {
+            Self::Rejected(rejection) => rejection.is_outcome_unknown(),
+            Self::Refused(error) => error.is_outcome_unknown(),
+            Self::Codec(error) => error.to_string().starts_with(RESULT_ERROR_PREFIX),
+            Self::Unauthenticated(_) | Self::Protocol(_) | Self::Closed => true,
+            Self::Overloaded { .. } | Self::Service(_) | Self::Unreachable(_) => false,
+        }
+    }
+
+    /// The upgrade marker in a rejection's reason or causes. [`Reference::identify`] tells whose it is.
+    pub fn get_upgrade(&self) -> Option<Upgrade<'_, Reference>> {
+        match self {
+            Self::Rejected(rejection) => rejection.get_upgrade(),
             _ => None,
         }
     }

@@ -47,7 +47,7 @@ pub use session::{Cleanup, Session, SessionOptions};
 pub use vatwork_api::{ClientConfig, ConfigError, ShardRoute, Topology};
 // The types that an application must name, so that it needs no other Vatwork crate.
 pub use vatwork_abi::{
-    ModuleHash, Reason,
+    ModuleHash, Reason, Upgrade,
     services::{Placement, ServiceError, UpgradeOptions, UpgradeReport},
 };
 pub use vatwork_types::{

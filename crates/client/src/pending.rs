@@ -98,10 +98,11 @@ pub(crate) fn decode_result<R: DeserializeOwned>(
     }
 }
 
-pub(crate) fn decode_done(_: &Session, response: Response) -> Result<()> {
+/// A one-way message to another shard is answered with a receipt.
+pub(crate) fn decode_done(session: &Session, response: Response) -> Result<()> {
     match response {
         Response::Done => Ok(()),
-        response => Err(Error::from_unexpected_response(response)),
+        response => decode_result(session, response),
     }
 }
 

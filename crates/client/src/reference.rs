@@ -17,11 +17,12 @@ use vatwork_abi::{
 use vatwork_types::{
     ComponentId,
     request::Response,
-    session::{Command, SessionOperation},
+    session::{Command, RequestOptions, SessionOperation},
 };
 
 use crate::{
     Error, Pending, Result, Session,
+    error::RESULT_ERROR_PREFIX,
     pending::{decode_done, decode_result},
 };
 
@@ -89,12 +90,13 @@ impl Reference {
         }))
     }
 
-    /// Sends a one-way message. The result is ready once the message is saved.
+    /// Sends a one-way message. The result is ready once the target's shard has saved it.
     pub fn send(&self, method: &str, arguments: &impl Serialize) -> Pending<()> {
         let (target, method) = (self.0.name, method.to_owned());
         let arguments = self.0.session.encode_value(arguments);
         let command = arguments.map(|arguments| Command::Send { target, method, arguments });
-        self.0.session.submit_command(None, command, decode_done)
+        let options = RequestOptions { needs_receipt: true, ..RequestOptions::default() };
+        self.0.session.enqueue_command(options, None, command, decode_done)
     }
 
     /// Waits for this promise to settle.
@@ -114,7 +116,7 @@ impl Reference {
     }
 
     /// Returns the component that owns this object, or that this name or proof designates.
-    /// Requires an operator token.
+    /// Requires an operator token, except for the component of an upgrade marker.
     pub async fn identify(&self) -> Result<ComponentId> {
         match self.0.session.perform_operation(SessionOperation::Identify(self.0.name)).await? {
             Response::Identified(component) => Ok(component),
@@ -159,8 +161,8 @@ impl Session {
     /// [`Reference`] stays held until [`Session::release`].
     pub fn decode_value<R: DeserializeOwned>(&self, value: &Value) -> Result<R> {
         let (decoded, counted_names) = self.run_codec(|| codec::decode_value(value));
-        let decoded = decoded
-            .map_err(|error| build_codec_error(format!("cannot decode the result: {error}")))?;
+        let decoded =
+            decoded.map_err(|error| build_codec_error(format!("{RESULT_ERROR_PREFIX}{error}")))?;
         if counted_names.len() < value.slots.len() {
             let raw_names = value.slots.iter().filter(|name| !counted_names.contains(name));
             self.0.names.pin_names(raw_names.copied());

@@ -265,7 +265,7 @@ impl Session {
         self.enqueue_command(RequestOptions::default(), key, command, decoder)
     }
 
-    fn enqueue_command<R>(
+    pub(crate) fn enqueue_command<R>(
         &self,
         options: RequestOptions,
         key: Option<String>,

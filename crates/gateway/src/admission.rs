@@ -67,7 +67,12 @@ pub(crate) fn admit_request(
                 return Ok(Admission::Prepare(*session, Import::Audited(*capability)));
             }
         }
-        RequestBody::Shard(_, ShardRequest::Session { .. } | ShardRequest::OpenSession { .. }) => {}
+        RequestBody::Shard(
+            _,
+            ShardRequest::Session { .. }
+            | ShardRequest::OpenSession { .. }
+            | ShardRequest::GetGeneration(_),
+        ) => {}
         RequestBody::Control(ControlRequest::ResolveName { name }) => caller.check_name(name)?,
         _ => caller.check_operator()?,
     }

@@ -94,7 +94,7 @@ impl Caller {
 fn is_inspection(body: &RequestBody) -> bool {
     match body {
         RequestBody::Shard(_, ShardRequest::Inspect(Query::DeadLetter { .. })) => false,
-        RequestBody::Shard(_, ShardRequest::Inspect(_))
+        RequestBody::Shard(_, ShardRequest::Inspect(_) | ShardRequest::GetGeneration(_))
         | RequestBody::Control(
             ControlRequest::GetClusterMap
             | ControlRequest::ListAuditRecords { .. }

@@ -197,7 +197,8 @@ impl Server {
             Err(_) if head.uri.path().starts_with(PUBLIC_PATH_PREFIX) => (Body::empty(), None),
             Err(status) => {
                 http::discard_body(body).await;
-                return http::ApiError::from(vatwork_client::Error::from(status)).into_response();
+                let error = http::ApiError::from(vatwork_client::Error::from(status));
+                return error.with_unknown_outcome(false).into_response();
             }
         };
         let Ok(response) = self.router.clone().call(Request::from_parts(head, body)).await;

@@ -128,6 +128,8 @@ pub enum ResolverRole {
     SequentialSend,
     /// Like `SequentialSend`, but the promise is fulfilled when the message reaches its inbox.
     Receipt,
+    /// Like `Receipt`, for a message that is not sequential.
+    PlainReceipt,
 }
 
 impl Resolver {

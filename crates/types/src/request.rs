@@ -78,6 +78,8 @@ pub enum ShardRequest {
     Session { session: SessionId, options: RequestOptions, operation: SessionOperation },
     /// Operators only.
     Inspect(Query),
+    /// Returns `Generation`, whether or not the component exists.
+    GetGeneration(ComponentId),
 }
 
 impl ShardRequest {
@@ -86,7 +88,7 @@ impl ShardRequest {
         match self {
             Self::OpenSession { key, .. } => key.len(),
             Self::Session { operation, .. } => operation.get_payload_size(),
-            Self::Inspect(_) => 0,
+            Self::Inspect(_) | Self::GetGeneration(_) => 0,
         }
     }
 }
@@ -114,6 +116,8 @@ pub enum Response {
     Control(Box<ControlResponse>),
     Refused(RequestError),
     Backup(BackupResponse),
+    /// Changes whenever the component's state may have been rewound.
+    Generation(u32),
 }
 
 /// Why a request was not performed.
@@ -144,4 +148,31 @@ pub enum RequestError {
     /// An earlier attempt of the request may have been admitted before the takeover.
     #[error("another process has taken over session={session}")]
     SessionFenced { session: SessionId },
+    /// An earlier attempt of the request may have been admitted before the revocation.
+    #[error("permission denied: {message}")]
+    TokenRevoked { message: String },
+    /// The session's shard has lost commits, which may include an earlier attempt of the request.
+    #[error("conflict: {message}")]
+    ShardLost { message: String },
+}
+
+impl RequestError {
+    /// Whether an earlier attempt of the refused request may have taken effect, and resending it
+    /// cannot tell.
+    pub fn is_outcome_unknown(&self) -> bool {
+        match self {
+            Self::UnknownSession { .. }
+            | Self::NoStoredResult
+            | Self::SessionFenced { .. }
+            | Self::TokenRevoked { .. }
+            | Self::ShardLost { .. } => true,
+            Self::Overloaded { .. }
+            | Self::OutOfSequence { .. }
+            | Self::Invalid { .. }
+            | Self::NotFound { .. }
+            | Self::Conflict { .. }
+            | Self::PermissionDenied { .. }
+            | Self::LoadShed { .. } => false,
+        }
+    }
 }

@@ -23,6 +23,9 @@ pub struct RequestOptions {
     /// The message follows every sequential one to the same component that was answered before it
     /// was sent, whichever sessions sent them. It has no order with unanswered ones.
     pub is_sequential: bool,
+    /// A `Send` to another shard returns `Accepted`, then `Settled` once that shard has saved it.
+    /// `is_sequential` implies this.
+    pub needs_receipt: bool,
     /// The target is the cached binding of a name. If it has terminated or is lost, the name may
     /// have moved, so a new message is refused as `NotFound`. Only the gateway sets this.
     pub is_target_cached: bool,

@@ -67,6 +67,8 @@ pub enum Action {
 
     /// Answers with the call's result, or raises its rejection.
     Relay(ProbeRef, Vec<Action>),
+    /// Like `Relay`, to the probe that is held under the key.
+    RelayHeld(StorageKey, Vec<Action>),
     /// Returns whether the marker is that of the probe.
     CheckMarker(UpgradeMarker, ProbeRef),
 }
@@ -241,6 +243,10 @@ impl Probe {
                 let resolver;
                 (*reply, resolver) = defer_result();
                 target.run(actions).watch(Self::handlers().relay_outcome(resolver));
+            }
+            Action::RelayHeld(key, actions) => {
+                let target = self.get_held_value(key)?.decode().or(Err("not a probe"))?;
+                self.perform_action(Action::Relay(target, actions), reply)?;
             }
             Action::CheckMarker(marker, probe) => {
                 *reply = create_reply(marker.is_from_owner_of(probe))

@@ -16,7 +16,7 @@ import cbor2
 from vatwork import errors
 from vatwork.reference import Reference
 from vatwork.v1.gateway_pb2 import Response
-from vatwork.v1.value_pb2 import LocalName, Reason, Value
+from vatwork.v1.value_pb2 import LocalName, Reason, Rejection, Value
 
 if TYPE_CHECKING:
     from vatwork.session import Session
@@ -113,10 +113,17 @@ def decode_value(session: Session, value: Value) -> Any:
 def decode_outcome(session: Session, response: Response) -> Any:
     """Returns the result of a command, or raises its rejection."""
     if response.HasField("rejected"):
-        error = decode_reason(session, response.rejected.reason)
-        error.causes = tuple(decode_reason(session, cause) for cause in response.rejected.causes)
-        raise error
+        raise decode_rejection(session, response.rejected)
     return decode_value(session, response.fulfilled) if response.HasField("fulfilled") else None
+
+
+def decode_rejection(session: Session, rejection: Rejection) -> errors.RejectionError:
+    error = decode_reason(session, rejection.reason)
+    error.causes = tuple(decode_reason(session, cause) for cause in rejection.causes)
+    error.is_outcome_unknown = rejection.outcome_unknown
+    reasons = (error, *error.causes)
+    error.upgrade = next((item for item in reasons if isinstance(item, errors.UpgradedError)), None)
+    return error
 
 
 def decode_reason(session: Session, reason: Reason) -> errors.RejectionError:

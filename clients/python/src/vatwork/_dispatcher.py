@@ -224,7 +224,9 @@ def create_fetch(request: Request) -> Request:
 
 def publish_response(submission: Submission, response: Response) -> None:
     if response.HasField("refused"):
-        submission.set_error(convert_refusal(response.refused))
+        error = convert_refusal(response.refused)
+        error.is_outcome_unknown = response.refused.outcome_unknown
+        submission.set_error(error)
         return
     submission.is_acknowledged = True
     if not response.HasField("accepted"):

@@ -14,7 +14,7 @@ from vatwork._limiter import ClientBudget, Limiter
 from vatwork.config import ClientConfig
 from vatwork.session import Session
 from vatwork.v1.gateway_pb2 import Request, SessionOpened
-from vatwork.v1.session_pb2 import OpenSession, SessionRequest, TakeOver
+from vatwork.v1.session_pb2 import AllocatedId, OpenSession, SessionRequest, TakeOver
 
 CONTROL_SHARD = 0
 FIRST_KERNEL_SHARD = 1
@@ -23,6 +23,11 @@ FIRST_KERNEL_SHARD = 1
 def generate_process_id() -> int:
     """Independent of `random`, whose state an application can seed or copy by forking."""
     return secrets.randbits(64) or 1
+
+
+def parse_component_id(text: str) -> AllocatedId:
+    shard, epoch, counter = map(int, text.removeprefix("c").split("."))
+    return AllocatedId(shard=shard, epoch=epoch, counter=counter)
 
 
 class Client:
@@ -70,7 +75,11 @@ class Client:
         check_identifier("key", key)
         process = generate_process_id()
         operation = OpenSession(
-            shard=shard, key=key, idle_timeout_s=idle_timeout_s, sheds_load=sheds_load, process=process
+            shard=shard,
+            key=key,
+            idle_timeout_s=idle_timeout_s,
+            sheds_load=sheds_load,
+            process=process,
         )
         opened = self._request_session(Request(open_session=operation), shard)
         while takes_over and opened.owner != process:
@@ -82,13 +91,23 @@ class Client:
         limiter = Limiter(self._budget) if sheds_load else None
         return Session(self._driver, opened, process, idle_timeout_s, limiter)
 
-    def find_shard(self, name: str) -> int:
-        """Returns the shard of a named component. A call from a session there takes one commit."""
+    def resolve_name(self, name: str) -> str:
+        """Returns the ID of a named component, such as `c2.1.17`."""
         check_identifier("name", name)
         request = Request(control_json=json.dumps({"resolve_name": {"name": name}}))
         response = self._driver.perform_request(Submission(request, CONTROL_SHARD))
-        component_id = json.loads(response.control_json)["component"]
-        return int(component_id.removeprefix("c").partition(".")[0])
+        return str(json.loads(response.control_json)["component"])
+
+    def find_shard(self, name: str) -> int:
+        """Returns the shard of a named component. A call from a session there takes one commit."""
+        return parse_component_id(self.resolve_name(name)).shard
+
+    def get_generation(self, name: str) -> tuple[str, int]:
+        """Returns a component's ID and generation. One changes whenever its state is rewound."""
+        component = self.resolve_name(name)
+        request = Request(get_generation=parse_component_id(component))
+        response = self._driver.perform_request(Submission(request, request.get_generation.shard))
+        return component, response.generation
 
     def close(self) -> None:
         """Fails every unanswered request. Sessions that are still open remain until they expire."""

@@ -10,7 +10,14 @@ if TYPE_CHECKING:
 
 
 class VatworkError(Exception):
-    """The base class of this package's exceptions."""
+    """The base class of this package's exceptions.
+
+    `is_outcome_unknown` tells whether the request may have taken effect. `upgrade` is the outermost
+    `UpgradedError` among a rejection and its causes.
+    """
+
+    is_outcome_unknown: bool = False
+    upgrade: UpgradedError | None = None
 
 
 class ConfigError(VatworkError):
@@ -24,9 +31,13 @@ class UnreachableError(VatworkError):
 class UnauthenticatedError(VatworkError):
     """The token is unknown or revoked. The outcome of a call in flight is unknown."""
 
+    is_outcome_unknown = True
+
 
 class ClientClosedError(VatworkError):
     """The client was closed or has failed. The outcome of a call in flight is unknown."""
+
+    is_outcome_unknown = True
 
 
 class EncodeError(VatworkError):
@@ -36,9 +47,13 @@ class EncodeError(VatworkError):
 class DecodeError(VatworkError):
     """The call was performed, but its result is not valid CBOR."""
 
+    is_outcome_unknown = True
+
 
 class ResultTimeoutError(VatworkError, TimeoutError):
     """The request is still being resent. Wait for `pending` instead of repeating the call."""
+
+    is_outcome_unknown = True
 
     def __init__(self, timeout_s: float, pending: Pending) -> None:
         super().__init__(f"no answer within timeout_s={timeout_s}; the request may take effect")
@@ -46,7 +61,7 @@ class ResultTimeoutError(VatworkError, TimeoutError):
 
 
 class RefusedError(VatworkError):
-    """The cluster did not perform the request."""
+    """The cluster did not perform the latest attempt of the request."""
 
 
 class OverloadedError(RefusedError):
@@ -79,9 +94,13 @@ class PermissionDeniedError(RefusedError):
 class UnknownSessionError(VatworkError):
     """The session has expired or is closed. The outcome of a call in flight is unknown."""
 
+    is_outcome_unknown = True
+
 
 class SessionFencedError(VatworkError):
     """Another process has opened the session. The outcome of a call in flight is unknown."""
+
+    is_outcome_unknown = True
 
 
 class RejectionError(VatworkError):
@@ -116,6 +135,8 @@ class TrappedError(RejectionError):
 class UpgradedError(RejectionError):
     """An upgrade ended the decider's `incarnation`. The outcome of the call is unknown."""
 
+    is_outcome_unknown = True
+
     def __init__(self, component: Reference, incarnation: int) -> None:
         super().__init__(f"an upgrade ended incarnation={incarnation}; the outcome is unknown")
         self.component = component
@@ -138,6 +159,8 @@ class RevokedError(RejectionError):
 class ResolverDroppedError(RejectionError):
     """Nobody can settle the promise any more. The outcome of the call is unknown."""
 
+    is_outcome_unknown = True
+
 
 class NoSuchMethodError(RejectionError):
     """The current version of the target lacks `method`."""
@@ -158,6 +181,8 @@ class InvalidArgumentsError(RejectionError):
 
 class TerminatedError(RejectionError):
     """The target's owner has terminated. No other exception means that."""
+
+    is_outcome_unknown = True
 
     def __init__(self, proof: Reference) -> None:
         super().__init__("the component has terminated")

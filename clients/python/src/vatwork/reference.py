@@ -42,7 +42,7 @@ class Reference:
         ).wait_for_result()
 
     def send(self, method: str, /, **arguments: object) -> None:
-        """Sends a one-way message, and returns once it is saved."""
+        """Sends a one-way message, and returns once the target's shard has saved it."""
         self.session._submit_message(self, method, arguments, is_one_way=True).wait_for_result()
 
     def watch(self) -> Pending:
@@ -57,6 +57,10 @@ class Reference:
         """Returns whether `proof` shows that this object's owner has terminated."""
         check = CheckProof(proof=proof._to_name(self.session), object=self._to_name(self.session))
         return self.session._submit_command(Submit(check_proof=check)).wait_for_result() is True
+
+    def identify(self) -> str:
+        """Returns the ID of an upgrade marker's component or, to an operator, of any owner."""
+        return self.session._identify_name(self._to_name(self.session))
 
     @classmethod
     def _from_name(cls, session: Session, name: LocalName) -> Reference:

@@ -12,12 +12,17 @@ from vatwork import _codec
 from vatwork._dispatcher import Submission
 from vatwork._driver import Driver
 from vatwork._limiter import Limiter, Permit
-from vatwork.errors import ClientClosedError, SessionFencedError, UnauthenticatedError, UnknownSessionError
+from vatwork.errors import (
+    ClientClosedError,
+    SessionFencedError,
+    UnauthenticatedError,
+    UnknownSessionError,
+)
 from vatwork.pending import Pending
 from vatwork.reference import Reference
 from vatwork.v1.gateway_pb2 import Request, SessionOpened
 from vatwork.v1.session_pb2 import DiscardResults, Release, SessionRequest, Submit
-from vatwork.v1.value_pb2 import Empty
+from vatwork.v1.value_pb2 import Empty, LocalName
 
 KEEP_ALIVES_PER_IDLE_TIMEOUT = 5
 MAX_DISCARD_COUNT = 1 << 14
@@ -27,7 +32,12 @@ class Session:
     """Created by `Client.open_session`. It stays alive until it or its client is closed."""
 
     def __init__(
-        self, driver: Driver, opened: SessionOpened, process: int, idle_timeout_s: int, limiter: Limiter | None
+        self,
+        driver: Driver,
+        opened: SessionOpened,
+        process: int,
+        idle_timeout_s: int,
+        limiter: Limiter | None,
     ) -> None:
         self._driver = driver
         self._limiter = limiter
@@ -72,8 +82,15 @@ class Session:
         submission = self._create_submission(SessionRequest(close=Empty(), process=self._process))
         submission.is_barrier = True
         # In these cases the session has ended, will expire or is another process's.
-        with contextlib.suppress(UnknownSessionError, SessionFencedError, ClientClosedError, UnauthenticatedError):
+        with contextlib.suppress(
+            UnknownSessionError, SessionFencedError, ClientClosedError, UnauthenticatedError
+        ):
             self._driver.perform_request(submission)
+
+    def _identify_name(self, name: LocalName) -> str:
+        submission = self._create_submission(SessionRequest(identify=name))
+        component = self._driver.perform_request(submission).identified
+        return f"c{component.shard}.{component.epoch}.{component.counter}"
 
     def _submit_message(
         self,
@@ -95,6 +112,7 @@ class Session:
         request = Request()
         command = request.session.submit
         invocation = command.send if is_one_way else command.call
+        request.session.needs_receipt = is_one_way
         invocation.target.CopyFrom(target._to_name(self))
         invocation.method = method
         body_bytes = _codec.encode_value(
@@ -149,7 +167,9 @@ class Session:
             if not discard.ranges or discard.ranges[-1].end != sequence:
                 discard.ranges.add(start=sequence)
             discard.ranges[-1].end = sequence + 1
-        submission = self._create_submission(SessionRequest(discard_results=discard, process=self._process))
+        submission = self._create_submission(
+            SessionRequest(discard_results=discard, process=self._process)
+        )
         submission.on_answer = lambda: self._answered_sequences.difference_update(sequences)
         return submission
 

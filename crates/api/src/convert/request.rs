@@ -69,6 +69,7 @@ impl From<ClientRequest> for Body {
                 ShardRequest::Inspect(query) => {
                     Self::Inspect(proto::Inspect { shard, query_json: encode_json(&query) })
                 }
+                ShardRequest::GetGeneration(component) => Self::GetGeneration(component.into()),
             },
             ClientRequest::Routed(RequestBody::Backup(shard, request)) => {
                 Self::Backup(encode_postcard(&(shard, request)))
@@ -91,6 +92,7 @@ fn encode_session_request(
         operation: Some(operation),
         process: options.process.0,
         is_sequential: options.is_sequential,
+        needs_receipt: options.needs_receipt,
     })
 }
 
@@ -119,6 +121,10 @@ impl TryFrom<Body> for ClientRequest {
                 let query = decode_request_json(&query_json, "Inspect.query_json")?;
                 RequestBody::Shard(ShardId(shard), ShardRequest::Inspect(query))
             }
+            Body::GetGeneration(component) => RequestBody::Shard(
+                ShardId(component.shard),
+                ShardRequest::GetGeneration(component.into()),
+            ),
             Body::Backup(bytes) => {
                 let (shard, request) = decode_postcard(&bytes, "Request.backup")?;
                 RequestBody::Backup(shard, request)

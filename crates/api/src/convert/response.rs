@@ -73,7 +73,11 @@ impl From<Response> for Body {
                 response => Self::ControlJson(encode_json(&response)),
             },
             Response::Backup(response) => Self::Backup(encode_postcard(&response)),
-            Response::Refused(error) => Self::Refused(proto::Refusal { kind: Some(error.into()) }),
+            Response::Refused(error) => Self::Refused(proto::Refusal {
+                outcome_unknown: error.is_outcome_unknown(),
+                kind: Some(error.into()),
+            }),
+            Response::Generation(generation) => Self::Generation(generation),
         }
     }
 }
@@ -101,8 +105,10 @@ impl TryFrom<Body> for Response {
             Body::ControlJson(text) => Self::Control(decode_json(&text, "Response.control_json")?),
             Body::Backup(bytes) => Self::Backup(decode_postcard(&bytes, "Response.backup")?),
             Body::Refused(refusal) => {
-                Self::Refused(require_field(refusal.kind, "Refusal.kind")?.into())
+                let kind = require_field(refusal.kind, "Refusal.kind")?;
+                Self::Refused(decode_refusal(kind, refusal.outcome_unknown))
             }
+            Body::Generation(generation) => Self::Generation(generation),
         })
     }
 }
@@ -120,25 +126,31 @@ impl From<RequestError> for Kind {
             RequestError::LoadShed { retry_after_ms } => Self::LoadShedRetryAfterMs(retry_after_ms),
             RequestError::Invalid { message } => Self::Invalid(message),
             RequestError::NotFound { message } => Self::NotFound(message),
-            RequestError::Conflict { message } => Self::Conflict(message),
-            RequestError::PermissionDenied { message } => Self::PermissionDenied(message),
+            RequestError::Conflict { message } | RequestError::ShardLost { message } => {
+                Self::Conflict(message)
+            }
+            RequestError::PermissionDenied { message } | RequestError::TokenRevoked { message } => {
+                Self::PermissionDenied(message)
+            }
         }
     }
 }
 
-impl From<Kind> for RequestError {
-    fn from(kind: Kind) -> Self {
-        match kind {
-            Kind::OverloadedRetryAfterMs(retry_after_ms) => Self::Overloaded { retry_after_ms },
-            Kind::OutOfSequenceExpected(expected) => Self::OutOfSequence { expected },
-            Kind::UnknownSession(session) => Self::UnknownSession { session: session.into() },
-            Kind::SessionFenced(session) => Self::SessionFenced { session: session.into() },
-            Kind::NoStoredResult(_) => Self::NoStoredResult,
-            Kind::LoadShedRetryAfterMs(retry_after_ms) => Self::LoadShed { retry_after_ms },
-            Kind::Invalid(message) => Self::Invalid { message },
-            Kind::NotFound(message) => Self::NotFound { message },
-            Kind::Conflict(message) => Self::Conflict { message },
-            Kind::PermissionDenied(message) => Self::PermissionDenied { message },
+fn decode_refusal(kind: Kind, is_outcome_unknown: bool) -> RequestError {
+    match kind {
+        Kind::OverloadedRetryAfterMs(retry_after_ms) => RequestError::Overloaded { retry_after_ms },
+        Kind::OutOfSequenceExpected(expected) => RequestError::OutOfSequence { expected },
+        Kind::UnknownSession(session) => RequestError::UnknownSession { session: session.into() },
+        Kind::SessionFenced(session) => RequestError::SessionFenced { session: session.into() },
+        Kind::NoStoredResult(_) => RequestError::NoStoredResult,
+        Kind::LoadShedRetryAfterMs(retry_after_ms) => RequestError::LoadShed { retry_after_ms },
+        Kind::Invalid(message) => RequestError::Invalid { message },
+        Kind::NotFound(message) => RequestError::NotFound { message },
+        Kind::Conflict(message) if is_outcome_unknown => RequestError::ShardLost { message },
+        Kind::Conflict(message) => RequestError::Conflict { message },
+        Kind::PermissionDenied(message) if is_outcome_unknown => {
+            RequestError::TokenRevoked { message }
         }
+        Kind::PermissionDenied(message) => RequestError::PermissionDenied { message },
     }
 }

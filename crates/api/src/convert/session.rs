@@ -78,6 +78,7 @@ impl TryFrom<proto::SessionRequest> for ClientRequest {
         let options = RequestOptions {
             process: ProcessId(request.process),
             is_sequential: request.is_sequential,
+            needs_receipt: request.needs_receipt,
             is_target_cached: false,
         };
         Ok(Self::with_options(session, options, operation))

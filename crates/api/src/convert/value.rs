@@ -1,6 +1,6 @@
 //! Identifiers, values and rejections.
 
-use vatwork_abi::{LocalName, NameKind, Reason, Rejection, Value};
+use vatwork_abi::{Incarnation, LocalName, NameKind, Reason, Rejection, Value};
 use vatwork_types::{ComponentId, Epoch, SessionId, ShardId};
 
 use super::{MalformedMessage, Result, convert_field, require_field};
@@ -79,12 +79,12 @@ impl TryFrom<proto::Value> for Value {
     }
 }
 
+fn encode_incarnation(component: LocalName, incarnation: Incarnation) -> proto::EndedIncarnation {
+    proto::EndedIncarnation { component: Some(component.into()), incarnation }
+}
+
 impl From<Reason> for proto::Reason {
     fn from(reason: Reason) -> Self {
-        let encode_incarnation = |component: LocalName, incarnation| proto::EndedIncarnation {
-            component: Some(component.into()),
-            incarnation,
-        };
         let kind = match reason {
             Reason::Failed { error } => Kind::Failed(error.into()),
             Reason::Trapped { message } => Kind::Trapped(message),
@@ -133,15 +133,22 @@ impl TryFrom<proto::Reason> for Reason {
 }
 
 impl From<Rejection> for proto::Rejection {
-    fn from(Rejection { reason, causes }: Rejection) -> Self {
-        Self { reason: Some(reason.into()), causes: encode_list(causes) }
+    fn from(rejection: Rejection) -> Self {
+        let upgrade = rejection.get_upgrade();
+        Self {
+            outcome_unknown: rejection.is_outcome_unknown(),
+            upgrade: upgrade
+                .map(|upgrade| encode_incarnation(*upgrade.component, upgrade.incarnation)),
+            reason: Some(rejection.reason.into()),
+            causes: encode_list(rejection.causes),
+        }
     }
 }
 
 impl TryFrom<proto::Rejection> for Rejection {
     type Error = MalformedMessage;
 
-    fn try_from(proto::Rejection { reason, causes }: proto::Rejection) -> Result<Self> {
+    fn try_from(proto::Rejection { reason, causes, .. }: proto::Rejection) -> Result<Self> {
         Ok(Self {
             reason: convert_field(reason, "Rejection.reason")?,
             causes: decode_list(causes)?,

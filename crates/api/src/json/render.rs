@@ -5,7 +5,8 @@ use std::fmt::{self, Display};
 use base64::Engine;
 use cbor4ii::core::{Value as Item, dec::Decode, utils::SliceReader};
 use serde::{Serialize, Serializer, ser::SerializeMap};
-use vatwork_abi::{Reason, Rejection, Value};
+use vatwork_abi::{Incarnation, Reason, Rejection, Value};
+use vatwork_types::ComponentId;
 
 use super::{
     BASE64, BYTES_MARKER, FLOAT_MARKER, MAP_MARKER, REFERENCE_MARKER,
@@ -119,6 +120,10 @@ impl Display for JsonBody {
     }
 }
 
+fn render_name(name: &impl Display) -> JsonBody {
+    JsonBody::from_marker(REFERENCE_MARKER, JsonBody::Text(name.to_string()))
+}
+
 /// Displays a reason as one clause, and serializes it as `kind`, `message` and the kind's fields.
 pub struct JsonReason<'a, N>(pub &'a Reason<N>);
 
@@ -153,8 +158,6 @@ impl<N: Display> Display for JsonReason<'_, N> {
 
 impl<N: Display> Serialize for JsonReason<'_, N> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let render_name =
-            |name: &N| JsonBody::from_marker(REFERENCE_MARKER, JsonBody::Text(name.to_string()));
         let mut map = serializer.serialize_map(None)?;
         map.serialize_entry("kind", self.0.get_kind_name())?;
         map.serialize_entry("message", &self.to_string())?;
@@ -175,7 +178,7 @@ impl<N: Display> Serialize for JsonReason<'_, N> {
     }
 }
 
-/// A [`JsonReason`] followed by its causes.
+/// A [`JsonReason`], what a caller can conclude from the whole rejection, and its causes.
 #[derive(Serialize)]
 #[serde(bound = "N: Display")]
 pub struct JsonRejection<'a, N> {
@@ -183,18 +186,51 @@ pub struct JsonRejection<'a, N> {
     reason: JsonReason<'a, N>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     causes: Vec<JsonReason<'a, N>>,
+    outcome_unknown: bool,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    upgrade: Option<JsonUpgrade>,
 }
 
-impl<'a, N> JsonRejection<'a, N> {
+#[derive(Serialize)]
+struct JsonUpgrade {
+    component: JsonBody,
+    /// Absent if the session ended before it was asked.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    component_id: Option<ComponentId>,
+    incarnation: Incarnation,
+    is_cause: bool,
+}
+
+impl<'a, N: Display> JsonRejection<'a, N> {
     pub fn new(rejection: &'a Rejection<N>) -> Self {
-        let causes = rejection.causes.iter().map(JsonReason).collect();
-        Self { reason: JsonReason(&rejection.reason), causes }
+        let upgrade = rejection.get_upgrade().map(|upgrade| JsonUpgrade {
+            component: render_name(upgrade.component),
+            component_id: None,
+            incarnation: upgrade.incarnation,
+            is_cause: upgrade.is_cause,
+        });
+        Self {
+            reason: JsonReason(&rejection.reason),
+            outcome_unknown: rejection.is_outcome_unknown(),
+            upgrade,
+            causes: rejection.causes.iter().map(JsonReason).collect(),
+        }
+    }
+
+    /// Adds the ID of the component that [`Rejection::get_upgrade`] names.
+    pub fn with_upgraded_component(mut self, component_id: Option<ComponentId>) -> Self {
+        self.upgrade = self.upgrade.map(|upgrade| JsonUpgrade { component_id, ..upgrade });
+        self
     }
 }
 
 impl<N: Display> Display for JsonRejection<'_, N> {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.reason.fmt(formatter)?;
-        self.causes.iter().try_for_each(|cause| write!(formatter, "; caused by: {cause}"))
+        self.causes.iter().try_for_each(|cause| write!(formatter, "; caused by: {cause}"))?;
+        match self.upgrade.as_ref().and_then(|upgrade| upgrade.component_id) {
+            Some(component) => write!(formatter, "; the upgrade was of component={component}"),
+            None => Ok(()),
+        }
     }
 }

@@ -2,13 +2,16 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, anyhow, ensure};
 use serde::Serialize;
-use vatwork_abi::{LocalName, Outcome, Reason};
+use serde_json::json;
+use vatwork_abi::{LocalName, Reason, Rejection};
 use vatwork_api::json::{JsonBody, JsonRejection, TranscodeError};
-use vatwork_client::{Cleanup, Operator, Reference, SessionOptions, generate_single_use_key};
+use vatwork_client::{
+    Cleanup, Error, Operator, Reference, SessionOptions, generate_single_use_key,
+};
 use vatwork_types::{
-    TraceId,
+    ComponentId, TraceId,
     session::{Command, RequestOptions},
 };
 
@@ -47,45 +50,94 @@ pub struct Arguments {
     connection: ConnectionOptions,
 }
 
+/// The JSON form of a failure. A call that was not sent has no `trace`.
+#[derive(Serialize)]
+struct FailureReport<E> {
+    error: E,
+    trace: Option<TraceId>,
+}
+
+/// A result is always printed as JSON, and with `--json` so is a failure.
 pub fn run(mut arguments: Arguments) -> Result<()> {
     if arguments.idempotency_key.is_some() {
         arguments.session.get_or_insert_with(|| "default".into());
     }
-    let value =
-        match input::read_call_arguments(&arguments.arguments, arguments.idempotency_key.is_some())
-        {
-            Err(ref error)
-                if let Some(error @ TranscodeError::DuplicateKey { .. }) = error.downcast_ref() =>
-            {
-                let reason = Reason::InvalidArguments { message: error.to_string() };
-                return arguments.print_outcome(None, Err(reason.into()));
-            }
-            result => result?,
-        };
-    for text in value.slots.iter().chain([&arguments.target]) {
-        ensure!(
-            arguments.session.is_some() || text.parse::<LocalName>().is_err(),
-            "local name {text} is valid only in the --session that received it"
-        );
-    }
-    arguments.connection.run_command(async |operator| {
-        let target = arguments.import_target(operator).await?;
-        let session = target.get_session();
-        let value = input::resolve_references(operator, session, value).await?;
-        let command = arguments.build_command(&target, session.extract_names(&value)?);
-        // Processes that share a session cannot share its sequence numbers.
-        let key = arguments.idempotency_key.clone();
-        let key = key.or_else(|| arguments.session.is_some().then(generate_single_use_key));
-        let options = RequestOptions { is_sequential: true, ..RequestOptions::default() };
-        let pending = session.submit_raw_command_with(options, key, command);
-        if arguments.show_trace {
-            eprintln!("trace={}", pending.get_trace());
+    let mut trace = None;
+    let (error, is_outcome_unknown) = match arguments.perform_call(&mut trace) {
+        Ok(Ok(result)) => return arguments.output.print_summary(&result, &result),
+        Ok(Err((rejection, upgraded_component))) => {
+            let error = JsonRejection::new(&rejection).with_upgraded_component(upgraded_component);
+            let hint = match rejection.reason {
+                Reason::NoSuchMethod { .. } | Reason::InvalidArguments { .. } => {
+                    "; `vatwork inspect` lists a component's methods and parameters"
+                }
+                _ => "",
+            };
+            let message = format!("{error}{hint}");
+            arguments.output.print_report(&FailureReport { error, trace }, |_| ())?;
+            (anyhow!(message), rejection.is_outcome_unknown())
         }
-        arguments.print_outcome(Some(pending.get_trace()), pending.await?)
-    })
+        Err(cause) => {
+            let is_unknown =
+                trace.is_some() && cause.downcast_ref().is_none_or(Error::is_outcome_unknown);
+            let error = json!({"kind": "no_result", "message": format!("{cause:#}"), "outcome_unknown": is_unknown});
+            arguments.output.print_report(&FailureReport { error, trace }, |_| ())?;
+            (cause, is_unknown)
+        }
+    };
+    Err(if is_outcome_unknown { error.context("the call may have taken effect") } else { error })
 }
 
+/// A result, or a rejection with the component whose upgrade marker it holds.
+type CallOutcome = Result<JsonBody, (Rejection, Option<ComponentId>)>;
+
 impl Arguments {
+    /// Sets `trace` once the call is submitted.
+    fn perform_call(&self, trace: &mut Option<TraceId>) -> Result<CallOutcome> {
+        let value =
+            match input::read_call_arguments(&self.arguments, self.idempotency_key.is_some()) {
+                Err(ref error)
+                    if let Some(error @ TranscodeError::DuplicateKey { .. }) =
+                        error.downcast_ref() =>
+                {
+                    let reason = Reason::InvalidArguments { message: error.to_string() };
+                    return Ok(Err((reason.into(), None)));
+                }
+                result => result?,
+            };
+        for text in value.slots.iter().chain([&self.target]) {
+            ensure!(
+                self.session.is_some() || text.parse::<LocalName>().is_err(),
+                "local name {text} is valid only in the --session that received it"
+            );
+        }
+        let call = async |operator: &Operator| {
+            let target = self.import_target(operator).await?;
+            let session = target.get_session();
+            let value = input::resolve_references(operator, session, value).await?;
+            let command = self.build_command(&target, session.extract_names(&value)?);
+            // Processes that share a session cannot share its sequence numbers.
+            let key = self.idempotency_key.clone();
+            let key = key.or_else(|| self.session.is_some().then(generate_single_use_key));
+            let options = RequestOptions { is_sequential: true, ..RequestOptions::default() };
+            let pending = session.submit_raw_command_with(options, key, command);
+            *trace = Some(pending.get_trace());
+            if self.show_trace {
+                eprintln!("trace={}", pending.get_trace());
+            }
+            let outcome = pending.await?;
+            let client = operator.get_client();
+            let upgraded_component = client.identify_upgrade(session.get_id(), &outcome).await;
+            anyhow::Ok(match outcome {
+                Ok(value) => Ok(self.render_result(&value)?),
+                Err(rejection) => Err((rejection, upgraded_component)),
+            })
+        };
+        let connection = &self.connection;
+        connection
+            .run_without_timeout(async |operator| connection.apply_timeout(call(operator)).await)
+    }
+
     async fn import_target(&self, operator: &Operator) -> Result<Reference> {
         let session = match &self.session {
             Some(name) => {
@@ -117,32 +169,10 @@ impl Arguments {
         }
     }
 
-    /// A result is always JSON. `--json` also prints a rejection as JSON. A call that was not sent has
-    /// no `trace`.
-    fn print_outcome(&self, trace: Option<TraceId>, outcome: Outcome) -> Result<()> {
-        #[derive(Serialize)]
-        struct RejectionReport<'a> {
-            error: JsonRejection<'a, LocalName>,
-            trace: Option<TraceId>,
-        }
-        let value = match &outcome {
-            Ok(value) => value,
-            Err(rejection) => {
-                let report = RejectionReport { error: JsonRejection::new(rejection), trace };
-                self.output.print_report(&report, |_| ())?;
-                let hint = match rejection.reason {
-                    Reason::NoSuchMethod { .. } | Reason::InvalidArguments { .. } => {
-                        "; `vatwork inspect` lists a component's methods and parameters"
-                    }
-                    _ => "",
-                };
-                bail!("{}{hint}", report.error);
-            }
-        };
+    fn render_result(&self, value: &vatwork_abi::Value) -> Result<JsonBody> {
         if self.session.is_none() && !value.slots.is_empty() {
             eprintln!("note: the references in this result are released; --session keeps them");
         }
-        let result = JsonBody::from_value(value)?;
-        self.output.print_summary(&result, &result)
+        Ok(JsonBody::from_value(value)?)
     }
 }

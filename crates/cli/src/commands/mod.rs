@@ -10,6 +10,7 @@ mod completions;
 mod dead_letters;
 mod demo;
 mod deploy;
+mod generation;
 mod inspect;
 mod lifecycle;
 mod list;
@@ -56,6 +57,8 @@ pub enum Command {
     List(list::Arguments),
     /// Show a component's version, tables, interface and history
     Inspect(inspect::Arguments),
+    /// Show a component's generation, which changes whenever its state may have been rewound
+    Generation(crate::connection::ComponentOptions),
     /// Print a component's log
     Logs(logs::Arguments),
     /// Follow one call across components: its log records, dead letters and pending handlers
@@ -109,6 +112,7 @@ pub fn run(command: Command) -> anyhow::Result<()> {
         Command::Upload(arguments) => deploy::run_upload(arguments),
         Command::List(arguments) => list::run(arguments),
         Command::Inspect(arguments) => inspect::run(arguments),
+        Command::Generation(options) => generation::run(options),
         Command::Logs(arguments) => logs::run(arguments),
         Command::Trace(arguments) => trace::run(arguments),
         Command::DeadLetters(arguments) => dead_letters::run(arguments),

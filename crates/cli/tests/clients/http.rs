@@ -199,7 +199,7 @@ fn every_documented_operation_exists_and_requires_a_token() {
         HttpClient { token: "vw_wrong".into(), ..HttpClient::new(&cluster, 1) };
     let (_, document) = client.send_request("GET", "openapi.yaml", &[]);
     let sections: Vec<_> = document.split("\n  /v1/").skip(1).collect();
-    assert_eq!(sections.len(), 13);
+    assert_eq!(sections.len(), 14);
     for section in sections {
         let (template, definition) = section.split_once(":\n").unwrap();
         let method = ["get", "post", "delete"]

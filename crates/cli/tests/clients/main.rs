@@ -6,12 +6,14 @@ mod bench;
 mod certificates;
 mod cluster_commands;
 mod component_commands;
+mod generations;
 mod http;
 mod library;
 #[cfg(target_os = "linux")]
 mod limits;
 mod local_cluster;
 mod monitoring;
+mod outcomes;
 mod projects;
 #[cfg(target_os = "linux")]
 mod released_data;

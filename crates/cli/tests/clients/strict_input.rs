@@ -23,6 +23,7 @@ fn unknown_or_repeated_field_is_an_argument_error_with_its_path() {
         let expected = json!({
             "kind": "invalid_arguments",
             "message": format!("invalid arguments: {expected}"),
+            "outcome_unknown": false,
         });
         let (status, body) = client.send_request("POST", path, &["-d", &arguments]);
         assert_eq!(status, 400);

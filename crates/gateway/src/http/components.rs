@@ -1,8 +1,12 @@
 //! Requests to a named component's root, without a session.
 
-use axum::response::Response;
+use axum::{
+    Json,
+    response::{IntoResponse, Response},
+};
+use serde_json::json;
 use tokio::sync::OwnedSemaphorePermit;
-use vatwork_abi::{LocalName, Outcome, Value};
+use vatwork_abi::{LocalName, NameKind, Outcome, Value};
 use vatwork_client::{Client, Error, Pending, Reference, generate_single_use_key};
 use vatwork_types::{
     TraceId,
@@ -36,15 +40,32 @@ pub(super) async fn invoke_method<const IS_ONE_WAY: bool>(
     let size = (REQUEST_OVERHEAD_BYTES + arguments.body.len()) as u32;
     let invocation =
         Invocation { client, is_one_way: IS_ONE_WAY, key: context.idempotency_key.clone(), size };
+    let mut may_be_saved = false;
     if let Some(target) = targets.find_cached_target(&name) {
         let result = invocation.submit(&target, true, method.clone(), arguments.clone()).await;
         if !result.as_ref().is_err_and(|error| invocation.can_repeat_after(error)) {
             return invocation.render_result(result?).await;
         }
+        may_be_saved = result.is_err_and(|error| error.is_outcome_unknown());
         targets.evict_target(&name, &target);
     }
-    let target = Box::pin(targets.resolve_target(client, &name)).await?;
-    invocation.render_result(invocation.submit(&target, false, method, arguments).await?).await
+    let submission = async {
+        let target = Box::pin(targets.resolve_target(client, &name)).await?;
+        ApiResult::Ok(invocation.submit(&target, false, method, arguments).await?)
+    };
+    let submission = submission.await.map_err(|error| match may_be_saved {
+        true => error.with_unknown_outcome(true),
+        false => error,
+    });
+    invocation.render_result(submission?).await
+}
+
+pub(super) async fn get_generation(Head(context, name): Head<String>) -> ApiResult {
+    context.caller.check_name(&name)?;
+    let client = &context.get_local_client().await?.client;
+    let component = client.resolve_name(&name).await?;
+    let generation = client.get_generation(component).await?;
+    Ok(Json(json!({"component": component, "generation": generation})).into_response())
 }
 
 struct Invocation<'a> {
@@ -89,7 +110,8 @@ impl Invocation<'_> {
 
     async fn render_result(&self, (root, pending): (Reference, Pending<Outcome>)) -> ApiResult {
         let trace = pending.get_trace();
-        release_and_render(&root, self.key.is_some(), pending.await?, Some(trace)).await
+        release_and_render(self.client, &root, self.key.is_some(), pending.await?, Some(trace))
+            .await
     }
 }
 
@@ -99,7 +121,7 @@ pub(super) async fn fetch_result(Head(context, (name, key)): Head<(String, Strin
     let target = targets.get_verified_target(client, &name).await?;
     let root = target.get_keyed_root(client).await?;
     let outcome = root.get_session().fetch_raw_outcome(CommandId::Key(key)).await?;
-    release_and_render(root, true, outcome, None).await
+    release_and_render(client, root, true, outcome, None).await
 }
 
 /// A submitted command cannot be withdrawn, so it keeps its permit even if its caller disconnects.
@@ -122,21 +144,24 @@ impl Drop for UnsavedCommand {
 }
 
 async fn release_and_render(
+    client: &Client,
     root: &Reference,
     is_keyed: bool,
     outcome: Outcome,
     trace: Option<TraceId>,
 ) -> ApiResult<Response> {
+    let session = root.get_session();
+    let upgraded_component = client.identify_upgrade(session.get_id(), &outcome).await;
     let mut names = Vec::new();
     let mut collect_name = |name: LocalName| {
-        names.extend((name != root.get_name()).then_some(name));
+        // A component's name keeps nothing alive, and a concurrent request may be identifying it.
+        names.extend((name != root.get_name() && name.kind != NameKind::Component).then_some(name));
         ApiResult::Ok(RELEASED_REFERENCE)
     };
     let outcome = match outcome {
         Ok(value) => Ok(value.try_map_slots(&mut collect_name)?),
         Err(rejection) => Err(rejection.try_map_slots(&mut collect_name)?),
     };
-    let session = root.get_session();
     if is_keyed && !names.is_empty() {
         drop(
             session.submit_raw_command(Some(generate_single_use_key()), Command::Release { names }),
@@ -144,5 +169,5 @@ async fn release_and_render(
     } else if !names.is_empty() {
         session.release(names).await?;
     }
-    Ok(render_outcome(&outcome, trace))
+    Ok(render_outcome(&outcome, upgraded_component, trace))
 }

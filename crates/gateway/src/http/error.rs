@@ -19,13 +19,25 @@ pub struct ApiError {
     status: StatusCode,
     kind: &'static str,
     message: String,
+    outcome_unknown: bool,
     #[serde(skip_serializing_if = "Option::is_none")]
     retry_after_ms: Option<u128>,
 }
 
 impl ApiError {
     pub fn new(status: StatusCode, kind: &'static str, message: impl ToString) -> Self {
-        Self { status, kind, message: message.to_string(), retry_after_ms: None }
+        Self {
+            status,
+            kind,
+            message: message.to_string(),
+            outcome_unknown: false,
+            retry_after_ms: None,
+        }
+    }
+
+    /// Sets whether the request may have taken effect.
+    pub fn with_unknown_outcome(self, outcome_unknown: bool) -> Self {
+        Self { outcome_unknown, ..self }
     }
 
     pub fn from_invalid_input(message: impl ToString) -> Self {
@@ -43,18 +55,22 @@ impl From<RequestError> for ApiError {
             RequestError::NoStoredResult => (StatusCode::NOT_FOUND, "no_stored_result"),
             RequestError::Invalid { .. } => (StatusCode::BAD_REQUEST, "invalid_request"),
             RequestError::NotFound { .. } => (StatusCode::NOT_FOUND, "not_found"),
-            RequestError::PermissionDenied { .. } => (StatusCode::FORBIDDEN, "permission_denied"),
+            RequestError::PermissionDenied { .. } | RequestError::TokenRevoked { .. } => {
+                (StatusCode::FORBIDDEN, "permission_denied")
+            }
             RequestError::Conflict { .. }
             | RequestError::OutOfSequence { .. }
+            | RequestError::ShardLost { .. }
             | RequestError::SessionFenced { .. } => (StatusCode::CONFLICT, "conflict"),
         };
-        Self::new(status, kind, error)
+        Self::new(status, kind, &error).with_unknown_outcome(error.is_outcome_unknown())
     }
 }
 
 impl From<Error> for ApiError {
     fn from(error: Error) -> Self {
-        match error {
+        let is_outcome_unknown = error.is_outcome_unknown();
+        let api_error = match error {
             Error::Refused(error) => error.into(),
             Error::Overloaded { retry_after } => Self {
                 retry_after_ms: Some(retry_after.as_millis()),
@@ -64,7 +80,8 @@ impl From<Error> for ApiError {
                 Self::new(StatusCode::UNAUTHORIZED, "unauthenticated", message)
             }
             error => Self::new(StatusCode::SERVICE_UNAVAILABLE, "unavailable", error),
-        }
+        };
+        api_error.with_unknown_outcome(is_outcome_unknown)
     }
 }
 

@@ -18,7 +18,7 @@ use vatwork_abi::{
 use vatwork_api::json::{
     JsonBody, JsonReason, JsonRejection, TranscodeError, parse_canonical_json, parse_json,
 };
-use vatwork_types::{TraceId, session::Command};
+use vatwork_types::{ComponentId, TraceId, session::Command};
 
 use super::{ApiError, error::render_error};
 use crate::{Gateway, authentication::Caller, local_client::LocalClient};
@@ -151,19 +151,24 @@ pub(super) fn build_invocation(
 }
 
 /// `trace` is absent for a stored result.
-pub(super) fn render_outcome<N: Display>(outcome: &Outcome<N>, trace: Option<TraceId>) -> Response {
+pub(super) fn render_outcome<N: Display>(
+    outcome: &Outcome<N>,
+    upgraded_component: Option<ComponentId>,
+    trace: Option<TraceId>,
+) -> Response {
     #[derive(Serialize)]
     struct ResultBody {
         result: JsonBody,
     }
     let mut response = match outcome.as_ref().map(JsonBody::from_value) {
         Ok(Ok(result)) => Json(ResultBody { result }).into_response(),
-        Ok(Err(error)) => {
-            ApiError::new(StatusCode::UNPROCESSABLE_ENTITY, "invalid_result", error).into_response()
-        }
-        Err(rejection) => {
-            render_error(select_status(&rejection.reason), JsonRejection::new(rejection))
-        }
+        Ok(Err(error)) => ApiError::new(StatusCode::UNPROCESSABLE_ENTITY, "invalid_result", error)
+            .with_unknown_outcome(true)
+            .into_response(),
+        Err(rejection) => render_error(
+            select_status(&rejection.reason),
+            JsonRejection::new(rejection).with_upgraded_component(upgraded_component),
+        ),
     };
     response.headers_mut().extend(trace.map(|trace| (TRACE_HEADER, HeaderValue::from(trace.0))));
     response

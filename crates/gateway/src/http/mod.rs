@@ -39,6 +39,7 @@ pub(crate) fn build_router(gateway: Gateway) -> Router {
         .route_layer(map_request(message::refuse_parameters))
         .route("/v1/components/{name}/call/{method}", post(components::invoke_method::<false>))
         .route("/v1/components/{name}/send/{method}", post(components::invoke_method::<true>))
+        .route("/v1/components/{name}/generation", get(components::get_generation))
         .route("/v1/sessions", post(sessions::open_session))
         .route(&format!("{reference_path}/call/{{method}}"), post(sessions::invoke_method::<false>))
         .route(&format!("{reference_path}/send/{{method}}"), post(sessions::invoke_method::<true>))

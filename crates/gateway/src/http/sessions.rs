@@ -107,7 +107,8 @@ async fn perform_request(
     request: ClientRequest,
     trace: Option<TraceId>,
 ) -> ApiResult {
-    let outcome = match context.get_local_client().await?.client.try_send_request(request).await? {
+    let (client, session) = (&context.get_local_client().await?.client, request.get_session());
+    let outcome = match client.try_send_request(request).await? {
         Response::SessionOpened { session, .. } => {
             return Ok(Json(json!({"session": session})).into_response());
         }
@@ -116,5 +117,9 @@ async fn perform_request(
         Response::Done => Ok(Value::null()),
         response => return Err(Error::from_unexpected_response(response).into()),
     };
-    Ok(render_outcome(&outcome, trace))
+    let upgraded_component = match session {
+        Some(session) => client.identify_upgrade(session, &outcome).await,
+        None => None,
+    };
+    Ok(render_outcome(&outcome, upgraded_component, trace))
 }

@@ -206,8 +206,11 @@ impl Kernel {
         if let Some(message) =
             self.forced_recovery.as_ref().and_then(ForcedRecovery::describe_conflict)
         {
-            return self
-                .send_response(reply_to, Response::Refused(RequestError::Conflict { message }));
+            let error = match request {
+                ShardRequest::Session { .. } => RequestError::ShardLost { message },
+                _ => RequestError::Conflict { message },
+            };
+            return self.send_response(reply_to, Response::Refused(error));
         }
         self.receive_request(WaitingRequest { reply_to, principal, request });
     }

@@ -239,7 +239,7 @@ impl Kernel {
     fn validate_command(
         &mut self,
         session: HolderId,
-        RequestOptions { is_sequential, .. }: RequestOptions,
+        options: RequestOptions,
         trace: TraceId,
         command: Command,
     ) -> Result<Action, String> {
@@ -247,18 +247,17 @@ impl Kernel {
             Command::Call { target, method, arguments, names_promise } => {
                 let mut message =
                     self.validate_message(session, trace, target, method, arguments)?;
-                let role =
-                    if is_sequential { ResolverRole::SequentialCall } else { ResolverRole::Call };
+                let role = if options.is_sequential {
+                    ResolverRole::SequentialCall
+                } else {
+                    ResolverRole::Call
+                };
                 self.attach_reply(&mut message, role);
                 Ok(Action::Call { message, names_promise })
             }
             Command::Send { target, method, arguments } => {
                 let message = self.validate_message(session, trace, target, method, arguments)?;
-                Ok(if is_sequential {
-                    self.create_sequential_send(message)
-                } else {
-                    Action::Send(message)
-                })
+                Ok(self.create_send(message, options))
             }
             Command::Watch { promise } => {
                 let identity = self.get_identity_of_kind(session, promise, &[NameKind::Promise])?;
@@ -288,13 +287,19 @@ impl Kernel {
         message.reply = Some(Resolver::new(promise, message.sender.holder, role));
     }
 
-    fn create_sequential_send(&mut self, mut message: Box<Message>) -> Action {
-        let target = message.target;
-        if target.get_component().is_some_and(|owner| owner.shard != self.shard) {
-            self.attach_reply(&mut message, ResolverRole::Receipt);
+    fn create_send(&mut self, mut message: Box<Message>, options: RequestOptions) -> Action {
+        let RequestOptions { is_sequential, needs_receipt, .. } = options;
+        let is_remote =
+            message.target.get_component().is_some_and(|owner| owner.shard != self.shard);
+        if is_remote && (is_sequential || needs_receipt) {
+            let role =
+                if is_sequential { ResolverRole::Receipt } else { ResolverRole::PlainReceipt };
+            self.attach_reply(&mut message, role);
             return Action::Call { message, names_promise: false };
         }
-        self.attach_reply(&mut message, ResolverRole::SequentialSend);
+        if is_sequential {
+            self.attach_reply(&mut message, ResolverRole::SequentialSend);
+        }
         Action::Send(message)
     }
 

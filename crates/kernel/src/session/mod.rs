@@ -95,6 +95,9 @@ impl Kernel {
             ShardRequest::Session { session, options, operation } => {
                 self.run_operation(context, session, options, operation)
             }
+            ShardRequest::GetGeneration(_) => {
+                Ok(Some(Response::Generation(self.names.get_generation())))
+            }
             ShardRequest::Inspect(query) => require_operator(principal, "inspection")
                 .and_then(|()| self.answer_query(query))
                 .map(|report| Some(Response::Report(Box::new(report)))),

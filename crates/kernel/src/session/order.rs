@@ -52,7 +52,7 @@ impl Kernel {
         match reply.role {
             ResolverRole::SequentialCall => reply.role = ResolverRole::Call,
             ResolverRole::SequentialSend => message.reply = None,
-            ResolverRole::Receipt => {
+            ResolverRole::Receipt | ResolverRole::PlainReceipt => {
                 self.resolve_promise(*reply, Ok(Value::null()));
                 message.reply = None;
             }
