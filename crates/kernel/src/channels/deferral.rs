@@ -11,7 +11,7 @@ use rustc_hash::FxHashMap;
 use vatwork_abi::{Reason, Rejection};
 use vatwork_types::{MonotonicTime, ShardId};
 
-use crate::{Kernel, channels::frame::Item};
+use crate::{Kernel, channels::frame::Item, identity::HolderId};
 
 /// A deferrable segment ends at this length, so that one slice can deliver all of its events.
 pub const MAX_DEFERRABLE_SEGMENT_LENGTH: u64 = 16;
@@ -86,6 +86,17 @@ impl Kernel {
         }
         let retained_count = self.deferred.item_count.saturating_sub(MAX_DEFERRABLE_SEGMENT_LENGTH);
         while self.deferred.item_count > retained_count {
+            self.apply_deferred_segment(0);
+        }
+    }
+
+    /// Applies the segments up to the last one that has a message for `component`.
+    pub(crate) fn apply_deferred_messages(&mut self, component: HolderId) {
+        let target = Some(component.to_component(self.shard));
+        let is_for_target = |item: &Item| matches!(item, Item::Message(message) if message.target.get_component() == target);
+        let queue = &self.deferred.queue;
+        let last_index = queue.iter().rposition(|segment| segment.items.iter().any(is_for_target));
+        for _ in 0..last_index.map_or(0, |index| index + 1) {
             self.apply_deferred_segment(0);
         }
     }

@@ -16,13 +16,18 @@ use crate::{
 fn classify_lane(lane: Lane, bounds: &LaneBounds) -> Option<LaneClass> {
     (!bounds.events.is_empty()).then_some(match lane {
         Lane::Admin => LaneClass::Admin,
-        Lane::Notifications => LaneClass::Notifications,
+        Lane::Notifications | Lane::Timers => LaneClass::Notifications,
         Lane::Messages(_) if bounds.events.start < bounds.foreground_end => LaneClass::Messages,
         Lane::Messages(_) | Lane::Rejections | Lane::Migrations => LaneClass::Background,
     })
 }
 
 impl Store {
+    pub fn get_lane_length(&mut self, component: HolderId, lane: Lane) -> u64 {
+        self.get(LaneKey(component, lane))
+            .map_or(0, |bounds| bounds.events.end - bounds.events.start)
+    }
+
     fn get_head_key(&mut self, component: HolderId, lane: Lane) -> EventKey {
         let bounds = self.get(LaneKey(component, lane)).expect("lane is not empty");
         EventKey(component, lane, bounds.events.start)
@@ -49,7 +54,8 @@ impl Store {
 
 impl Kernel {
     pub(crate) fn load_lanes(&mut self) {
-        for LaneKey(component, lane) in self.store.load_table() {
+        let keys = self.store.load_table();
+        for &LaneKey(component, lane) in &keys {
             self.scheduler.open_inbox(component, || self.store.get_owners(component));
             let bounds = self.store.get(LaneKey(component, lane)).expect("lane was just loaded");
             let length = (bounds.events.end - bounds.events.start) as i64;
@@ -61,6 +67,19 @@ impl Kernel {
                 length,
             );
         }
+        for LaneKey(component, _) in keys.into_iter().filter(|key| key.1 == Lane::Timers) {
+            self.order_timer(component, 0);
+        }
+    }
+
+    /// Puts the timers from `timer_index` on behind everything that is in the inbox now.
+    fn order_timer(&mut self, component: HolderId, timer_index: u64) {
+        if timer_index == 0 {
+            let lanes = self.scheduler.iter_lanes(component);
+            let lengths = lanes.map(|lane| (lane, self.store.get_lane_length(component, lane)));
+            self.alarms.timer_order.begin_tracking(component, lengths);
+        }
+        self.alarms.timer_order.record_timer(component, timer_index);
     }
 
     pub(crate) fn push_event(&mut self, component: HolderId, lane: Lane, event: Event) {
@@ -75,6 +94,10 @@ impl Kernel {
         }
         self.scheduler.update_lane(component, lane, (old_class, classify_lane(lane, bounds)), 1);
         let lane_length = index + 1 - bounds.events.start;
+        match lane {
+            Lane::Timers => self.order_timer(component, index),
+            _ => self.alarms.timer_order.record_event(component, lane, lane_length),
+        }
         if let Some(message) = message {
             self.enforce_sender_quota(component, message, lane_length);
             self.signal_congestion(component, lane, index, message);
@@ -95,6 +118,9 @@ impl Kernel {
         self.overload.finish_sample(component, lane, index);
         if new_class.is_none() {
             self.store.delete(LaneKey(component, lane));
+            if lane == Lane::Timers {
+                self.alarms.timer_order.end_tracking(component);
+            }
         }
         let event = self.store.remove(EventKey(component, lane, index)).expect("lane is dense");
         if let Event::Message(message) = &event {
@@ -120,7 +146,7 @@ impl Kernel {
     }
 
     /// Returns the lane to serve instead of `lane`, so that a termination proof never overtakes the
-    /// terminated component's messages and results.
+    /// terminated component's messages and results, nor a timer any earlier event.
     pub(crate) fn select_causal_lane(&mut self, component: HolderId, mut lane: Lane) -> Lane {
         let (mut visited, mut notification_waiter) = (Vec::new(), None);
         while let Some(preceding_lane) = self.find_preceding_lane(component, lane) {
@@ -138,6 +164,9 @@ impl Kernel {
 
     /// Finds a lane whose head must be delivered before the head of `lane`.
     pub(crate) fn find_preceding_lane(&mut self, component: HolderId, lane: Lane) -> Option<Lane> {
+        if lane == Lane::Timers {
+            return self.find_lane_before_timer(component);
+        }
         let (proofs, notification_end) = match self.store.peek_event(component, lane) {
             Event::Message(message) => {
                 (message.iter_proofs().collect(), message.preceding_notification_end)
@@ -152,5 +181,15 @@ impl Kernel {
         senders.chain([(Lane::Notifications, notification_end)]).find_map(|(lane, end)| {
             (self.store.get(LaneKey(component, lane))?.events.start < end).then_some(lane)
         })
+    }
+
+    /// A timer that has trapped had its turn already, and stays the next event.
+    fn find_lane_before_timer(&mut self, component: HolderId) -> Option<Lane> {
+        if self.store.get_component(component).trapped_lane == Some(Lane::Timers) {
+            return None;
+        }
+        let EventKey(_, _, timer_index) = self.store.get_head_key(component, Lane::Timers);
+        let get_length = |lane| self.store.get_lane_length(component, lane);
+        self.alarms.timer_order.find_preceding_lane(component, timer_index, get_length)
     }
 }

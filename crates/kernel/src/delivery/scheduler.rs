@@ -235,6 +235,12 @@ impl Scheduler {
         lane.expect("runnable component has a lane")
     }
 
+    /// The component's non-empty lanes.
+    pub fn iter_lanes(&self, component: HolderId) -> impl Iterator<Item = Lane> {
+        let classes = self.inboxes.get(&component).into_iter().flat_map(|inbox| &inbox.lanes);
+        classes.flat_map(RoundRobin::iter)
+    }
+
     pub fn get_queue_length(&self, component: HolderId) -> u64 {
         self.inboxes.get(&component).map_or(0, |inbox| inbox.event_count)
     }

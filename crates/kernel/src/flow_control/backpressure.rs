@@ -12,7 +12,7 @@ use crate::{
     Kernel,
     flow_control::pruning::Pruner,
     identity::{HolderId, Identity, Message, RetryChain, Sender},
-    storage::{rows::Lane, schema::LaneKey},
+    storage::rows::Lane,
 };
 
 const MAX_THROTTLE_PAUSE: Duration = Duration::from_secs(1);
@@ -132,9 +132,10 @@ impl Kernel {
     /// A delivery of `component` has created `watcher_count` watchers and timers. One of them only
     /// replaces the delivered event, so it is free.
     pub(crate) fn enforce_notification_quota(&mut self, component: HolderId, watcher_count: u32) {
+        let mut get_length = |lane| self.store.get_lane_length(component, lane);
         if watcher_count > 1
-            && let Some(lane) = self.store.get(LaneKey(component, Lane::Notifications))
-            && lane.events.end - lane.events.start > self.config.sender_queue_quota
+            && get_length(Lane::Notifications) + get_length(Lane::Timers)
+                > self.config.sender_queue_quota
         {
             self.throttle_sender(
                 Sender { shard: self.shard, holder: component },

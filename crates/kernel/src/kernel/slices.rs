@@ -96,7 +96,10 @@ impl LeaderStateMachine for Kernel {
         self.scheduler.wake_due_components(now.monotonic);
         self.scan_restore_hooks();
         self.run_clock_checkpoint();
-        self.fire_alarms(TASK_BUDGET_NS);
+        // Those frames may hold messages that were sent in time while the shard had no leader.
+        if self.early_frames.is_empty() {
+            self.fire_alarms(TASK_BUDGET_NS);
+        }
         self.review_sessions();
         let is_backlogged = self.is_foreground_backlogged || self.is_thread_backlogged;
         self.run_sweeper(if is_backlogged { TASK_BUDGET_NS } else { SWEEP_BUDGET_NS });

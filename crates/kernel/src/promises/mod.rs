@@ -231,6 +231,7 @@ impl Kernel {
             let promise = index.and_then(|index| self.store.remove(SettlementKey(index)));
             let promise = promise.expect("settlement queue is dense");
             self.settlement_count -= 1;
+            let waiting_count = self.settlement_count;
             let byte_limit = self.store.get_copied_bytes() + BYTES_PER_TURN;
             let has_more = (0..STEPS_PER_TURN).all(|_| {
                 self.store.get_copied_bytes() >= byte_limit || self.run_settlement_step(promise)
@@ -240,6 +241,7 @@ impl Kernel {
                 self.queue_settlement(promise);
             }
             self.adjust_promise(promise, -1);
+            self.alarms.settlement_barrier.record_turn(waiting_count..self.settlement_count);
         }
     }
 

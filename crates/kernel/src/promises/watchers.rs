@@ -126,7 +126,12 @@ impl Kernel {
         watcher.alarm_time_us = None;
         let subscriptions = watcher.subscriptions.clone();
         let proofs = self.summarize_outcomes(&subscriptions).proofs;
-        self.queue_notification(component, name, proofs, !subscriptions.is_empty());
+        if subscriptions.is_empty() {
+            self.apply_deferred_messages(component);
+            self.push_event(component, Lane::Timers, Event::Notification { watcher: name, proofs });
+        } else {
+            self.queue_notification(component, name, proofs, true);
+        }
     }
 
     pub(crate) fn get_watcher_mut(&mut self, component: HolderId, name: LocalName) -> &mut Watcher {

@@ -296,6 +296,8 @@ pub enum Lane {
     Rejections,
     Migrations,
     Messages(Sender),
+    /// Notifications of due timers. Each follows the events that the inbox had before it.
+    Timers,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

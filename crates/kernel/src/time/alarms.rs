@@ -5,6 +5,7 @@ use std::{collections::BTreeSet, time::Duration};
 use vatwork_abi::{LocalName, NameKind};
 use vatwork_types::MonotonicTime;
 
+use super::{settlement_barrier::SettlementBarrier, timer_order::TimerOrder};
 use crate::{
     Kernel,
     identity::HolderId,
@@ -68,11 +69,18 @@ impl AlarmIndex {
 pub struct Alarms {
     components: AlarmIndex,
     sessions: AlarmIndex,
+    pub settlement_barrier: SettlementBarrier,
+    pub timer_order: TimerOrder,
 }
 
 impl Default for Alarms {
     fn default() -> Self {
-        Self { components: AlarmIndex::new(false), sessions: AlarmIndex::new(true) }
+        Self {
+            components: AlarmIndex::new(false),
+            sessions: AlarmIndex::new(true),
+            settlement_barrier: SettlementBarrier::default(),
+            timer_order: TimerOrder::default(),
+        }
     }
 }
 
@@ -139,15 +147,16 @@ impl Kernel {
     }
 
     fn pop_due_alarm(&mut self) -> Option<AlarmId> {
+        let now_us = self.get_service_time_us();
         let indexes = [&mut self.alarms.components, &mut self.alarms.sessions];
-        let first_alarms = indexes.into_iter().filter_map(|index| {
+        let [component_alarm, session_alarm] = indexes.map(|index| {
             index.load_first_alarms(&mut self.store);
-            index.loaded.first().copied()
+            index.loaded.first().copied().filter(|(time_us, ..)| *time_us <= now_us)
         });
-        let id @ (time_us, holder, _) = first_alarms.min()?;
-        if time_us > self.get_service_time_us() {
-            return None;
-        }
+        let component_alarm = component_alarm.filter(|(time_us, ..)| {
+            self.alarms.settlement_barrier.admit_timer(*time_us, now_us, self.settlement_count)
+        });
+        let id @ (_, holder, _) = component_alarm.into_iter().chain(session_alarm).min()?;
         self.alarms.get_index_mut(holder).loaded.take(&id)
     }
 }

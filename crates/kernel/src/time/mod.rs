@@ -2,3 +2,5 @@
 
 pub mod alarms;
 pub mod service_clock;
+mod settlement_barrier;
+mod timer_order;

@@ -3,6 +3,7 @@
 mod cache_budget;
 mod channels;
 mod clients;
+mod deadlines;
 mod disk_limits;
 mod forced_recovery;
 mod garbage_collection;

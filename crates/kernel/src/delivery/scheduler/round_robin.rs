@@ -32,6 +32,10 @@ impl<T: Copy + Ord> RoundRobin<T> {
         self.members.len()
     }
 
+    pub fn iter(&self) -> impl Iterator<Item = T> {
+        self.members.keys().copied()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.members.is_empty()
     }

@@ -1,0 +1,413 @@
+//! A timer runs after every event that its shard had saved for its component when it was due.
+
+use std::{collections::BTreeMap, ops::Range, time::Duration};
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use vatwork_abi::{codec::Slot, services::*, *};
+use vatwork_kernel::KernelConfig;
+use vatwork_types::{
+    MonotonicTime, TraceId,
+    request::{Response, ShardRequest},
+    session::*,
+};
+
+use crate::{channels::read_log, random_faults::list_seeds, support::*};
+
+/// Identifies an event in the log of the component that receives it.
+type Label = u64;
+
+const TIMER: Label = u64::MAX;
+const METHODS: [&str; 9] =
+    ["record", "set_timer", "send", "retry", "watch", "create", "follow", "resolve", "hold"];
+
+fn record_label(guest: &mut Guest, label: Label) -> GuestResult<()> {
+    if label.is_multiple_of(7) {
+        guest.yield_thread()?;
+    }
+    guest.run_syscall(Syscall::Log { level: LogLevel::Info, message: label.to_string() }).map(drop)
+}
+
+fn send_label(
+    guest: &mut Guest,
+    target: Slot,
+    label: Label,
+    reply: ReplyMode,
+) -> GuestResult<SyscallResult> {
+    let (method, arguments) = ("record".into(), to_value(label));
+    guest.run_syscall(Syscall::Send { target: target.0, method, arguments, reply })
+}
+
+fn watch_promise(
+    guest: &mut Guest,
+    promise: LocalName,
+    handler: &str,
+    context: Record,
+) -> GuestResult<()> {
+    guest
+        .run_syscall(Syscall::Watch { promises: vec![promise], handler: handler.into(), context })
+        .map(drop)
+}
+
+/// The root holds the resolver of the component's latest promise.
+fn run_method(
+    guest: &mut Guest,
+    method: &str,
+    state: Value,
+    arguments: Value,
+) -> GuestResult<Value> {
+    match method {
+        "record" => record_label(guest, from_value(&arguments))?,
+        "set_timer" => {
+            let (label, delay_us): (Label, u64) = from_value(&arguments);
+            let (handler, context) = ("record".into(), to_record(label));
+            guest.run_syscall(Syscall::SetTimer { delay_us, handler, context })?;
+        }
+        "create" => {
+            let (promise, resolver) = create_promise(guest)?;
+            guest.write_root(Slot(resolver))?;
+            return Ok(to_value([Slot(promise)]));
+        }
+        "hold" => {
+            let resolver = guest.obtain_name(Syscall::TakeResolver)?;
+            guest.write_root(Slot(resolver))?;
+        }
+        "follow" | "resolve" => {
+            let resolution = match method {
+                "follow" => Resolution::Follow { promise: arguments.slots[0] },
+                _ => Resolution::Fulfill(arguments),
+            };
+            guest.run_syscall(Syscall::Resolve { resolver: state.slots[0], resolution })?;
+        }
+        _ => {
+            let (target, labels): (Slot, Range<Label>) = from_value(&arguments);
+            for label in labels {
+                match method {
+                    "send" => drop(send_label(guest, target, label, ReplyMode::OneWay)?),
+                    "watch" => watch_promise(guest, target.0, "record", to_record(label))?,
+                    _ => {
+                        let (target, arguments, reply) =
+                            (target.0, Value::null(), ReplyMode::Promise);
+                        let send =
+                            Syscall::Send { target, method: "hold".into(), arguments, reply };
+                        let promise = guest.obtain_name(send)?;
+                        watch_promise(guest, promise, "retry", to_record((Slot(target), label)))?;
+                    }
+                }
+            }
+        }
+    }
+    Ok(Value::null())
+}
+
+fn run_recorder(guest: &mut Guest, event: Event) -> GuestResult {
+    match event {
+        Event::Start { .. } if guest.incarnation == 1 => guest.write_root(())?,
+        Event::Message { method, record, arguments, .. } => {
+            return run_method(guest, &method, record.value, arguments).map(Completion::Return);
+        }
+        Event::Notification { handler, context, .. } if handler == "record" => {
+            record_label(guest, from_value(&context.value))?
+        }
+        Event::Notification { context, .. } => {
+            let (target, label) = from_value(&context.value);
+            send_label(guest, target, label, ReplyMode::OneWay)?;
+        }
+        _ => {}
+    }
+    Ok(Completion::Return(Value::null()))
+}
+
+/// `escrow` is in the session's shard, which delivers one event in each round.
+struct Scenario {
+    client: Client,
+    module: ModuleHash,
+    escrow: Spawned,
+}
+
+impl Scenario {
+    fn new() -> Self {
+        let config = KernelConfig {
+            max_slice_event_count: 1,
+            max_queue_delay: Duration::from_secs(3600),
+            ..Default::default()
+        };
+        let mut client = Client::with_config(2, config);
+        let manifest = create_manifest(&METHODS, &["record", "retry"], 1);
+        let module = client.engine.register_module(manifest, run_recorder);
+        let escrow = from_value(&client.try_spawn(1, module, ()).unwrap());
+        Self { client, module, escrow }
+    }
+
+    fn spawn_peer(&mut self, shard: u32) -> Spawned {
+        from_value(&self.client.try_spawn(shard, self.module, ()).unwrap())
+    }
+
+    fn call(&mut self, target: Slot, method: &str, arguments: impl serde::Serialize) {
+        self.client.try_call(target, method, arguments).unwrap();
+    }
+
+    fn create_promise(&mut self, decider: Slot) -> Slot {
+        self.client.call_method::<[Slot; 1]>(decider, "create", ())[0]
+    }
+
+    fn set_timer(&mut self, delay: Duration) {
+        self.call(self.escrow.root, "set_timer", (TIMER, delay.as_micros() as u64));
+    }
+
+    fn upgrade_component(&mut self, component: Spawned) {
+        self.call(component.admin, UPGRADE, create_upgrade(self.module, ()));
+    }
+
+    /// Runs until idle, and returns what `escrow` has received.
+    fn read_labels(&mut self) -> Vec<Label> {
+        self.client.run_until_idle();
+        read_log(&mut self.client, self.escrow.root)
+            .iter()
+            .map(|text| text.parse().unwrap())
+            .collect()
+    }
+
+    #[track_caller]
+    fn assert_timer_follows(&mut self, event_count: usize) {
+        let labels = self.read_labels();
+        assert_eq!(
+            labels.iter().position(|label| *label == TIMER),
+            Some(event_count),
+            "{labels:?}"
+        );
+    }
+}
+
+#[test]
+fn timer_follows_the_backlogs_of_local_and_remote_senders_even_after_a_failover() {
+    for failover_round_count in [None, Some(10), Some(60), Some(100)] {
+        let mut scenario = Scenario::new();
+        let senders = [2, 1].map(|shard| scenario.spawn_peer(shard).root);
+        scenario.set_timer(Duration::from_millis(50));
+        for (sender, labels) in senders.into_iter().zip([0..100, 100..200]) {
+            scenario.call(sender, "send", (scenario.escrow.root, labels));
+        }
+        if let Some(round_count) = failover_round_count {
+            scenario.client.run_for(round_count * ROUND_TIME);
+            scenario.client.restart_leader(1);
+        }
+        scenario.assert_timer_follows(200);
+    }
+}
+
+#[test]
+fn timer_follows_what_was_saved_during_a_suspension_and_an_upgrade() {
+    let mut scenario = Scenario::new();
+    let sender = scenario.spawn_peer(2).root;
+    scenario.set_timer(Duration::from_millis(500));
+    scenario.call(scenario.escrow.admin, SUSPEND, ());
+    scenario.call(sender, "send", (scenario.escrow.root, 0..20));
+    scenario.client.run_for(Duration::from_secs(1));
+    scenario.upgrade_component(scenario.escrow);
+    scenario.call(scenario.escrow.admin, RESUME, ());
+    scenario.assert_timer_follows(20);
+}
+
+#[test]
+fn timer_follows_upgrade_rejections_although_they_are_background_work() {
+    let mut scenario = Scenario::new();
+    let decider = scenario.spawn_peer(1);
+    let promise = scenario.create_promise(decider.root);
+    scenario.call(scenario.escrow.root, "watch", (promise, 0..200));
+    scenario.set_timer(Duration::from_millis(50));
+    scenario.upgrade_component(decider);
+    scenario.assert_timer_follows(200);
+}
+
+#[test]
+fn timer_follows_results_and_pipelined_messages_that_wait_in_the_settlement_queue() {
+    let mut scenario = Scenario::new();
+    let [decider, follower, sender, bystander] =
+        [1; 4].map(|shard| scenario.spawn_peer(shard).root);
+    let [promise, following_promise] =
+        [decider, follower].map(|root| scenario.create_promise(root));
+    let escrow = scenario.escrow.root;
+    scenario.call(bystander, "watch", (promise, 0..10_000));
+    scenario.call(follower, "follow", promise);
+    scenario.call(escrow, "watch", (following_promise, 1..2));
+    scenario.call(sender, "send", (following_promise, 2..3));
+    scenario.client.run_until_idle();
+    scenario.set_timer(3 * ROUND_TIME);
+    scenario.client.submit_command(create_call(decider, "resolve", escrow));
+    scenario.assert_timer_follows(2);
+}
+
+#[test]
+fn timer_follows_a_retry_that_its_shard_has_received_and_deferred() {
+    let mut scenario = Scenario::new();
+    let payer = scenario.spawn_peer(2).root;
+    scenario.call(payer, "retry", (scenario.escrow.root, 1..2));
+    scenario.client.run_until_idle();
+    scenario.client.get_shard(1).kernel.set_thread_backlogged(true);
+    scenario.upgrade_component(scenario.escrow);
+    scenario.set_timer(Duration::from_millis(30));
+    scenario.assert_timer_follows(1);
+}
+
+#[test]
+fn receipt_of_a_one_way_message_waits_for_the_shard_of_its_target() {
+    let mut scenario = Scenario::new();
+    scenario.escrow = scenario.spawn_peer(2);
+    scenario.set_timer(Duration::from_secs(3));
+    let Scenario { client, escrow, .. } = &mut scenario;
+    client.broken_links.insert((1, 2));
+    let command =
+        Command::Send { target: escrow.root.0, method: "record".into(), arguments: to_value(1) };
+    let request = ShardRequest::Session {
+        session: client.session,
+        options: RequestOptions { needs_receipt: true, ..RequestOptions::default() },
+        operation: SessionOperation::Submit {
+            id: CommandId::Key("paid".into()),
+            trace: TraceId(0),
+            command,
+        },
+    };
+    let request_id = client.send_request(1, OPERATOR, request);
+    client.run_for(Duration::from_secs(1));
+    assert_eq!(client.responses[&request_id], [Response::Accepted { promise: None }]);
+    client.broken_links.clear();
+    assert_eq!(client.wait_for_response(request_id), Response::Settled(Ok(Value::null())));
+    scenario.assert_timer_follows(1);
+}
+
+#[test]
+fn timer_that_suspended_its_component_stays_the_next_event_after_a_failover() {
+    let mut scenario = Scenario::new();
+    let manifest = Manifest {
+        on_trap: TrapPolicy::Suspend,
+        ..create_manifest(&METHODS, &["record", "retry"], 1)
+    };
+    let trapping_module =
+        scenario.client.engine.register_module(manifest, |guest, event| match event {
+            Event::Notification { .. } => Err(Interrupt::Trap("requested".into())),
+            event => run_recorder(guest, event),
+        });
+    scenario.call(scenario.escrow.admin, UPGRADE, create_upgrade(trapping_module, ()));
+    scenario.set_timer(Duration::ZERO);
+    scenario.client.run_until_idle();
+    scenario.client.submit_command(create_call(scenario.escrow.root, "record", 1));
+    scenario.client.run_until_idle();
+    scenario.client.restart_leader(1);
+    scenario.upgrade_component(scenario.escrow);
+    assert_eq!(scenario.read_labels(), [TIMER, 1]);
+}
+
+#[test]
+fn later_messages_delay_a_timer_by_a_bounded_number_of_turns() {
+    let mut scenario = Scenario::new();
+    let senders = [2; 31].map(|shard| scenario.spawn_peer(shard).root);
+    let Spawned { root, admin } = scenario.escrow;
+    scenario.set_timer(Duration::from_millis(500));
+    scenario.call(admin, SUSPEND, ());
+    scenario.call(senders[0], "send", (root, 0..20));
+    scenario.client.run_for(Duration::from_secs(1));
+    for sender in senders {
+        scenario.call(sender, "send", (root, 100..130));
+    }
+    scenario.call(admin, RESUME, ());
+    let labels = scenario.read_labels();
+    let find_index = |expected| labels.iter().position(|label| *label == expected).unwrap();
+    assert!((find_index(19)..=2 * 21).contains(&find_index(TIMER)), "{labels:?}");
+}
+
+/// Submits commands one at a time under random failovers, and notes when each event was saved.
+struct RandomRun {
+    scenario: Scenario,
+    random: ChaCha8Rng,
+    next_label: Label,
+    /// A time at which each message or result had been saved in the escrow's shard.
+    save_times: BTreeMap<Label, MonotonicTime>,
+    /// A time before which each timer was not due.
+    due_times: BTreeMap<Label, MonotonicTime>,
+}
+
+impl RandomRun {
+    /// Returns the final response, which takes a resend after each failover.
+    fn run_command(&mut self, command: Command) -> Response {
+        let client = &mut self.scenario.client;
+        let (id, trace) = (CommandId::Sequence(client.next_sequence), TraceId(0));
+        let mut request_id = client.submit_command(command.clone());
+        while client.find_final_response(request_id).is_none() {
+            client.run_round();
+            if self.random.random_bool(0.005) {
+                client.run_slice(1);
+                client.restart_leader(self.random.random_range(1..=2));
+                let (id, command) = (id.clone(), command.clone());
+                request_id = client.send_operation(SessionOperation::Submit { id, trace, command });
+            }
+        }
+        client.wait_for_response(request_id)
+    }
+
+    fn call(&mut self, target: Slot, method: &str, arguments: impl serde::Serialize) -> Value {
+        match self.run_command(create_call(target, method, arguments)) {
+            Response::Settled(Ok(value)) => value,
+            response => panic!("method={method} got {response:?}"),
+        }
+    }
+
+    fn run_step(&mut self, [local, remote]: [Slot; 2]) {
+        let Spawned { root, admin } = self.scenario.escrow;
+        let labels = self.next_label..self.next_label + self.random.random_range(1..20);
+        self.next_label = labels.end;
+        let is_suspended = self.random.random_bool(0.2);
+        match self.random.random_range(0..5) {
+            0 => {
+                let delay = Duration::from_micros(self.random.random_range(0..100_000));
+                self.due_times.insert(labels.start, self.scenario.client.now.monotonic + delay);
+                return drop(self.call(
+                    root,
+                    "set_timer",
+                    (labels.start, delay.as_micros() as u64),
+                ));
+            }
+            1 => drop(self.call(local, "send", (root, labels.clone()))),
+            // The result comes through the same channel as the messages, and after them.
+            2 => drop(self.call(remote, "send", (root, labels.clone()))),
+            choice => {
+                let promise = self.call(local, "create", ()).slots[0];
+                let (waiter, method) = if choice == 3 { (root, "watch") } else { (local, "send") };
+                self.call(waiter, method, (Slot(promise), labels.clone()));
+                self.call(local, "resolve", root);
+            }
+        }
+        let now = self.scenario.client.now.monotonic;
+        self.save_times.extend(labels.map(|label| (label, now)));
+        if is_suspended {
+            self.call(admin, SUSPEND, ());
+            self.scenario.client.run_for(self.random.random_range(0..50) * ROUND_TIME);
+            self.call(admin, UPGRADE, create_upgrade(self.scenario.module, ()));
+            self.call(admin, RESUME, ());
+        }
+    }
+}
+
+#[test]
+fn timers_follow_earlier_events_in_random_runs() {
+    for seed in list_seeds() {
+        let mut scenario = Scenario::new();
+        let peers = [1, 2].map(|shard| scenario.spawn_peer(shard).root);
+        let (random, (next_label, save_times, due_times)) =
+            (ChaCha8Rng::seed_from_u64(seed), Default::default());
+        let mut run = RandomRun { scenario, random, next_label, save_times, due_times };
+        (0..50).for_each(|_| run.run_step(peers));
+        let labels = run.scenario.read_labels();
+        assert_eq!(labels.len(), run.save_times.len() + run.due_times.len(), "seed={seed}");
+        let mut latest_due_time = MonotonicTime::default();
+        for label in labels {
+            match run.due_times.get(&label) {
+                Some(due_time) => latest_due_time = latest_due_time.max(*due_time),
+                None => assert!(
+                    run.save_times[&label] >= latest_due_time,
+                    "seed={seed}: a timer overtook label={label}"
+                ),
+            }
+        }
+    }
+}
