@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, io::Read, mem};
 use anyhow::Result;
 use bytes::Bytes;
 use vatwork_kernel::expire_sessions;
-use vatwork_types::{ShardId, backup::decode_chunk};
+use vatwork_types::{ClientId, ShardId, TokenId, backup::decode_chunk};
 
 use crate::archive::ArchiveReader;
 
@@ -20,12 +20,17 @@ pub struct BatchReader<'a, R> {
     is_exhausted: bool,
     max_batch_bytes: usize,
     buffers: BTreeMap<ShardId, Vec<Bytes>>,
+    clients: BTreeMap<TokenId, ClientId>,
 }
 
 impl<'a, R: Read> BatchReader<'a, R> {
-    pub fn new(reader: &'a mut ArchiveReader<R>, shard_count: usize) -> Self {
+    pub fn new(
+        reader: &'a mut ArchiveReader<R>,
+        shard_count: usize,
+        clients: BTreeMap<TokenId, ClientId>,
+    ) -> Self {
         let max_batch_bytes = MAX_BATCH_BYTES.min(MAX_BUFFERED_BYTES / shard_count.max(1));
-        Self { reader, is_exhausted: false, max_batch_bytes, buffers: BTreeMap::new() }
+        Self { reader, is_exhausted: false, max_batch_bytes, buffers: BTreeMap::new(), clients }
     }
 
     /// Returns the next rows of one group, with its sessions expired.
@@ -39,18 +44,20 @@ impl<'a, R: Read> BatchReader<'a, R> {
             let buffer = self.buffers.entry(shard).or_default();
             let buffered_bytes: usize = buffer.iter().map(Bytes::len).sum();
             if buffered_bytes > 0 && buffered_bytes + chunk.len() > self.max_batch_bytes {
-                return join_chunks((shard, mem::replace(buffer, vec![chunk]))).map(Some);
+                let chunks = mem::replace(buffer, vec![chunk]);
+                return self.join_chunks((shard, chunks)).map(Some);
             }
             buffer.push(chunk);
         }
         self.is_exhausted = true;
-        self.buffers.pop_first().map(join_chunks).transpose()
+        self.buffers.pop_first().map(|buffer| self.join_chunks(buffer)).transpose()
     }
-}
 
-fn join_chunks((shard, chunks): (ShardId, Vec<Bytes>)) -> Result<(ShardId, Bytes)> {
-    let rows: Vec<_> = chunks.iter().map(|chunk| decode_chunk(chunk)).collect::<Result<_, _>>()?;
-    Ok((shard, expire_sessions(&rows.concat()).into_bytes()))
+    fn join_chunks(&self, (shard, chunks): (ShardId, Vec<Bytes>)) -> Result<(ShardId, Bytes)> {
+        let rows: Vec<_> =
+            chunks.iter().map(|chunk| decode_chunk(chunk)).collect::<Result<_, _>>()?;
+        Ok((shard, expire_sessions(&rows.concat(), &self.clients).into_bytes()))
+    }
 }
 
 #[cfg(test)]
@@ -73,7 +80,7 @@ mod tests {
         }
         let archive = writer.finish().unwrap();
         let (mut reader, _) = ArchiveReader::open(&archive[..]).unwrap();
-        let mut batches = BatchReader::new(&mut reader, 2);
+        let mut batches = BatchReader::new(&mut reader, 2, BTreeMap::new());
         let (mut actual, mut batch_count) = (BTreeMap::<_, Vec<u8>>::new(), 0);
         while let Some((shard, batch)) = batches.read_batch().unwrap() {
             let rows = decode_chunk(&batch).unwrap();

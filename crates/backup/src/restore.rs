@@ -13,9 +13,10 @@ use anyhow::{Result, bail};
 use futures::{TryStreamExt, future::try_join_all, stream::FuturesUnordered};
 use serde::Serialize;
 use vatwork_client::Error;
+use vatwork_control::collect_archived_clients;
 use vatwork_types::{
     ShardId,
-    backup::{ArchiveId, BackupRequest, BackupResponse, RestoreStep},
+    backup::{ArchiveId, BackupRequest, BackupResponse, RestoreStep, decode_chunk},
 };
 
 use crate::{
@@ -36,7 +37,13 @@ pub struct RestoreSummary {
 
 /// Changes nothing unless the archive is intact and the cluster has never had a component.
 pub async fn restore_backup(cluster: Cluster<'_>, path: &Path) -> Result<RestoreSummary> {
-    let (archive, file) = verify_archive(path, |_, _| Ok(()))?;
+    let mut clients = BTreeMap::new();
+    let (archive, file) = verify_archive(path, |shard, chunk| {
+        if shard == ShardId::CONTROL {
+            collect_archived_clients(&decode_chunk(&chunk)?, &mut clients);
+        }
+        Ok(())
+    })?;
     let (mut reader, header) = ArchiveReader::open(file)?;
     let restore = Restore { cluster, archive: archive.id };
     let step = RestoreStep::Begin { generation: choose_generation(&header.generations) };
@@ -48,7 +55,7 @@ pub async fn restore_backup(cluster: Cluster<'_>, path: &Path) -> Result<Restore
     // lacks needs the new generation too.
     let shards = create_shards(cluster, &header.shards).await?;
     restore.broadcast_step(&shards, RestoreStep::Begin { generation }).await?;
-    restore.load_chunks(BatchReader::new(&mut reader, header.shards.len())).await?;
+    restore.load_chunks(BatchReader::new(&mut reader, header.shards.len(), clients)).await?;
     if reader.get_checksum() != archive.id {
         bail!("file={path:?} changed during the restore; restore into a new cluster");
     }

@@ -1,6 +1,7 @@
 //! Leader logic of the control group, sans-IO: nodes, placement, the module registry, names,
 //! tokens, rollouts and the audit log. Nothing here is on the message path.
 
+mod archived_clients;
 mod backup;
 mod bootstrap;
 mod config;
@@ -16,6 +17,7 @@ mod planner;
 mod report;
 mod schema;
 
+pub use archived_clients::collect_archived_clients;
 pub use backup::{ClusterOutline, select_late_rows};
 pub use bootstrap::{
     BootstrapConfig, BootstrapError, INITIAL_MAP_VERSION, get_default_shard_count,

@@ -14,7 +14,7 @@ use vatwork_api::{
     json::MAX_JSON_BYTES,
     proto::{self, gateway_client::GatewayClient},
 };
-use vatwork_client::{Client, Reference, SessionOptions};
+use vatwork_client::{Cleanup, Client, Reference, SessionOptions};
 use vatwork_types::{
     NodeId, TraceId,
     control::ControlRequest,
@@ -200,11 +200,32 @@ async fn results_that_are_never_discarded_do_not_exhaust_memory() {
         let response = client.send_request(request).await.unwrap();
         assert!(matches!(response, Response::Settled(Ok(value)) if value.body.len() > 1_000_000));
     };
-    // The library has used sequence number 1, and does not discard results that it did not request.
-    for sequence in 2..MAX_MEMORY_MIB + 100 {
-        let (id, command) = (CommandId::Sequence(sequence), command.clone());
+    // Results with keys cannot be discarded, and are outside the session's own quota.
+    for index in 2..MAX_MEMORY_MIB + 100 {
+        let (id, command) = (CommandId::Key(index.to_string()), command.clone());
         send_operation(SessionOperation::Submit { id, trace: TraceId(1), command }).await;
     }
-    send_operation(SessionOperation::Fetch(CommandId::Sequence(2))).await;
+    send_operation(SessionOperation::Fetch(CommandId::Key("2".into()))).await;
+    check_peak_memory(&cluster);
+}
+
+#[tokio::test]
+async fn session_that_never_discards_its_results_stops_at_its_quota() {
+    let cluster = start_capped_node("delivery_recorder.wasm");
+    let client = cluster.connect().await;
+    let options = SessionOptions { cleanup: Cleanup::Manual, ..Default::default() };
+    let session = client.open_session(options).await.unwrap();
+    let command = prepare_large_read(&session.import_name("subject").await.unwrap()).await;
+    let mut result_count = 0;
+    let error = loop {
+        match session.submit_raw_command(None, command.clone()).await {
+            Ok(_) => result_count += 1,
+            Err(error) => break error,
+        }
+        assert!(result_count < 300);
+    };
+    assert_contains(&error.to_string(), "exceeds session_quota_bytes=268435456");
+    session.discard_results(0..session.get_next_sequence()).await.unwrap();
+    session.submit_raw_command(None, command).await.unwrap().unwrap();
     check_peak_memory(&cluster);
 }

@@ -298,7 +298,10 @@ impl RequestQueue {
             entry.request,
             ClientRequest::Routed(RequestBody::Shard(
                 _,
-                ShardRequest::Session { operation: SessionOperation::Close, .. }
+                ShardRequest::Session {
+                    operation: SessionOperation::Close | SessionOperation::ForceClose { .. },
+                    ..
+                }
             ))
         );
         if entry.timing == Timing::AfterAcks {

@@ -3,10 +3,12 @@
 mod cut_check;
 mod loader;
 
+use std::collections::BTreeMap;
+
 pub use cut_check::{CutChecker, CutError, check_channel};
 pub use loader::ShardLoader;
 use vatwork_types::{
-    SessionId, ShardId,
+    ClientId, SessionId, ShardId, TokenId,
     backup::Row,
     session::CommandId,
     state::{Write, WriteSet},
@@ -14,20 +16,40 @@ use vatwork_types::{
 
 use crate::storage::{
     Key, decode, encode,
-    rows::{Alarm, Session},
-    schema::{AlarmKey, ResultKey, SessionKey},
+    rows::{Alarm, Session, SessionDetails},
+    schema::{AlarmKey, ResultKey, SessionDetailsKey, SessionIndexKey, SessionKey},
 };
 
+/// Takes the place of a token of `client` that a restore has left behind.
+pub fn get_stand_in_token(client: ClientId) -> TokenId {
+    TokenId(client.0)
+}
+
 /// Returns `rows` as a chunk in which every session's idle check is due. That check closes a
-/// session of an earlier generation, so a restored shard releases what its sessions held at once.
-pub fn expire_sessions(rows: &[Row<'_>]) -> WriteSet {
+/// session of an earlier generation unless it has idempotency keys.
+///
+/// The tokens in `clients` do not exist in the new cluster. Each is replaced by the stand-in of its
+/// client, through which that client finds a session of format version 1.
+pub fn expire_sessions(rows: &[Row<'_>], clients: &BTreeMap<TokenId, ClientId>) -> WriteSet {
+    let replace_token =
+        |token| clients.get(&token).map_or(token, |client| get_stand_in_token(*client));
     let mut chunk = WriteSet::default();
     for &(key, value) in rows {
         match key {
             [SessionKey::TAG, ..] => {
                 let mut session: Session = decode(value);
-                session.alarm.0 = 0;
+                (session.alarm.0, session.token) = (0, replace_token(session.token));
                 chunk.push(Write::Put { key, value: &encode(&session) });
+            }
+            [SessionIndexKey::TAG, ..] => {
+                let SessionIndexKey(token, key) = SessionIndexKey::from_bytes(key);
+                let key = &SessionIndexKey(replace_token(token), key).to_bytes();
+                chunk.push(Write::Put { key, value });
+            }
+            [SessionDetailsKey::TAG, ..] => {
+                let mut details: SessionDetails = decode(value);
+                details.indexed_token = details.indexed_token.map(replace_token);
+                chunk.push(Write::Put { key, value: &encode(&details) });
             }
             [AlarmKey::TAG, ..] if matches!(decode(value), Alarm::CheckIdleSession) => {
                 let AlarmKey(_, _, session, name) = AlarmKey::from_bytes(key);

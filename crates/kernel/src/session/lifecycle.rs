@@ -16,6 +16,7 @@ use vatwork_types::{
 use super::{RequestContext, create_invalid_error};
 use crate::{
     Kernel,
+    backup::get_stand_in_token,
     identity::HolderId,
     storage::{
         KeyRange,
@@ -66,10 +67,11 @@ impl Kernel {
         process: ProcessId,
         key: &str,
     ) -> Option<HolderId> {
-        let session = match self.store.get(SessionIndexKey(principal.token, key.to_owned())) {
-            Some(&session) => session,
-            None => *self.store.get(ClientSessionKey(principal.client, key.to_owned()))?,
-        };
+        let store = &mut self.store;
+        let stand_in = get_stand_in_token(principal.client);
+        let session = (store.get(SessionIndexKey(principal.token, key.to_owned())).copied())
+            .or_else(|| store.get(ClientSessionKey(principal.client, key.to_owned())).copied())
+            .or_else(|| store.get(SessionIndexKey(stand_in, key.to_owned())).copied())?;
         self.assign_client(session, principal.client);
         if !self.is_session_live(session) {
             self.end_session(session);
@@ -265,11 +267,14 @@ impl Kernel {
     }
 
     pub(super) fn end_session(&mut self, session: HolderId) {
-        let Some(details) = self.store.get_mut(SessionDetailsKey(session)) else {
-            // No valid token has its label and grant on record, so nobody can open it again.
-            return self.close_session(session);
+        let is_restored = self.is_restored_holder(session);
+        let had_ended = match self.store.get_mut(SessionDetailsKey(session)) {
+            Some(details) => std::mem::replace(&mut details.has_ended, true),
+            None if is_restored => false,
+            // Its token was revoked in format version 1, so its client is unknown.
+            None => return self.close_session(session),
         };
-        if !std::mem::replace(&mut details.has_ended, true) {
+        if !had_ended {
             self.fail_pending_replies(session);
             let sequences = 0..self.get_session(session).next_sequence;
             self.queue_discard(session, sequences);

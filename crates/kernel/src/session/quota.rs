@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use vatwork_types::{ClientId, session::CommandId};
 
-pub use crate::quota::get_outcome_size;
 use crate::{
     Kernel,
     identity::HolderId,

@@ -8,12 +8,13 @@ use vatwork_types::{
     session::CommandId,
 };
 
-use super::{OVERLOADED, create_invalid_error, quota::get_outcome_size};
+use super::{OVERLOADED, create_invalid_error};
 use crate::{
     Kernel,
     delivery::routing::create_failure,
     identity::{HolderId, Identity, PromiseId, map_outcome},
     promises::get_outcome_bytes,
+    quota::get_outcome_size,
     storage::{
         KeyRange,
         rows::{Alarm, CommandResult, CommandState, Garbage, Subscription},

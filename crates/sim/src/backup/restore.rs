@@ -115,7 +115,7 @@ async fn load_chunks(
     for (chunk_index, chunk) in (0..).zip(&archive.chunks[&shard]) {
         let chunk = match shard {
             ShardId::CONTROL => chunk.clone(),
-            _ => expire_sessions(&decode_rows(chunk)).into_bytes(),
+            _ => expire_sessions(&decode_rows(chunk), &Default::default()).into_bytes(),
         };
         send_step(context, shard, create_request(RestoreStep::Load { chunk_index, chunk })).await?;
     }
