@@ -8,6 +8,8 @@ use vatwork_replication::ReplicationConfig;
 use vatwork_storage::{LogStore, MemoryDisk, StateStore};
 use vatwork_types::{NodeId, ShardId, cluster_map::NodeDescriptor};
 
+use crate::{BuildFormats, OutdatedBuild};
+
 #[derive(Clone)]
 pub struct HostConfig {
     pub node: NodeId,
@@ -28,6 +30,7 @@ pub struct HostConfig {
     pub pipeline_depth: usize,
     /// Reads the CPU time of the calling thread. Constant in a simulation, where turns take none.
     pub read_thread_cpu_time: fn() -> Duration,
+    pub formats: BuildFormats,
     pub kernel: KernelConfig,
     pub replication: ReplicationConfig,
     pub control: ControlConfig,
@@ -50,6 +53,7 @@ impl HostConfig {
             worker_count: 1,
             pipeline_depth: 2,
             read_thread_cpu_time: || Duration::ZERO,
+            formats: BuildFormats::CURRENT,
             kernel: KernelConfig::default(),
             replication: ReplicationConfig::default(),
             control: ControlConfig::default(),
@@ -75,8 +79,8 @@ pub enum StartError {
     InvalidBootstrap(#[from] BootstrapError),
     #[error("the disk belongs to node={stored}, but this is node={configured}")]
     WrongNode { stored: NodeId, configured: NodeId },
-    #[error("the stored cluster map has the unsupported format version={0}")]
-    UnsupportedMapVersion(u8),
+    #[error(transparent)]
+    OutdatedBuild(#[from] OutdatedBuild),
     #[error("the stored cluster map is malformed: {0}")]
     MalformedMap(#[from] postcard::Error),
     #[error("cannot open the replica of shard={shard}: {source}")]

@@ -76,10 +76,12 @@ mod tests {
     use vatwork_types::{NodeId, ShardId};
 
     use super::*;
+    use crate::BuildFormats;
     use crate::{
         peers::Peers,
         wire::{HEADER_BYTES, LeaderInput, PeerMessage, decode_messages},
     };
+    use vatwork_types::format::FormatVersion;
 
     fn send_frame(peers: &mut Peers, node: u32) {
         let (shard, payload) = (ShardId(1), Bytes::new());
@@ -90,7 +92,8 @@ mod tests {
 
     /// The number of messages in each packet that leaves.
     fn take_message_counts(peers: &mut Peers, now: MonotonicTime) -> Vec<usize> {
-        let packets = peers.take_packets(now, 1, 1);
+        let packets =
+            peers.take_packets(now, 1, 1, (&BuildFormats::CURRENT, FormatVersion::CURRENT));
         packets
             .iter()
             .map(|(_, packet)| decode_messages(&packet[HEADER_BYTES..]).unwrap().len())

@@ -7,6 +7,7 @@
 mod config;
 mod control_client;
 mod delivery_rates;
+mod formats;
 mod fragments;
 mod frame_pacer;
 mod host;
@@ -22,6 +23,7 @@ mod worker_pool;
 use std::time::Duration;
 
 pub use config::{HostConfig, StartError, Stores};
+pub use formats::{BuildFormats, OutdatedBuild};
 pub use fragments::is_continuation;
 pub use host::{Host, Outputs};
 pub use vatwork_control::{

@@ -8,9 +8,9 @@ use std::{
 
 use vatwork_control::{INITIAL_MAP_VERSION, MapDelta, MapV1, decode_map_rows, encode_map_rows};
 use vatwork_storage::{LogRecord, LogStore};
-use vatwork_types::{NodeId, cluster_map::ClusterMap, format::FormatVersion};
+use vatwork_types::{NodeId, ShardId, cluster_map::ClusterMap, format::FormatVersion};
 
-use crate::{HostConfig, StartError, wire::PeerMessage};
+use crate::{BuildFormats, HostConfig, StartError, wire::PeerMessage};
 
 /// The value is the format version, the node's ID and the map's rows, in postcard.
 const METADATA_KEY: &str = "cluster_map";
@@ -18,6 +18,7 @@ const MAX_DELTA_COUNT: usize = 64;
 
 pub struct MapCache {
     node: NodeId,
+    formats: BuildFormats,
     log: Arc<dyn LogStore>,
     map: Arc<ClusterMap>,
     /// Consecutive, and ending at `map`.
@@ -32,12 +33,13 @@ impl MapCache {
     pub fn open(config: &HostConfig, log: Arc<dyn LogStore>) -> Result<Self, StartError> {
         let node = config.node;
         let stored_map =
-            log.get_metadata(METADATA_KEY).map(|value| decode_map(node, &value)).transpose()?;
+            log.get_metadata(METADATA_KEY).map(|value| decode_map(config, &value)).transpose()?;
         let stored_version = stored_map.as_ref().map(|map| map.version);
         let is_founder = config.bootstrap.nodes.contains_key(&node);
         let map = stored_map.or_else(|| is_founder.then(|| config.bootstrap.create_initial_map()));
         Ok(Self {
             node,
+            formats: config.formats,
             log,
             map: Arc::new(map.unwrap_or_default()),
             deltas: VecDeque::new(),
@@ -57,8 +59,14 @@ impl MapCache {
 
     pub fn store_map(&mut self) {
         if self.stored_version.replace(self.map.version) != Some(self.map.version) {
-            let rows = encode_map_rows(&self.map);
-            let value = postcard::to_stdvec(&(FormatVersion::CURRENT, self.node, rows));
+            let BuildFormats { oldest_version, newest_version, .. } = self.formats;
+            let version = self.map.format.version.clamp(oldest_version, newest_version);
+            let translation = self.formats.create_translation(ShardId::CONTROL, version);
+            let mut rows = encode_map_rows(&self.map);
+            for (key, value) in &mut rows {
+                *value = translation.convert_to_stored(key, value).into_owned();
+            }
+            let value = postcard::to_stdvec(&(version, self.node, rows));
             let value = value.expect("the map is serializable").into();
             self.log
                 .submit_batch(vec![LogRecord::SetMetadata { key: METADATA_KEY.to_owned(), value }]);
@@ -119,18 +127,24 @@ impl MapCache {
     }
 }
 
-fn decode_map(configured: NodeId, value: &[u8]) -> Result<ClusterMap, StartError> {
-    let (version, remainder) = postcard::take_from_bytes::<FormatVersion>(value)?;
-    if !version.is_readable() {
-        return Err(StartError::UnsupportedMapVersion(version.0));
-    }
+fn decode_map(config: &HostConfig, value: &[u8]) -> Result<ClusterMap, StartError> {
+    let (version, remainder) = postcard::take_from_bytes(value)?;
+    config.formats.check_version(version)?;
     let (stored, remainder) = postcard::take_from_bytes(remainder)?;
-    if stored != configured {
-        return Err(StartError::WrongNode { stored, configured });
+    if stored != config.node {
+        return Err(StartError::WrongNode { stored, configured: config.node });
     }
-    let rows = match version {
+    let mut rows = match version {
         FormatVersion::V1 => postcard::from_bytes::<MapV1>(remainder)?.into_rows(),
         _ => postcard::from_bytes(remainder)?,
     };
-    Ok(decode_map_rows(rows)?)
+    if version >= config.formats.oldest_version {
+        let translation = config.formats.create_translation(ShardId::CONTROL, version);
+        for (key, value) in &mut rows {
+            *value = translation.convert_to_native(key, value).into_owned();
+        }
+    }
+    let map = decode_map_rows(rows)?;
+    config.formats.check_version(map.format.version)?;
+    Ok(map)
 }

@@ -5,20 +5,21 @@
 //! the cluster. Every packet counts as a heartbeat.
 
 use std::{
+    borrow::Cow,
     collections::{BTreeMap, BTreeSet, VecDeque},
     mem,
     time::Duration,
 };
 
 use bytes::Bytes;
-use vatwork_types::{DiskSpace, MonotonicTime, NodeId};
+use vatwork_types::{DiskSpace, MonotonicTime, NodeId, format::FormatVersion};
 
 use crate::{
-    TICK_INTERVAL, count_ticks,
+    BuildFormats, TICK_INTERVAL, count_ticks,
     fragments::{FragmentPosition, seal_packets},
     frame_pacer::FramePacer,
     round_trips::RoundTripMeter,
-    wire::{HEADER_BYTES, Header, LeaderInput, MAX_PACKET_BYTES, PeerMessage},
+    wire::{HEADER_BYTES, Header, LeaderInput, MAX_PACKET_BYTES, PacketVersions, PeerMessage},
 };
 
 /// A peer is probed after 300 to 450 ms of silence, which is longer than a kernel delays an
@@ -271,6 +272,7 @@ impl Peers {
         now: MonotonicTime,
         boot_id: u64,
         map_version: u64,
+        (formats, version): (&BuildFormats, FormatVersion),
     ) -> Vec<(NodeId, Bytes)> {
         let mut packets = Vec::with_capacity(self.pending_peers.len());
         self.pending_peers.retain(|&node| {
@@ -281,6 +283,7 @@ impl Peers {
                 return true;
             }
             let mut header = Header {
+                versions: PacketVersions { version, newest_version: formats.newest_version },
                 boot_id,
                 sequence: peer.sent_sequence,
                 map_version,
@@ -291,7 +294,12 @@ impl Peers {
                 is_receiver_timed_out: peer.is_timed_out(),
                 fragment: FragmentPosition::Whole,
             };
-            for buffer in peer.packets.drain(..) {
+            for mut buffer in peer.packets.drain(..) {
+                if let Cow::Owned(payload) =
+                    formats.convert_to_peer(version, &buffer[HEADER_BYTES..])
+                {
+                    buffer.splice(HEADER_BYTES.., payload);
+                }
                 seal_packets(&mut header, buffer, |packet| packets.push((node, packet)));
             }
             peer.sent_sequence = header.sequence;

@@ -11,6 +11,7 @@ use vatwork_types::{
     backup::CutId,
     cluster_map::{ClusterMap, NodeDescriptor},
     control::ControlRequest,
+    format::FormatVersion,
     request::{ReplyAddress, Request, RequestBody, Response},
 };
 
@@ -19,21 +20,35 @@ use crate::{fragments::FragmentPosition, round_trips::Timestamps};
 /// No packet is larger. Messages that do not fit are [fragmented](crate::fragments).
 pub const MAX_PACKET_BYTES: usize = 1 << 20;
 pub const HEADER_BYTES: usize = 44;
-/// The versions of this format and of the replication messages in it.
-const VERSIONS: [u8; 2] = [1, vatwork_replication::PROTOCOL_VERSION];
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum PacketError {
-    #[error("packet has versions={0:?}, but this build reads versions={VERSIONS:?}")]
-    UnsupportedVersion([u8; 2]),
+    #[error("packet has format_version={0}, which this build does not speak")]
+    UnsupportedVersion(FormatVersion),
     #[error("malformed packet: {0}")]
     Malformed(#[from] postcard::Error),
     #[error("packet is from another process with the ID of this node={0}")]
     DuplicateNode(NodeId),
 }
 
+/// The first two bytes of a packet, in every version.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct PacketVersions {
+    /// The packet's format: the cluster version as its sender knows it.
+    pub version: FormatVersion,
+    /// The newest version that the sender's build supports.
+    pub newest_version: FormatVersion,
+}
+
+impl Default for PacketVersions {
+    fn default() -> Self {
+        Self { version: FormatVersion::CURRENT, newest_version: FormatVersion::CURRENT }
+    }
+}
+
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Header {
+    pub versions: PacketVersions,
     #[serde(with = "postcard::fixint::le")]
     pub boot_id: u64,
     /// Counts from 1 the packets from this process to the receiving node. A gap reveals a loss.
@@ -55,7 +70,7 @@ pub struct Header {
 impl Header {
     /// Overwrites the first [`HEADER_BYTES`] of `packet`.
     pub fn write_to(&self, packet: &mut [u8]) {
-        let written = postcard::to_slice(&(VERSIONS, self), &mut packet[..HEADER_BYTES]);
+        let written = postcard::to_slice(self, &mut packet[..HEADER_BYTES]);
         assert_eq!(written.map(|bytes| bytes.len()), Ok(HEADER_BYTES));
     }
 }
@@ -150,11 +165,7 @@ impl LeaderInput {
 
 /// Returns the header of `packet`, and the payload after it.
 pub fn decode_header(packet: &[u8]) -> Result<(Header, &[u8]), PacketError> {
-    let (versions, remainder) = postcard::take_from_bytes(packet)?;
-    if versions != VERSIONS {
-        return Err(PacketError::UnsupportedVersion(versions));
-    }
-    Ok(postcard::take_from_bytes(remainder)?)
+    Ok(postcard::take_from_bytes(packet)?)
 }
 
 pub fn decode_messages(mut remainder: &[u8]) -> Result<Vec<PeerMessage>, PacketError> {
@@ -165,4 +176,17 @@ pub fn decode_messages(mut remainder: &[u8]) -> Result<Vec<PeerMessage>, PacketE
         messages.push(message);
     }
     Ok(messages)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn encodings_are_pinned() {
+        let mut pins = vatwork_pins::Pins::default();
+        pins.add_transient::<Header>("packet header");
+        pins.add_transient::<PeerMessage>("peer message");
+        pins.assert_pinned("peers");
+    }
 }

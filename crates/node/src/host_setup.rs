@@ -4,7 +4,7 @@ use std::{rc::Rc, sync::Arc, time::Duration};
 
 use anyhow::Result;
 use vatwork_engine::{CodeCache, CompileMode, ModuleCache, WasmtimeEngine};
-use vatwork_host::{Host, HostConfig, StartError};
+use vatwork_host::{BuildFormats, Host, HostConfig, StartError};
 use vatwork_replication::OpenError;
 use vatwork_storage::rocks::StateOptions;
 
@@ -21,6 +21,7 @@ use crate::{
 pub(crate) fn start_host(
     config: &NodeConfig,
     cluster: &ClusterFile,
+    formats: BuildFormats,
     code_cache: Arc<CodeCache>,
     clock: Clock,
     events: &EventSender,
@@ -35,7 +36,7 @@ pub(crate) fn start_host(
             config.get_node(),
             get_state_options(config),
         )?;
-        let host_config = build_host_config(config, cluster, &store);
+        let host_config = HostConfig { formats, ..build_host_config(config, cluster, &store) };
         let events = events.clone();
         let stores = store.create_handles(move || events.send(Event::LogSynced));
         match Host::new(host_config.clone(), stores, engine.clone(), clock.read_time()) {

@@ -29,3 +29,4 @@ pub use tls::{
     create_client_tls_config, create_crypto_provider, format_node_tls_name, load_recovery_token,
     verify_node_certificate,
 };
+pub use vatwork_host::BuildFormats;

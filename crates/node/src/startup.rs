@@ -9,6 +9,7 @@ use tokio::{
 };
 use vatwork_engine::CodeCache;
 use vatwork_gateway::Gateway;
+use vatwork_host::BuildFormats;
 use vatwork_types::status::Installation;
 
 use crate::{
@@ -37,7 +38,7 @@ use crate::{
 const MAX_BLOCKING_THREAD_COUNT: usize = 16;
 
 /// Runs a node on the calling thread until SIGTERM or SIGINT. Call it at most once per process.
-pub fn run_node(config: &NodeConfig) -> Result<()> {
+pub fn run_node(config: &NodeConfig, formats: BuildFormats) -> Result<()> {
     let cluster = ClusterFile::load(&config.cluster_file)?;
     let tls = TlsConfigs::load(config)?;
     install_logger(config.log_level, config.log_format);
@@ -48,7 +49,7 @@ pub fn run_node(config: &NodeConfig) -> Result<()> {
         .max_blocking_threads(MAX_BLOCKING_THREAD_COUNT)
         .enable_all()
         .build()?;
-    let event_loop = runtime.block_on(serve_node(config, &cluster, tls));
+    let event_loop = runtime.block_on(serve_node(config, &cluster, tls, formats));
     // The sockets close first, so that peers and clients do not wait while the store is flushed.
     runtime.shutdown_background();
     let event_loop = event_loop?;
@@ -72,6 +73,7 @@ async fn serve_node(
     config: &NodeConfig,
     cluster: &ClusterFile,
     tls: TlsConfigs,
+    formats: BuildFormats,
 ) -> Result<EventLoop> {
     let node = config.get_node();
     let (sender, events) = create_event_queue();
@@ -80,13 +82,18 @@ async fn serve_node(
         format!("cannot measure the free space of data_dir={:?}", config.data_dir)
     })?;
     let clock = Clock::start();
-    let identity = Handshake { cluster_id: cluster.cluster_id, sender: node };
+    let identity = Handshake {
+        cluster_id: cluster.cluster_id,
+        sender: node,
+        newest_version: formats.newest_version,
+    };
     let authenticator = Arc::new(Authenticator::new(identity, &tls));
     let code_client = Arc::new(CodeClient::new(authenticator.clone()));
     let (code_directory, core_count) = (config.data_dir.join("code"), config.core_count.into());
     let code_cache = Arc::new(CodeCache::new(code_directory, code_client.clone(), core_count));
     let code_server = CodeServer::new(code_cache.clone(), code_client.clone());
-    let (host, workers, store) = start_host(config, cluster, code_cache.clone(), clock, &sender)?;
+    let (host, workers, store) =
+        start_host(config, cluster, formats, code_cache.clone(), clock, &sender)?;
     let (scrub_rate, events_sender) =
         (u64::from(config.scrub_mib_per_s.get()) << 20, sender.clone());
     let set_repair = Box::new(move |shards| events_sender.send(Event::StoreDamage(shards)));
@@ -139,7 +146,7 @@ async fn serve_node(
     let NodeConfig { peer_address, client_address, worker_count, .. } = config;
     tracing::info!(%node, cluster_id = %cluster.cluster_id, %peer_address, %client_address, worker_count, "node started");
     tokio::select! {
-        () = event_loop.run_until_shutdown(&gateway_threads) => {}
+        result = event_loop.run_until_shutdown(&gateway_threads) => result?,
         result = gateway_task => result?.context("the client listener failed")?,
     }
     Ok(event_loop)

@@ -24,7 +24,7 @@ mod validation;
 
 pub use config::ReplicationConfig;
 pub use event::Event;
-pub use message::{Message, PROTOCOL_VERSION};
+pub use message::Message;
 pub use record::OpenError;
 pub use replica::count_forced_recoveries;
 pub use replicator::{NotLeader, Replicator};

@@ -11,9 +11,6 @@ use crate::{
     raft_message::{RaftBody, RaftMessage},
 };
 
-/// The version of the encoding of [`Message`]. Peers compare it when they connect.
-pub const PROTOCOL_VERSION: u8 = 1;
-
 const HEADER_SIZE_HINT: usize = 32;
 const ENTRY_HEADER_SIZE_HINT: usize = 6;
 

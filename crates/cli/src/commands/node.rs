@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use vatwork_node::{NodeConfig, NodeSettings, exit_with_supervisor, run_node};
+use vatwork_node::{BuildFormats, NodeConfig, NodeSettings, exit_with_supervisor, run_node};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -23,9 +23,16 @@ pub struct RunArguments {
     supervised: bool,
 }
 
-pub fn run(Command::Run(arguments): Command) -> anyhow::Result<()> {
+pub fn run(command: Command) -> anyhow::Result<()> {
+    run_with_formats(command, BuildFormats::CURRENT)
+}
+
+pub fn run_with_formats(
+    Command::Run(arguments): Command,
+    formats: BuildFormats,
+) -> anyhow::Result<()> {
     if arguments.supervised {
         exit_with_supervisor();
     }
-    run_node(&NodeConfig::load(arguments.config.as_deref(), arguments.settings)?)
+    run_node(&NodeConfig::load(arguments.config.as_deref(), arguments.settings)?, formats)
 }

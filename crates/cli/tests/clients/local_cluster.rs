@@ -224,7 +224,16 @@ fn peer_port_accepts_only_the_certificate_of_the_claimed_node() {
         (None, false),
     ] {
         let mut socket = connect_socket(&address);
-        socket.write_all(&Handshake { cluster_id, sender: NodeId(2) }.to_bytes()).unwrap();
+        socket
+            .write_all(
+                &Handshake {
+                    cluster_id,
+                    sender: NodeId(2),
+                    newest_version: vatwork_types::format::FormatVersion::CURRENT,
+                }
+                .to_bytes(),
+            )
+            .unwrap();
         socket.read_exact(&mut [0; Handshake::BYTE_COUNT]).unwrap();
         let path = node_directory.map(|name| workspace.0.path().join(name));
         let mut stream = start_tls(&directory, socket, path);

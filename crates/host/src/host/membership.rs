@@ -93,6 +93,9 @@ impl Host {
     }
 
     fn apply_map(&mut self, now: Now) {
+        if !self.adopt_version(now, self.map_cache.get_map().format.version) {
+            return;
+        }
         if !self.map_cache.has_stored_map() {
             self.map_cache.store_map();
         }
@@ -190,7 +193,9 @@ impl Host {
                 (replica.shard, MembershipReport { voters, target_version })
             })
             .collect();
+        let newest_version = self.config.formats.newest_version;
         if unreachable_peers.is_empty()
+            && map.format.get_newest_version(node) == newest_version
             && memberships.is_empty()
             && delivery_rates.is_empty()
             && !map.down_nodes.contains(&node)
@@ -204,7 +209,7 @@ impl Host {
             unreachable_peers,
             memberships,
             delivery_rates,
-            newest_version: None,
+            newest_version: Some(newest_version),
         };
         self.route_input(now, ShardId::CONTROL, LeaderInput::Report(Box::new(report)));
     }

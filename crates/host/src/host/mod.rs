@@ -1,5 +1,6 @@
 //! The part of a node that serves peers and clients, and the turn that drives everything else.
 
+mod cluster_version;
 mod eligibility;
 mod founding;
 mod membership;
@@ -25,9 +26,10 @@ use vatwork_types::{
 };
 
 use crate::{
-    HostConfig, PacketError, StartError, Stores, TICK_INTERVAL,
+    HostConfig, OutdatedBuild, PacketError, StartError, Stores, TICK_INTERVAL,
     control_client::ControlClient,
     delivery_rates::RateMeter,
+    formats::ClusterVersion,
     fragments::Reassembler,
     map_cache::MapCache,
     peers::{Liveness, PeerEvent, Peers},
@@ -41,6 +43,8 @@ use crate::{
 /// What the driver must do after a turn, in the order of the fields.
 #[derive(Default)]
 pub struct Outputs {
+    /// The process must exit, and ignore the other fields.
+    pub outdated_build: Option<OutdatedBuild>,
     /// Present once the node has a map that it may act on, and after each change.
     pub cluster_map: Option<Arc<ClusterMap>>,
     /// Packets may be lost. Reordering is safe, but counts as loss.
@@ -61,6 +65,7 @@ pub struct Host {
     reassembler: Reassembler,
     routes: Routes,
     map_cache: MapCache,
+    cluster_version: ClusterVersion,
     control_client: ControlClient,
     rate_meter: RateMeter,
     starvation: StarvationMeter,
@@ -101,6 +106,7 @@ impl Host {
         now: Now,
     ) -> Result<Self, StartError> {
         config.bootstrap.validate()?;
+        let cluster_version = ClusterVersion::open(&config.formats, stores.log.clone())?;
         let map_cache = MapCache::open(&config, stores.log.clone())?;
         let stored_shards = check_stored_replicas(&config, &stores, now)?;
         let worker = Worker::new(&config, stores, engine);
@@ -116,6 +122,7 @@ impl Host {
             routes: Routes::default(),
             founding: founding::Founding::new(&config, map_cache.get_map()),
             map_cache,
+            cluster_version,
             control_client: ControlClient::new(config.node, config.boot_id),
             rate_meter: RateMeter::default(),
             starvation: StarvationMeter::new(config.read_thread_cpu_time),
@@ -139,6 +146,7 @@ impl Host {
             outputs: Outputs::default(),
             config,
         };
+        host.send_cluster_version(now);
         for shard in stored_shards {
             host.workers.send_command(now, shard, Command::OpenReplica(shard));
         }
@@ -146,7 +154,7 @@ impl Host {
         Ok(host)
     }
 
-    /// An `Err` has no effect on the host. The driver should close the connection.
+    /// After an `Err`, the driver should close the connection.
     pub fn handle_packet(
         &mut self,
         now: Now,
@@ -156,8 +164,13 @@ impl Host {
         if from == self.config.node {
             return Err(PacketError::DuplicateNode(from));
         }
+        if !self.negotiate_version(now, from, postcard::from_bytes(&packet)?)? {
+            return Ok(());
+        }
         let (header, payload) = decode_header(&packet)?;
-        let messages = decode_messages(&self.reassembler.add_packet(from, &header, payload))?;
+        let payload = self.reassembler.add_packet(from, &header, payload);
+        let payload = self.config.formats.convert_from_peer(header.versions.version, &payload);
+        let messages = decode_messages(&payload)?;
         self.counters.received_packet_count += 1;
         self.counters.received_bytes += packet.len() as u64;
         self.starvation.count_input();
@@ -210,8 +223,12 @@ impl Host {
         self.update_shutdown(now);
 
         let map_version = self.map_cache.get_map().version;
-        self.outputs.packets =
-            self.peers.take_packets(now.monotonic, self.config.boot_id, map_version);
+        self.outputs.packets = self.peers.take_packets(
+            now.monotonic,
+            self.config.boot_id,
+            map_version,
+            (&self.config.formats, self.cluster_version.get()),
+        );
         if self.workers.has_stalled_thread() {
             // Liveness is per node, so only silence makes the stalled worker's groups fail over.
             self.outputs.packets.clear();

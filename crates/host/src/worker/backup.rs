@@ -85,8 +85,8 @@ impl Worker {
         archive: ArchiveId,
         step: RestoreStep,
     ) {
+        let mut loader = ShardLoader::new(self.create_native_reader(shard));
         let leader = self.leaders.get_mut(&shard).expect("the caller found the leader");
-        let mut loader = ShardLoader::new(self.state.create_reader(shard));
         let Machine::Kernel(kernel) = leader.get_machine() else { return };
         loader.is_replaceable = kernel.needs_replacement();
         let is_undecided = !loader.is_replaceable && kernel.describe_forced_recovery().is_some();

@@ -8,7 +8,7 @@ use vatwork_kernel::{Kernel, ShardLoader};
 use vatwork_replication::Replicator;
 use vatwork_types::{
     MonotonicTime, Now, ShardId,
-    format::Migrator,
+    format::{Migrator, RowTranslation},
     request::{ReplyAddress, Request, RequestBody, RequestError, Response},
     state_machine::{LeaderStateMachine, Output},
 };
@@ -75,6 +75,8 @@ pub struct Leader {
     pub term: u64,
     shard: ShardId,
     machine: Machine,
+    /// For every machine but a migrator, which writes stored rows itself.
+    translation: RowTranslation,
     pipeline_depth: usize,
     uncommitted_entries: VecDeque<UncommittedEntry>,
     /// Whether the machine has been called since its last batch.
@@ -89,6 +91,7 @@ impl Leader {
         shard: ShardId,
         term: u64,
         machine: Machine,
+        translation: RowTranslation,
         pipeline_depth: usize,
         cuts: Cuts,
     ) -> Self {
@@ -97,6 +100,7 @@ impl Leader {
             term,
             shard,
             machine,
+            translation,
             pipeline_depth,
             uncommitted_entries: VecDeque::new(),
             may_have_batch: true,
@@ -248,7 +252,10 @@ impl Leader {
         self.may_have_batch = false;
         self.full_slice_count = 0;
         self.unsealed_input_bytes = 0;
-        let batch = self.machine.as_dyn_mut().take_batch(now)?;
+        let mut batch = self.machine.as_dyn_mut().take_batch(now)?;
+        if !matches!(self.machine, Machine::Migrator(_)) {
+            batch.write_set = self.translation.convert_write_set(batch.write_set);
+        }
         let entry_bytes = batch.write_set.as_bytes().len();
         if entry_bytes > 0
             || batch.outputs.iter().any(|output| matches!(output, Output::Response { .. }))

@@ -23,6 +23,7 @@ impl Worker {
                 term,
                 self.create_migrator(shard)
                     .unwrap_or_else(|| self.create_machine(now, shard, term)),
+                self.create_translation(shard),
                 self.get_pipeline_depth(),
                 Cuts::new(shard, self.state.clone()),
             );
@@ -37,6 +38,7 @@ impl Worker {
     /// Discards the state machine of `shard`, with the outputs that it has not released.
     pub(super) fn stop_leader(&mut self, shard: ShardId) {
         self.pending_terms.remove(&shard);
+        self.migrations.handle_leadership_lost(shard);
         let leader = self.leaders.remove(&shard);
         self.former_leader_cuts.extend(leader.map(|leader| leader.cuts.into_resumed_cuts()));
         self.events.push(Event::LeadershipLost { shard });
@@ -44,7 +46,7 @@ impl Worker {
 
     pub(super) fn create_machine(&self, now: Now, shard: ShardId, term: u64) -> Machine {
         let config = &self.config;
-        let reader = self.state.create_reader(shard);
+        let reader = self.create_native_reader(shard);
         let forced_recovery_count = count_forced_recoveries(term);
         if shard == ShardId::CONTROL {
             let mut controller =
@@ -53,7 +55,7 @@ impl Worker {
             controller.recover_map(forced_recovery_count, &self.map);
             return Machine::Controller(Box::new(controller));
         }
-        let loader = ShardLoader::new(self.state.create_reader(shard));
+        let loader = ShardLoader::new(self.create_native_reader(shard));
         if loader.is_loading() {
             return Machine::Loader(Box::new(loader));
         }

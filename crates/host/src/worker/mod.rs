@@ -30,6 +30,7 @@ use failback::Failback;
 pub(crate) use leader::refuse_overload;
 use leader::{Leader, Machine};
 use leadership::set_kernel_shards;
+use migration::Migrations;
 use module_observer::ModuleObserver;
 pub(crate) use protocol::{Command, Event, WorkerSummary};
 pub use protocol::{WorkerInput, WorkerOutput};
@@ -72,6 +73,7 @@ pub struct Worker {
     /// The previous turn ended with a full slice of this shard's background work, and left its batch open.
     background_shard: Option<ShardId>,
     failback: Failback,
+    migrations: Migrations,
     stalls: StallDetector,
     is_shutting_down: bool,
     is_saturated: bool,
@@ -112,6 +114,7 @@ impl Worker {
             last_scheduled_shard: ShardId::default(),
             background_shard: None,
             failback: Failback::default(),
+            migrations: Migrations::new(config.formats.oldest_version),
             stalls: StallDetector::default(),
             is_shutting_down: false,
             is_saturated: false,
@@ -174,6 +177,7 @@ impl Worker {
             }
             Command::Initialize { index, backlog } => (self.index, self.backlog) = (index, backlog),
             Command::SetMap(map) => self.set_map(now, map),
+            Command::SetClusterVersion(version) => self.set_cluster_version(now, version),
             Command::SetDiskSpaces(disk_spaces) => self.set_disk_spaces(disk_spaces),
             Command::OpenReplica(shard) => {
                 self.replicator
@@ -376,7 +380,7 @@ impl Worker {
                     leader.handle_applied(now, index, &mut self.events);
                 }
                 self.replace_finished_loader(now, shard);
-                self.advance_migration(now, shard);
+                self.advance_migration(now, shard, index);
             }
             ReplicationEvent::LeaderReady { shard, term } => {
                 self.pending_terms.insert(shard, term);

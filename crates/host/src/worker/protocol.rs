@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, sync::Arc};
 use vatwork_replication::Message;
 use vatwork_types::{
     DiskSpace, MonotonicTime, NodeId, ShardId, backup::CutId, cluster_map::ClusterMap,
-    state_machine::Output, status::ReplicaSummary,
+    format::FormatVersion, state_machine::Output, status::ReplicaSummary,
 };
 
 use super::Backlog;
@@ -24,6 +24,8 @@ pub enum Command {
         backlog: Arc<Backlog>,
     },
     SetMap(Arc<ClusterMap>),
+    /// Precedes every message with data of that version.
+    SetClusterVersion(FormatVersion),
     SetDiskSpaces(Arc<[(NodeId, DiskSpace)]>),
     OpenReplica(ShardId),
     BootstrapGroup {

@@ -12,6 +12,7 @@ use vatwork_types::{
     cluster_map::{Grant, TokenRecord},
     control::{ControlRequest, ControlResponse},
     engine::{Engine, ModuleStatus},
+    format::FormatVersion,
     hash_module,
     inspect::Query,
     module_chunks::{get_chunk, get_next_chunk_index},
@@ -150,10 +151,9 @@ fn a_malformed_packet_is_refused_without_effect() {
     let status = host.get_status(now);
     let mut handle_packet =
         |packet: Vec<u8>| host.handle_packet(now, NodeId(2), Bytes::from(packet));
-    assert_eq!(handle_packet(vec![9; 40]), Err(PacketError::UnsupportedVersion([9, 9])));
+    assert_eq!(handle_packet(vec![9; 40]), Err(PacketError::UnsupportedVersion(FormatVersion(9))));
     assert!(matches!(handle_packet(Vec::new()), Err(PacketError::Malformed(_))));
-    let bad_message =
-        [&[1, vatwork_replication::PROTOCOL_VERSION][..], &[0; 26], &[0xff; 8]].concat();
+    let bad_message = [&[FormatVersion::CURRENT.0; 2][..], &[0; 26], &[0xff; 8]].concat();
     assert!(matches!(handle_packet(bad_message), Err(PacketError::Malformed(_))));
     assert_eq!(host.get_status(now), status);
 }

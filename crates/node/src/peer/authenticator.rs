@@ -133,7 +133,7 @@ impl Authenticator {
         socket.write_all(&self.identity.to_bytes()).await?;
         let mut bytes = [0; Handshake::BYTE_COUNT];
         socket.read_exact(&mut bytes).await?;
-        let Handshake { cluster_id, sender } =
+        let Handshake { cluster_id, sender, .. } =
             Handshake::from_bytes(&bytes).map_err(refuse_peer)?;
         if cluster_id != self.identity.cluster_id {
             let expected = self.identity.cluster_id;

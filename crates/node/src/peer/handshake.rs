@@ -2,6 +2,9 @@
 //!
 //! They precede TLS, so that a node of another cluster or protocol version gets a precise error
 //! instead of a certificate failure. They grant nothing: the TLS handshake then proves `sender`.
+//!
+//! Each side checks that the other's newest version is one that it can speak or a later one, so a
+//! connection needs a common version. Each packet then names its own.
 
 use serde::{Deserialize, Serialize};
 use vatwork_types::{NodeId, format::FormatVersion};
@@ -9,19 +12,20 @@ use vatwork_types::{NodeId, format::FormatVersion};
 use crate::ClusterId;
 
 const MAGIC: [u8; 4] = *b"VATW";
-const PROTOCOL_VERSION: u8 = FormatVersion::CURRENT.0;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Handshake {
     pub cluster_id: ClusterId,
     pub sender: NodeId,
+    /// The newest format that the sender's build supports.
+    pub newest_version: FormatVersion,
 }
 
 /// The wire layout. Every field has a fixed size in postcard.
 #[derive(Serialize, Deserialize)]
 struct EncodedHandshake {
     magic: [u8; 4],
-    version: u8,
+    newest_version: FormatVersion,
     cluster_id: [u8; 16],
     sender: [u8; 4],
 }
@@ -30,8 +34,12 @@ struct EncodedHandshake {
 pub enum HandshakeError {
     #[error("the remote endpoint is not the peer port of a Vatwork node")]
     UnknownProtocol,
-    #[error("peer has format_version={0}, but this build has {PROTOCOL_VERSION}")]
-    UnsupportedVersion(u8),
+    #[error(
+        "peer has format_version={version}, but this build speaks none before {}; stop every node \
+         before this upgrade",
+        FormatVersion::OLDEST_WRITABLE
+    )]
+    UnsupportedVersion { version: FormatVersion },
 }
 
 impl Handshake {
@@ -40,7 +48,7 @@ impl Handshake {
     pub fn to_bytes(self) -> [u8; Self::BYTE_COUNT] {
         let encoded = EncodedHandshake {
             magic: MAGIC,
-            version: PROTOCOL_VERSION,
+            newest_version: self.newest_version,
             cluster_id: self.cluster_id.0,
             sender: self.sender.0.to_be_bytes(),
         };
@@ -55,11 +63,12 @@ impl Handshake {
         if encoded.magic != MAGIC {
             return Err(HandshakeError::UnknownProtocol);
         }
-        if encoded.version != PROTOCOL_VERSION {
-            return Err(HandshakeError::UnsupportedVersion(encoded.version));
+        let newest_version = encoded.newest_version;
+        if newest_version < FormatVersion::OLDEST_WRITABLE {
+            return Err(HandshakeError::UnsupportedVersion { version: newest_version });
         }
         let sender = NodeId(u32::from_be_bytes(encoded.sender));
-        Ok(Self { cluster_id: ClusterId(encoded.cluster_id), sender })
+        Ok(Self { cluster_id: ClusterId(encoded.cluster_id), sender, newest_version })
     }
 }
 
@@ -68,12 +77,16 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_the_current_protocol_version_is_accepted() {
-        let handshake = Handshake { cluster_id: ClusterId([7; 16]), sender: NodeId(u32::MAX) };
-        let mut bytes = handshake.to_bytes();
-        assert_eq!(Handshake::from_bytes(&bytes), Ok(handshake));
-        bytes[4] = 1;
-        assert_eq!(Handshake::from_bytes(&bytes), Err(HandshakeError::UnsupportedVersion(1)));
+    fn later_builds_are_accepted_and_the_layout_is_that_of_the_first_release() {
+        let mut bytes = *include_bytes!("../../../../formats/v1/handshake.bin");
+        let error = HandshakeError::UnsupportedVersion { version: FormatVersion::V1 };
+        assert_eq!(Handshake::from_bytes(&bytes), Err(error));
+        for version in [FormatVersion::OLDEST_WRITABLE, FormatVersion(200)] {
+            bytes[4] = version.0;
+            let handshake = Handshake::from_bytes(&bytes).unwrap();
+            assert_eq!((handshake.sender, handshake.newest_version), (NodeId(1), version));
+            assert_eq!(handshake.to_bytes(), bytes);
+        }
         bytes[0] = b'G';
         assert_eq!(Handshake::from_bytes(&bytes), Err(HandshakeError::UnknownProtocol));
     }

@@ -11,7 +11,7 @@ use std::{
 use tokio::{sync::mpsc::UnboundedReceiver, task::yield_now, time};
 use vatwork_allocator::flush_thread_cache;
 use vatwork_gateway::Gateway;
-use vatwork_host::{Host, Outputs};
+use vatwork_host::{Host, OutdatedBuild, Outputs};
 use vatwork_types::{
     NodeId, Now,
     status::{Installation, NodeStatus},
@@ -56,7 +56,10 @@ pub(crate) struct EventLoop {
 
 impl EventLoop {
     /// Returns after a shutdown request or this node's removal, once leadership has been handed over.
-    pub(crate) async fn run_until_shutdown(&mut self, gateway_threads: &[GatewayThread]) {
+    pub(crate) async fn run_until_shutdown(
+        &mut self,
+        gateway_threads: &[GatewayThread],
+    ) -> Result<(), OutdatedBuild> {
         let mut ready_events = Vec::new();
         while !self.host.is_handed_over() {
             let due = self.receive_events(&mut ready_events).await;
@@ -64,7 +67,7 @@ impl EventLoop {
             ready_events.drain(..).for_each(|(_, event)| self.handle_event(now, event));
             let inputs_end = Instant::now();
             let outputs = self.host.run_turn(|| self.clock.read_time());
-            self.dispatch_outputs(outputs);
+            self.dispatch_outputs(outputs)?;
             self.slow_steps.finish_step(StepTimes { due, start, inputs_end });
             let log_statistics = self.store.log.get_statistics();
             self.slow_steps.check_log_syncs(log_statistics);
@@ -77,6 +80,7 @@ impl EventLoop {
             tracing::debug!(timeout = ?FLUSH_TIMEOUT, "some packets were not sent before the exit");
         }
         yield_now().await;
+        Ok(())
     }
 
     /// Stops every other user of the store.
@@ -159,9 +163,17 @@ impl EventLoop {
         }
     }
 
-    fn dispatch_outputs(&mut self, outputs: Outputs) {
-        let Outputs { cluster_map, packets, responses, route_resets, idle_peers, worker_inputs } =
-            outputs;
+    fn dispatch_outputs(&mut self, outputs: Outputs) -> Result<(), OutdatedBuild> {
+        let Outputs {
+            outdated_build,
+            cluster_map,
+            packets,
+            responses,
+            route_resets,
+            idle_peers,
+            worker_inputs,
+        } = outputs;
+        outdated_build.map_or(Ok(()), Err)?;
         if let Some(cluster_map) = cluster_map {
             if cluster_map.removed_nodes.contains(&self.node) {
                 tracing::warn!(node = %self.node, "stopping because this node was removed");
@@ -186,5 +198,6 @@ impl EventLoop {
             // Worker 0 is part of the host.
             self.workers[worker_index - 1].send_inputs(inputs);
         }
+        Ok(())
     }
 }

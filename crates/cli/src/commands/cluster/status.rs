@@ -17,6 +17,7 @@ use vatwork_types::{
     status::{NodeStatus, ShardHealth, ShardSummary, summarize_shards},
 };
 
+use super::version::describe_version;
 use crate::{
     connection::ConnectionOptions,
     output::{OutputOptions, Text, format_list, format_time},
@@ -45,6 +46,8 @@ struct ClusterReport {
     /// The health of the least healthy shard.
     health: ShardHealth,
     map_version: u64,
+    /// The cluster version, and what its rise waits for.
+    version_summary: String,
     nodes: Vec<NodeReport>,
     shards: Vec<ShardSummary>,
     /// Risks that do not affect `health`.
@@ -137,7 +140,14 @@ fn build_report(map: &ClusterMap, mut statuses: BTreeMap<NodeId, NodeStatus>) ->
         failure_domain: descriptor.failure_domain.clone(),
         status: statuses.remove(&node),
     });
-    ClusterReport { health, map_version: map.version, nodes: nodes.collect(), shards, warnings }
+    ClusterReport {
+        health,
+        map_version: map.version,
+        version_summary: describe_version(map),
+        nodes: nodes.collect(),
+        shards,
+        warnings,
+    }
 }
 
 fn describe_cluster(text: &mut Text, report: &ClusterReport) {
@@ -150,6 +160,7 @@ fn describe_cluster(text: &mut Text, report: &ClusterReport) {
         shards.iter().filter(|shard| shard.health == ShardHealth::Healthy).count(),
         shards.len(),
     ));
+    text.add_line(&report.version_summary);
     nodes
         .iter()
         .filter_map(|node| node.status.as_ref())
@@ -215,6 +226,7 @@ mod tests {
             Ok(ClusterReport {
                 health,
                 map_version: 1,
+                version_summary: String::new(),
                 nodes: Vec::new(),
                 shards: Vec::new(),
                 warnings: Vec::new(),
