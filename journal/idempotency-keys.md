@@ -20,9 +20,10 @@ for as long as it has keys.
 A client may hold sequence numbers and names from commits that a restore lost, so the old ID must stay refused. The session therefore *ends* without being freed,
 and opening it by its key gives it a new ID, which one row maps to the old. Revocation and an operator's close use the same state.
 
-The idle check finds keys by reading the first page of them. A count would have needed a write for each keyed call, and a conversion of every stored session.
+The idle check finds keys by reading them a page at a time, until it meets one. A count would have needed a write for each keyed call, and a conversion of every stored session.
 Pending watches do not keep a session, because repeating one has no effect. Nor do the keys that a node generates for its own resending: otherwise each abandoned
-HTTP session with a call that never returns would stay for ever.
+HTTP session with a call that never returns would stay for ever. The first version discarded such results to get past them. If a later key then kept the
+session, a delayed resend ran again, so the check now keeps a cursor.
 
 ## Whose keys they are
 
@@ -37,4 +38,5 @@ The grant is part of the identity because a session holds references: a client t
 So a rotation that changes the grant starts without keys.
 
 Stored sessions name only a token. A shard's leader learns the labels from the cluster map and assigns the clients in the background. A version 1 archive
-has no labels in its shards, so the keys in it belong to nobody after a restore, as before.
+has no tokens, but its audit log records the label and grant of each. A restore reads them from there, and files each session under a stand-in for its client.
+That fails for a label that the log had to escape, and for a token that was revoked before the upgrade of a running cluster.

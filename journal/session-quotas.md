@@ -14,11 +14,12 @@ Revoking the token freed nothing, and no command showed the session. Reading the
 
 ## Two quotas
 
-One number could not serve. A day of keys at 1,000 calls/s is about 22 GB, and a client cannot free them, while 256 MiB of results that it could discard is
-already a fault. So the session's quota covers only what its client can free, and the client's quota covers everything.
+One number could not serve. A day of keys at 1,000 calls/s is about 22 GB, so the client's quota is as large as a component's. A watch copies an outcome
+without any delivery, so a much smaller quota for each session stops watches.
 
-The Rust client discards after 256 results or 2 s, so with 1 MB results a correct client passes 256 MiB briefly. An error at once would break it, and
-`Overloaded` for ever would hang a client that never discards. A command therefore waits for 5 s, and fails after that.
+The first version refused calls at the session's quota too, after letting them wait 5 s for discards. Reading the clients showed that this could not work. They
+send a session's requests in order through a shrinking window, so the discards would wait behind the refused calls. And a program that awaits a thousand 1 MB results
+together discards none of them in time.
 
 A watch that settles above a quota fails, and can be repeated. A call has had its effect, so its outcome is stored up to twice the client's quota, and
 is then replaced by a rejection that means "unknown". Keeping a reference to the promise in place of a copy was only reasoned about: it helps only where outcomes are shared.
@@ -30,7 +31,7 @@ through the count that the session's row already has, only larger results update
 Messages under 4 KiB are not charged while they are queued, because the queues' limits bound their number.
 
 Rows of format version 1 were never charged. The sums stop at 0 when such rows are freed, so they can be too low until those are gone.
-That avoids reading every stored result during the upgrade, but `recount` cannot check the sums of sessions.
+That avoids reading every stored result during the upgrade. `recount` checks the sums of newer sessions, and every client's account.
 
 ## Revocation
 

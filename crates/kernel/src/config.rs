@@ -32,7 +32,7 @@ pub struct KernelConfig {
     pub storage_quota_bytes: u64,
     /// Most live descendants of a root in this shard. See `docs/limits.md`.
     pub max_descendant_count: u64,
-    /// A session's numbered commands are refused while its numbered results and names exceed this.
+    /// A watch with a large outcome fails while its session stores more than this.
     pub session_quota_bytes: u64,
     /// A client's commands are refused while its sessions in the shard store more than this.
     pub client_quota_bytes: u64,

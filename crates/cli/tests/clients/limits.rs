@@ -200,7 +200,7 @@ async fn results_that_are_never_discarded_do_not_exhaust_memory() {
         let response = client.send_request(request).await.unwrap();
         assert!(matches!(response, Response::Settled(Ok(value)) if value.body.len() > 1_000_000));
     };
-    // Results with keys cannot be discarded, and are outside the session's own quota.
+    // The library owns the session's sequence numbers, and results with keys are never discarded.
     for index in 2..MAX_MEMORY_MIB + 100 {
         let (id, command) = (CommandId::Key(index.to_string()), command.clone());
         send_operation(SessionOperation::Submit { id, trace: TraceId(1), command }).await;
@@ -210,12 +210,16 @@ async fn results_that_are_never_discarded_do_not_exhaust_memory() {
 }
 
 #[tokio::test]
-async fn session_that_never_discards_its_results_stops_at_its_quota() {
+async fn repeated_watches_of_a_large_outcome_stop_at_the_sessions_quota() {
     let cluster = start_capped_node("delivery_recorder.wasm");
     let client = cluster.connect().await;
     let options = SessionOptions { cleanup: Cleanup::Manual, ..Default::default() };
     let session = client.open_session(options).await.unwrap();
-    let command = prepare_large_read(&session.import_name("subject").await.unwrap()).await;
+    let read = prepare_large_read(&session.import_name("subject").await.unwrap()).await;
+    let Command::Call { target, method, arguments, .. } = read else { unreachable!() };
+    let call = Command::Call { target, method, arguments, names_promise: true };
+    let promise = session.submit_raw_command(None, call).get_promise().await.unwrap().get_name();
+    let command = Command::Watch { promise };
     let mut result_count = 0;
     let error = loop {
         match session.submit_raw_command(None, command.clone()).await {

@@ -79,8 +79,7 @@ fn compare_session_sums(shard: ShardId, reader: &dyn StateReader) -> Vec<String>
         let is_open = reader.get(&SessionKey(holder).to_bytes()).is_some();
         // Only a session of format version 1 has an `indexed_token`, and uncharged results.
         if is_open && details.indexed_token.is_none() {
-            let bytes = details.numbered_bytes + details.keyed_bytes;
-            differences.insert(Sender { shard, holder }, bytes as i64);
+            differences.insert(Sender { shard, holder }, details.result_bytes as i64);
         }
     });
     visit_rows(reader, |ResultKey(holder, id), result| {

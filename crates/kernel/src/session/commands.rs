@@ -100,6 +100,8 @@ impl Kernel {
         let row = self.get_session_mut(session);
         row.next_sequence += u64::from(matches!(id, CommandId::Sequence(_)));
         row.result_count += 1;
+        let result_count = row.result_count;
+        self.charge_count(session, result_count);
 
         let mut result = CommandResult {
             fingerprint,
@@ -377,6 +379,7 @@ impl Kernel {
                         self.adjust_name(session, name, -1);
                     }
                 }
+                self.update_account(session);
             }
         }
         None

@@ -154,6 +154,16 @@ impl Kernel {
         principal: Principal,
         id: SessionId,
     ) -> Result<HolderId, RequestError> {
+        // Nearly every request comes from the token of the previous one.
+        let is_repeated = self.store.get(SessionDetailsKey(id.into())).is_some_and(|details| {
+            details.id == id.into()
+                && !details.has_ended
+                && details.tokens.last() == Some(&principal.token)
+        });
+        if is_repeated && id.shard == self.shard && !self.is_restored_holder(id.into()) {
+            self.restart_idle_timeout(id.into());
+            return Ok(id.into());
+        }
         let session = self
             .find_session(id)
             .filter(|&session| self.get_session_id(session) == id && self.is_session_live(session))
@@ -175,18 +185,24 @@ impl Kernel {
         session: HolderId,
         Principal { token, .. }: Principal,
     ) -> Result<(), RequestError> {
-        if !self.get_session_details(session).tokens.contains(&token) {
+        if self.get_session_details(session).tokens.last() != Some(&token) {
             self.sessions.tokens.check_token(token)?;
-            self.get_session_details_mut(session).tokens.push(token);
-        }
-        if self.get_session(session).token != token {
+            let tokens = &mut self.get_session_details_mut(session).tokens;
+            tokens.retain(|other| *other != token);
+            tokens.push(token);
             self.get_session_mut(session).token = token;
         }
-        self.sessions.get_activity(session).last_request_time = self.now.monotonic;
+        self.restart_idle_timeout(session);
         Ok(())
     }
 
+    fn restart_idle_timeout(&mut self, session: HolderId) {
+        let activity = self.sessions.get_activity(session);
+        (activity.last_request_time, activity.unexamined_results) = (self.now.monotonic, None);
+    }
+
     pub(crate) fn check_idle_session(&mut self, session: HolderId) {
+        self.update_account(session);
         if !self.is_session_live(session) {
             return self.end_session(session);
         }
@@ -194,13 +210,19 @@ impl Kernel {
         let activity = self.sessions.activities.get(&session);
         let is_waiting = activity.is_some_and(|activity| !activity.pending_replies.is_empty());
         let timeout = if is_waiting { idle_timeout.max(WAITING_TIMEOUT) } else { idle_timeout };
-        let last_request_time =
-            activity.map_or(self.clock.get_takeover_time(), |activity| activity.last_request_time);
-        match (last_request_time + timeout).duration_since(self.now.monotonic) {
+        match timeout.saturating_sub(self.get_idle_time(session)) {
             Duration::ZERO => self.close_unless_keys_remain(session),
             // The wait can end at any time, and `idle_timeout` applies from then on.
             remaining => self.schedule_idle_check(session, remaining.min(idle_timeout)),
         }
+    }
+
+    /// The time since the session's last request to this leader, or since the leader took over.
+    pub(super) fn get_idle_time(&self, session: HolderId) -> Duration {
+        let request_time =
+            self.sessions.activities.get(&session).map(|activity| activity.last_request_time);
+        let start_time = request_time.unwrap_or_default().max(self.clock.get_takeover_time());
+        self.now.monotonic.duration_since(start_time)
     }
 
     pub(super) fn get_idle_timeout(&mut self, session: HolderId) -> Duration {
@@ -213,22 +235,24 @@ impl Kernel {
         self.cancel_alarm(session, previous_alarm);
     }
 
-    /// Examines one page of the keyed results. It discards those that need no retention, so that
-    /// the next check gets further.
+    /// Examines one page of the keyed results, and leaves the rest to the next idle check.
     fn close_unless_keys_remain(&mut self, session: HolderId) {
-        let mut range = KeyRange::from_prefix::<ResultKey>((session, true));
-        let mut delay = None;
-        for (ResultKey(_, id), result) in self.store.scan_page(&mut range, KEY_PAGE_ROW_COUNT) {
-            match self.find_remaining_retention(session, &id, &result) {
-                None => self.discard_result(session, id),
-                retention => delay = delay.max(retention),
+        let mut range = (self.sessions.get_activity(session).unexamined_results.take())
+            .unwrap_or_else(|| KeyRange::from_prefix::<ResultKey>((session, true)));
+        let page = self.store.scan_bounded_page(&mut range, KEY_PAGE_ROW_COUNT);
+        let retention = (page.into_iter())
+            .filter_map(|(ResultKey(_, id), result)| {
+                self.find_remaining_retention(session, &id, &result)
+            })
+            .max();
+        if retention.is_none() {
+            if range.is_empty() {
+                return self.close_session(session);
             }
+            self.sessions.get_activity(session).unexamined_results = Some(range);
         }
-        match delay.or((!range.is_empty()).then_some(Duration::ZERO)) {
-            // The check must follow the alarm of a result that is due at the same time.
-            Some(delay) => self.schedule_idle_check(session, delay + Duration::from_millis(1)),
-            None => self.close_session(session),
-        }
+        // The check must follow the alarm of a result that is due at the same time.
+        self.schedule_idle_check(session, retention.unwrap_or_default() + Duration::from_millis(1));
     }
 
     /// A lower bound for a pending call. `None` if repeating the command has no second effect, or
@@ -268,13 +292,13 @@ impl Kernel {
 
     pub(super) fn end_session(&mut self, session: HolderId) {
         let is_restored = self.is_restored_holder(session);
-        let had_ended = match self.store.get_mut(SessionDetailsKey(session)) {
-            Some(details) => std::mem::replace(&mut details.has_ended, true),
-            None if is_restored => false,
+        let is_ending = match self.store.get_mut(SessionDetailsKey(session)) {
+            Some(details) => !std::mem::replace(&mut details.has_ended, true),
+            None if is_restored => !self.sessions.activities.contains_key(&session),
             // Its token was revoked in format version 1, so its client is unknown.
             None => return self.close_session(session),
         };
-        if !had_ended {
+        if is_ending {
             self.fail_pending_replies(session);
             let sequences = 0..self.get_session(session).next_sequence;
             self.queue_discard(session, sequences);
@@ -286,7 +310,10 @@ impl Kernel {
         self.fail_pending_replies(session);
         let row = self.store.remove(SessionKey(session)).expect("session is open");
         self.cancel_alarm(session, row.alarm);
-        let details = self.store.get(SessionDetailsKey(session)).cloned();
+        let details = self.store.get_mut(SessionDetailsKey(session)).map(|details| {
+            details.has_ended = true;
+            details.clone()
+        });
         if let Some(token) = details.as_ref().map_or(Some(row.token), |row| row.indexed_token) {
             self.store.delete(SessionIndexKey(token, row.key.clone()));
         }

@@ -17,16 +17,13 @@ impl Kernel {
         let page = self.read_page((), after, limit);
         let summarize_session = |(SessionKey(session), row): (_, Session)| {
             let usage = self.measure_session(session);
-            let activity = self.sessions.activities.get(&session);
-            let last_request_time = activity
-                .map_or(self.clock.get_takeover_time(), |activity| activity.last_request_time);
             SessionSummary {
                 session: self.get_session_id(session),
                 first_id: session.to_session(self.shard),
                 token: row.token,
                 key: row.key,
                 has_ended: !self.is_session_live(session),
-                idle_s: self.now.monotonic.duration_since(last_request_time).as_secs(),
+                idle_s: self.get_idle_time(session).as_secs(),
                 idle_timeout_s: row.idle_timeout_s,
                 result_count: row.result_count,
                 reference_count: self.store.get_usage(session).live.imports,

@@ -25,6 +25,7 @@ use crate::{
     Kernel,
     identity::{HolderId, Identity},
     storage::{
+        KeyRange,
         rows::{Entry, Referent, Session, SessionDetails},
         schema::{EntryKey, ImportNameKey, KeyedUseKey, SessionDetailsKey, SessionKey},
     },
@@ -47,8 +48,8 @@ struct SessionActivity {
     last_request_time: MonotonicTime,
     pending_replies: SeededHashMap<CommandId, PendingReply>,
     writers: fencing::Writers,
-    /// Since when numbered commands have found the session above its quota.
-    excess_time: Option<MonotonicTime>,
+    /// The keyed results that the idle check in progress has yet to examine.
+    unexamined_results: Option<KeyRange>,
 }
 
 impl Sessions {
@@ -150,9 +151,7 @@ impl Kernel {
                 if options.is_target_cached && self.has_ended_owner(identity) {
                     return Err(results::create_stale_target_error());
                 }
-                let name = self.hold_identity(session, identity);
-                self.update_account(session);
-                Ok(Some(Response::Imported(name)))
+                Ok(Some(Response::Imported(self.hold_identity(session, identity))))
             }
             SessionOperation::Identify(name) => {
                 // Any caller can ask whose upgrade rejected its call.
@@ -221,6 +220,8 @@ impl Kernel {
             let name =
                 self.names.allocate_name(session, identity.get_name_kind(), crate::names::DURABLE);
             self.insert_import(session, name, identity, 1);
+            let import_count = self.store.get_usage_mut(session).live.imports;
+            self.charge_count(session, import_count);
             return name;
         };
         if self.get_name_count(session, name) == 0 {

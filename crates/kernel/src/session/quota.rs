@@ -4,8 +4,6 @@
 //! A session's usage is computed from counts that its rows keep anyway. Only a large result adds a
 //! write, and the client's account follows the usage in steps of [`ACCOUNT_STEP_BYTES`].
 
-use std::time::Duration;
-
 use vatwork_types::{ClientId, session::CommandId};
 
 use crate::{
@@ -13,7 +11,7 @@ use crate::{
     identity::HolderId,
     quota::{IMPORT_BYTES, RESULT_BYTES, get_excess_result_bytes},
     storage::{
-        rows::{ClientAccount, CommandResult, SessionDetails},
+        rows::{ClientAccount, CommandResult, SessionDetails, Subscription},
         schema::{ClientAccountKey, SessionDetailsKey, SessionKey, UsageKey},
     },
     transaction::check_limit,
@@ -22,17 +20,14 @@ use crate::{
 /// The charge for a session's own rows, apart from the three copies of its key.
 const SESSION_BYTES: u64 = 1024;
 const ACCOUNT_STEP_BYTES: u64 = 16 << 10;
-const RESULTS_PER_STEP: u64 = ACCOUNT_STEP_BYTES / RESULT_BYTES;
-/// How long commands wait for discards before an excess over the session's quota is an error.
-const DISCARD_TIMEOUT: Duration = Duration::from_secs(5);
-/// At this multiple of a client's quota, not even refusals and the outcomes of calls are stored.
-const HARD_LIMIT_FACTOR: u64 = 2;
+/// The multiple of a client's quota up to which the outcomes of its pending calls are stored.
+const OUTCOME_LIMIT_FACTOR: u64 = 2;
+/// The same for the refusals of its numbered commands.
+const REFUSAL_LIMIT_FACTOR: u64 = 3;
 
 /// In bytes.
 #[derive(Clone, Copy, Default)]
 pub struct SessionUsage {
-    /// Its numbered results and its names, which the client can free at any time.
-    pub releasable: u64,
     pub total: u64,
     /// The total of all of the client's sessions in this shard.
     pub client_total: u64,
@@ -47,7 +42,7 @@ pub enum QuotaVerdict {
 
 impl Kernel {
     pub(super) fn check_session_count(&mut self, client: ClientId) -> Result<(), String> {
-        let account = self.store.get(ClientAccountKey(client)).copied().unwrap_or_default();
+        let account = self.get_account(client);
         let limit = self.config.max_client_session_count;
         check_limit("client_session_count", account.session_count + 1, limit)
     }
@@ -63,68 +58,58 @@ impl Kernel {
         }
     }
 
-    fn check_session_quota(
-        &self,
-        SessionUsage { releasable, .. }: SessionUsage,
-    ) -> Result<(), String> {
+    fn check_session_quota(&self, session_bytes: u64) -> Result<(), String> {
         match self.config.session_quota_bytes {
-            quota_bytes if releasable > quota_bytes => Err(format!(
-                "session_bytes={releasable} exceeds session_quota_bytes={quota_bytes}; discard \
+            quota_bytes if session_bytes > quota_bytes => Err(format!(
+                "session_bytes={session_bytes} exceeds session_quota_bytes={quota_bytes}; discard \
                  results and release references"
             )),
             _ => Ok(()),
         }
     }
 
-    fn exceeds_hard_limit(&self, usage: SessionUsage) -> bool {
-        usage.client_total / HARD_LIMIT_FACTOR > self.config.client_quota_bytes
-    }
-
     /// Decides about a new command that can make the session grow.
     pub(super) fn judge_command(&mut self, session: HolderId, id: &CommandId) -> QuotaVerdict {
-        let (usage, now) = (self.update_account(session), self.now.monotonic);
-        let is_numbered = matches!(id, CommandId::Sequence(_));
-        match self.check_client_quota(usage.client_total) {
-            // The refusal of a numbered command is a stored result too.
-            Err(_) if is_numbered && self.exceeds_hard_limit(usage) => return QuotaVerdict::Wait,
-            Err(message) => return QuotaVerdict::Refuse(message),
-            Ok(()) if !is_numbered => return QuotaVerdict::Admit,
-            Ok(()) => {}
-        }
-        let result = self.check_session_quota(usage);
-        let excess_time = &mut self.sessions.get_activity(session).excess_time;
-        let Err(message) = result else {
-            *excess_time = None;
+        let client = self.get_session_details(session).client;
+        if self.get_account(client).byte_count <= self.config.client_quota_bytes {
             return QuotaVerdict::Admit;
-        };
-        match now < *excess_time.get_or_insert(now) + DISCARD_TIMEOUT {
-            true => QuotaVerdict::Wait,
-            false => QuotaVerdict::Refuse(message),
+        }
+        let client_bytes = self.update_account(session).client_total;
+        let can_store_refusal =
+            client_bytes / REFUSAL_LIMIT_FACTOR <= self.config.client_quota_bytes;
+        match self.check_client_quota(client_bytes) {
+            Ok(()) => QuotaVerdict::Admit,
+            Err(_) if matches!(id, CommandId::Sequence(_)) && !can_store_refusal => {
+                QuotaVerdict::Wait
+            }
+            Err(message) => QuotaVerdict::Refuse(message),
         }
     }
 
     /// Whether a pending command can store an outcome of `outcome_bytes`. A watch can be repeated
-    /// later, but a call has had its effect, so its outcome is kept up to the hard limit.
+    /// later, but a call has had its effect, so its outcome is kept for longer.
     pub(super) fn check_outcome_quota(
         &mut self,
         session: HolderId,
-        id: &CommandId,
         outcome_bytes: u64,
-        is_call: bool,
+        subscription: Subscription,
     ) -> Result<(), String> {
         if outcome_bytes <= RESULT_BYTES {
             return Ok(());
         }
         let usage = self.update_account(session);
-        if is_call && !self.exceeds_hard_limit(usage) {
-            return Ok(());
+        match self.is_call(subscription) {
+            true if usage.client_total / OUTCOME_LIMIT_FACTOR <= self.config.client_quota_bytes => {
+                Ok(())
+            }
+            _ => self
+                .check_client_quota(usage.client_total)
+                .and(self.check_session_quota(usage.total)),
         }
-        self.check_client_quota(usage.client_total)?;
-        if matches!(id, CommandId::Key(_)) { Ok(()) } else { self.check_session_quota(usage) }
     }
 
     /// Counts a result in with a `sign` of 1, and out with -1. Results of format version 1 were
-    /// never counted in, so the sums stop at 0.
+    /// never counted in, so the sum stops at 0.
     pub(super) fn charge_result(
         &mut self,
         session: HolderId,
@@ -136,14 +121,14 @@ impl Kernel {
         if bytes > 0
             && let Some(details) = self.store.get_mut(SessionDetailsKey(session))
         {
-            let sum = match id {
-                CommandId::Sequence(_) => &mut details.numbered_bytes,
-                CommandId::Key(_) => &mut details.keyed_bytes,
-            };
-            *sum = sum.saturating_add_signed(sign * bytes as i64);
+            details.result_bytes = details.result_bytes.saturating_add_signed(sign * bytes as i64);
+            self.update_account(session);
         }
-        // The number of results is part of the usage too.
-        if bytes > 0 || self.get_session(session).result_count.is_multiple_of(RESULTS_PER_STEP) {
+    }
+
+    /// The session's number of results or of names has just changed by one, to `count`.
+    pub(super) fn charge_count(&mut self, session: HolderId, count: u64) {
+        if count.is_multiple_of(ACCOUNT_STEP_BYTES / RESULT_BYTES) {
             self.update_account(session);
         }
     }
@@ -156,11 +141,10 @@ impl Kernel {
             return SessionUsage { total: queued_bytes, ..SessionUsage::default() };
         };
         let row_bytes = SESSION_BYTES + 3 * row.key.len() as u64 + RESULT_BYTES * row.result_count;
-        let (numbered_bytes, keyed_bytes) = (self.store.get(SessionDetailsKey(session)))
-            .map_or((0, 0), |details| (details.numbered_bytes, details.keyed_bytes));
-        let releasable = numbered_bytes + IMPORT_BYTES * import_count;
-        let total = releasable + row_bytes + keyed_bytes + queued_bytes;
-        SessionUsage { releasable, total, client_total: total }
+        let result_bytes =
+            self.store.get(SessionDetailsKey(session)).map_or(0, |details| details.result_bytes);
+        let total = row_bytes + result_bytes + IMPORT_BYTES * import_count + queued_bytes;
+        SessionUsage { total, client_total: total }
     }
 
     pub(super) fn update_account(&mut self, session: HolderId) -> SessionUsage {
@@ -170,13 +154,17 @@ impl Kernel {
         else {
             return usage;
         };
-        let account = self.store.get(ClientAccountKey(client)).expect("session has an account");
+        let account = self.get_account(client);
         let client_total = account.byte_count - charged_bytes + usage.total;
         if charged_bytes.abs_diff(usage.total) >= ACCOUNT_STEP_BYTES {
             self.get_session_details_mut(session).charged_bytes = usage.total;
             self.get_account_mut(client).byte_count = client_total;
         }
         SessionUsage { client_total, ..usage }
+    }
+
+    fn get_account(&mut self, client: ClientId) -> ClientAccount {
+        self.store.get(ClientAccountKey(client)).copied().unwrap_or_default()
     }
 
     fn get_account_mut(&mut self, client: ClientId) -> &mut ClientAccount {

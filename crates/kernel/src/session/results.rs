@@ -169,7 +169,7 @@ impl Kernel {
             unreachable!("only a pending command is subscribed");
         };
         self.charge_result(session, &id, &result, -1);
-        let state = self.translate_outcome(session, &id, subscription);
+        let state = self.translate_outcome(session, subscription);
         self.adjust_promise(promise, -1);
         if let Some(pending) = self.take_pending_reply(session, &id) {
             self.sessions.get_activity(session).last_request_time = self.now.monotonic;
@@ -192,15 +192,13 @@ impl Kernel {
     fn translate_outcome(
         &mut self,
         session: HolderId,
-        id: &CommandId,
         subscription: Subscription,
     ) -> Result<Outcome, String> {
         let outcome = self.store.get_promise(subscription.promise).outcome.as_ref();
         let outcome_bytes = outcome.map_or(0, get_outcome_bytes) as u64;
-        let is_call = self.is_call(subscription);
-        let outcome = match self.check_outcome_quota(session, id, outcome_bytes, is_call) {
+        let outcome = match self.check_outcome_quota(session, outcome_bytes, subscription) {
             Ok(()) => self.copy_outcome(subscription.promise),
-            Err(message) if is_call => {
+            Err(message) if self.is_call(subscription) => {
                 let causes = vec![create_failure(&message).reason];
                 Err(Rejection { causes, ..Reason::ResolverDropped.into() })
             }
@@ -258,6 +256,8 @@ impl Kernel {
         let Some(result) = self.store.remove(ResultKey(session, id.clone())) else { return };
         if let Some(row) = self.store.get_mut(SessionKey(session)) {
             row.result_count -= 1;
+            let result_count = row.result_count;
+            self.charge_count(session, result_count);
             self.charge_result(session, &id, &result, -1);
         }
         self.adjust_names(session, result.iter_names(), -1);

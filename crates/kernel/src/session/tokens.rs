@@ -77,11 +77,13 @@ impl Kernel {
         let tokens = details.map_or(&[last_token][..], |details| &details.tokens).to_vec();
         let valid_tokens =
             Vec::from_iter(tokens.iter().copied().filter(|id| !revoked.contains(id)));
-        if valid_tokens.is_empty() {
+        let Some(&last_token) = valid_tokens.last() else {
             // The nodes end the token's streams as unauthenticated, which answers waiting requests.
             self.sessions.activities.remove(&session);
-            self.end_session(session);
-        } else if valid_tokens != tokens {
+            return self.end_session(session);
+        };
+        if valid_tokens != tokens {
+            self.get_session_mut(session).token = last_token;
             self.get_session_details_mut(session).tokens = valid_tokens;
         }
     }

@@ -386,22 +386,20 @@ pub struct SessionDetails {
     /// The session remains only for its idempotency keys.
     pub has_ended: bool,
     pub client: ClientId,
-    /// The valid tokens that have used it. It ends when the last is revoked.
+    /// The valid tokens that have used it, the most recent one last. It ends when all are revoked.
     pub tokens: Vec<TokenId>,
     /// The token of its row in `session_index`.
     pub indexed_token: Option<TokenId>,
     pub owner: ProcessId,
     /// What its large results cost beyond the charge for every result.
-    pub numbered_bytes: u64,
-    pub keyed_bytes: u64,
+    pub result_bytes: u64,
     /// Its part of [`ClientAccount::byte_count`].
     pub charged_bytes: u64,
 }
 
 impl SessionDetails {
     pub fn new(id: HolderId, client: ClientId, token: TokenId) -> Self {
-        let (has_ended, indexed_token, owner, numbered_bytes, keyed_bytes, charged_bytes) =
-            Default::default();
+        let (has_ended, indexed_token, owner, result_bytes, charged_bytes) = Default::default();
         Self {
             id,
             has_ended,
@@ -409,8 +407,7 @@ impl SessionDetails {
             tokens: vec![token],
             indexed_token,
             owner,
-            numbered_bytes,
-            keyed_bytes,
+            result_bytes,
             charged_bytes,
         }
     }

@@ -127,3 +127,27 @@ fn operator_ends_a_session_and_discards_its_keys_only_on_request() {
     }
     client.audit_state();
 }
+
+#[test]
+fn idle_session_that_a_key_keeps_still_recognizes_a_single_use_key() {
+    let mut client = Client::new(1);
+    let (service, component) = spawn_component(&mut client, 1);
+    client.call_method::<()>(service.admin, SUSPEND, ());
+    let mut process = Process::open(&mut client, 1, create_principal(2, "a"), "key", 0);
+    let call = create_call(process.import_root(&mut client, component), "add", 1);
+    // The last key is on a later page than the others.
+    let keys = Vec::from_iter(
+        (0..200).map(|index| format!("{SINGLE_USE_KEY_PREFIX}{index}")).chain(["invoice".into()]),
+    );
+    let send_calls = |client: &mut Client, process: &mut Process| {
+        keys.iter().for_each(|key| _ = process.send_command(client, Some(key), call.clone()));
+        client.run_for(Duration::from_secs(1));
+    };
+    send_calls(&mut client, &mut process);
+    client.restart_leader(1);
+    client.run_for(Duration::from_secs(30));
+    send_calls(&mut client, &mut process);
+    client.call_method::<()>(service.admin, RESUME, ());
+    client.run_until_idle();
+    assert_eq!(client.call_method::<u64>(service.root, "add", 0), 201);
+}

@@ -34,7 +34,7 @@ fn sum_bytes(client: &mut Client) -> u64 {
 }
 
 #[test]
-fn session_above_its_quota_waits_for_discards_and_then_gets_an_error() {
+fn watches_fail_above_the_sessions_quota_until_results_are_discarded() {
     let config = KernelConfig { session_quota_bytes: QUOTA_BYTES, ..Default::default() };
     let mut client = Client::with_config(1, config);
     let (_, component) = spawn_component(&mut client, 1);
@@ -43,15 +43,13 @@ fn session_above_its_quota_waits_for_discards_and_then_gets_an_error() {
     let watch = Command::Watch { promise: start_large_promise(&mut client, &mut process, root) };
     let mut responses = (0..1000).map(|_| process.run_command(&mut client, None, watch.clone()));
     let response = responses.find(|response| !is_fulfilled(response));
-    assert!(matches!(response, Some(Response::Refused(RequestError::Overloaded { .. }))));
+    assert_invalid(response.unwrap(), "session_quota_bytes=1048576");
+    assert_invalid(
+        process.run_command(&mut client, Some("key"), watch.clone()),
+        "session_quota_bytes",
+    );
     assert!((QUOTA_BYTES..2 * QUOTA_BYTES).contains(&sum_bytes(&mut client)));
 
-    process.next_sequence -= 1;
-    client.run_for(Duration::from_secs(6));
-    assert_invalid(
-        process.run_command(&mut client, None, watch.clone()),
-        "session_quota_bytes=1048576",
-    );
     let ranges = std::iter::once(0..process.next_sequence).collect();
     process.run_operation(&mut client, SessionOperation::DiscardResults(ranges));
     assert!(is_fulfilled(&process.run_command(&mut client, None, watch)));
