@@ -66,6 +66,10 @@ fn describe_identity(
     text.add_row(&[&"Version", &format_args!("{} {}", manifest.name, manifest.version)]);
     text.add_row(&[&"Module", &summary.module]);
     text.add_row(&[&"Incarnation", &summary.incarnation]);
+    if let Some(parent) = summary.parent {
+        text.add_row(&[&"Parent", &parent]);
+        text.add_row(&[&"Ancestors, root first", &format_list(&summary.ancestors)]);
+    }
     if !summary.labels.is_empty() {
         text.add_row(&[&"Labels", &format_labels(summary)]);
     }

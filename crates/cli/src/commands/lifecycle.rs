@@ -13,10 +13,20 @@ pub struct TerminateArguments {
     /// Kept in the component's exit record
     #[arg(long, default_value = "terminated by an operator")]
     reason: String,
+    /// Also terminate every component that it spawned, directly or indirectly
+    #[arg(long)]
+    tree: bool,
 }
 
 pub fn run_terminate(arguments: TerminateArguments) -> Result<()> {
     arguments.component.run_command(async |operator, component| {
+        if arguments.tree {
+            operator.terminate_tree(component, &arguments.reason).await?;
+            return arguments.component.output.print_summary(
+                &json!({"component": component, "status": "terminated", "includes_descendants": true}),
+                format_args!("{} and its descendants are terminated", arguments.component.name),
+            );
+        }
         operator.terminate(component, &arguments.reason).await?;
         print_status(&arguments.component, component, "terminated")
     })

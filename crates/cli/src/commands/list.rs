@@ -5,7 +5,7 @@ use serde::Serialize;
 use vatwork_types::inspect::{ComponentStatus, ComponentSummary};
 
 use crate::{
-    connection::ConnectionOptions,
+    connection::{ConnectionOptions, resolve_component},
     input,
     output::{OutputOptions, Text, format_list},
 };
@@ -18,6 +18,9 @@ pub struct Arguments {
     /// List only components that are suspended, have queued events or dead letters, or have trapped since their last upgrade
     #[arg(long)]
     problems: bool,
+    /// List only this component and those that it spawned, directly or indirectly
+    #[arg(long, value_name = "COMPONENT")]
+    tree: Option<String>,
     /// Include terminated components
     #[arg(long)]
     all: bool,
@@ -36,8 +39,13 @@ struct ComponentRow {
 
 pub fn run(arguments: Arguments) -> Result<()> {
     arguments.connection.run_command(async |operator| {
-        let (mut names, summaries) =
+        let (mut names, mut summaries) =
             tokio::try_join!(operator.list_names_by_component(), operator.list_components())?;
+        if let Some(name) = &arguments.tree {
+            let tree = resolve_component(operator, name).await?;
+            summaries
+                .retain(|summary| summary.component == tree || summary.ancestors.contains(&tree));
+        }
         let rows: Vec<_> = summaries
             .into_iter()
             .filter(|summary| arguments.is_selected(summary))
@@ -71,6 +79,7 @@ fn describe_components(text: &mut Text, rows: &[ComponentRow]) {
         "QUEUED",
         "TRAPS",
         "DEAD LETTERS",
+        "PARENT",
         "LABELS",
     ]);
     for ComponentRow { name, summary } in rows {
@@ -83,6 +92,7 @@ fn describe_components(text: &mut Text, rows: &[ComponentRow]) {
             &summary.queued_event_count,
             &summary.trap_count,
             &summary.dead_letter_count,
+            &summary.parent.map_or("-".to_owned(), |parent| parent.to_string()),
             &format_labels(summary),
         ]);
     }

@@ -160,6 +160,13 @@ impl Operator {
         self.call_admin(component, services::TERMINATE, &arguments).await
     }
 
+    /// Terminates `component` and all that descend from it by spawning, whichever of them have
+    /// already ended. Returns once none of them runs in any shard.
+    pub async fn terminate_tree(&self, component: ComponentId, reason: &str) -> Result<()> {
+        let arguments = TerminateArguments { reason: reason.to_owned() };
+        self.call_admin(component, services::TERMINATE_TREE, &arguments).await
+    }
+
     pub async fn suspend(&self, component: ComponentId) -> Result<()> {
         self.call_admin(component, services::SUSPEND, &NoArguments {}).await
     }

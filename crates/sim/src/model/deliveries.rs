@@ -54,7 +54,11 @@ impl Model {
     fn replay_start(&mut self, actor: Actor, version: Version, root: LocalName, arguments: &Value) {
         let (target, module) = match &self.messages[self.find_message(arguments)].kind {
             &MessageKind::Spawn(module) => {
-                self.create_component(actor, root);
+                self.create_component(
+                    actor,
+                    root,
+                    self.messages[self.find_message(arguments)].sender,
+                );
                 (Identity::Spawner, Some(module))
             }
             MessageKind::Upgrade(module, options) => {
@@ -82,14 +86,16 @@ impl Model {
         self.receive_message(target, actor, arguments);
     }
 
-    fn create_component(&mut self, actor: Actor, root: LocalName) {
+    fn create_component(&mut self, actor: Actor, root: LocalName, spawner: Actor) {
         self.coverage.add_count("delivery: spawn", 1);
         let mut state = ComponentState::default();
         state.objects.insert(root, ObjectState::Live(Durability::Durable, Value::null()));
         let component = Component {
             incarnation: 0,
             delivery_count: 0,
-            is_termination_requested: false,
+            is_termination_requested: self.is_in_terminated_tree(spawner),
+            is_tree_termination_requested: self.is_in_terminated_tree(spawner),
+            spawner,
             is_termination_proven: false,
             modules: Vec::new(),
             monitor: self.create_promise(actor, false),

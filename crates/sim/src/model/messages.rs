@@ -4,7 +4,9 @@ use std::convert::Infallible;
 
 use vatwork_abi::{
     Incarnation, LocalName, ModuleHash, NameKind, Value,
-    services::{SPAWN, SpawnArguments, TERMINATE, UPGRADE, UpgradeArguments, UpgradeOptions},
+    services::{
+        SPAWN, SpawnArguments, TERMINATE, TERMINATE_TREE, UPGRADE, UpgradeArguments, UpgradeOptions,
+    },
 };
 use vatwork_checker::{Actor, MessageId};
 use vatwork_native_engine::from_value;
@@ -131,6 +133,9 @@ impl Model {
             }
             Identity::Admin(component) if method == TERMINATE => {
                 self.get_component_mut(component).is_termination_requested = true;
+            }
+            Identity::Admin(component) if method == TERMINATE_TREE => {
+                self.request_tree_termination(component)
             }
             _ => {}
         }

@@ -67,6 +67,10 @@ pub struct Component {
     pub delivery_count: u64,
     /// Its `Exit` has committed, or a client has submitted a `terminate`.
     pub is_termination_requested: bool,
+    /// A client has submitted a `terminate_tree` for it or for an ancestor.
+    is_tree_termination_requested: bool,
+    /// The component or session that spawned it.
+    spawner: Actor,
     /// A proof has been seen, so no delivery can follow.
     is_termination_proven: bool,
     /// Indexes of the module of each incarnation.
@@ -165,6 +169,21 @@ impl Model {
     pub fn is_proof_of(&self, holder: Actor, proof: LocalName, object: LocalName) -> bool {
         self.get_identity(holder, proof).get_component()
             == self.get_identity(holder, object).get_component()
+    }
+
+    fn request_tree_termination(&mut self, tree: Actor) {
+        let component = self.get_component_mut(tree);
+        (component.is_termination_requested, component.is_tree_termination_requested) =
+            (true, true);
+        let children = self.components.iter().filter(|(_, child)| child.spawner == tree);
+        for child in Vec::from_iter(children.map(|(actor, _)| *actor)) {
+            self.coverage.add_count("descendant of a terminated tree", 1);
+            self.request_tree_termination(child);
+        }
+    }
+
+    fn is_in_terminated_tree(&self, actor: Actor) -> bool {
+        self.components.get(&actor).is_some_and(|component| component.is_tree_termination_requested)
     }
 
     pub fn get_component_mut(&mut self, component: Actor) -> &mut Component {

@@ -208,7 +208,9 @@ impl Model {
                     message.get_step().is_some_and(|step| step.failure_mode != FailureMode::Never);
                 let has_proof =
                     message.arguments.slots.iter().any(|slot| matches!(slot, Identity::Proof(_)));
-                ("refusal: start failed", fails || has_proof)
+                let is_orphan =
+                    service == Identity::Spawner && self.is_in_terminated_tree(message.sender);
+                ("refusal: start failed", fails || has_proof || is_orphan)
             }
             ServiceError::AlreadyTerminated => {
                 let component = service.get_component().map(|actor| &self.components[&actor]);

@@ -211,7 +211,7 @@ impl Workload {
         } else {
             (
                 self.choose_admin(session)?,
-                TERMINATE,
+                if self.cluster.random.random() { TERMINATE } else { TERMINATE_TREE },
                 to_value(TerminateArguments { reason: "intentional".into() }),
             )
         };
