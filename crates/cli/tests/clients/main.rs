@@ -13,6 +13,7 @@ mod library;
 mod limits;
 mod local_cluster;
 mod monitoring;
+mod multipliers;
 mod outcomes;
 mod projects;
 #[cfg(target_os = "linux")]

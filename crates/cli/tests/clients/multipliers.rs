@@ -1,7 +1,7 @@
 //! Calls that cause a large or unbounded amount of work stop no shard.
 
 use serde_json::{Value, json};
-use vatwork_client::NoArguments;
+use vatwork_client::{NoArguments, SessionPool};
 use vatwork_types::NodeId;
 
 use crate::support::{TestCluster, assert_contains, wait_until};
@@ -20,8 +20,8 @@ fn list_components(cluster: &TestCluster, flags: &str) -> Vec<Value> {
 #[tokio::test(flavor = "multi_thread")]
 async fn large_rejection_reaches_every_follower_of_its_promise() {
     let cluster = start_cluster();
-    let session = cluster.connect().await.open_session("multiplier").await.unwrap();
-    let multiplier = session.import_name("multiplier").await.unwrap();
+    let client = cluster.connect().await;
+    let multiplier = SessionPool::new(&client).get_named_root("multiplier").await.unwrap();
     let reports = [(); 130].map(|()| multiplier.call::<String>("get_report", &NoArguments {}));
     multiplier.call::<()>("reject_report", &json!({"byte_count": 1_048_000})).await.unwrap();
     assert_eq!(cluster.run_json(r#"call counter increment {"amount":1}"#), 1);
