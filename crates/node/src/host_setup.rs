@@ -92,6 +92,7 @@ fn build_host_config(config: &NodeConfig, cluster: &ClusterFile, store: &Store) 
     host_config.read_thread_cpu_time = read_thread_cpu_time;
     host_config.kernel.slice_clock = Some(read_slice_clock);
     host_config.kernel.node_cache_bytes = usize::from(config.row_cache_mib.get()) << 20;
+    host_config.kernel.max_descendant_count = config.max_descendant_count.get().into();
     host_config.kernel.storage_quota_bytes = u64::from(config.storage_quota_mib.get()) << 20;
     host_config.kernel.client_quota_bytes = u64::from(config.client_quota_mib.get()) << 20;
     let replication = &mut host_config.replication;

@@ -103,6 +103,8 @@ define_settings! {
     storage_quota_mib: NonZeroU32 = const { NonZeroU32::new(16_384).unwrap() },
     /// Most that the sessions of one client store in one shard, in MiB [default: 16384]
     client_quota_mib: NonZeroU32 = const { NonZeroU32::new(16_384).unwrap() },
+    /// Most live descendants of one component in a shard [default: 65536]
+    max_descendant_count: NonZeroU32 = const { NonZeroU32::new(65_536).unwrap() },
     /// Decoded rows of all shards that the node leads, in MiB [default: 32]
     row_cache_mib: NonZeroU16 = const { NonZeroU16::new(32).unwrap() },
     /// Block cache of the state store, in MiB [default: 48]
