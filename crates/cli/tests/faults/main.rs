@@ -1,6 +1,7 @@
 //! Faults of real node processes under load. Each test ends by checking that every message was
 //! delivered exactly once and in order, and that every reply matches the final state.
 
+mod binary_upgrades;
 mod compilation;
 mod crashes;
 mod damage;
