@@ -187,6 +187,9 @@ mod tests {
         let mut pins = vatwork_pins::Pins::default();
         pins.add_transient::<Header>("packet header");
         pins.add_transient::<PeerMessage>("peer message");
+        for conversion in crate::BuildFormats::CURRENT.peer_messages {
+            pins.add_conversion("peer message", conversion.version);
+        }
         pins.assert_pinned("peers");
     }
 }

@@ -21,6 +21,8 @@ pub struct Pins {
     tracer: Tracer,
     /// The roots that only pass between running nodes.
     transient_roots: BTreeSet<String>,
+    /// The roots that are described by text, and not traced from a type.
+    text_roots: BTreeSet<String>,
     /// Prefixes of root names, each with the version whose migration converts those roots.
     conversions: Vec<(String, FormatVersion)>,
 }
@@ -41,6 +43,7 @@ impl Pins {
     /// Adds a stored root that is described by `text`.
     pub fn add_text(&mut self, root: &str, text: &str) {
         self.tracer.description.add_root(root, text.to_owned());
+        self.text_roots.insert(root.to_owned());
     }
 
     /// Adds a sample of a stored encoding that is written without serde.
@@ -84,10 +87,11 @@ impl Pins {
         for version in (1..FormatVersion::CURRENT.0).map(FormatVersion) {
             // A pin is missing in the versions that precede its first root.
             let Ok(text) = fs::read_to_string(get_path(version)) else { continue };
-            let problems = self.list_unreadable_roots(&Description::parse(&text), version);
+            let is_writable = version >= FormatVersion::OLDEST_WRITABLE;
+            let problems = self.list_problems(&Description::parse(&text), version, is_writable);
             assert!(
                 problems.is_empty(),
-                "data stored in version={version} would be misread. Undo the change, or add a \
+                "data would be misread between this version and version={version}. Undo the change, or add a \
                  conversion as in docs/formats.md:\n{}",
                 problems.join("\n")
             );
@@ -101,16 +105,27 @@ impl Pins {
         );
     }
 
-    fn list_unreadable_roots(&self, old: &Description, old_version: FormatVersion) -> Vec<String> {
+    /// With `is_writable`, builds of both versions run together, so each must read all of the other.
+    fn list_problems(
+        &self,
+        old: &Description,
+        old_version: FormatVersion,
+        is_writable: bool,
+    ) -> Vec<String> {
+        let new = &self.tracer.description;
         let is_converted = |root: &str| {
             let mut conversions = self.conversions.iter();
             conversions.any(|(prefix, version)| *version > old_version && root.starts_with(prefix))
         };
-        old.iter_roots()
-            .filter(|root| !self.transient_roots.contains(*root) && !is_converted(root))
-            .filter_map(|root| {
-                let problem = self.tracer.description.check_readable(old, root).err()?;
-                Some(format!("{root}: {problem}"))
+        let old_roots =
+            old.iter_roots().filter(|root| is_writable || !self.transient_roots.contains(*root));
+        let new_roots =
+            new.iter_roots().filter(|root| is_writable && !self.text_roots.contains(*root));
+        (old_roots.map(|root| (root, old, new, "")))
+            .chain(new_roots.map(|root| (root, new, old, ", as the older build sees it")))
+            .filter(|(root, ..)| !is_converted(root))
+            .filter_map(|(root, writer, reader, note)| {
+                Some(format!("{root}{note}: {}", reader.check_readable(writer, root).err()?))
             })
             .collect()
     }
@@ -148,9 +163,9 @@ mod tests {
         pins
     }
 
-    fn list_problems(pins: &Pins) -> Vec<String> {
+    fn list_problems(pins: &Pins, is_writable: bool) -> Vec<String> {
         let old = Description::parse(&trace_row::<Event>().tracer.description.to_string());
-        pins.list_unreadable_roots(&old, FormatVersion(1))
+        pins.list_problems(&old, FormatVersion(1), is_writable)
     }
 
     macro_rules! trace_variants {
@@ -162,14 +177,16 @@ mod tests {
     }
 
     #[test]
-    fn appended_variant_and_new_names_are_compatible() {
+    fn appended_variant_and_new_names_are_compatible_unless_the_older_build_still_runs() {
         let pins = trace_variants!(
             Halt,
             Send { number: u64, count: u64 },
             Nested(Box<Changed>, bool),
             New(u8)
         );
-        assert_eq!(list_problems(&pins), [""; 0]);
+        assert_eq!(list_problems(&pins, false), [""; 0]);
+        assert_eq!(list_problems(&pins, true).len(), 1);
+        assert_eq!(list_problems(&trace_row::<Event>(), true), [""; 0]);
     }
 
     #[test]
@@ -193,9 +210,9 @@ mod tests {
             ),
             Pins::default(),
         ] {
-            assert_eq!(list_problems(&pins).len(), 1, "{}", pins.tracer.description);
+            assert_eq!(list_problems(&pins, false).len(), 1, "{}", pins.tracer.description);
             pins.add_conversion("table 1 ", FormatVersion(2));
-            assert_eq!(list_problems(&pins), [""; 0]);
+            assert_eq!(list_problems(&pins, false), [""; 0]);
         }
     }
 }

@@ -10,7 +10,8 @@ use crate::{
     message::StateDescriptor,
 };
 
-const FORMAT_VERSION: u8 = 1;
+/// The last version that changed these values.
+const FORMAT_VERSION: u8 = vatwork_types::format::FormatVersion::V1.0;
 
 /// The stored data of a replica cannot be used.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]

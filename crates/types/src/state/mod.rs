@@ -86,7 +86,8 @@ impl<'a> Write<'a> {
     }
 }
 
-const WRITE_SET_VERSION: u8 = 1;
+/// The last version that changed the layout.
+const WRITE_SET_VERSION: u8 = crate::format::FormatVersion::V1.0;
 
 /// Writes that apply atomically and in order: the payload of one log entry.
 ///
