@@ -75,6 +75,12 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "A replica of shard {{ $labels.shard }} is short of disk space, which has halved the storage quota."
+      - alert: VatworkUnderReplicated
+        expr: max by (job) (vatwork_node_under_replicated_shard_count) > 0
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "Shards have fewer replicas than the replica count. Add nodes, or run `vatwork cluster set-replicas`."
       - alert: VatworkStoreDamaged
         expr: vatwork_storage_finding_count > 0
         for: 5m

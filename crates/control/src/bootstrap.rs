@@ -15,7 +15,8 @@ use crate::{
 
 /// The version of the computed map. Every map that the control group commits has a higher one.
 pub const INITIAL_MAP_VERSION: u64 = 1;
-const MAX_REPLICA_COUNT: usize = 5;
+pub const DEFAULT_REPLICA_COUNT: u32 = 3;
+pub const MAX_REPLICA_COUNT: u32 = 5;
 
 /// Identical on every founding node, for the life of the cluster.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -23,8 +24,7 @@ pub struct BootstrapConfig {
     pub nodes: BTreeMap<NodeId, NodeDescriptor>,
     /// Kernel shards, numbered from 1.
     pub shard_count: u32,
-    /// Normally 3 or 5. It cannot exceed the number of founders: a sole founder has nobody to ask
-    /// whether its empty disk is new or wiped.
+    /// Normally 3 or 5. With fewer founders, the groups grow as nodes join.
     pub replica_count: u32,
     pub tokens: BTreeMap<TokenId, TokenRecord>,
 }
@@ -35,8 +35,8 @@ pub enum BootstrapError {
     NoNodes,
     #[error("shard_count={0} is not between 1 and {MAX_SHARD_COUNT}")]
     InvalidShardCount(u32),
-    #[error("replica_count={replica_count} is not between 1 and {maximum}, for these founders")]
-    InvalidReplicaCount { replica_count: u32, maximum: u32 },
+    #[error("replica_count={0} is not between 1 and {MAX_REPLICA_COUNT}")]
+    InvalidReplicaCount(u32),
     #[error("the cluster has no operator token")]
     NoOperatorToken,
 }
@@ -49,13 +49,12 @@ pub fn get_default_shard_count(node_count: u32) -> u32 {
 
 impl BootstrapConfig {
     pub fn validate(&self) -> Result<(), BootstrapError> {
-        let maximum = self.nodes.len().min(MAX_REPLICA_COUNT) as u32;
         if self.nodes.is_empty() {
             Err(BootstrapError::NoNodes)
         } else if !(1..=MAX_SHARD_COUNT).contains(&self.shard_count) {
             Err(BootstrapError::InvalidShardCount(self.shard_count))
-        } else if !(1..=maximum).contains(&self.replica_count) {
-            Err(BootstrapError::InvalidReplicaCount { replica_count: self.replica_count, maximum })
+        } else if !(1..=MAX_REPLICA_COUNT).contains(&self.replica_count) {
+            Err(BootstrapError::InvalidReplicaCount(self.replica_count))
         } else if !self.tokens.values().any(|record| record.grant == Grant::Operator) {
             Err(BootstrapError::NoOperatorToken)
         } else {

@@ -20,7 +20,8 @@ mod schema;
 pub use archived_clients::collect_archived_clients;
 pub use backup::{ClusterOutline, select_late_rows};
 pub use bootstrap::{
-    BootstrapConfig, BootstrapError, INITIAL_MAP_VERSION, get_default_shard_count,
+    BootstrapConfig, BootstrapError, DEFAULT_REPLICA_COUNT, INITIAL_MAP_VERSION,
+    get_default_shard_count,
 };
 pub use config::ControlConfig;
 pub use controller::Controller;

@@ -41,6 +41,7 @@ fn encodings_are_pinned() {
         DedicatedShards: ShardId,
         Generations: u32,
         FirstBootIds: u64,
+        IsReplicaCountChosen: bool,
     }
     pins.add_group_conversions(CONTROL_FORMAT);
     pins.assert_pinned("control");

@@ -43,7 +43,8 @@ impl<'a> Planner<'a> {
 
     /// Returns the most urgent change of one shard's placement.
     pub fn find_next_change(&self) -> Option<Change> {
-        self.find_change(Self::repair_shard)
+        self.find_change(Self::shrink_shard)
+            .or_else(|| self.find_change(Self::repair_shard))
             .or_else(|| self.find_change(Self::spread_shard))
             .or_else(|| self.balance_replicas())
             .or_else(|| self.balance_leaders())
@@ -59,6 +60,32 @@ impl<'a> Planner<'a> {
             .find_map(|(&shard, placement)| Some((shard, plan_shard(self, placement)?)))
     }
 
+    /// Removes one member above the replica count: one that is of no use, or else one that shares
+    /// its failure domain, or else the busiest follower.
+    fn shrink_shard(&self, placement: &ShardPlacement) -> Option<ShardPlacement> {
+        if placement.replicas.len() <= self.map.replica_count as usize
+            || placement.is_forming()
+            || !self.map.has_quorum(placement)
+        {
+            return None;
+        }
+        let outgoing = placement.replicas.iter().copied().max_by_key(|&node| {
+            let load = &self.load.nodes[&node];
+            (
+                self.map.down_nodes.contains(&node),
+                !load.is_eligible,
+                self.load.count_domain_conflicts(node, &placement.replicas),
+                node != placement.preferred_leader,
+                load.weight.get_total(),
+            )
+        })?;
+        // A member that is still being added is no substitute for `outgoing` yet.
+        if placement.is_moving() && !self.failed_nodes.contains(&outgoing) {
+            return None;
+        }
+        self.create_move(placement, exclude_node(&placement.replicas, Some(outgoing)), None)
+    }
+
     /// Replaces a failed or draining member, or adds a missing one.
     fn repair_shard(&self, placement: &ShardPlacement) -> Option<ShardPlacement> {
         let find_member = |nodes| placement.replicas.intersection(nodes).next().copied();
@@ -71,7 +98,7 @@ impl<'a> Planner<'a> {
         }
         let members = exclude_node(&placement.replicas, outgoing);
         let incoming = self.load.choose_replica(&members)?;
-        self.create_move(placement, members, incoming)
+        self.create_move(placement, members, Some(incoming))
     }
 
     /// Moves a replica to a failure domain that the shard does not use.
@@ -86,7 +113,7 @@ impl<'a> Planner<'a> {
             if count_conflicts(incoming) >= count_conflicts(outgoing) {
                 return None;
             }
-            self.create_move(placement, members, incoming)
+            self.create_move(placement, members, Some(incoming))
         })
     }
 
@@ -125,7 +152,7 @@ impl<'a> Planner<'a> {
             {
                 return None;
             }
-            Some((shard, self.create_move(placement, members, incoming)?))
+            Some((shard, self.create_move(placement, members, Some(incoming))?))
         })
     }
 
@@ -160,12 +187,14 @@ impl<'a> Planner<'a> {
         &self,
         placement: &ShardPlacement,
         mut members: BTreeSet<NodeId>,
-        incoming: NodeId,
+        incoming: Option<NodeId>,
     ) -> Option<ShardPlacement> {
         let mut next = placement.clone();
         // Redirecting a move is always allowed, so moves cannot wait for each other in a cycle.
         let is_within_limits = self.can_start_move
-            && self.load.nodes[&incoming].incoming_move_count < MAX_INCOMING_MOVE_COUNT;
+            && incoming.is_none_or(|node| {
+                self.load.nodes[&node].incoming_move_count < MAX_INCOMING_MOVE_COUNT
+            });
         if !placement.is_moving() && !is_within_limits {
             return None;
         }
@@ -176,7 +205,7 @@ impl<'a> Planner<'a> {
                 .iter()
                 .filter(|node| !placement.is_moving() || !members.contains(node)),
         );
-        members.insert(incoming);
+        members.extend(incoming);
         if !members.contains(&next.preferred_leader) {
             next.preferred_leader = self.load.choose_leader(&members)?;
         }

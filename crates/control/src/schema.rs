@@ -20,6 +20,7 @@
 //! | `d`, shard | a `ShardId` that is dedicated in the restored backup |
 //! | `g`, generation | the generation of a restore that this cluster descends from |
 //! | `f`, node | the boot ID of its first process that founded shards |
+//! | `p` | `true`; absent in version 1, whose replica count the founders limited |
 
 use std::ops::ControlFlow;
 
@@ -51,6 +52,7 @@ pub enum Table {
     DedicatedShards = b'd',
     Generations = b'g',
     FirstBootIds = b'f',
+    IsReplicaCountChosen = b'p',
 }
 
 impl Table {

@@ -123,6 +123,8 @@ pub enum PeerMessage {
     StoreDamaged {
         shards: BTreeSet<ShardId>,
     },
+    /// The receiver has been removed from the cluster.
+    Removed,
 }
 
 /// What is routed to a group's leader.

@@ -5,10 +5,12 @@
 //! ca.pem         certificates of the trusted authorities, newest first
 //! ca-key.pem     the newest one's private key, needed only to issue certificates
 //! client.toml    endpoints and the first operator token
+//! last-node-id   the highest ID that was issued to an added node
 //! node-N/        all that node N needs: node.toml, cluster.toml, ca.pem, node.pem, node-key.pem
 //! ```
 //!
-//! Directories have mode 0700 and files mode 0600. This module never overwrites a file.
+//! Directories have mode 0700 and files mode 0600. Adding nodes extends `client.toml`, and the
+//! `node.toml` of a sole founder. No other configuration or credential is ever overwritten here.
 
 use std::{
     fs::{self, File},
@@ -20,14 +22,14 @@ use std::{
 
 use anyhow::{Context, Error, Result, ensure};
 use vatwork_api::{ClientConfig, token::generate_token};
-use vatwork_control::get_default_shard_count;
+use vatwork_control::{DEFAULT_REPLICA_COUNT, get_default_shard_count};
 use vatwork_node::{
-    Address, ClusterFile, ClusterId, InitialToken, Member, NodeConfig, NodeSettings,
+    Address, ClusterFile, ClusterId, InitialToken, Member, NodeConfig, NodeSettings, SeedList,
     check_distinct_members,
 };
 use vatwork_types::{NodeId, cluster_map::Grant};
 
-use crate::certificates::CertificateAuthority;
+use crate::{certificates::CertificateAuthority, rotation::replace_file};
 
 const CLUSTER_FILE: &str = "cluster.toml";
 const CLIENT_FILE: &str = "client.toml";
@@ -36,9 +38,11 @@ pub(crate) const CA_KEY_FILE: &str = "ca-key.pem";
 const NODE_CONFIG_FILE: &str = "node.toml";
 pub(crate) const NODE_CERTIFICATE_FILE: &str = "node.pem";
 pub(crate) const NODE_KEY_FILE: &str = "node-key.pem";
+const LAST_NODE_FILE: &str = "last-node-id";
 const NODE_DIRECTORY_PREFIX: &str = "node-";
 
-const DEFAULT_REPLICA_COUNT: u32 = 3;
+/// The added nodes that a node lists, to find the cluster when its founders are gone or empty.
+const MAX_SEED_COUNT: usize = 4;
 /// A client learns the other nodes from any one of its endpoints.
 const MAX_CLIENT_ENDPOINT_COUNT: usize = 16;
 
@@ -112,9 +116,15 @@ impl ClusterDirectory {
         nodes
     }
 
-    /// An ID above that of every initial member and every node directory.
+    /// An ID that was never issued. That of a removed node stays refused, even if its directory
+    /// has been deleted.
     pub fn get_next_node_id(&self) -> Result<NodeId> {
         let mut nodes = self.list_nodes();
+        let path = self.0.join(LAST_NODE_FILE);
+        if path.exists() {
+            let id = read_text_file(&path)?.trim().parse();
+            nodes.push(NodeId(id.with_context(|| format!("file={path:?} holds no node ID"))?));
+        }
         if self.is_initialized() {
             nodes.extend(self.load_cluster_file()?.nodes.iter().map(|member| member.id));
         }
@@ -146,7 +156,7 @@ impl ClusterDirectory {
         ];
         write_private_files(&self.0, &files)?;
         let template = self.load_node_template(&cluster)?;
-        nodes.iter().try_for_each(|node| self.write_node_directory(&template, node))?;
+        nodes.iter().try_for_each(|node| self.write_node_directory(&template, node, None))?;
         write_private_files(&self.0, &[(CLUSTER_FILE, &template.cluster_file_text)])
     }
 
@@ -158,8 +168,71 @@ impl ClusterDirectory {
         }
         members.extend(nodes.iter().map(|node| node.member.clone()));
         check_distinct_members(&members).map_err(Error::msg)?;
-        let template = self.load_node_template(&self.load_cluster_file()?)?;
-        nodes.iter().try_for_each(|node| self.write_node_directory(&template, node))
+        let cluster = self.load_cluster_file()?;
+        let template = self.load_node_template(&cluster)?;
+        let last_node = nodes.iter().map(|node| node.member.id.0).max().unwrap_or(0);
+        let last_node = last_node.max(self.get_next_node_id()?.0 - 1);
+        replace_file(&self.0, LAST_NODE_FILE, &format!("{last_node}\n"))?;
+        members.retain(|member| cluster.nodes.iter().all(|founder| founder.id != member.id));
+        let list_seeds = |node: NodeId| {
+            let seeds = members.iter().filter(|member| member.id != node).take(MAX_SEED_COUNT);
+            let seeds = seeds.map(|member| (member.id, member.peer_address.to_string()));
+            Some(SeedList(seeds.collect())).filter(|seeds| !seeds.0.is_empty())
+        };
+        for node in nodes {
+            self.write_node_directory(&template, node, list_seeds(node.member.id))?;
+        }
+        if let [founder] = &cluster.nodes[..]
+            && let Some(seeds) = list_seeds(founder.id)
+        {
+            self.add_seeds(founder.id, seeds)?;
+        }
+        self.add_client_endpoints(nodes)
+    }
+
+    /// Keeps the other lines of the file, if it still exists, and the seeds that it has.
+    fn add_seeds(&self, node: NodeId, mut seeds: SeedList) -> Result<()> {
+        let path = self.get_node_config_path(node);
+        if !path.exists() {
+            return Ok(());
+        }
+        seeds.0.extend(self.load_node_config(node)?.seeds.0);
+        let text = read_text_file(&path)?;
+        let is_seeds_line =
+            |line: &&str| line.split('=').next().is_some_and(|key| key.trim() == "seeds");
+        let seeds_line =
+            toml::to_string(&NodeSettings { seeds: Some(seeds), ..Default::default() })?;
+        let lines = text.lines().filter(|line| !is_seeds_line(line)).chain([seeds_line.as_str()]);
+        let text = Vec::from_iter(lines).join("\n");
+        toml::from_str::<NodeSettings>(&text)
+            .with_context(|| format!("cannot add seeds to file={path:?}"))?;
+        replace_file(&self.get_node_directory(node), NODE_CONFIG_FILE, &text)
+    }
+
+    fn add_client_endpoints(&self, nodes: &[NodeSpecification]) -> Result<()> {
+        self.update_client_config(|config| {
+            for endpoint in nodes.iter().map(|node| node.member.client_address.to_string()) {
+                if config.endpoints.len() < MAX_CLIENT_ENDPOINT_COUNT
+                    && !config.endpoints.contains(&endpoint)
+                {
+                    config.endpoints.push(endpoint);
+                }
+            }
+        })
+    }
+
+    /// Does nothing without a `client.toml`: an operator may keep the first token elsewhere.
+    pub(crate) fn update_client_config(
+        &self,
+        update: impl FnOnce(&mut ClientConfig),
+    ) -> Result<()> {
+        let path = self.get_client_config_path();
+        if path.exists() {
+            let mut config = ClientConfig::load(&path)?;
+            update(&mut config);
+            config.save(&path)?;
+        }
+        Ok(())
     }
 
     pub(crate) fn load_authority(&self, cluster: &ClusterFile) -> Result<CertificateAuthority> {
@@ -184,6 +257,7 @@ impl ClusterDirectory {
         &self,
         template: &NodeTemplate,
         node: &NodeSpecification,
+        seeds: Option<SeedList>,
     ) -> Result<()> {
         let member = &node.member;
         let identity = template.authority.issue_node_identity(member, None)?;
@@ -199,6 +273,7 @@ impl ClusterDirectory {
             peer_listen_address: node.peer_listen_address.clone(),
             client_listen_address: node.client_listen_address.clone(),
             failure_domain: Some(member.failure_domain.clone()),
+            seeds,
             ..NodeSettings::default()
         };
         let files = [
@@ -221,7 +296,7 @@ fn build_cluster_file(
     let cluster = ClusterFile {
         cluster_id: ClusterId(rand::random()),
         shard_count: shape.shard_count.unwrap_or_else(|| get_default_shard_count(node_count)),
-        replica_count: shape.replica_count.unwrap_or(DEFAULT_REPLICA_COUNT.min(node_count)),
+        replica_count: shape.replica_count.unwrap_or(DEFAULT_REPLICA_COUNT),
         operator_token,
         nodes: nodes.iter().map(|node| node.member.clone()).collect(),
     };
@@ -311,5 +386,26 @@ mod tests {
         assert!(directory.add_nodes(&[specify_node(3, "alpha")]).is_err());
         directory.add_nodes(&[specify_node(3, "beta")]).unwrap();
         assert_eq!(directory.get_next_node_id().unwrap(), NodeId(4));
+        fs::remove_dir_all(directory.get_node_directory(NodeId(3))).unwrap();
+        assert_eq!(directory.get_next_node_id().unwrap(), NodeId(4));
+    }
+
+    #[test]
+    fn added_nodes_become_endpoints_and_seeds_of_the_sole_founder() {
+        let parent = tempfile::tempdir().unwrap();
+        let directory = ClusterDirectory::new(parent.path());
+        directory.initialize_cluster(ClusterShape::default(), &[specify_node(1, "a")]).unwrap();
+        assert_eq!(directory.load_cluster_file().unwrap().replica_count, 3);
+        let path = directory.get_node_config_path(NodeId(1));
+        fs::write(&path, format!("# A comment\n{}", read_text_file(&path).unwrap())).unwrap();
+        directory.add_nodes(&[specify_node(2, "b")]).unwrap();
+        directory.add_nodes(&[specify_node(3, "c")]).unwrap();
+
+        let client_config = ClientConfig::load(&directory.get_client_config_path()).unwrap();
+        assert_eq!(client_config.endpoints, ["a:7400", "b:7400", "c:7400"]);
+        let get_seeds =
+            |node| String::from(directory.load_node_config(NodeId(node)).unwrap().seeds);
+        assert_eq!([1, 2, 3].map(get_seeds), ["2=b:7401,3=c:7401", "", "2=b:7401"]);
+        assert!(read_text_file(&path).unwrap().starts_with("# A comment\n"));
     }
 }

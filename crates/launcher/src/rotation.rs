@@ -5,7 +5,6 @@
 use std::{fs::File, io::Write, path::Path, time::Duration};
 
 use anyhow::{Context, Result};
-use vatwork_api::ClientConfig;
 use vatwork_node::verify_node_certificate;
 
 use crate::{
@@ -60,12 +59,7 @@ impl ClusterDirectory {
     }
 
     fn set_trusted_authorities(&self, certificates: &str) -> Result<()> {
-        let path = self.get_client_config_path();
-        // An operator may keep the first token elsewhere.
-        if path.exists() {
-            let ca_certificate = certificates.to_owned();
-            ClientConfig { ca_certificate, ..ClientConfig::load(&path)? }.save(&path)?;
-        }
+        self.update_client_config(|config| config.ca_certificate = certificates.to_owned())?;
         for node in self.list_nodes() {
             replace_file(&self.get_node_directory(node), CA_CERTIFICATE_FILE, certificates)?;
         }
@@ -74,7 +68,7 @@ impl ClusterDirectory {
 }
 
 /// The new file is durable, and readable by its owner only.
-fn replace_file(directory: &Path, name: &str, contents: &str) -> Result<()> {
+pub(crate) fn replace_file(directory: &Path, name: &str, contents: &str) -> Result<()> {
     let path = directory.join(name);
     let write_file = || {
         let mut file = tempfile::NamedTempFile::new_in(directory)?;

@@ -14,6 +14,7 @@ mod store;
 mod threads;
 mod tls;
 
+pub use code_exchange::CODE_PROTOCOL_NAME;
 pub use config::{
     ConfigError, LogFormat, LogLevel, NodeConfig, NodeSettings,
     address::{Address, InvalidAddress, SeedList},

@@ -111,7 +111,6 @@ async fn serve_node(
         certificate_expiry_unix_s: tls.expiry.as_secs(),
     };
     let mut event_loop = EventLoop {
-        node,
         host,
         workers,
         scrubber,

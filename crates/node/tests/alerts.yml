@@ -307,3 +307,18 @@ tests:
           - exp_labels: { severity: warning, job: vatwork, instance: a }
             exp_annotations:
               summary: "a has replaced a damaged store. Check its disk, and delete `store.damaged-N`."
+
+  - name: a cluster stays below its replica count
+    interval: 1m
+    input_series:
+      - series: 'vatwork_node_under_replicated_shard_count{job="vatwork", instance="a"}'
+        values: 3x20
+    alert_rule_test:
+      - eval_time: 14m
+        alertname: VatworkUnderReplicated
+      - eval_time: 16m
+        alertname: VatworkUnderReplicated
+        exp_alerts:
+          - exp_labels: { severity: warning, job: vatwork }
+            exp_annotations:
+              summary: "Shards have fewer replicas than the replica count. Add nodes, or run `vatwork cluster set-replicas`."

@@ -38,6 +38,24 @@ impl ClusterMap {
         2 * members.difference(&self.down_nodes).count() > members.len()
     }
 
+    /// The nodes that can keep replicas, although some may be down.
+    pub fn count_usable_nodes(&self) -> usize {
+        self.nodes.len() - self.draining_nodes.len()
+    }
+
+    pub fn get_attainable_replica_count(&self) -> usize {
+        self.count_usable_nodes().min(self.replica_count as usize)
+    }
+
+    /// The shards with fewer than `replica_count` members, apart from those being added.
+    pub fn count_under_replicated_shards(&self) -> usize {
+        let sizes = self.shards.values().map(|placement| match placement.is_moving() {
+            true => placement.previous_replicas.len(),
+            false => placement.replicas.len(),
+        });
+        sizes.filter(|&size| size < self.replica_count as usize).count()
+    }
+
     /// The shards that have a replica on `node`, including those that are moving to or from it.
     pub fn iter_node_shards(&self, node: NodeId) -> impl Iterator<Item = ShardId> {
         self.shards

@@ -108,6 +108,10 @@ pub enum ControlRequest {
     HoldVersion {
         is_held: bool,
     },
+    /// Sets the replicas per shard, from 1 to 5. The groups then grow or shrink one member at a time.
+    SetReplicaCount {
+        replica_count: u32,
+    },
 }
 
 impl ControlRequest {

@@ -29,6 +29,9 @@ pub struct NodeStatus {
     /// The groups in the node's cluster map that have had a leader, the control group included.
     #[serde(default)]
     pub shard_count: usize,
+    /// The groups that the node's cluster map places on fewer nodes than its replica count.
+    #[serde(default)]
+    pub under_replicated_shard_count: usize,
     pub replicas: Vec<ReplicaSummary>,
     /// Peers with recent traffic, and whether packets pass in both directions.
     pub peers: BTreeMap<NodeId, bool>,

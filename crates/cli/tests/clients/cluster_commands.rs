@@ -47,6 +47,30 @@ fn drained_node_can_be_removed_without_losing_state() {
 }
 
 #[test]
+fn single_node_warns_until_added_nodes_hold_its_replicas() {
+    let cluster = TestCluster::start(1);
+    cluster.run("deploy counter counter_v1.wasm");
+    cluster.run(r#"call counter increment {"amount":3}"#);
+    cluster.run("cluster add-shard");
+    assert_contains(&read_status(&cluster), "4 shards have fewer replicas than replica_count=3");
+    (0..2).for_each(|_| _ = cluster.nodes.add_node().unwrap());
+    let has_replicas = |count: usize| {
+        let report = cluster.run_json("cluster status");
+        let mut shards = report["shards"].as_array().unwrap().iter();
+        report["warnings"] == json!([])
+            && shards.all(|shard| shard["replicas"].as_array().unwrap().len() == count)
+    };
+    wait_until(|| has_replicas(3));
+    cluster.assert_failure("cluster set-replicas 6", "replica_count=6");
+    for count in [1, 3] {
+        cluster.run(&format!("cluster set-replicas {count}"));
+        wait_until(|| has_replicas(count));
+    }
+    cluster.nodes.kill_node(NodeId(1)).unwrap();
+    assert_eq!(cluster.run("call counter get"), "3");
+}
+
+#[test]
 fn vouching_for_a_disk_ends_the_wait_for_a_lost_node() {
     let cluster = TestCluster::start(3);
     cluster.run("deploy counter counter_v1.wasm");

@@ -17,8 +17,8 @@ use rustls::{
 use tempfile::TempDir;
 use vatwork_client::ClientConfig;
 use vatwork_launcher::{ClusterDirectory, ClusterOptions, LocalCluster};
-use vatwork_node::{Address, Handshake, create_crypto_provider};
-use vatwork_types::NodeId;
+use vatwork_node::{Address, CODE_PROTOCOL_NAME, Handshake, create_crypto_provider};
+use vatwork_types::{NodeId, format::FormatVersion};
 
 use crate::support::{BINARY, expect_failure, expect_success, wait_until};
 
@@ -126,7 +126,7 @@ fn corrupt_block_is_repaired_when_its_node_starts() {
 fn invalid_invocations_name_the_cause_and_leave_the_node_running() {
     let workspace = Workspace::new();
     workspace.expect_error("cluster down --data-dir data", "holds no cluster");
-    workspace.expect_error("cluster up --data-dir data --replicas 4", "replica_count=4");
+    workspace.expect_error("cluster up --data-dir data --replicas 6", "replica_count=6");
     workspace.expect_error("cluster init --output-dir data localhost localhost", "is repeated");
     workspace.expect_error("cluster init --output-dir data a/b", "host=\"a/b\"");
     let (cluster, _) = workspace.start_cluster(1);
@@ -167,13 +167,14 @@ fn start_tls(
     directory: &ClusterDirectory,
     socket: TcpStream,
     node_directory: Option<PathBuf>,
+    protocol: Option<&[u8]>,
 ) -> StreamOwned<ClientConnection, TcpStream> {
     let mut roots = RootCertStore::empty();
     roots.add(CertificateDer::from_pem_file(directory.get_path().join("ca.pem")).unwrap()).unwrap();
     let builder = rustls::ClientConfig::builder_with_provider(create_crypto_provider());
     let builder =
         builder.with_safe_default_protocol_versions().unwrap().with_root_certificates(roots);
-    let config = match node_directory {
+    let mut config = match node_directory {
         None => builder.with_no_client_auth(),
         Some(path) => {
             let certificate = CertificateDer::from_pem_file(path.join("node.pem")).unwrap();
@@ -181,6 +182,7 @@ fn start_tls(
             builder.with_client_auth_cert(vec![certificate], key).unwrap()
         }
     };
+    config.alpn_protocols.extend(protocol.map(Vec::from));
     let server_name = socket.peer_addr().unwrap().ip().into();
     StreamOwned::new(ClientConnection::new(Arc::new(config), server_name).unwrap(), socket)
 }
@@ -192,7 +194,7 @@ fn monitoring_endpoints_require_a_token() {
     let address = directory.load_node_config(NodeId(1)).unwrap().client_address;
     let token = ClientConfig::load(&cluster.get_client_config_path()).unwrap().token;
     let fetch_path = |path: &str, token: &str| {
-        let mut stream = start_tls(&directory, connect_socket(&address), None);
+        let mut stream = start_tls(&directory, connect_socket(&address), None, None);
         let headers =
             format!("Host: {address}\r\nConnection: close\r\nAuthorization: Bearer {token}");
         write!(stream, "GET {path} HTTP/1.1\r\n{headers}\r\n\r\n").unwrap();
@@ -229,14 +231,14 @@ fn peer_port_accepts_only_the_certificate_of_the_claimed_node() {
                 &Handshake {
                     cluster_id,
                     sender: NodeId(2),
-                    newest_version: vatwork_types::format::FormatVersion::CURRENT,
+                    newest_version: FormatVersion::CURRENT,
                 }
                 .to_bytes(),
             )
             .unwrap();
         socket.read_exact(&mut [0; Handshake::BYTE_COUNT]).unwrap();
         let path = node_directory.map(|name| workspace.0.path().join(name));
-        let mut stream = start_tls(&directory, socket, path);
+        let mut stream = start_tls(&directory, socket, path, None);
         // Only an accepted connection answers an orderly close with one of its own.
         let result = stream.flush().and_then(|()| {
             stream.conn.send_close_notify();
@@ -245,4 +247,43 @@ fn peer_port_accepts_only_the_certificate_of_the_claimed_node() {
         assert_eq!(result.is_ok(), expected, "{node_directory:?}: {result:?}");
     }
     cluster.wait_until_ready().unwrap();
+}
+
+/// Connects as `node`, to the peer port of node 1.
+fn connect_as_peer(
+    directory: &ClusterDirectory,
+    node: NodeId,
+    protocol: Option<&[u8]>,
+) -> StreamOwned<ClientConnection, TcpStream> {
+    let mut socket = connect_socket(&directory.load_node_config(NodeId(1)).unwrap().peer_address);
+    let cluster_id = directory.load_cluster_file().unwrap().cluster_id;
+    let handshake = Handshake { cluster_id, sender: node, newest_version: FormatVersion::CURRENT };
+    socket.write_all(&handshake.to_bytes()).unwrap();
+    socket.read_exact(&mut [0; Handshake::BYTE_COUNT]).unwrap();
+    start_tls(directory, socket, Some(directory.get_node_directory(node)), protocol)
+}
+
+#[test]
+fn certificate_of_a_removed_node_opens_no_link_and_fetches_no_machine_code() {
+    let (workspace, node) = (Workspace::new(), NodeId(4));
+    let (cluster, directory) = workspace.start_cluster(4);
+    let read_fingerprint = || {
+        connect_as_peer(&directory, node, Some(CODE_PROTOCOL_NAME)).read_exact(&mut [0; 32]).is_ok()
+    };
+    // The node closes the connection after a short notice. Otherwise this times out.
+    let expect_closed =
+        |mut stream: StreamOwned<_, _>| stream.read_to_end(&mut Vec::new()).unwrap();
+    assert!(read_fingerprint());
+    workspace.expect_success("cluster drain 4");
+    cluster.kill_node(node).unwrap();
+    let mut open_link = connect_as_peer(&directory, node, None);
+    open_link.flush().unwrap();
+    workspace.expect_success("cluster remove 4");
+    expect_closed(open_link);
+
+    cluster.terminate_node(NodeId(1)).unwrap();
+    cluster.start_node(NodeId(1)).unwrap();
+    cluster.wait_until_ready().unwrap();
+    assert!(expect_closed(connect_as_peer(&directory, node, None)) < 100);
+    assert!(!read_fingerprint());
 }

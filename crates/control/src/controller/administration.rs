@@ -10,7 +10,10 @@ use vatwork_types::{
 };
 
 use super::{Controller, RequestContext, check_length};
-use crate::{MAX_SHARD_COUNT, placement::ClusterLoad, schema::Table};
+use crate::{
+    BootstrapError, MAX_SHARD_COUNT, bootstrap::MAX_REPLICA_COUNT, placement::ClusterLoad,
+    schema::Table,
+};
 
 /// Every node holds every token, so their total size is limited.
 const MAX_TOKEN_COUNT: usize = 1024;
@@ -71,7 +74,7 @@ impl Controller {
         let placement =
             ShardPlacement { is_dedicated, ..load.place_shard(leader, self.map.replica_count) };
         // With fewer founders, one lost disk could take committed entries with it.
-        if placement.replicas.len() < self.map.replica_count as usize {
+        if placement.replicas.len() < self.map.get_attainable_replica_count() {
             return Err(RequestError::Overloaded { retry_after_ms: 1000 });
         }
         let last_shard =
@@ -189,12 +192,12 @@ impl Controller {
             return Ok(());
         }
         if is_draining {
-            let remaining_count = self.map.nodes.len() - self.map.draining_nodes.len() - 1;
+            let remaining_count = self.map.count_usable_nodes() - 1;
             let replica_count = self.map.replica_count;
             if remaining_count < replica_count as usize {
                 let message = format!(
                     "draining node={node} would leave node_count={remaining_count} for \
-                     replica_count={replica_count}: add a node first"
+                     replica_count={replica_count}: add a node first, or lower the count"
                 );
                 return Err(RequestError::Conflict { message });
             }
@@ -203,6 +206,21 @@ impl Controller {
             self.map.draining_nodes.remove(&node);
         }
         self.record_map_change(context, format!("set node={node} is_draining={is_draining}"));
+        Ok(())
+    }
+
+    pub(super) fn set_replica_count(
+        &mut self,
+        context: RequestContext,
+        replica_count: u32,
+    ) -> Result<(), RequestError> {
+        if !(1..=MAX_REPLICA_COUNT).contains(&replica_count) {
+            let message = BootstrapError::InvalidReplicaCount(replica_count).to_string();
+            return Err(RequestError::Invalid { message });
+        }
+        if std::mem::replace(&mut self.map.replica_count, replica_count) != replica_count {
+            self.record_map_change(context, format!("set replica_count={replica_count}"));
+        }
         Ok(())
     }
 

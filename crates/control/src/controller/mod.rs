@@ -25,7 +25,7 @@ use vatwork_types::{
 };
 
 use crate::{
-    BootstrapConfig, ControlConfig, MapDelta, MembershipReport, NodeReport,
+    BootstrapConfig, ControlConfig, DEFAULT_REPLICA_COUNT, MapDelta, MembershipReport, NodeReport,
     node_health::NodeHealth, placement::DeliveryRates, planner::Planner, schema,
 };
 
@@ -83,15 +83,24 @@ impl Controller {
         bootstrap: &BootstrapConfig,
         reader: Box<dyn StateReader>,
     ) -> Self {
-        let state = Overlay::new(reader);
+        let mut state = Overlay::new(reader);
         let stored_map = schema::load_map(&state).map(Arc::new);
+        let mut map =
+            stored_map.as_deref().cloned().unwrap_or_else(|| bootstrap.create_initial_map());
+        if schema::Table::IsReplicaCountChosen.get_row(&state, &[]) != Some(true) {
+            // Version 1 allowed no more replicas than founders, so such a count was not a choice.
+            if stored_map.is_some() && map.replica_count as usize == bootstrap.nodes.len() {
+                map.replica_count = map.replica_count.max(DEFAULT_REPLICA_COUNT);
+            }
+            schema::Table::IsReplicaCountChosen.put_row(&mut state, &[], &true);
+        }
         let mut health = NodeHealth::default();
         health.set_reachability(node, true);
         Self {
             config,
             last_initial_shard: ShardId(bootstrap.shard_count),
             state,
-            map: stored_map.as_deref().cloned().unwrap_or_else(|| bootstrap.create_initial_map()),
+            map,
             is_map_dirty: true,
             sealed_map: stored_map.clone().unwrap_or_default(),
             uncommitted_maps: stored_map.map(|map| (0, map)).into_iter().collect(),
@@ -223,6 +232,9 @@ impl Controller {
             ControlRequest::RevokeToken { token } => self.revoke_token(context, token)?,
             ControlRequest::SetDraining { node, is_draining } => {
                 self.set_draining(context, node, is_draining)?
+            }
+            ControlRequest::SetReplicaCount { replica_count } => {
+                self.set_replica_count(context, replica_count)?
             }
             ControlRequest::RemoveNode { node } => self.remove_node(context, node)?,
             ControlRequest::Rollout(request) => {

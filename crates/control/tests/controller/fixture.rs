@@ -12,6 +12,7 @@ use vatwork_types::{
     control::ControlRequest,
     module_chunks::MAX_CHUNK_COUNT,
     request::{Principal, ReplyAddress, Response},
+    state::{Write, WriteSet},
     state_machine::{LeaderStateMachine, Output},
 };
 
@@ -80,6 +81,13 @@ impl Fixture {
     pub fn replace_leader(&mut self) {
         self.controller = create_controller(&self.bootstrap, &self.state);
         assert_eq!(self.controller.poll_committed_map().as_ref(), Some(&self.map));
+    }
+
+    pub fn delete_row(&mut self, key: &[u8]) {
+        let mut write_set = WriteSet::default();
+        write_set.push(Write::Delete { key });
+        let applied = AppliedState { index: 1, metadata: Default::default() };
+        self.state.apply_write_sets(ShardId::CONTROL, &[write_set.into_bytes()], &applied);
     }
 
     pub fn force_recovery(&mut self) {

@@ -2,14 +2,17 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use vatwork_control::BootstrapError;
+use vatwork_control::{BootstrapConfig, BootstrapError};
 use vatwork_types::{
     NodeId, ShardId,
     cluster_map::{ClusterMap, ShardPlacement},
     control::ControlRequest,
+    request::{RequestError, Response},
 };
 
-use crate::fixture::{Fixture, OPERATOR, create_bootstrap, create_membership_report};
+use crate::fixture::{
+    Fixture, OPERATOR, create_bootstrap, create_descriptor, create_membership_report,
+};
 
 /// For each node, the kernel shards for which `is_counted` holds.
 fn count_shards(map: &ClusterMap, is_counted: fn(&ShardPlacement, NodeId) -> bool) -> Vec<usize> {
@@ -69,9 +72,51 @@ fn shards_span_as_many_failure_domains_as_exist() {
 }
 
 #[test]
-fn more_replicas_than_founders_are_refused() {
-    let expected = BootstrapError::InvalidReplicaCount { replica_count: 3, maximum: 1 };
-    assert_eq!(create_bootstrap([0], 1).validate(), Err(expected));
+fn replica_count_outside_its_range_is_refused() {
+    let mut fixture = Fixture::new(create_bootstrap(0..3, 1));
+    for replica_count in [0, 6] {
+        let bootstrap = BootstrapConfig { replica_count, ..create_bootstrap(0..7, 1) };
+        assert_eq!(bootstrap.validate(), Err(BootstrapError::InvalidReplicaCount(replica_count)));
+        let response = fixture.execute_request(ControlRequest::SetReplicaCount { replica_count });
+        assert!(matches!(response, Response::Refused(RequestError::Invalid { .. })));
+    }
+}
+
+#[test]
+fn groups_grow_as_nodes_join_and_shrink_across_failure_domains() {
+    let mut fixture = Fixture::new(create_bootstrap([0], 4));
+    assert_eq!(fixture.map.count_under_replicated_shards(), 5);
+    for (node, domain) in [(2, 1), (3, 2), (4, 2), (5, 2)] {
+        fixture.send_report(NodeId(node), |report| report.descriptor = create_descriptor(domain));
+    }
+    for replica_count in [3, 5, 3] {
+        fixture.execute_request(ControlRequest::SetReplicaCount { replica_count });
+        fixture.complete_moves();
+        let mut placements = fixture.map.shards.values();
+        assert!(placements.all(|placement| placement.replicas.len() == replica_count as usize));
+    }
+    assert_domain_count(&fixture.map, 3);
+}
+
+#[test]
+fn replica_count_that_the_founders_limited_in_version_1_rises_to_the_default_once() {
+    for (founder_count, replica_count, expected) in [(1, 1, 3), (2, 2, 3), (3, 1, 1), (5, 5, 5)] {
+        let bootstrap = BootstrapConfig { replica_count, ..create_bootstrap(0..founder_count, 1) };
+        let mut fixture = Fixture::new(bootstrap);
+        fixture.replace_leader();
+        fixture.complete_moves();
+        assert_eq!(fixture.map.replica_count, replica_count);
+        // Version 1 lacks the row that marks the count as chosen.
+        fixture.delete_row(b"p");
+        fixture.replace_leader();
+        fixture.complete_moves();
+        assert_eq!(fixture.map.replica_count, expected);
+
+        fixture.execute_request(ControlRequest::SetReplicaCount { replica_count });
+        fixture.replace_leader();
+        fixture.complete_moves();
+        assert_eq!(fixture.map.replica_count, replica_count);
+    }
 }
 
 #[test]

@@ -8,6 +8,9 @@
 //! A process that cannot have lost a replica needs only a majority of the founders. Each
 //! process registers with the control group before it founds an initial shard, so the first one of
 //! a node knows that. For the control group itself, only an operator can. See `journal/founding.md`.
+//!
+//! A sole founder's witnesses are its seeds. Its files may predate the cluster's growth and list
+//! none, so it also listens for peers before it acts on the computed map. See `journal/replica-count.md`.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -21,6 +24,8 @@ use crate::{HostConfig, count_ticks, worker::Command};
 const MAX_WITNESS_COUNT: usize = 20;
 /// With this many confirmations, witnesses that are down are not awaited.
 const SUFFICIENT_CONFIRMATION_COUNT: usize = 16;
+/// How long a sole founder listens. The peers of a grown cluster contact it at each tick.
+const LISTENING_TICK_COUNT: u32 = count_ticks(Duration::from_millis(600));
 const WARNING_TICK_COUNT: u32 = count_ticks(Duration::from_secs(10));
 
 /// What this process knows about the replicas of its node's earlier processes.
@@ -53,7 +58,9 @@ impl Founding {
         let nodes = Vec::from_iter(map.nodes.keys().copied());
         let sample =
             (0..MAX_WITNESS_COUNT).map(|index| nodes[index * nodes.len() / MAX_WITNESS_COUNT]);
-        let unconfirmed_witnesses = sample.filter(|&node| node != config.node).collect();
+        let seeds = config.seeds.keys().copied().filter(|_| nodes.len() == 1);
+        let unconfirmed_witnesses =
+            sample.chain(seeds).filter(|&node| node != config.node).collect();
         Self { unconfirmed_witnesses, ..Self::default() }
     }
 }
@@ -103,6 +110,27 @@ impl Host {
         }
     }
 
+    pub(super) fn handle_sole_founder_tick(&mut self, now: Now) {
+        let (config, map) = (&self.config, self.map_cache.get_map());
+        let mut founders = config.bootstrap.nodes.keys().copied();
+        let (Some(founder), None) = (founders.next(), founders.next()) else { return };
+        if founder == config.node {
+            let has_listened = self.tick_count == LISTENING_TICK_COUNT && config.seeds.is_empty();
+            if has_listened && !self.map_cache.has_stored_map() {
+                self.apply_map(now);
+            }
+        } else if map.down_nodes.contains(&founder)
+            && map.shards[&ShardId::CONTROL].replicas.contains(&config.node)
+        {
+            // No group monitors it once its replicas have moved.
+            self.peers.send_heartbeat(founder);
+        }
+    }
+
+    pub(super) fn is_witness(&self, peer: NodeId) -> bool {
+        self.founding.unconfirmed_witnesses.contains(&peer)
+    }
+
     /// `peer` has no committed map.
     pub(super) fn confirm_witness(&mut self, now: Now, peer: NodeId) {
         if self.founding.unconfirmed_witnesses.remove(&peer) {
@@ -129,7 +157,10 @@ impl Host {
         }
         nodes.iter().for_each(|&node| self.peers.send_probe(node));
         if self.tick_count > 0 && self.tick_count.is_multiple_of(WARNING_TICK_COUNT) {
-            tracing::warn!(?nodes, "waiting for founders to start; see `vatwork cluster status`");
+            tracing::warn!(
+                ?nodes,
+                "waiting for these nodes to start; see `vatwork cluster status`"
+            );
         }
     }
 

@@ -31,18 +31,16 @@ impl Host {
     /// The address to which packets for `peer` go. Without one, the driver drops them.
     pub fn get_peer_address(&self, peer: NodeId) -> Option<&str> {
         let map = self.map_cache.get_map();
+        if map.removed_nodes.contains(&peer) {
+            return None;
+        }
         let descriptor = map.nodes.get(&peer).or_else(|| self.config.bootstrap.nodes.get(&peer));
         let address = descriptor.map(|descriptor| &descriptor.peer_address);
-        address
-            .or_else(|| self.config.seeds.get(&peer))
-            .or_else(|| self.removed_node_addresses.get(&peer))
-            .map(String::as_str)
+        address.or_else(|| self.config.seeds.get(&peer)).map(String::as_str)
     }
 
     pub(super) fn start_membership(&mut self, now: Now) {
-        let is_only_node =
-            self.map_cache.get_map().nodes.len() == 1 && self.config.seeds.is_empty();
-        if self.map_cache.has_stored_map() || is_only_node {
+        if self.map_cache.has_stored_map() {
             self.apply_map(now);
         }
         self.update_neighbours();
@@ -54,7 +52,9 @@ impl Host {
         if peer_version > version && now.monotonic >= self.map_request_deadline {
             self.map_request_deadline = now.monotonic + MAP_REQUEST_TIMEOUT;
             self.peers.send_message(from, &PeerMessage::MapRequest { version });
-        } else if version == INITIAL_MAP_VERSION && peer_version == version {
+        } else if version == INITIAL_MAP_VERSION
+            && (peer_version == version || (peer_version == 0 && self.is_witness(from)))
+        {
             if !self.map_cache.has_stored_map() {
                 self.apply_map(now);
             }
@@ -75,11 +75,6 @@ impl Host {
         for shard in map.shards.keys().filter(|shard| !previous_map.shards.contains_key(shard)) {
             self.routes.reset_route(*shard);
         }
-        for &node in map.removed_nodes.difference(&previous_map.removed_nodes) {
-            let address =
-                previous_map.nodes.get(&node).map(|descriptor| descriptor.peer_address.clone());
-            self.removed_node_addresses.extend(address.map(|address| (node, address)));
-        }
         // The control group cannot restart without the addresses of its voters. Other changes are
         // stored periodically, because losing them costs only time.
         if map.revoked_tokens != previous_map.revoked_tokens
@@ -90,9 +85,13 @@ impl Host {
         }
         self.apply_map(now);
         self.update_neighbours();
+        let map = self.map_cache.get_map().clone();
+        for &node in map.removed_nodes.difference(&previous_map.removed_nodes) {
+            self.refuse_removed_peer(node);
+        }
     }
 
-    fn apply_map(&mut self, now: Now) {
+    pub(super) fn apply_map(&mut self, now: Now) {
         if !self.adopt_version(now, self.map_cache.get_map().format.version) {
             return;
         }
@@ -102,6 +101,9 @@ impl Host {
         let map = self.map_cache.get_map();
         self.outputs.cluster_map = Some(map.clone());
         self.workers.set_map(now, map);
+        if map.removed_nodes.contains(&self.config.node) {
+            self.handle_own_removal(now);
+        }
         self.found_groups(now);
     }
 
@@ -125,6 +127,7 @@ impl Host {
     pub(super) fn handle_membership_tick(&mut self, now: Now) {
         self.send_join();
         self.probe_witnesses(now);
+        self.handle_sole_founder_tick(now);
         if self.tick_count.is_multiple_of(GOSSIP_TICK_COUNT) {
             self.gossip_neighbours.iter().for_each(|&node| self.peers.expect_reply(node));
             if self.map_cache.has_stored_map() {

@@ -4,6 +4,7 @@ mod cluster_version;
 mod eligibility;
 mod founding;
 mod membership;
+mod removal;
 mod repair;
 mod routing;
 mod status;
@@ -79,8 +80,6 @@ pub struct Host {
     misrouted_inputs: BTreeSet<(NodeId, ShardId)>,
     gossip_neighbours: BTreeSet<NodeId>,
     founding: founding::Founding,
-    /// Lets a removed node that is still running learn of its removal.
-    removed_node_addresses: BTreeMap<NodeId, String>,
     /// No other map is requested before this time, unless the requested one arrives.
     map_request_deadline: MonotonicTime,
     is_report_due: bool,
@@ -131,7 +130,6 @@ impl Host {
             response_relays: BTreeMap::new(),
             misrouted_inputs: BTreeSet::new(),
             gossip_neighbours: BTreeSet::new(),
-            removed_node_addresses: BTreeMap::new(),
             map_request_deadline: now.monotonic,
             is_report_due: false,
             has_been_ready: false,
@@ -163,6 +161,9 @@ impl Host {
     ) -> Result<(), PacketError> {
         if from == self.config.node {
             return Err(PacketError::DuplicateNode(from));
+        }
+        if self.refuse_removed_peer(from) {
+            return Ok(());
         }
         if !self.negotiate_version(now, from, postcard::from_bytes(&packet)?)? {
             return Ok(());
@@ -229,6 +230,7 @@ impl Host {
             map_version,
             (&self.config.formats, self.cluster_version.get()),
         );
+        self.filter_packets_to_removed_nodes();
         if self.workers.has_stalled_thread() {
             // Liveness is per node, so only silence makes the stalled worker's groups fail over.
             self.outputs.packets.clear();
@@ -323,6 +325,7 @@ impl Host {
                 self.handle_ineligible_peer(now, from, is_compiling)
             }
             PeerMessage::StoreDamaged { shards } => self.handle_damaged_peer(now, from, shards),
+            PeerMessage::Removed => self.handle_own_removal(now),
             PeerMessage::NodeRequest(request) => self.dispatch_request(now, request),
         }
     }

@@ -47,6 +47,7 @@ impl Host {
             is_shutting_down: self.shutdown.is_some(),
             map_version: map.version,
             shard_count: map.shards.values().filter(|placement| !placement.is_forming()).count(),
+            under_replicated_shard_count: map.count_under_replicated_shards(),
             replicas: summary.replicas.into_iter().chain(self.summarize_witness_wait()).collect(),
             peers: self.peers.iter_active_peers().collect(),
             counters: NodeCounters {

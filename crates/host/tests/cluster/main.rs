@@ -11,6 +11,7 @@ mod forced_recovery;
 mod founding;
 mod membership;
 mod repair;
+mod replica_count;
 mod requests;
 mod setup;
 mod stalls;

@@ -92,6 +92,35 @@ fn every_founder_can_be_drained_and_removed() {
 }
 
 #[test]
+fn removed_node_gets_no_map_and_no_service_whatever_its_disk_and_after_restarts() {
+    let (mut cluster, node) = (start_cluster(4), NodeId(1));
+    cluster.execute_control(node, ControlRequest::SetDraining { node, is_draining: true }).unwrap();
+    cluster.wait_until(|cluster| cluster.get_map().iter_node_shards(node).count() == 0);
+    cluster.kill_node(node);
+    let old_disk = cluster.disks[&node].clone_durable();
+    cluster.execute_control(NodeId(2), ControlRequest::RemoveNode { node }).unwrap();
+    cluster.wait_until_healthy();
+    let removal_version = cluster.get_map().version;
+    for peer in (2..=4).map(NodeId) {
+        cluster.kill_node(peer);
+        cluster.start_node(peer);
+    }
+    for disk in [old_disk, Default::default()] {
+        cluster.disks.insert(node, disk);
+        cluster.start_node(node);
+        let request = ControlRequest::SetReplicaCount { replica_count: 1 };
+        let request_id = cluster.submit_request(node, OPERATOR, RequestBody::Control(request));
+        cluster.run_for(Duration::from_secs(10));
+        assert!(!cluster.has_response(request_id));
+        assert_eq!(cluster.get_map().replica_count, 3);
+        assert!(cluster.get_statuses()[&node].map_version < removal_version);
+        assert!(cluster.get_host(node).is_handed_over());
+        cluster.client.cancel_request(request_id);
+        cluster.kill_node(node);
+    }
+}
+
+#[test]
 fn a_node_can_restart_with_another_address() {
     let mut cluster = start_cluster(3);
     cluster.crash_node(NodeId(1));

@@ -35,6 +35,14 @@ impl CodeClient {
         self.map.lock().expect("no holder panics").clone()
     }
 
+    /// A certificate is not enough, because a removed node keeps its own.
+    pub(super) fn check_member(&self, peer: NodeId) -> io::Result<()> {
+        match self.get_cluster_map().nodes.contains_key(&peer) {
+            true => Ok(()),
+            false => Err(refuse_peer(format!("node={peer} is not in the cluster"))),
+        }
+    }
+
     /// Whether `peer` may ask this node, without this node's own request returning to `peer`.
     pub(super) fn is_upstream_of(&self, peer: NodeId) -> bool {
         let tree = SourceTree::from_map(&self.get_cluster_map());
@@ -62,9 +70,13 @@ impl CodeClient {
             match read_array(&mut stream)? {
                 [PENDING_TAG] => {}
                 [MODULE_REQUEST_TAG] => {
+                    self.check_member(parent)?;
                     send_blob(&mut stream, &get_wasm().ok_or(io::ErrorKind::NotFound)?)?;
                 }
-                [ARTIFACT_TAG] => return read_blob(&mut stream),
+                [ARTIFACT_TAG] => {
+                    let artifact = read_blob(&mut stream)?;
+                    return self.check_member(parent).map(|()| artifact);
+                }
                 [tag] => return Err(refuse_peer(format!("unknown tag={tag}"))),
             }
         }

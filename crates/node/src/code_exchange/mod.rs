@@ -10,5 +10,5 @@ mod server;
 mod tree;
 
 pub(crate) use client::CodeClient;
-pub(crate) use protocol::CODE_PROTOCOL_NAME;
+pub use protocol::CODE_PROTOCOL_NAME;
 pub(crate) use server::CodeServer;

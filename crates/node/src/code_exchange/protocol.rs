@@ -15,7 +15,7 @@ use std::{
 use crate::peer::refuse_peer;
 
 /// Selects this protocol in the TLS handshake of a peer connection.
-pub(crate) const CODE_PROTOCOL_NAME: &[u8] = b"vatwork-code/1";
+pub const CODE_PROTOCOL_NAME: &[u8] = b"vatwork-code/1";
 
 /// Sent at each [`KEEPALIVE_INTERVAL`] while the server works.
 pub(super) const PENDING_TAG: u8 = 0;

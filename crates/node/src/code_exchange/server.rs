@@ -60,6 +60,7 @@ impl CodeServer {
 
     /// This thread sends the keepalives, so that they do not depend on a low-priority one.
     fn serve_request(&self, peer: NodeId, mut stream: Stream) -> io::Result<()> {
+        self.client.check_member(peer)?;
         if !self.client.is_upstream_of(peer) {
             return Err(refuse_peer("the peer does not rank after this node"));
         }
@@ -85,6 +86,7 @@ impl CodeServer {
                 }
             }
         })?;
+        self.client.check_member(peer)?;
         send_bytes(&mut *lock_stream(), &[ARTIFACT_TAG])?;
         send_blob(&mut *lock_stream(), &artifact)
     }

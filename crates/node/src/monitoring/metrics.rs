@@ -29,6 +29,7 @@ const NODE_METRICS: &[Metric<NodeStatus>] = &[
     ("node_certificate_expiry_unix_s", Gauge, |node| node.installation.certificate_expiry_unix_s, "When the node's certificate chain expires."),
     ("node_map_version", Gauge, |node| node.map_version, "Version of the node's cluster map."),
     ("node_shard_count", Gauge, |node| node.shard_count as u64, "Shards of the cluster that should have a leader, the control group included."),
+    ("node_under_replicated_shard_count", Gauge, |node| node.under_replicated_shard_count as u64, "Shards that are placed on fewer nodes than the replica count."),
     ("node_unreachable_peer_count", Gauge, |node| node.peers.values().filter(|&&is_up| !is_up).count() as u64, "Peers that do not answer this node."),
     ("node_turn_count_total", Counter, |node| node.counters.turn_count, "Iterations of the event loop."),
     ("node_sent_packet_count_total", Counter, |node| node.counters.sent_packet_count, "Packets sent to peers."),

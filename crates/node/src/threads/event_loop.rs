@@ -13,7 +13,7 @@ use vatwork_allocator::flush_thread_cache;
 use vatwork_gateway::Gateway;
 use vatwork_host::{Host, OutdatedBuild, Outputs};
 use vatwork_types::{
-    NodeId, Now,
+    Now,
     status::{Installation, NodeStatus},
 };
 
@@ -25,7 +25,7 @@ use crate::{
         process_status::collect_process_status,
         slow_steps::{SlowStepLog, StepTimes},
     },
-    peer::PeerLinks,
+    peer::{LinkEvent, PeerLinks},
     store::{Scrubber, Store},
     threads::{
         event::{Event, QueuedEvent},
@@ -39,7 +39,6 @@ const FLUSH_TIMEOUT: Duration = Duration::from_millis(250);
 
 /// Fields are dropped in order: the store closes after all of its users.
 pub(crate) struct EventLoop {
-    pub node: NodeId,
     pub host: Host,
     pub workers: Vec<WorkerThread>,
     pub scrubber: Scrubber,
@@ -126,6 +125,9 @@ impl EventLoop {
                 }
             }
             Event::Link(event) => {
+                if let LinkEvent::Accepted { peer, .. } = event {
+                    self.host.refuse_removed_peer(peer);
+                }
                 if let Some(peer) =
                     self.links.handle_event(event, |peer| self.host.get_peer_address(peer))
                 {
@@ -175,10 +177,6 @@ impl EventLoop {
         } = outputs;
         outdated_build.map_or(Ok(()), Err)?;
         if let Some(cluster_map) = cluster_map {
-            if cluster_map.removed_nodes.contains(&self.node) {
-                tracing::warn!(node = %self.node, "stopping because this node was removed");
-                self.host.begin_shutdown(self.clock.read_time());
-            }
             self.code_client.set_cluster_map(cluster_map.clone());
             self.gateway.set_cluster_map(cluster_map);
         }

@@ -1,4 +1,4 @@
-//! `vatwork cluster drain`, `undrain`, `remove`, `add-shard`, `vouch` and `force-recover`
+//! `vatwork cluster drain`, `undrain`, `remove`, `add-shard`, `set-replicas`, `vouch` and `force-recover`
 
 use std::time::Duration;
 
@@ -11,7 +11,7 @@ use vatwork_types::{
     status::NodeStatus,
 };
 
-use super::status::fetch_node_status;
+use super::status::{describe_missing_replicas, fetch_node_status};
 use crate::{
     connection::ConnectionOptions,
     output::{OutputOptions, format_list},
@@ -46,6 +46,19 @@ pub struct AddShardArguments {
     /// Reserve the shards for components deployed with --shard
     #[arg(long)]
     dedicated: bool,
+    #[command(flatten)]
+    output: OutputOptions,
+    #[command(flatten)]
+    connection: ConnectionOptions,
+}
+
+#[derive(clap::Args)]
+pub struct SetReplicasArguments {
+    /// Replicas per shard, from 1 to 5
+    count: u32,
+    /// Return without waiting for the replicas to be added or removed
+    #[arg(long)]
+    no_wait: bool,
     #[command(flatten)]
     output: OutputOptions,
     #[command(flatten)]
@@ -101,6 +114,44 @@ async fn wait_for_fewer_replicas(operator: &Operator, node: NodeId, limit: usize
         let replica_count = operator.get_cluster_map().await?.iter_node_shards(node).count();
         if replica_count < limit {
             return Ok(replica_count);
+        }
+        tokio::time::sleep(DRAIN_POLL_INTERVAL).await;
+    }
+}
+
+pub fn run_set_replicas(arguments: SetReplicasArguments) -> Result<()> {
+    let SetReplicasArguments { count: replica_count, no_wait, output, connection } = arguments;
+    connection.run_without_timeout(async |operator| {
+        let request = ControlRequest::SetReplicaCount { replica_count };
+        connection.apply_timeout(operator.send_control(request)).await?;
+        let (mut pending_count, mut warning) = (usize::MAX, None);
+        while !no_wait && pending_count > 0 {
+            let progress = wait_for_resized_shards(operator, replica_count, pending_count);
+            (pending_count, warning) = connection.apply_timeout(progress).await?;
+            eprintln!("Shards left to change: {pending_count}");
+        }
+        warning.inspect(|warning| eprintln!("Warning: {warning}"));
+        let summary = format_args!("The replica count is {replica_count}");
+        output.print_summary(&json!({"replica_count": replica_count}), summary)
+    })
+}
+
+/// Returns the number of shards that have yet to reach `replica_count`, as far as the nodes allow,
+/// once it is below `limit`, and any warning about missing replicas.
+async fn wait_for_resized_shards(
+    operator: &Operator,
+    replica_count: u32,
+    limit: usize,
+) -> Result<(usize, Option<String>)> {
+    loop {
+        let map = operator.get_cluster_map().await?;
+        let sizes = map.get_attainable_replica_count()..=replica_count as usize;
+        let pending_shards = map.shards.values().filter(|placement| {
+            placement.is_moving() || !sizes.contains(&placement.replicas.len())
+        });
+        let pending_count = pending_shards.count();
+        if map.replica_count == replica_count && pending_count < limit {
+            return Ok((pending_count, describe_missing_replicas(&map)));
         }
         tokio::time::sleep(DRAIN_POLL_INTERVAL).await;
     }

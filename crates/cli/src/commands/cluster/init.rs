@@ -41,7 +41,7 @@ pub(super) struct ShapeArguments {
     /// Kernel shards of a new cluster [default: 2 per node up to 8 nodes, otherwise 1 per node]
     #[arg(long, value_name = "COUNT")]
     pub shards: Option<u32>,
-    /// Replicas per shard of a new cluster, at most 5 [default: 3, or the node count if lower]
+    /// Replicas per shard of a new cluster, once it has that many nodes, at most 5 [default: 3]
     #[arg(long, value_name = "COUNT")]
     pub replicas: Option<u32>,
 }
@@ -102,10 +102,17 @@ fn print_result(
     let nodes =
         rows.clone().map(|(id, host, path)| json!({"node": id, "host": host, "directory": path}));
     let report = json!({"client_config": client_config, "nodes": Vec::from_iter(nodes)});
+    let replica_count = directory.load_cluster_file()?.replica_count as usize;
+    let missing_count = replica_count.saturating_sub(directory.list_nodes().len());
     output.print_report(&report, |text| {
         text.add_line("Copy each directory to its machine:");
         rows.for_each(|(_, host, path)| text.add_line(format_args!("  {path} -> {host}")));
         text.add_line("Then run `vatwork node run --config DIRECTORY/node.toml` there.");
         text.add_line(format_args!("Clients use {client_config}, which holds the operator token."));
+        if missing_count > 0 {
+            text.add_line(format_args!(
+                "Warning: shards have fewer than {replica_count} replicas until `cluster init --add` adds {missing_count} more."
+            ));
+        }
     })
 }

@@ -31,6 +31,8 @@ pub enum Command {
     Remove(administration::NodeArguments),
     /// Add shards for new components
     AddShard(administration::AddShardArguments),
+    /// Change the number of replicas of every shard
+    SetReplicas(administration::SetReplicasArguments),
     /// Assert that a waiting node has its latest disk. A false assertion can lose saved data
     Vouch(administration::NodeArguments),
     /// Restart a shard that has lost its majority from one node's replica. This can lose saved data
@@ -51,6 +53,7 @@ pub fn run(command: Command) -> anyhow::Result<()> {
         Command::Undrain(arguments) => administration::run_undrain(arguments),
         Command::Remove(arguments) => administration::run_remove(arguments),
         Command::AddShard(arguments) => administration::run_add_shard(arguments),
+        Command::SetReplicas(arguments) => administration::run_set_replicas(arguments),
         Command::Vouch(arguments) => administration::run_vouch(arguments),
         Command::ForceRecover(arguments) => administration::run_force_recover(arguments),
         Command::ReplaceShards(arguments) => super::backup::run_replace_shards(arguments),

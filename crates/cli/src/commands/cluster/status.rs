@@ -48,6 +48,7 @@ struct ClusterReport {
     map_version: u64,
     /// The cluster version, and what its rise waits for.
     version_summary: String,
+    replica_count: u32,
     nodes: Vec<NodeReport>,
     shards: Vec<ShardSummary>,
     /// Risks that do not affect `health`.
@@ -126,7 +127,7 @@ fn build_report(map: &ClusterMap, mut statuses: BTreeMap<NodeId, NodeStatus>) ->
     let storage_warnings = statuses.iter().flat_map(|(node, status)| {
         status.storage.list_warnings().into_iter().map(move |text| format!("node={node}: {text}"))
     });
-    let warnings = storage_warnings.collect();
+    let warnings = describe_missing_replicas(map).into_iter().chain(storage_warnings).collect();
     let nodes = map.nodes.iter().map(|(&node, descriptor)| NodeReport {
         node,
         state: match statuses.get(&node) {
@@ -144,10 +145,24 @@ fn build_report(map: &ClusterMap, mut statuses: BTreeMap<NodeId, NodeStatus>) ->
         health,
         map_version: map.version,
         version_summary: describe_version(map),
+        replica_count: map.replica_count,
         nodes: nodes.collect(),
         shards,
         warnings,
     }
+}
+
+pub fn describe_missing_replicas(map: &ClusterMap) -> Option<String> {
+    let (shard_count, replica_count) = (map.count_under_replicated_shards(), map.replica_count);
+    let remedy = match (replica_count as usize).saturating_sub(map.count_usable_nodes()) {
+        0 => "replicas are being added".to_owned(),
+        count => format!("add node_count={count}, or run `vatwork cluster set-replicas`"),
+    };
+    (shard_count > 0).then(|| {
+        format!(
+            "{shard_count} shards have fewer replicas than replica_count={replica_count}: {remedy}"
+        )
+    })
 }
 
 fn describe_cluster(text: &mut Text, report: &ClusterReport) {
@@ -227,6 +242,7 @@ mod tests {
                 health,
                 map_version: 1,
                 version_summary: String::new(),
+                replica_count: 3,
                 nodes: Vec::new(),
                 shards: Vec::new(),
                 warnings: Vec::new(),

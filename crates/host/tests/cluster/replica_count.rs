@@ -1,0 +1,98 @@
+//! Clusters that grow from one node, and changes of the replica count.
+
+use std::time::Duration;
+
+use vatwork_sim::cluster::Cluster;
+use vatwork_types::{NodeId, ShardId, control::ControlRequest};
+
+use crate::{client::Counter, setup::start_cluster};
+
+const FOUNDER: NodeId = NodeId(1);
+
+fn set_replica_count(cluster: &mut Cluster, replica_count: u32) {
+    cluster.execute_control(FOUNDER, ControlRequest::SetReplicaCount { replica_count }).unwrap();
+}
+
+fn wait_for_voter_count(cluster: &mut Cluster, voter_count: usize) {
+    cluster.wait_until(|cluster| {
+        let statuses = cluster.get_statuses().into_values();
+        let replicas = Vec::from_iter(statuses.flat_map(|status| status.replicas));
+        cluster.is_healthy()
+            && replicas.len() == voter_count * cluster.get_map().shards.len()
+            && replicas.iter().all(|replica| replica.voters.len() == voter_count)
+    });
+}
+
+/// Returns a counter that a client uses through node 2.
+fn grow_cluster(node_count: u32) -> (Cluster, Counter) {
+    let mut cluster = start_cluster(1);
+    set_replica_count(&mut cluster, 3);
+    cluster.start_node(NodeId(2));
+    wait_for_voter_count(&mut cluster, 2);
+    assert_eq!(cluster.get_statuses()[&FOUNDER].under_replicated_shard_count, 2);
+    let mut counter = Counter::deploy(&mut cluster, NodeId(2), ShardId(1), ShardId(1));
+    (3..=node_count).for_each(|node| cluster.start_node(NodeId(node)));
+    counter.submit_increments(&mut cluster, 200, Duration::from_millis(10));
+    wait_for_voter_count(&mut cluster, 3);
+    assert_eq!(cluster.get_statuses()[&FOUNDER].under_replicated_shard_count, 0);
+    (cluster, counter)
+}
+
+#[test]
+fn groups_of_a_sole_founder_grow_and_survive_the_loss_of_its_disk() {
+    // With a spare node, no group has a replica on the founder when it returns.
+    for node_count in [3, 4] {
+        let (mut cluster, mut counter) = grow_cluster(node_count);
+        cluster.kill_node(FOUNDER);
+        cluster.disks.remove(&FOUNDER);
+        cluster.run_for(Duration::from_secs(60));
+        counter.verify_increments(&mut cluster);
+        cluster.start_node(FOUNDER);
+        cluster.poll_condition(Duration::from_millis(1), |cluster| {
+            let replicas = &cluster.get_statuses()[&FOUNDER].replicas;
+            assert!(replicas.iter().all(|replica| replica.voters.len() > 1), "{replicas:?}");
+            cluster.is_healthy()
+        });
+        counter.verify_increments(&mut cluster);
+    }
+}
+
+#[test]
+fn empty_sole_founder_waits_for_its_seeds_instead_of_founding_again() {
+    let (mut cluster, mut counter) = grow_cluster(3);
+    cluster.kill_node(FOUNDER);
+    cluster.disks.remove(&FOUNDER);
+    cluster.isolate_node(FOUNDER);
+    let mut config = cluster.create_config(FOUNDER);
+    config.seeds = [2, 3].map(|node| (NodeId(node), format!("peer-{node}"))).into();
+    cluster.start_configured_node(config);
+    cluster.run_for(Duration::from_secs(15));
+    assert_eq!(cluster.get_statuses()[&FOUNDER].replicas, []);
+    cluster.network.blocked_links.clear();
+    wait_for_voter_count(&mut cluster, 3);
+    counter.verify_increments(&mut cluster);
+}
+
+#[test]
+fn replica_count_rises_and_falls_under_load() {
+    let mut cluster = start_cluster(6);
+    let mut counter = Counter::deploy(&mut cluster, NodeId(6), ShardId(1), ShardId(4));
+    for replica_count in [5, 1, 2, 3] {
+        set_replica_count(&mut cluster, replica_count);
+        counter.submit_increments(&mut cluster, 500, Duration::from_millis(10));
+        wait_for_voter_count(&mut cluster, replica_count as usize);
+        let latencies = counter.verify_increments(&mut cluster);
+        assert!(latencies.last() < Some(&Duration::from_secs(1)), "replica_count={replica_count}");
+    }
+}
+
+#[test]
+fn lower_count_drops_the_replicas_of_a_dead_node_first() {
+    let mut cluster = start_cluster(3);
+    let mut counter = Counter::deploy(&mut cluster, FOUNDER, ShardId(1), ShardId(2));
+    cluster.kill_node(NodeId(2));
+    cluster.wait_until(|cluster| cluster.get_map().down_nodes.contains(&NodeId(2)));
+    set_replica_count(&mut cluster, 1);
+    wait_for_voter_count(&mut cluster, 1);
+    counter.verify_increments(&mut cluster);
+}
