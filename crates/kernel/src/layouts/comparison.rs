@@ -17,6 +17,9 @@ use super::{Budget, TooComplex, description::ModuleDescription};
 
 type Result<T = ()> = std::result::Result<T, TooComplex>;
 
+const NESTED_STEP_HINT: &str =
+    ": a migration step runs only for a whole record, so the enclosing type needs its own";
+
 /// Who writes a value, who reads it, and what the reader may leave out.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Usage {
@@ -52,30 +55,40 @@ struct Context {
     is_distinct: bool,
 }
 
-/// A struct, and the index of one of its fields.
-pub type FieldId = (TypeIndex, usize);
+/// A struct or an enum, and the index of one of its fields or variants.
+pub type MemberId = (TypeIndex, usize);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Effect {
     Compatible,
     /// A stored record lacks this field of the new type.
-    AddedField(FieldId),
+    AddedField(MemberId),
     /// This field of the new type reads a stored one through an alias.
-    RenamedField(FieldId),
+    RenamedField(MemberId),
     /// The new module can write keys that the old type does not have.
     AddedKeyVariant,
     /// The new type lacks this stored field, and the kernel keeps it.
-    PreservedField(FieldId),
-    DiscardedField(FieldId),
+    PreservedField(MemberId),
+    DiscardedField(MemberId),
     /// Other components would not read what the new module sends.
     BreaksCallers,
+    /// The new module would read the arguments of old callers with another meaning.
+    ReinterpretsArguments,
     /// A value would be lost, changed or unreadable.
     Breaks(Cause),
+}
+
+impl Effect {
+    pub fn is_breaking(self) -> bool {
+        matches!(self, Self::Breaks(_) | Self::BreaksCallers | Self::ReinterpretsArguments)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Cause {
     Structure,
+    /// A record that does not use this member of the old type is unaffected.
+    Member(MemberId),
     /// A collection's keys, durability or entry schema.
     Collection,
     /// A variant of a key, which a `type_name` may show under another name.
@@ -94,10 +107,6 @@ pub struct Difference {
 }
 
 impl Difference {
-    pub fn is_breaking(&self) -> bool {
-        matches!(self.effect, Effect::Breaks(_) | Effect::BreaksCallers)
-    }
-
     /// `whole` names the compared type, and `member` is what its parts are called.
     pub fn describe(&self, whole: &str, member: &str) -> String {
         match self.path.as_str() {
@@ -294,7 +303,7 @@ impl<'a> Comparison<'a> {
             (Type::Struct(old_struct), Type::Struct(new_struct)) => {
                 self.compare_structs((old, old_struct), (new, new_struct))
             }
-            (Type::Enum(old), Type::Enum(new)) => self.compare_enums(old, new),
+            (Type::Enum(old_enum), Type::Enum(new)) => self.compare_enums((old, old_enum), new),
             (Type::Promise(old), Type::Promise(new))
             | (Type::Resolver(old), Type::Resolver(new)) => {
                 let is_resolver = matches!(old_type, Type::Resolver(_));
@@ -358,7 +367,9 @@ impl<'a> Comparison<'a> {
                 _ => old_named.zip(new_named).is_some_and(|(old, new)| old.name == new.name),
             };
         if self.ignores_versions {
-        } else if !are_versions_known {
+            return self.queue_visit(Segment::None, old_body, new_body, context);
+        }
+        if !are_versions_known {
             self.check_unknown_version(old_named, old_body, new_named, new_body)?;
         } else if old_version != new_version {
             let is_stored = matches!(context.usage, Usage::Record(_) | Usage::Key);
@@ -366,9 +377,13 @@ impl<'a> Comparison<'a> {
             if !new_versions.contains(&old_version)
                 && (is_stored || !old_versions.contains(&new_version))
             {
+                if context.usage == Usage::Arguments && self.is_decodable(old_body, new_body)? {
+                    let text = format!("{change}, so an old argument would be read as a new one");
+                    return self.add_difference(Segment::None, Effect::ReinterpretsArguments, text);
+                }
                 let text = format!(
-                    "{change}, which does not read it: a migration step runs only for a whole record, \
-                     so the enclosing type needs one too"
+                    "{change}, which does not read it{}",
+                    if is_stored { NESTED_STEP_HINT } else { "" }
                 );
                 return self.add_break(Segment::None, Cause::NestedVersion, text);
             }
@@ -378,6 +393,16 @@ impl<'a> Comparison<'a> {
             }
         }
         self.queue_visit(Segment::None, old_body, new_body, context)
+    }
+
+    /// Whether `new` decodes every value of `old`, whatever their versions are.
+    fn is_decodable(&self, old: TypeIndex, new: TypeIndex) -> Result<bool> {
+        let comparison =
+            Self { ignores_versions: true, ..Self::new(self.old, self.new, self.budget) };
+        Ok(!comparison
+            .run(old, new, Usage::Arguments)?
+            .iter()
+            .any(|difference| difference.effect.is_breaking()))
     }
 
     /// One module shows no version for this type. If the other declares a migration step whose input
@@ -396,14 +421,11 @@ impl<'a> Comparison<'a> {
         };
         let [old, new] = [(old_named, old_body), (new_named, new_body)]
             .map(|(named, body)| named.and_then(|named| named.previous).unwrap_or(body));
-        let comparison =
-            Self { ignores_versions: true, ..Self::new(self.old, self.new, self.budget) };
-        if comparison.run(old, new, Usage::Arguments)?.iter().any(Difference::is_breaking) {
+        if !self.is_decodable(old, new)? {
             return Ok(());
         }
         let text = format!(
-            "may hold version {} of {} or its previous type, because one module declares no layouts: \
-             a migration step runs only for a whole record",
+            "may hold version {} of {} or its previous type, because one module declares no layouts{NESTED_STEP_HINT}",
             named.version, named.name
         );
         self.add_break(Segment::None, Cause::NestedVersion, text)
@@ -526,7 +548,7 @@ impl<'a> Comparison<'a> {
         Ok(())
     }
 
-    fn compare_fields(&mut self, old: &'a Field, new: &'a Field, new_id: FieldId) -> Result {
+    fn compare_fields(&mut self, old: &'a Field, new: &'a Field, new_id: MemberId) -> Result {
         let (context, segment) = (self.get_context(), Segment::Field(&old.name));
         if old.name != new.name {
             let text = format!("is renamed to {:?}", new.name);
@@ -565,7 +587,7 @@ impl<'a> Comparison<'a> {
         self.queue_visit(segment, old.value, new.value, context)
     }
 
-    fn add_removed_field(&mut self, field: &'a Field, id: FieldId, new: &StructType) -> Result {
+    fn add_removed_field(&mut self, field: &'a Field, id: MemberId, new: &StructType) -> Result {
         use UnknownFieldPolicy::*;
         let Context { usage, is_distinct } = self.get_context();
         let outcome = match usage {
@@ -595,11 +617,16 @@ impl<'a> Comparison<'a> {
             Ok((effect, detail)) => {
                 self.add_difference(segment, effect, format!("is removed{detail}"))
             }
-            Err(detail) => self.add_break(segment, Cause::Structure, format!("is removed{detail}")),
+            Err(detail) => {
+                let is_droppable =
+                    usage == Usage::Record(RefuseInElement) && !new.denies_unknown_fields;
+                let cause = if is_droppable { Cause::Member(id) } else { Cause::Structure };
+                self.add_break(segment, cause, format!("is removed{detail}"))
+            }
         }
     }
 
-    fn add_new_field(&mut self, field: &'a Field, id: FieldId, old: &StructType) -> Result {
+    fn add_new_field(&mut self, field: &'a Field, id: MemberId, old: &StructType) -> Result {
         let segment = Segment::Field(&field.name);
         let refusal = match self.get_context().usage {
             Usage::Result if old.denies_unknown_fields => {
@@ -616,7 +643,11 @@ impl<'a> Comparison<'a> {
         self.add_break(segment, Cause::Structure, refusal.into())
     }
 
-    fn compare_enums(&mut self, old: &'a EnumType, new: &'a EnumType) -> Result {
+    fn compare_enums(
+        &mut self,
+        (enum_index, old): (TypeIndex, &'a EnumType),
+        new: &'a EnumType,
+    ) -> Result {
         let context = self.get_context();
         if old.tagging != new.tagging {
             let text = format!("changes its tagging from {:?} to {:?}", old.tagging, new.tagging);
@@ -650,6 +681,10 @@ impl<'a> Comparison<'a> {
                     }
                     (usage, is_removed) if is_removed == (usage == Usage::Result) => {
                         self.add_difference(segment, Effect::Compatible, text)?
+                    }
+                    (Usage::Record(_), _) => {
+                        let member = (enum_index, old_index.expect("the variant is removed"));
+                        self.add_break(segment, Cause::Member(member), text)?
                     }
                     _ => self.add_break(segment, Cause::Structure, text)?,
                 }
@@ -739,3 +774,6 @@ fn is_wider_scalar(old: &str, new: &str) -> bool {
         _ => matches!((old, new), ("f32", "f64") | ("char", "String") | (_, Type::ANY_VALUE)),
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -575,3 +575,6 @@ fn rename_member(name: &str, kind: MemberKind, rule: Option<&str>) -> String {
         rule.filter(|_| is_rust_name).and_then(|rule| apply_rename_rule(rule, kind, name));
     renamed.unwrap_or_else(|| name.into())
 }
+
+#[cfg(test)]
+mod tests;

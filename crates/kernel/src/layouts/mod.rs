@@ -6,6 +6,7 @@
 //! | [`comparison`] | The differences between two types. |
 //! | [`stamps`] | Which modules' layouts each stored record has. |
 //! | [`records`] | Whether a module reads every live record. |
+//! | [`values`] | The parts of a decoded record. |
 //! | [`unknown_fields`] | Keeps the fields that the running module does not know. |
 
 pub mod comparison;
@@ -13,7 +14,10 @@ pub mod description;
 mod inference;
 pub mod records;
 pub mod stamps;
+#[cfg(test)]
+pub mod test_support;
 pub mod unknown_fields;
+pub mod values;
 
 use std::cell::Cell;
 

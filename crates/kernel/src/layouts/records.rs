@@ -5,13 +5,16 @@ use std::{
     rc::Rc,
 };
 
-use vatwork_abi::{Durability, ModuleHash, SchemaOwner, layout::HandlerInputLayout};
+use vatwork_abi::{
+    Durability, ModuleHash, Record, SchemaOwner, codec::decode_value, layout::HandlerInputLayout,
+};
 
 use super::{
     Budget, TooComplex,
-    comparison::{Cause, Difference, Effect, FieldId, UnknownFieldPolicy, Usage, compare_types},
+    comparison::{Cause, Difference, Effect, MemberId, UnknownFieldPolicy, Usage, compare_types},
     description::{ModuleDescription, ReaderKind},
     stamps::{RecordCounts, SchemaStamps, Stamp, Stamps, Writer},
+    values::{Node, ValueInterpreter, select_value},
 };
 use crate::storage::rows::SchemaIndex;
 
@@ -19,6 +22,8 @@ type Result<T = ()> = std::result::Result<T, TooComplex>;
 
 /// A module without declared layouts may write this many versions below its own.
 const MAX_WRITABLE_OLD_VERSION_COUNT: usize = 16;
+
+const ROOT_BYTES_PER_STEP: usize = 4;
 
 /// The modules that a component's stamps name.
 pub type Modules = BTreeMap<ModuleHash, Rc<ModuleDescription>>;
@@ -101,7 +106,7 @@ pub fn describe_record_difference(difference: &Difference) -> String {
     difference.describe("the value", "field")
 }
 
-fn iter_lost_fields(differences: &[Difference]) -> impl Iterator<Item = (FieldId, &Difference)> {
+fn iter_lost_fields(differences: &[Difference]) -> impl Iterator<Item = (MemberId, &Difference)> {
     differences.iter().filter_map(|difference| match difference.effect {
         Effect::PreservedField(field) | Effect::DiscardedField(field) => Some((field, difference)),
         _ => None,
@@ -170,16 +175,16 @@ pub fn create_first_stamps(
     budget: &Budget,
 ) -> Result<Stamps> {
     let (modules, counts) = Default::default();
-    let (stamps, allows_broken_callers) = (&Stamps::new(module.hash, Vec::new()), false);
-    let (running, new, modules, counts) = (module, module, &modules, &counts);
     let check = RecordCheck {
-        running,
-        new,
-        modules,
+        running: module,
+        new: module,
+        modules: &modules,
         schemas,
-        stamps,
-        counts,
-        allows_broken_callers,
+        stamps: &Stamps::new(module.hash, Vec::new()),
+        counts: &counts,
+        root: None,
+        allows_broken_callers: false,
+        has_saved_messages: false,
         budget,
     };
     check.check_live_records().map(|(stamps, ..)| stamps)
@@ -195,19 +200,22 @@ pub struct RecordCheck<'a> {
     pub schemas: &'a [SchemaOwner],
     pub stamps: &'a Stamps,
     pub counts: &'a RecordCounts,
+    /// The root object's record, which is the only one that can be found without a scan.
+    pub root: Option<&'a Record>,
     pub allows_broken_callers: bool,
+    /// Whether the component may have queued messages, or dead letters.
+    pub has_saved_messages: bool,
     pub budget: &'a Budget,
 }
 
 #[derive(Default)]
 struct RecordVerdict {
     problems: Vec<String>,
-    discarded_fields: Vec<String>,
+    warnings: Vec<String>,
 }
 
 impl RecordCheck<'_> {
-    /// Returns the stamps for the new module, the reasons to refuse it, and the stored fields that
-    /// it discards.
+    /// Returns the stamps for the new module, the reasons to refuse it, and warnings.
     pub fn check_live_records(&self) -> Result<(Stamps, Vec<String>, Vec<String>)> {
         let mut schemas = vec![SchemaStamps::default(); self.schemas.len()];
         let mut verdict = RecordVerdict::default();
@@ -230,8 +238,8 @@ impl RecordCheck<'_> {
         for (owner, stamps) in self.schemas.iter().zip(&mut schemas) {
             stamps.writer = self.add_writer(owner, stamps, &newer_modules)?;
         }
-        verdict.discarded_fields.dedup();
-        Ok((Stamps::new(self.new.hash, schemas), verdict.problems, verdict.discarded_fields))
+        verdict.warnings.dedup();
+        Ok((Stamps::new(self.new.hash, schemas), verdict.problems, verdict.warnings))
     }
 
     /// Returns `stamp` as it is under the new module.
@@ -248,21 +256,32 @@ impl RecordCheck<'_> {
             verdict.problems.push(problem);
             return Ok(updated);
         }
+        let reader = self.new.find_reader(owner, stamp.version, self.budget)?;
+        if reader.is_some_and(|reader| reader.kind == ReaderKind::Undeclared) {
+            verdict.warnings.push(format!(
+                "unchecked: the new module declares no layouts, so it is unknown how it reads schema \
+                 version={} of {owner}; rebuild it with the current SDK",
+                stamp.version
+            ));
+        }
         for hash in &stamp.modules {
             let writer = &self.modules[hash];
             let Some(differences) = compare_records(owner, writer, self.new, self.budget)? else {
                 causes.push("its collections may hold the keys of a later schema version".into());
                 continue;
             };
+            let used_members = self.find_used_members(owner, stamp, count, writer, &differences)?;
             for difference in &differences {
                 let cause = describe_record_difference(difference);
                 match difference.effect {
+                    Effect::Breaks(Cause::Member(member))
+                        if used_members.as_ref().is_some_and(|used| !used.contains(&member)) => {}
                     Effect::Breaks(_) => causes.push(cause),
                     Effect::BreaksCallers if !self.allows_broken_callers => {
                         causes.push(cause + " (--allow-removed-methods permits this)");
                     }
                     Effect::DiscardedField(_) => {
-                        verdict.discarded_fields.push(format!("{owner}: {cause}"))
+                        verdict.warnings.push(format!("irreversible for {owner}: {cause}"))
                     }
                     // Keys change without a write to the record that holds their collection.
                     Effect::AddedKeyVariant => updated.modules.push(self.new.hash),
@@ -288,6 +307,41 @@ impl RecordCheck<'_> {
         updated.modules.sort_unstable();
         updated.modules.dedup();
         Ok(updated)
+    }
+
+    /// If the root is the only record with `stamp`, and it matters, the members of the types of
+    /// `writer` that it uses.
+    fn find_used_members(
+        &self,
+        owner: &SchemaOwner,
+        stamp: &Stamp,
+        count: u64,
+        writer: &ModuleDescription,
+        differences: &[Difference],
+    ) -> Result<Option<BTreeSet<MemberId>>> {
+        let is_root_kind =
+            matches!(owner, SchemaOwner::Kind(name) if *name == self.running.manifest.root_kind);
+        let is_needed = differences
+            .iter()
+            .any(|difference| matches!(difference.effect, Effect::Breaks(Cause::Member(_))));
+        let root = self
+            .root
+            .filter(|root| root.schema_version == stamp.number && is_root_kind && count == 1);
+        let (Some(root), Some((_, layout)), true) =
+            (root, writer.find_record(owner), is_needed && writer.has_declared_layouts())
+        else {
+            return Ok(None);
+        };
+        self.budget.add_steps(root.value.body.len() / ROOT_BYTES_PER_STEP)?;
+        Ok(decode_value(&root.value).ok().map(|mut body| {
+            let (values, mut used) = (ValueInterpreter::new(writer.get_layouts()), BTreeSet::new());
+            values.collect_used_members(
+                Node::new(layout.value),
+                select_value(&mut body),
+                &mut used,
+            );
+            used
+        }))
     }
 
     /// Whether the new module writes exactly what `writer` does.
@@ -359,7 +413,9 @@ impl RecordCheck<'_> {
             return Ok(None);
         };
         Ok(match compare_records(owner, self.running, self.new, self.budget)? {
-            Some(changes) => describe_replacement(removed, &changes),
+            Some(changes) => iter_lost_fields(&changes)
+                .next()
+                .and_then(|_| describe_replacement(removed, &changes)),
             None => describe_replacement(removed, differences),
         })
     }
@@ -398,7 +454,7 @@ impl RecordCheck<'_> {
             if let Some(differences) =
                 compare_records(owner, &self.modules[hash], self.new, self.budget)?
                 && has_unknown_fields(&differences)
-                && !differences.iter().any(Difference::is_breaking)
+                && !differences.iter().any(|difference| difference.effect.is_breaking())
             {
                 merged_modules.push(*hash);
             }

@@ -38,7 +38,7 @@ pub struct Verdict {
 /// A difference between two modules' interfaces.
 struct InterfaceChange {
     text: String,
-    breaks_callers: bool,
+    effect: Effect,
 }
 
 /// Compares the running module with its replacement, and returns the stamps for the latter.
@@ -46,9 +46,8 @@ struct InterfaceChange {
 /// changes a stored value.
 pub fn check_upgrade(check: &RecordCheck) -> Result<(Verdict, Stamps)> {
     let RecordCheck { running: old, new, budget, .. } = *check;
-    let (stamps, problems, discarded_fields) = check.check_live_records()?;
-    let mut verdict = Verdict { problems, ..Verdict::default() };
-    verdict.warnings.extend(discarded_fields.iter().map(|text| format!("irreversible: {text}")));
+    let (stamps, problems, warnings) = check.check_live_records()?;
+    let mut verdict = Verdict { problems, warnings, changes: Vec::new() };
     let (old_root, new_root) = (&old.manifest.root_kind, &new.manifest.root_kind);
     if old_root != new_root {
         verdict.problems.push(format!("the root kind changes from {old_root:?} to {new_root:?}"));
@@ -62,10 +61,24 @@ pub fn check_upgrade(check: &RecordCheck) -> Result<(Verdict, Stamps)> {
     for owner in new.iter_owners().filter(|owner| old.find_schema(owner).is_none()) {
         verdict.changes.push(format!("{owner} is added"));
     }
-    for InterfaceChange { text, breaks_callers } in compare_interfaces(old, new, budget)? {
-        match breaks_callers && !check.allows_broken_callers {
-            true => verdict.problems.push(text + " (--allow-removed-methods permits this)"),
-            false => verdict.changes.push(text),
+    for InterfaceChange { text, effect } in compare_interfaces(old, new, budget)? {
+        match effect {
+            Effect::ReinterpretsArguments if check.has_saved_messages => {
+                verdict
+                    .problems
+                    .push(text + ", and the component has queued events or dead letters");
+            }
+            _ if effect.is_breaking() && !check.allows_broken_callers => {
+                verdict.problems.push(text + " (--allow-removed-methods permits this)");
+            }
+            Effect::ReinterpretsArguments => {
+                let condition = "refused if the component has a queued event or a dead letter";
+                verdict
+                    .warnings
+                    .push(format!("depends on live records: {condition}, because {text}"));
+                verdict.changes.push(text);
+            }
+            _ => verdict.changes.push(text),
         }
     }
     if verdict.problems.is_empty() {
@@ -175,7 +188,7 @@ impl Verdict {
             }));
         }
         let changes = compare_interfaces(new, old, budget)?;
-        let first_break = changes.into_iter().find(|change| change.breaks_callers);
+        let first_break = changes.into_iter().find(|change| change.effect.is_breaking());
         self.warnings.extend(first_break.map(|InterfaceChange { text, .. }| {
             format!("a rollback needs --allow-removed-methods, because {text}")
         }));
@@ -197,7 +210,7 @@ fn compare_interfaces(
         compare_methods((old, old_kind), (new, new_kind), budget, &mut changes)?;
         // References to transient objects end with the upgrade, so their interface is free to change.
         if old_kind.0.durability == Durability::Transient {
-            changes[first_index..].iter_mut().for_each(|change| change.breaks_callers = false);
+            changes[first_index..].iter_mut().for_each(|change| change.effect = Effect::Compatible);
         }
     }
     Ok(changes)
@@ -209,20 +222,20 @@ fn compare_methods(
     budget: &Budget,
     changes: &mut Vec<InterfaceChange>,
 ) -> Result {
-    let mut add_change = |method: &str, predicate: &str, breaks_callers| {
+    let mut add_change = |method: &str, predicate: &str, effect| {
         let text = format!("method {method:?} of kind {:?}{predicate}", old_kind.schema.name);
-        budget.add_text(&text).map(|()| changes.push(InterfaceChange { text, breaks_callers }))
+        budget.add_text(&text).map(|()| changes.push(InterfaceChange { text, effect }))
     };
     let new_methods = new_kind.methods.iter().zip(&new.get_layouts().methods[new_index]);
     let mut new_methods: BTreeMap<_, _> =
         new_methods.map(|(method, layout)| (&method.name, (method, layout))).collect();
     for (method, layout) in old_kind.methods.iter().zip(&old.get_layouts().methods[old_index]) {
         let Some((new_method, new_layout)) = new_methods.remove(&method.name) else {
-            add_change(&method.name, " is removed", true)?;
+            add_change(&method.name, " is removed", Effect::BreaksCallers)?;
             continue;
         };
         if method.is_idempotent && !new_method.is_idempotent {
-            add_change(&method.name, " is no longer idempotent", true)?;
+            add_change(&method.name, " is no longer idempotent", Effect::BreaksCallers)?;
         }
         let has_same_parameters = method.parameters == new_method.parameters;
         let has_same_result = method.result_type == new_method.result_type;
@@ -239,9 +252,12 @@ fn compare_methods(
                     Usage::Result => difference.describe("the result", "the result's field"),
                     _ => difference.describe("the parameter list", "parameter"),
                 };
-                add_change(&method.name, &format!(": {text}"), difference.is_breaking())?;
+                add_change(&method.name, &format!(": {text}"), difference.effect)?;
             }
         }
     }
-    new_methods.into_keys().try_for_each(|name| add_change(name, " is added", false))
+    new_methods.into_keys().try_for_each(|name| add_change(name, " is added", Effect::Compatible))
 }
+
+#[cfg(test)]
+mod tests;

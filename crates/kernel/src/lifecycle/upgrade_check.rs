@@ -1,4 +1,5 @@
-//! Reads what an upgrade's check needs from the store, and stores its result. No record is read.
+//! Reads what an upgrade's check needs from the store, and stores its result. The only record that
+//! it reads is the root's.
 
 use std::{
     collections::{BTreeSet, btree_map::Entry},
@@ -20,8 +21,11 @@ use crate::{
         description::{ModuleDescription, ModuleLayouts},
         records::{Modules, RecordCheck, create_first_stamps, infer_stamps},
     },
-    names::MAX_INCARNATION,
-    storage::schema::{HistoryKey, LayoutsKey, ManifestKey, StampsKey},
+    names::{MAX_INCARNATION, get_root_name},
+    storage::{
+        rows::{LiveCounts, Referent, Usage},
+        schema::{EntryKey, HistoryKey, LayoutsKey, ManifestKey, StampsKey},
+    },
     transaction::{Version, check_limit},
 };
 
@@ -34,7 +38,7 @@ pub struct AcceptedModule {
 }
 
 /// Appends the schemas of `manifest` that `known` lacks.
-fn extend_schemas(known: &[SchemaOwner], manifest: &Manifest) -> Rc<[SchemaOwner]> {
+pub(super) fn extend_schemas(known: &[SchemaOwner], manifest: &Manifest) -> Rc<[SchemaOwner]> {
     let known_set = BTreeSet::from_iter(known);
     let owners = manifest.iter_schemas().map(|(owner, _)| owner);
     known.iter().cloned().chain(owners.filter(|owner| !known_set.contains(owner))).collect()
@@ -92,7 +96,11 @@ impl Kernel {
             candidate.version.stamps = Some(Rc::new(create_first_stamps(&new, schemas, budget)?));
             return Ok(());
         };
-        let counts = self.store.get_usage(component).live.records;
+        let Usage { live: LiveCounts { records: counts, .. }, dead_letter_count, .. } =
+            self.store.get_usage(component);
+        // The upgrade's request is queued too.
+        let has_saved_messages =
+            dead_letter_count > 0 || self.scheduler.get_queue_length(component) > 1;
         let stored_stamps = self.store.get(StampsKey(component)).cloned();
         let hashes: Vec<_> = match &stored_stamps {
             Some(stamps) => stamps
@@ -115,6 +123,14 @@ impl Kernel {
             Some(stamps) => stamps,
             None => Rc::new(infer_stamps(schemas, &counts, &history, budget)?),
         };
+        let root = match self
+            .store
+            .get(EntryKey(component, get_root_name(component)))
+            .map(|entry| &entry.referent)
+        {
+            Some(Referent::Object(object)) => object.record.as_ref(),
+            _ => None,
+        };
         let (verdict, stamps) = check_upgrade(&RecordCheck {
             running: &modules[&running],
             new: &new,
@@ -122,6 +138,8 @@ impl Kernel {
             schemas,
             stamps: &stamps,
             counts: &counts,
+            root,
+            has_saved_messages,
             allows_broken_callers: options.allow_removed_methods,
             budget,
         })?;

@@ -13,6 +13,7 @@ use crate::{
     layouts::{
         stamps::{Stamps, Writer},
         unknown_fields::Transfer,
+        values::select_value,
     },
     storage::{
         rows::{Referent, SchemaIndex},
@@ -72,15 +73,6 @@ struct Rewrite<'a> {
     new: Item,
     record: &'a mut Record,
     is_changed: bool,
-}
-
-/// A record's body is `[retained, value]`.
-fn select_value(body: &mut Item) -> &mut Item {
-    match body {
-        Item::Array(parts) if !matches!(parts[..], [Item::Array(_), _]) => body,
-        Item::Array(parts) => &mut parts[1],
-        _ => body,
-    }
 }
 
 /// An upper bound of the work on `item`, which is copied once for each item that encloses it.
@@ -174,11 +166,10 @@ fn transfer_fields(
         let (Some(writer), Some(old)) = (stamps.find_writer(schema), old) else { continue };
         let mut old = decode_record(&old)?;
         let Some(record) = new else {
-            transfer.add_removed_value(
-                writer.value_type,
-                select_value(&mut old),
-                !writer.is_handler,
-            );
+            match writer.is_handler {
+                true => transfer.add_consumed_context(writer.value_type, select_value(&mut old)),
+                false => transfer.add_removed_value(writer.value_type, select_value(&mut old)),
+            }
             continue;
         };
         let mut new = decode_record(record)?;

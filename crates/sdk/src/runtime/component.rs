@@ -107,9 +107,15 @@ impl HandlerEntry {
 impl Component {
     pub fn write_manifest(&self) {
         host::install_panic_hook();
+        let manifest = self.describe_module();
+        host::write_output(&(&manifest, manifest.layouts.as_ref().expect("layouts are declared")));
+    }
+
+    pub fn describe_module(&self) -> Manifest {
         let mut schemas = SchemaCollector::default();
-        let manifest = self.build_manifest(&mut schemas);
-        host::write_output(&(manifest, self.build_layouts(&schemas)));
+        let mut manifest = self.build_manifest(&mut schemas);
+        manifest.layouts = Some(self.build_layouts(&schemas));
+        manifest
     }
 
     /// `schemas` has built the manifest.

@@ -1,0 +1,151 @@
+#![allow(dead_code)]
+
+use std::collections::BTreeMap;
+
+use serde_json::{Value as Json, json};
+use vatwork_abi::codec::{Item, decode_value, encode_value};
+use vatwork_sdk::prelude::*;
+
+use super::Transfer;
+use crate::layouts::test_support::create_state_manifest;
+
+#[data]
+struct Order {
+    id: u32,
+    #[serde(alias = "size")]
+    quantity: Option<u32>,
+}
+
+#[data]
+enum Status {
+    Open(Order),
+    Filled { order: Order },
+    Closed,
+}
+
+#[data]
+#[serde(tag = "type")]
+enum Tagged {
+    Open(Order),
+    Closed,
+}
+
+#[data]
+struct Book {
+    best: Option<Order>,
+    orders: BTreeMap<String, Order>,
+    status: Status,
+    tagged: Tagged,
+    archive: Vec<Order>,
+}
+
+fn convert_to_item(json: &Json) -> Item {
+    decode_value(&encode_value(json).unwrap()).unwrap()
+}
+
+/// What is stored when a module with `Book` reads `old` and writes `new`, or the ambiguous field.
+fn rewrite_book(old: Json, new: Json) -> Result<Json, String> {
+    let layouts = create_state_manifest::<Book>().layouts.unwrap();
+    let (value_type, old, mut new) =
+        (layouts.records[0].value, convert_to_item(&old), convert_to_item(&new));
+    let mut transfer = Transfer::new(&layouts);
+    transfer.keep_fields(value_type, &old, &mut new);
+    transfer.attach_moved_fields(value_type, Some(&old), &mut new, true);
+    match transfer.find_ambiguous_field() {
+        Some(field) => Err(field.into()),
+        None => Ok(decode_value(&encode_value(&new).unwrap()).unwrap()),
+    }
+}
+
+#[test]
+fn field_stays_at_its_path_when_the_known_fields_change() {
+    let create_book = |quantity: u32, has_notes: bool| {
+        let create_order = |note: &str| {
+            let mut order = json!({"id": 1, "quantity": quantity});
+            if has_notes {
+                order["note"] = note.into();
+            }
+            order
+        };
+        let mut tagged = create_order("tagged");
+        tagged["type"] = "Open".into();
+        json!({
+            "best": create_order("best"),
+            "orders": {"a": create_order("a"), "b": create_order("b")},
+            "status": {"Filled": {"order": create_order("status")}},
+            "tagged": tagged,
+        })
+    };
+    assert_eq!(rewrite_book(create_book(5, true), create_book(6, false)), Ok(create_book(6, true)));
+}
+
+#[test]
+fn field_is_removed_with_its_struct() {
+    let order = json!({"id": 1, "note": "a"});
+    let old = json!({"best": order, "orders": {"a": order}, "status": {"Open": order}});
+    let new = json!({"best": null, "orders": {}, "status": "Closed"});
+    assert_eq!(rewrite_book(old, new.clone()), Ok(new));
+}
+
+#[test]
+fn field_follows_a_struct_that_moves_unchanged() {
+    let old = json!({
+        "orders": {"a": {"note": "a", "size": 2, "id": 1}},
+        "status": {"Open": {"id": 2, "note": "b"}},
+        "tagged": {"type": "Open", "id": 3, "note": "c"},
+    });
+    let new = json!({
+        "orders": {"b": {"id": 1, "quantity": 2}},
+        "status": {"Filled": {"order": {"id": 2, "quantity": null}}},
+        "tagged": {"type": "Closed"},
+        "best": {"id": 3, "quantity": null},
+    });
+    let mut expected = new.clone();
+    expected["orders"]["b"]["note"] = "a".into();
+    expected["status"]["Filled"]["order"]["note"] = "b".into();
+    expected["best"]["note"] = "c".into();
+    assert_eq!(rewrite_book(old, new), Ok(expected));
+}
+
+#[test]
+fn copy_does_not_get_the_field() {
+    let old = json!({"orders": {"a": {"id": 1, "note": "a"}}});
+    let new = json!({"orders": {"a": {"id": 1}, "b": {"id": 1}}});
+    let expected = json!({"orders": {"a": {"id": 1, "note": "a"}, "b": {"id": 1}}});
+    assert_eq!(rewrite_book(old, new), Ok(expected));
+}
+
+#[test]
+fn struct_that_may_have_moved_after_a_change_is_ambiguous_unless_its_field_is_empty() {
+    let new = json!({"orders": {"b": {"id": 2}}});
+    let create_old = |note: Json| json!({"orders": {"a": {"id": 1, "note": note}}});
+    assert_eq!(rewrite_book(create_old("a".into()), new.clone()), Err("note".into()));
+    assert_eq!(rewrite_book(create_old(Json::Null), new.clone()), Ok(new));
+}
+
+#[test]
+fn move_of_one_of_two_equal_structs_or_into_a_sequence_is_ambiguous() {
+    let old = json!({"orders": {"a": {"id": 1, "note": "a"}, "b": {"id": 1, "note": "b"}}});
+    assert_eq!(rewrite_book(old, json!({"orders": {"c": {"id": 1}}})), Err("note".into()));
+
+    let old = json!({"best": {"id": 1, "note": "a"}, "archive": [{"id": 7}]});
+    let unchanged_archive = json!({"best": null, "archive": [{"id": 7, "quantity": null}]});
+    assert_eq!(rewrite_book(old.clone(), unchanged_archive.clone()), Ok(unchanged_archive));
+    let archived = json!({"best": null, "archive": [{"id": 7}, {"id": 1}]});
+    assert_eq!(rewrite_book(old, archived), Err("note".into()));
+}
+
+#[test]
+fn reinserted_records_are_ambiguous_only_if_they_exchange_their_contents() {
+    let layouts = create_state_manifest::<Order>().layouts.unwrap();
+    for (new_ids, expected) in [([3, 4], None), ([1, 2], None), ([2, 1], Some("note"))] {
+        let mut transfer = Transfer::new(&layouts);
+        for (old_id, new_id) in [1, 2].into_iter().zip(new_ids) {
+            let [old, new] = [json!({"id": old_id, "note": old_id}), json!({"id": new_id})]
+                .each_ref()
+                .map(convert_to_item);
+            transfer.add_reinsertion(layouts.records[0].value, &old, &new);
+        }
+        assert_eq!(transfer.find_ambiguous_field(), expected);
+    }
+}

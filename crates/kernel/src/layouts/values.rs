@@ -1,0 +1,325 @@
+//! Interprets a decoded body by a module's layouts.
+
+use std::{
+    cell::RefCell,
+    collections::{BTreeMap, BTreeSet},
+};
+
+use vatwork_abi::{
+    LocalName,
+    codec::{Item, encode_value},
+    layout::{EnumType, Field, FieldDefault, Layouts, Tagging, Type, TypeIndex},
+    limits::MAX_NESTING_DEPTH,
+};
+
+use super::comparison::MemberId;
+
+/// An encoded [`Item`].
+pub type Content = (Vec<u8>, Vec<LocalName>);
+
+/// A type, at a position in a value.
+#[derive(Clone, Copy)]
+pub struct Node<'a> {
+    pub index: TypeIndex,
+    /// The field of a struct that holds its enum's tag.
+    tag: Option<&'a str>,
+    /// Whether it is inside a sequence or a map's key, where it has no stable path.
+    pub is_movable: bool,
+}
+
+impl Node<'_> {
+    pub fn new(index: TypeIndex) -> Self {
+        Self { index, tag: None, is_movable: false }
+    }
+}
+
+/// How to reach a part of an item.
+#[derive(Clone, Copy)]
+pub enum Position {
+    /// An element of an array, or the value of a map's entry.
+    Child(usize),
+    Key(usize),
+    /// The payload of an internally tagged enum is the item itself.
+    Whole,
+}
+
+impl Position {
+    pub fn select_part(self, item: &Item) -> &Item {
+        match (item, self) {
+            (Item::Array(elements), Self::Child(index)) => &elements[index],
+            (Item::Map(entries), Self::Child(index)) => &entries[index].1,
+            (Item::Map(entries), Self::Key(index)) => &entries[index].0,
+            _ => item,
+        }
+    }
+
+    pub fn select_part_mut(self, item: &mut Item) -> &mut Item {
+        match (item, self) {
+            (Item::Array(elements), Self::Child(index)) => &mut elements[index],
+            (Item::Map(entries), Self::Child(index)) => &mut entries[index].1,
+            (Item::Map(entries), Self::Key(index)) => &mut entries[index].0,
+            (item, _) => item,
+        }
+    }
+}
+
+#[derive(Clone, Copy)]
+pub struct Part<'a> {
+    pub node: Node<'a>,
+    pub position: Position,
+    /// The index of its field, its variant or its position in a tuple.
+    member_index: Option<usize>,
+}
+
+/// Identifies a part of a value across writes.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+pub enum PathSegment {
+    Member(usize),
+    /// The value under this key.
+    Value(Content),
+    /// A key, or an element of a sequence.
+    Itself(Content),
+}
+
+pub struct ValueInterpreter<'a> {
+    layouts: &'a Layouts,
+    /// For each struct and enum that has been met, the indexes of its members by name.
+    member_indexes: RefCell<BTreeMap<TypeIndex, BTreeMap<&'a str, usize>>>,
+}
+
+impl<'a> ValueInterpreter<'a> {
+    pub fn new(layouts: &'a Layouts) -> Self {
+        Self { layouts, member_indexes: RefCell::default() }
+    }
+
+    /// Skips the types that add nothing to the encoding of a value that is not `null`.
+    pub fn resolve_node(&self, mut node: Node<'a>) -> Node<'a> {
+        for _ in 0..MAX_NESTING_DEPTH {
+            match self.layouts.get_type(node.index) {
+                Type::Named(named) => node.index = named.body,
+                Type::Optional(value) => node.index = *value,
+                _ => break,
+            }
+        }
+        node
+    }
+
+    /// Whether `item` is a value of the resolved type `node`, and that is a struct.
+    pub fn is_struct(&self, node: Node, item: &Item) -> bool {
+        matches!((self.layouts.get_type(node.index), item), (Type::Struct(_), Item::Map(_)))
+    }
+
+    /// The index of the field or variant that the type `index` reads as `name`.
+    fn find_member(&self, index: TypeIndex, name: &Item) -> Option<usize> {
+        let Item::Text(name) = name else { return None };
+        let mut member_indexes = self.member_indexes.borrow_mut();
+        let indexes = member_indexes.entry(index).or_insert_with(|| {
+            let members = self.layouts.get_type(index).list_member_names().into_iter().enumerate();
+            let names = members.flat_map(|(index, (name, aliases))| {
+                aliases.iter().chain([name]).map(move |name| (name.as_str(), index))
+            });
+            names.collect()
+        });
+        indexes.get(name.as_str()).copied()
+    }
+
+    /// The index of the variant of `item`, and its payload.
+    fn find_variant(
+        &self,
+        definition: &'a EnumType,
+        node: Node<'a>,
+        item: &Item,
+    ) -> Option<(usize, Option<Part<'a>>)> {
+        let Item::Map(entries) = item else {
+            return Some((self.find_member(node.index, item)?, None));
+        };
+        let find_entry = |field: &str| {
+            entries.iter().position(|(name, _)| matches!(name, Item::Text(name) if name == field))
+        };
+        let (name, position, tag) = match &definition.tagging {
+            Tagging::External => (&entries.first()?.0, Some(Position::Child(0)), None),
+            Tagging::Internal { .. } if node.tag.is_some() => return None,
+            Tagging::Internal { tag } => {
+                (&entries[find_entry(tag)?].1, Some(Position::Whole), Some(&**tag))
+            }
+            Tagging::Adjacent { tag, content } => {
+                (&entries[find_entry(tag)?].1, find_entry(content).map(Position::Child), None)
+            }
+        };
+        let variant_index = self.find_member(node.index, name)?;
+        let payload =
+            definition.variants[variant_index].payload.zip(position).map(|(index, position)| {
+                Part {
+                    node: Node { index, tag, ..node },
+                    position,
+                    member_index: Some(variant_index),
+                }
+            });
+        Some((variant_index, payload))
+    }
+
+    /// The parts of `item` that the resolved type `node` knows.
+    pub fn list_parts(&self, node: Node<'a>, item: &Item) -> Vec<Part<'a>> {
+        let create_part = |index, position, member_index, is_movable: bool| Part {
+            node: Node { index, tag: None, is_movable: is_movable || node.is_movable },
+            position,
+            member_index,
+        };
+        match (self.layouts.get_type(node.index), item) {
+            (Type::Enum(definition), _) => Vec::from_iter(
+                self.find_variant(definition, node, item).and_then(|(_, payload)| payload),
+            ),
+            (Type::Struct(definition), Item::Map(entries)) => {
+                let parts = entries.iter().enumerate().filter_map(|(index, (name, _))| {
+                    let field = self.find_member(node.index, name)?;
+                    Some(create_part(
+                        definition.fields[field].value,
+                        Position::Child(index),
+                        Some(field),
+                        false,
+                    ))
+                });
+                parts.collect()
+            }
+            (Type::Tuple(types), Item::Array(elements)) => (types.iter().zip(0..elements.len()))
+                .map(|(element, index)| {
+                    create_part(*element, Position::Child(index), Some(index), false)
+                })
+                .collect(),
+            (Type::Map { key, value }, Item::Map(entries)) => (0..entries.len())
+                .flat_map(|index| {
+                    [
+                        create_part(*key, Position::Key(index), None, true),
+                        create_part(*value, Position::Child(index), None, false),
+                    ]
+                })
+                .collect(),
+            (
+                Type::Sequence(element) | Type::Set(element) | Type::Array { element, .. },
+                Item::Array(elements),
+            ) => (0..elements.len())
+                .map(|index| create_part(*element, Position::Child(index), None, true))
+                .collect(),
+            _ => Vec::new(),
+        }
+    }
+
+    /// The parts of `item` that can hold a struct, by what identifies them.
+    pub fn index_parts(&self, node: Node<'a>, item: &Item) -> Vec<(PathSegment, Part<'a>)> {
+        let parts = self.list_parts(node, item);
+        let encode_part =
+            |part: &Part<'a>| self.encode_canonically(part.node, part.position.select_part(item));
+        let is_container =
+            |part: &Part| matches!(part.position.select_part(item), Item::Map(_) | Item::Array(_));
+        let indexed =
+            parts.iter().enumerate().filter(|(_, part)| is_container(part)).map(|(index, part)| {
+                let segment = match (part.member_index, part.position, item) {
+                    (Some(index), ..) => PathSegment::Member(index),
+                    (None, Position::Child(_), Item::Map(_)) => {
+                        PathSegment::Value(encode_part(&parts[index - 1]))
+                    }
+                    _ => PathSegment::Itself(encode_part(part)),
+                };
+                (segment, *part)
+            });
+        indexed.collect()
+    }
+
+    /// The indexes of the entries of `item` that the resolved type `node` does not know.
+    pub fn list_unknown_fields(&self, node: Node, item: &Item) -> Vec<usize> {
+        let (Type::Struct(_), Item::Map(entries)) = (self.layouts.get_type(node.index), item)
+        else {
+            return Vec::new();
+        };
+        let is_unknown = |index: &usize| match &entries[*index].0 {
+            name @ Item::Text(text) => {
+                node.tag != Some(text) && self.find_member(node.index, name).is_none()
+            }
+            _ => false,
+        };
+        (0..entries.len()).filter(is_unknown).collect()
+    }
+
+    /// Encodes what the module sees of `item`. The result does not depend on which compatible
+    /// module wrote it: not on the order or aliases of members, nor on empty or unknown fields.
+    pub fn encode_canonically(&self, node: Node<'a>, item: &Item) -> Content {
+        let value = encode_value(&self.canonicalize_item(node, item));
+        value.map_or_else(|_| Content::default(), |value| (value.body, value.slots))
+    }
+
+    fn canonicalize_item(&self, node: Node<'a>, item: &Item) -> Item {
+        let node = self.resolve_node(node);
+        let canonicalize =
+            |part: Part<'a>| self.canonicalize_item(part.node, part.position.select_part(item));
+        let create_key = |index: usize| Item::Unsigned(index as u128);
+        match (self.layouts.get_type(node.index), item) {
+            (Type::Enum(definition), _) => match self.find_variant(definition, node, item) {
+                Some((index, payload)) => {
+                    Item::Map(vec![(create_key(index), payload.map_or(Item::Null, canonicalize))])
+                }
+                None => item.clone(),
+            },
+            (Type::Struct(_), Item::Map(_)) => {
+                let mut parts = self.list_parts(node, item);
+                parts.sort_by_key(|part| part.member_index);
+                let fields = parts
+                    .into_iter()
+                    .filter_map(|part| Some((create_key(part.member_index?), canonicalize(part))));
+                Item::Map(fields.filter(|(_, value)| !is_empty_value(value)).collect())
+            }
+            _ => match self.list_parts(node, item) {
+                parts if parts.is_empty() => item.clone(),
+                parts => Item::Array(parts.into_iter().map(canonicalize).collect()),
+            },
+        }
+    }
+
+    /// Adds the variants that `item` holds, and the fields that would read otherwise if absent.
+    pub fn collect_used_members(&self, node: Node<'a>, item: &Item, used: &mut BTreeSet<MemberId>) {
+        let node = self.resolve_node(node);
+        let container = self.layouts.get_type(node.index);
+        if let Type::Enum(definition) = container {
+            used.extend(
+                self.find_variant(definition, node, item).map(|(index, _)| (node.index, index)),
+            );
+        }
+        for part in self.list_parts(node, item) {
+            let value = part.position.select_part(item);
+            if let (Type::Struct(definition), Some(index)) = (container, part.member_index)
+                && !self.is_default_value(&definition.fields[index], value)
+            {
+                used.insert((node.index, index));
+            }
+            self.collect_used_members(part.node, value, used);
+        }
+    }
+
+    fn is_default_value(&self, field: &Field, value: &Item) -> bool {
+        field.default == FieldDefault::TypeDefault
+            && match self.layouts.get_type(field.value) {
+                Type::Optional(_) => *value == Item::Null,
+                Type::Scalar(_) | Type::Sequence(_) | Type::Set(_) | Type::Map { .. } => {
+                    is_empty_value(value)
+                }
+                _ => false,
+            }
+    }
+}
+
+pub fn is_empty_value(item: &Item) -> bool {
+    match item {
+        Item::Null | Item::Bool(false) | Item::Unsigned(0) => true,
+        Item::Float(value) => value.to_bits() == 0,
+        Item::Bytes(bytes) => bytes.is_empty(),
+        Item::Text(text) => text.is_empty(),
+        Item::Array(elements) => elements.is_empty(),
+        Item::Map(entries) => entries.is_empty(),
+        _ => false,
+    }
+}
+
+/// A record's body is `[retained, value]`.
+pub fn select_value(body: &mut Item) -> &mut Item {
+    let is_pair = matches!(body, Item::Array(parts) if matches!(parts[..], [Item::Array(_), _]));
+    if is_pair { Position::Child(1) } else { Position::Whole }.select_part_mut(body)
+}
