@@ -12,8 +12,7 @@ pub type DescribeLayout = fn(&mut LayoutCollector) -> TypeIndex;
 
 /// Describes what serde writes for a type.
 #[diagnostic::on_unimplemented(
-    message = "`{Self}` cannot be sent or stored",
-    note = "if it is your own type, add #[data] to its definition",
+    message = "`{Self}` cannot be sent or stored without #[data]",
     note = "upgrades could not check a hand-written implementation of Data"
 )]
 pub trait Layout: 'static {
@@ -22,8 +21,7 @@ pub trait Layout: 'static {
 
 /// Describes what `Key::write_key` writes.
 #[diagnostic::on_unimplemented(
-    message = "`{Self}` cannot be a collection key",
-    note = "add #[data(key)] to its definition",
+    message = "`{Self}` cannot be a collection key without #[data(key)]",
     note = "upgrades could not check a hand-written implementation of Key"
 )]
 pub trait KeyLayout {

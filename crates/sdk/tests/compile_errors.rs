@@ -4,8 +4,9 @@
 use std::{fs, path::Path, process::Command};
 
 const SDK_DIRECTORY: &str = env!("CARGO_MANIFEST_DIR");
-const FIXTURES: [(&str, &str); 5] = [
+const FIXTURES: [(&str, &str); 6] = [
     ("data.rs", include_str!("compile_errors/data.rs")),
+    ("encodings.rs", include_str!("compile_errors/encodings.rs")),
     ("migration_gap.rs", include_str!("compile_errors/migration_gap.rs")),
     ("results.rs", include_str!("compile_errors/results.rs")),
     ("signatures.rs", include_str!("compile_errors/signatures.rs")),

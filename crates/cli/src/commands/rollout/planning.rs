@@ -82,7 +82,7 @@ struct PlanOptions {
     /// Halt when the upgraded components have trapped more often than this in all
     #[arg(long, default_value_t = 0, value_name = "COUNT")]
     max_traps: u64,
-    /// Proceed although the new version lacks methods of the current one
+    /// Proceed although the new version removes methods, or changes their parameters or results
     #[arg(long)]
     allow_removed_methods: bool,
 }
