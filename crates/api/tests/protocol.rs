@@ -78,6 +78,7 @@ fn every_request_survives_encoding() {
             },
         ),
         RequestBody::Shard(ShardId(3), ShardRequest::Inspect(Query::Statistics)),
+        RequestBody::Shard(ShardId(3), ShardRequest::GetGeneration(parse_id("c3.1.2"))),
         RequestBody::Control(ControlRequest::PutModule { wasm: vec![0, 255].into() }),
         RequestBody::Control(ControlRequest::ResolveName { name: "counter".into() }),
     ];
@@ -107,6 +108,15 @@ fn create_rejection() -> Rejection {
 }
 
 #[test]
+fn encoded_rejection_states_its_unknown_outcome_and_its_marker() {
+    let rejection = proto::Rejection::from(create_rejection());
+    assert!(rejection.outcome_unknown);
+    assert_eq!(rejection.upgrade.map(|upgrade| upgrade.incarnation), Some(3));
+    let rejection = proto::Rejection::from(Rejection::from(Reason::Revoked));
+    assert_eq!((rejection.outcome_unknown, rejection.upgrade), (false, None));
+}
+
+#[test]
 fn every_response_survives_encoding() {
     let (session, name) = (parse_id("s2.3.4"), parse_id("promise:1.2"));
     let shards = [(ShardId(1), ShardPlacement::new([NodeId(1)].into(), NodeId(1)))].into();
@@ -122,11 +132,14 @@ fn every_response_survives_encoding() {
         RequestError::NotFound { message: "b".into() },
         RequestError::Conflict { message: "c".into() },
         RequestError::PermissionDenied { message: "d".into() },
+        RequestError::TokenRevoked { message: "e".into() },
+        RequestError::ShardLost { message: "f".into() },
     ];
     let responses = [
         Response::Done,
         Response::SessionOpened { session, next_sequence: 7, owner: vatwork_types::ProcessId(8) },
         Response::Imported(name),
+        Response::Generation(0),
         Response::Identified(parse_id("c1.2.3")),
         Response::Accepted { promise: None },
         Response::Accepted { promise: Some(name) },

@@ -80,7 +80,7 @@ impl Host {
         if self.map_cache.get_map().revoked_tokens.contains(&token)
             && request.reply_to.connection_id != HOST_CONNECTION_ID
         {
-            return Err(RequestError::PermissionDenied {
+            return Err(RequestError::TokenRevoked {
                 message: format!("token={token} has been revoked"),
             });
         }

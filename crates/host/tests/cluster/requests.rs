@@ -139,7 +139,7 @@ fn a_revoked_token_is_refused_by_every_node() {
     cluster.wait_until_healthy();
     for node in (1..=9).map(NodeId) {
         let response = cluster.execute_request(node, principal, body.clone());
-        assert!(matches!(response, Response::Refused(RequestError::PermissionDenied { .. })));
+        assert!(matches!(response, Response::Refused(RequestError::TokenRevoked { .. })));
     }
 }
 

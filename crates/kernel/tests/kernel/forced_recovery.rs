@@ -4,7 +4,7 @@
 use std::{rc::Rc, time::Duration};
 
 use vatwork_abi::codec::Slot;
-use vatwork_types::{ComponentId, ShardId};
+use vatwork_types::{ComponentId, ShardId, request::Response};
 
 use crate::{lost_shards::replace_shard, support::*};
 
@@ -61,6 +61,9 @@ impl Scenario {
         assert_eq!(self.client.list_lost_shards(), [ShardId(1)].into());
         let conflict = self.client.get_shard(1).kernel.describe_forced_recovery().unwrap();
         assert!(conflict.contains(expected), "{conflict}");
+        // A command that was in flight may have taken effect in the lost commits.
+        let response = self.client.run_command(create_call(self.target, "add", 0));
+        assert!(matches!(response, Response::Refused(error) if error.is_outcome_unknown()));
         replace_shard(&mut self.client);
         assert_eq!(self.client.get_shard(1).kernel.describe_forced_recovery(), None);
     }
