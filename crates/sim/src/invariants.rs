@@ -10,9 +10,10 @@ use vatwork_types::{ShardId, state::StateReader};
 use crate::{cluster::Cluster, program::Marker};
 
 /// The tables whose rows are permanent: exit records, and what describes a shard or a channel.
-const PERMANENT_TABLES: [&str; 12] = [
+const PERMANENT_TABLES: [&str; 13] = [
     "header",
     "manifests",
+    "layouts",
     "components",
     "usage",
     "history",
