@@ -12,6 +12,7 @@ mod large_values;
 mod load_shedding;
 mod lost_shards;
 mod overload;
+mod progress;
 mod promise_cycles;
 mod random_faults;
 mod random_guest;

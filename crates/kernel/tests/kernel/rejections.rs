@@ -12,7 +12,7 @@ const WAITER_SHARD_COUNT: u32 = 6;
 const PROMISE_COUNT: u64 = 9600;
 
 /// Returns once the hub, in shard 2, has switched. Its resolvers alternate between the other shards.
-fn upgrade_hub() -> (Client, Spawned) {
+pub fn upgrade_hub() -> (Client, Spawned) {
     let mut client = Client::with_config(
         2 + WAITER_SHARD_COUNT,
         KernelConfig { max_rejection_rate: 100_000, ..KernelConfig::default() },

@@ -171,11 +171,15 @@ impl Cluster {
 
     /// Runs one slice if one is due, and seals a batch.
     pub fn run_slice(&mut self, shard: u32) {
-        let now = self.now;
-        let shard = self.get_shard(shard);
-        if shard.kernel.get_next_deadline().is_some_and(|deadline| deadline <= now.monotonic) {
-            shard.kernel.run_slice(now);
+        let (now, kernel) = (self.now, &mut self.get_shard(shard).kernel);
+        if kernel.get_next_deadline().is_some_and(|deadline| deadline <= now.monotonic) {
+            kernel.run_slice(now);
         }
+        self.seal_batch(shard);
+    }
+
+    pub fn seal_batch(&mut self, shard: u32) {
+        let (now, shard) = (self.now, self.get_shard(shard));
         shard.uncommitted.extend(shard.kernel.take_batch(now));
     }
 
