@@ -25,6 +25,8 @@ pub struct Inspector(pub TokenId);
 pub(crate) struct Caller {
     pub principal: Principal,
     grant: Grant,
+    /// Held while the node's status is computed for the token, which occupies the event loop.
+    pub status_lock: tokio::sync::Mutex<()>,
     /// Makes requests on the token's behalf. Created on first use.
     pub local_client: tokio::sync::OnceCell<LocalClient>,
 }
@@ -32,7 +34,7 @@ pub(crate) struct Caller {
 impl Caller {
     fn new(token: TokenId, client: ClientId, grant: Grant) -> Self {
         let principal = Principal { token, client, is_operator: grant == Grant::Operator };
-        Self { principal, grant, local_client: Default::default() }
+        Self { principal, grant, status_lock: Default::default(), local_client: Default::default() }
     }
 
     /// Whether the caller presented this node's recovery token.
@@ -66,7 +68,9 @@ impl Caller {
             Grant::Backup => matches!(
                 body,
                 RequestBody::Backup(_, BackupRequest::Cut(..) | BackupRequest::ResumedCut(..))
-                    | RequestBody::Control(ControlRequest::RecordAction { .. })
+                    | RequestBody::Control(
+                        ControlRequest::RecordAction { .. } | ControlRequest::RecordActions(_)
+                    )
             ),
         };
         Principal { is_operator, ..self.principal }

@@ -5,7 +5,7 @@ use std::{convert::Infallible, io, sync::Arc, time::Duration};
 use axum::{
     Router,
     body::Body,
-    http::{Request, Version},
+    http::{Request, Version, request::Parts},
     response::{IntoResponse, Response},
 };
 use futures::FutureExt;
@@ -37,6 +37,8 @@ use crate::{
 
 /// Routes under this path need no token. They must serve only static files.
 pub const PUBLIC_PATH_PREFIX: &str = "/dashboard";
+/// Each request to one of these computes the node's status.
+const MONITORING_PATHS: [&str; 3] = ["/healthz", "/readyz", "/metrics"];
 /// Detects clients that vanished without closing their connections.
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(60);
 const EXPIRY_CHECK_INTERVAL: Duration = Duration::from_secs(5);
@@ -183,24 +185,34 @@ impl Server {
                 async { self.gateway.call_grpc_method(method, caller?, holder, body).await };
             return response.await.unwrap_or_else(Status::into_http);
         }
-        let (body, _lease) = match caller {
-            Ok(caller) => {
-                if let Some(inspector) = caller.find_inspector() {
-                    head.extensions.insert(inspector);
-                }
-                head.extensions.insert(caller);
-                match http::read_body(body, &self.gateway.0.budgets.bodies, holder).await {
-                    Ok((body, lease)) => (Body::from(body), lease),
-                    Err(error) => return error.into_response(),
-                }
+        let caller = match caller {
+            Ok(caller) => caller,
+            Err(_) if head.uri.path().starts_with(PUBLIC_PATH_PREFIX) => {
+                return self.call_router(head, Body::empty()).await;
             }
-            Err(_) if head.uri.path().starts_with(PUBLIC_PATH_PREFIX) => (Body::empty(), None),
             Err(status) => {
                 http::discard_body(body).await;
                 let error = http::ApiError::from(vatwork_client::Error::from(status));
                 return error.with_unknown_outcome(false).into_response();
             }
         };
+        let (body, _lease) =
+            match http::read_body(body, &self.gateway.0.budgets.bodies, holder).await {
+                Ok(result) => result,
+                Err(error) => return error.into_response(),
+            };
+        let _guard = match MONITORING_PATHS.contains(&head.uri.path()) {
+            true => Some(caller.status_lock.lock().await),
+            false => None,
+        };
+        if let Some(inspector) = caller.find_inspector() {
+            head.extensions.insert(inspector);
+        }
+        head.extensions.insert(caller.clone());
+        self.call_router(head, Body::from(body)).await
+    }
+
+    async fn call_router(&self, head: Parts, body: Body) -> Response {
         let Ok(response) = self.router.clone().call(Request::from_parts(head, body)).await;
         response
     }

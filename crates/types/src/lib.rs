@@ -22,6 +22,7 @@ pub mod state_machine;
 pub mod status;
 pub mod storage_status;
 mod time;
+pub mod token_debts;
 
 pub use disk_space::DiskSpace;
 pub use ids::*;

@@ -57,6 +57,7 @@ impl Gateway {
                 "node status requires an operator token or a viewer token",
             ));
         }
+        let _guard = caller.status_lock.lock().await;
         let status = self.0.backend.get_node_status().await;
         let json = serde_json::to_string(&status).expect("a status has text or integer map keys");
         Ok(proto::NodeStatus { json })

@@ -6,6 +6,7 @@ mod founding;
 mod membership;
 mod removal;
 mod repair;
+mod request_rates;
 mod routing;
 mod status;
 
@@ -69,6 +70,7 @@ pub struct Host {
     cluster_version: ClusterVersion,
     control_client: ControlClient,
     rate_meter: RateMeter,
+    request_rates: request_rates::RequestRates,
     starvation: StarvationMeter,
     /// The last value that the workers were sent.
     disk_spaces: Arc<[(NodeId, DiskSpace)]>,
@@ -124,6 +126,7 @@ impl Host {
             cluster_version,
             control_client: ControlClient::new(config.node, config.boot_id),
             rate_meter: RateMeter::default(),
+            request_rates: Default::default(),
             starvation: StarvationMeter::new(config.read_thread_cpu_time),
             disk_spaces: Arc::default(),
             replica_leaders: BTreeMap::new(),

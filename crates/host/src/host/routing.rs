@@ -28,7 +28,7 @@ impl Host {
 
     pub(super) fn dispatch_request(&mut self, now: Now, request: Request) {
         let reply_to = request.reply_to;
-        if let Err(error) = self.check_permission(&request) {
+        if let Err(error) = self.admit_request(now, &request) {
             return self.send_response(now, reply_to, Response::Refused(error));
         }
         let map = self.map_cache.get_map();
@@ -74,7 +74,13 @@ impl Host {
         self.send_response(now, request.reply_to, Response::Refused(describe_lost_cut(shard)));
     }
 
-    /// Both the accepting node and the leader check this, because either map may be the newer.
+    /// Both the accepting node and the leader check this: either map may be the newer, and requests
+    /// can reach a leader through many nodes.
+    fn admit_request(&mut self, now: Now, request: &Request) -> Result<(), RequestError> {
+        self.check_permission(request)?;
+        self.request_rates.admit_request(now.monotonic, self.map_cache.get_map(), request)
+    }
+
     fn check_permission(&self, request: &Request) -> Result<(), RequestError> {
         let token = request.principal.token;
         if self.map_cache.get_map().revoked_tokens.contains(&token)
@@ -141,7 +147,7 @@ impl Host {
             if request.reply_to.node != from {
                 self.response_relays.insert(request.reply_to.node, from);
             }
-            if let Err(error) = self.check_permission(request) {
+            if let Err(error) = self.admit_request(now, request) {
                 return self.send_response(now, request.reply_to, Response::Refused(error));
             }
         }

@@ -23,12 +23,18 @@ impl Worker {
     ) {
         let (result, leader) = match (request, self.leaders.get_mut(&shard)) {
             (BackupRequest::ResumedCut(_, id, step), _) => {
-                let result = self.run_resumed_cut_step(now, shard, id, step);
+                let result = self.run_resumed_cut_step(now, shard, principal, id, step);
                 return self.release_response(shard, reply_to, result);
             }
             (_, None) => return,
             (BackupRequest::Cut(id, step), Some(leader)) => {
-                let result = leader.cuts.run_step(now.monotonic, self.config.node, id, step);
+                let result = leader.cuts.run_step(
+                    now.monotonic,
+                    self.config.node,
+                    principal.token,
+                    id,
+                    step,
+                );
                 // A commit confirms the leadership, so that a deposed leader's old state is never
                 // captured, and no successor has answered a client before `Resume`.
                 if !matches!(step, CutStep::Prepare | CutStep::Resume) {
@@ -55,6 +61,7 @@ impl Worker {
         &mut self,
         now: Now,
         shard: ShardId,
+        principal: Principal,
         id: CutId,
         step: CutStep,
     ) -> Result<Response, RequestError> {
@@ -66,7 +73,7 @@ impl Worker {
         let mut all_cuts = self.former_leader_cuts.iter_mut().chain(leader_cuts);
         let cuts = all_cuts.find(|cuts| cuts.contains_cut(shard, id));
         let cuts = cuts.ok_or_else(|| describe_lost_cut(shard))?;
-        cuts.run_step(now.monotonic, self.config.node, id, step)
+        cuts.run_step(now.monotonic, self.config.node, principal.token, id, step)
     }
 
     pub(super) fn expire_cuts(&mut self, now: Now) {

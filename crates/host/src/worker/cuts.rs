@@ -5,19 +5,26 @@
 //! receiver captures before it accepts them. So no capture holds an effect whose cause is missing
 //! from another. Clients carry no such ID, so responses wait until every shard has captured.
 
-use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+    sync::Arc,
+    time::Duration,
+};
 
 use bytes::Bytes;
 use vatwork_storage::{SnapshotReader, StateStore};
 use vatwork_types::{
-    MonotonicTime, NodeId, ShardId,
+    MonotonicTime, NodeId, ShardId, TokenId,
     backup::{BackupResponse, CutId, CutStep},
     request::{RequestError, Response},
     state_machine::Output,
+    token_debts::TokenDebts,
 };
 
 use super::Event;
 
+/// Of each token.
 const MAX_CUT_COUNT: usize = 8;
 /// Sending a chunk delays the other responses on its connection's thread.
 const CHUNK_BYTES: usize = 64 << 10;
@@ -29,6 +36,13 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 /// Beyond either limit, the responses are released and the backup has to start again.
 const MAX_HOLD_DURATION: Duration = Duration::from_millis(500);
 const MAX_HELD_BYTES: usize = 16 << 20;
+/// A token incurs this multiple of the time for which its cuts hold responses as a debt, so they
+/// hold responses for 1% of the time at most.
+const HOLD_DEBT_FACTOR: u32 = 100;
+/// A token with a larger debt waits before its next cut. One expired hold does not exceed it.
+const MAX_PREPARATION_DEBT: Duration = MAX_HOLD_DURATION.saturating_mul(HOLD_DEBT_FACTOR);
+/// A hold ends at this debt, which leaves a cut that has just been prepared at least 200 ms.
+const MAX_HOLD_DEBT: Duration = Duration::from_secs(70);
 
 /// Whether a cut holds back the shard's responses.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -42,6 +56,7 @@ enum Hold {
 
 #[derive(Default)]
 struct Cut {
+    token: TokenId,
     hold: Hold,
     expiry_time: MonotonicTime,
     snapshot: Option<Box<dyn SnapshotReader>>,
@@ -58,12 +73,25 @@ pub struct Cuts {
     held_bytes: usize,
     /// It never moves while a response is held, so overlapping cuts cannot extend that wait.
     latest_hold_deadline: MonotonicTime,
+    debts: TokenDebts,
+    /// Since when responses are held without that being part of `debts`.
+    uncharged_hold_start: Option<MonotonicTime>,
 }
 
 impl Cuts {
     pub fn new(shard: ShardId, state: Arc<dyn StateStore>) -> Self {
         let (cuts, held_responses, held_bytes, latest_hold_deadline) = Default::default();
-        Self { shard, state, cuts, held_responses, held_bytes, latest_hold_deadline }
+        let (debts, uncharged_hold_start) = Default::default();
+        Self {
+            shard,
+            state,
+            cuts,
+            held_responses,
+            held_bytes,
+            latest_hold_deadline,
+            debts,
+            uncharged_hold_start,
+        }
     }
 
     /// The cuts that precede a frame released now.
@@ -78,11 +106,25 @@ impl Cuts {
             if self.held_responses.is_empty() {
                 self.latest_hold_deadline = now + MAX_HOLD_DURATION;
             }
+            let credit = MAX_HOLD_DEBT.saturating_sub(self.debts.get_debt(now, cut.token));
             cut.hold = match self.shard {
                 ShardId::CONTROL => Hold::Resumed,
-                _ => Hold::Until(self.latest_hold_deadline),
+                _ => Hold::Until(self.latest_hold_deadline.min(now + credit / HOLD_DEBT_FACTOR)),
             };
         }
+    }
+
+    /// Call this before a hold ends. Time in which no response waits costs nothing.
+    fn charge_holds(&mut self, now: MonotonicTime) {
+        if let Some(start) = self.uncharged_hold_start {
+            let holding_cuts = self.cuts.values().filter(|cut| matches!(cut.hold, Hold::Until(_)));
+            for token in BTreeSet::from_iter(holding_cuts.map(|cut| cut.token)) {
+                // A pause of the process is not the token's doing.
+                let duration = now.duration_since(start).min(MAX_HOLD_DURATION);
+                self.debts.add_debt(now, token, duration * HOLD_DEBT_FACTOR);
+            }
+        }
+        self.uncharged_hold_start = (!self.held_responses.is_empty()).then_some(now);
     }
 
     fn find_hold_deadline(&self) -> Option<MonotonicTime> {
@@ -113,6 +155,7 @@ impl Cuts {
 
     /// Ends the holds that have reached a limit, and releases the responses if none remains.
     pub fn release_responses(&mut self, now: MonotonicTime, events: &mut Vec<Event>) {
+        self.charge_holds(now);
         for cut in self.cuts.values_mut() {
             if let Hold::Until(deadline) = cut.hold
                 && (deadline <= now || self.held_bytes > MAX_HELD_BYTES)
@@ -121,7 +164,7 @@ impl Cuts {
             }
         }
         if !self.held_responses.is_empty() && self.find_hold_deadline().is_none() {
-            self.held_bytes = 0;
+            (self.held_bytes, self.uncharged_hold_start) = (0, None);
             let outputs = mem::take(&mut self.held_responses);
             events.push(Event::Released { shard: self.shard, outputs, cuts: Vec::new() });
         }
@@ -149,16 +192,21 @@ impl Cuts {
         &mut self,
         now: MonotonicTime,
         node: NodeId,
+        token: TokenId,
         id: CutId,
         step: CutStep,
     ) -> Result<Response, RequestError> {
         let shard = self.shard;
+        self.charge_holds(now);
         if step == CutStep::Prepare && !self.cuts.contains_key(&id) {
-            if self.cuts.len() == MAX_CUT_COUNT {
-                let message = format!("shard={shard} has the maximum cut_count={MAX_CUT_COUNT}");
+            self.debts.check_debt(now, token, MAX_PREPARATION_DEBT)?;
+            if self.cuts.values().filter(|cut| cut.token == token).count() == MAX_CUT_COUNT {
+                let message = format!(
+                    "token={token} has the maximum cut_count={MAX_CUT_COUNT} in shard={shard}"
+                );
                 return Err(RequestError::Conflict { message });
             }
-            self.cuts.insert(id, Cut::default());
+            self.cuts.insert(id, Cut { token, ..Cut::default() });
         }
         let cut = self.cuts.get_mut(&id).ok_or_else(|| describe_lost_cut(shard))?;
         cut.expiry_time = now + IDLE_TIMEOUT;

@@ -4,10 +4,12 @@ use std::time::Duration;
 
 use vatwork_sim::cluster::{Cluster, OPERATOR};
 use vatwork_types::{
-    NodeId, ShardId,
+    ClientId, NodeId, ShardId, TokenId,
     backup::{BackupRequest, BackupResponse, CutId, CutStep},
+    cluster_map::{Grant, TokenRecord},
     control::ControlRequest,
-    request::{RequestBody, RequestError, Response},
+    inspect::Query,
+    request::{Principal, RequestBody, RequestError, Response, ShardRequest},
 };
 
 use crate::{client::Counter, setup::start_cluster};
@@ -93,4 +95,69 @@ fn resumed_cut_outlasts_the_leadership_and_the_replica_but_not_the_process() {
     cluster.wait_until(|cluster| cluster.get_map().down_nodes.contains(&NodeId(1)));
     let response = read_chunks(&mut cluster, CutId(2)).remove(7);
     assert!(matches!(response, Response::Refused(RequestError::NotFound { .. })), "{response:?}");
+}
+
+/// Returns what the gateway passes on for a request that `grant` covers.
+fn create_token(cluster: &mut Cluster, grant: Grant) -> Principal {
+    let (token, record) =
+        (TokenId(8), TokenRecord { label: "other".into(), secret_hash: [8; 32], grant });
+    cluster.execute_control(NodeId(1), ControlRequest::PutToken { token, record }).unwrap();
+    Principal { token, client: ClientId(8), is_operator: true }
+}
+
+#[test]
+fn token_that_repeats_captures_delays_few_calls_and_no_other_backup() {
+    let mut cluster = start_cluster(3);
+    let mut counter = Counter::deploy(&mut cluster, NodeId(1), ShardId(1), ShardId(1));
+    let principal = create_token(&mut cluster, Grant::Backup);
+    for index in 0..300 {
+        let previous = (index.max(2) - 2, CutStep::Release);
+        for (id, step) in [previous, (index, CutStep::Prepare), (index, CutStep::Capture)] {
+            let body = RequestBody::Backup(ShardId(1), BackupRequest::Cut(CutId(id), step));
+            let request_id = cluster.submit_request(NodeId(1), principal, body);
+            cluster.run_for(Duration::from_millis(1));
+            cluster.client.cancel_request(request_id);
+        }
+        counter.submit_increments(&mut cluster, 20, Duration::from_millis(10));
+    }
+    let latencies = counter.verify_increments(&mut cluster);
+    let latency = latencies[latencies.len() * 97 / 100];
+    assert!(latency < Duration::from_millis(10), "simulated p97 latency={latency:?}");
+
+    let start_time = cluster.time;
+    let steps = [CutStep::Prepare, CutStep::Capture, CutStep::Resume];
+    assert_eq!(steps.map(|step| run_cut_step(&mut cluster, CutId(1000), step))[2], RESUMED);
+    assert!(cluster.time < start_time + Duration::from_secs(1));
+}
+
+#[test]
+fn costly_requests_of_viewer_and_backup_tokens_are_paced_and_all_answered() {
+    let note = ControlRequest::RecordAction { key: "key".into(), action: "text".into() };
+    for (grant, body, is_paced) in [
+        (
+            Grant::Viewer,
+            RequestBody::Shard(ShardId(2), ShardRequest::Inspect(Query::Upgrades)),
+            true,
+        ),
+        (Grant::Viewer, RequestBody::Control(ControlRequest::GetClusterMap), true),
+        (Grant::Backup, RequestBody::Control(note.clone()), true),
+        (
+            Grant::Backup,
+            RequestBody::Backup(ShardId(2), BackupRequest::Cut(CutId(1), CutStep::Prepare)),
+            true,
+        ),
+        (Grant::Operator, RequestBody::Control(note), false),
+    ] {
+        let mut cluster = start_cluster(3);
+        let principal = create_token(&mut cluster, grant);
+        let request_ids = Vec::from_iter(
+            (0..100).map(|_| cluster.submit_request(NodeId(1), principal, body.clone())),
+        );
+        cluster.run_for(Duration::from_millis(100));
+        let answered_count = request_ids.iter().filter(|&&id| cluster.has_response(id)).count();
+        assert_eq!(answered_count <= 21, is_paced, "answered_count={answered_count} body={body:?}");
+        for request_id in request_ids {
+            assert!(!matches!(cluster.wait_for_response(request_id).0, Response::Refused(_)));
+        }
+    }
 }
