@@ -2,11 +2,14 @@
 //!
 //! Commands are always forwarded, because only the kernel can consume their sequence numbers.
 
+use std::time::UNIX_EPOCH;
+
 use vatwork_api::ClientRequest;
 use vatwork_client::{Client, Operator};
 use vatwork_types::{
     SessionId,
-    control::ControlRequest,
+    backup::{BackupRequest, CutStep, RestoreStep},
+    control::{ActionBatch, ControlRequest},
     request::{RequestBody, RequestError, ShardRequest},
     session::{Capability, SessionOperation},
 };
@@ -16,21 +19,19 @@ use crate::authentication::Caller;
 pub(crate) enum Admission {
     Forward(RequestBody),
     /// Forward once the control group has answered.
-    Prepare(SessionId, Import),
+    Prepare(Preparation),
 }
 
-pub(crate) enum Import {
-    /// The name must be resolved.
-    Named(String),
-    /// The authority to administer must be recorded in the audit log.
-    Audited(Capability),
+pub(crate) enum Preparation {
+    ResolveName { session: SessionId, name: String },
+    RecordAction { action: String, body: Box<RequestBody> },
 }
 
 /// Who composed a stream's requests.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Origin {
     Client,
-    /// This node's HTTP handlers, which import a root only after resolving a granted name.
+    /// This node, which imports a root only after resolving a granted name, and records actions.
     Gateway,
 }
 
@@ -43,10 +44,16 @@ pub(crate) fn admit_request(
         ClientRequest::Routed(body) => body,
         ClientRequest::ImportName { session, name } => {
             caller.check_name(&name)?;
-            return Ok(Admission::Prepare(session, Import::Named(name)));
+            return Ok(Admission::Prepare(Preparation::ResolveName { session, name }));
         }
     };
     match &body {
+        RequestBody::Control(
+            ControlRequest::RecordActions(_) | ControlRequest::RegisterFounder { .. },
+        ) if origin == Origin::Client => {
+            let message = "only a node can send this request".into();
+            return Err(RequestError::PermissionDenied { message });
+        }
         _ if !caller.can_use_sessions() => {
             if !caller.get_principal_for(&body).is_operator {
                 let message = "the token's grant does not cover this request".into();
@@ -55,16 +62,11 @@ pub(crate) fn admit_request(
         }
         RequestBody::Shard(
             _,
-            ShardRequest::Session {
-                session, operation: SessionOperation::Import(capability), ..
-            },
+            ShardRequest::Session { operation: SessionOperation::Import(capability), .. },
         ) => {
             let is_root = matches!(capability, Capability::Root(_));
             if !is_root || origin == Origin::Client {
                 caller.check_operator()?;
-            }
-            if !is_root {
-                return Ok(Admission::Prepare(*session, Import::Audited(*capability)));
             }
         }
         RequestBody::Shard(
@@ -76,32 +78,57 @@ pub(crate) fn admit_request(
         RequestBody::Control(ControlRequest::ResolveName { name }) => caller.check_name(name)?,
         _ => caller.check_operator()?,
     }
-    Ok(Admission::Forward(body))
+    Ok(match describe_audited_action(&body) {
+        Some(action) => Admission::Prepare(Preparation::RecordAction { action, body: body.into() }),
+        None => Admission::Forward(body),
+    })
 }
 
-pub(crate) async fn prepare_import(
-    client: &Client,
-    session: SessionId,
-    import: Import,
-) -> vatwork_client::Result<RequestBody> {
-    let capability = match import {
-        Import::Named(name) => Capability::Root(client.resolve_name(&name).await?),
-        Import::Audited(capability) => {
-            let subject = match capability {
-                Capability::Admin(component) | Capability::Root(component) => {
-                    format!("admin={component}")
-                }
-                Capability::Spawner => "spawner".to_owned(),
-            };
-            let action = format!("import {subject} session={session}");
-            let request = ControlRequest::RecordAction { key: action.clone(), action };
-            Operator::new(client).send_control(request).await?;
-            capability
+/// What the audit log must hold before `body` is forwarded. The group that performs any other
+/// privileged request records it.
+fn describe_audited_action(body: &RequestBody) -> Option<String> {
+    match body {
+        RequestBody::Shard(
+            _,
+            ShardRequest::Session {
+                session, operation: SessionOperation::Import(capability), ..
+            },
+        ) => match capability {
+            Capability::Root(_) => None,
+            Capability::Admin(component) => {
+                Some(format!("import admin={component} session={session}"))
+            }
+            Capability::Spawner => Some(format!("import spawner session={session}")),
+        },
+        RequestBody::Backup(_, BackupRequest::Cut(_, CutStep::Prepare)) => {
+            Some("capture the stored data".to_owned())
         }
-    };
-    let operation = SessionOperation::Import(capability);
-    Ok(RequestBody::Shard(
-        session.shard,
-        ShardRequest::Session { session, options: Default::default(), operation },
-    ))
+        RequestBody::Backup(_, BackupRequest::Restore(_, RestoreStep::Begin { generation })) => {
+            Some(format!("begin a restore in generation={generation}"))
+        }
+        RequestBody::Backup(shard, BackupRequest::Restore(_, RestoreStep::BeginReplacement)) => {
+            Some(format!("begin to replace shard={shard}"))
+        }
+        _ => None,
+    }
+}
+
+pub(crate) async fn prepare_request(
+    client: &Client,
+    preparation: Preparation,
+) -> vatwork_client::Result<RequestBody> {
+    match preparation {
+        Preparation::ResolveName { session, name } => {
+            let operation =
+                SessionOperation::Import(Capability::Root(client.resolve_name(&name).await?));
+            let request = ShardRequest::Session { session, options: Default::default(), operation };
+            Ok(RequestBody::Shard(session.shard, request))
+        }
+        Preparation::RecordAction { action, body } => {
+            let unix_time_us = UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
+            let batch = ActionBatch::from_repeatable_action(action, unix_time_us);
+            Operator::new(client).send_control(ControlRequest::RecordActions(batch)).await?;
+            Ok(*body)
+        }
+    }
 }

@@ -16,14 +16,11 @@ use tokio::{
 use tonic::Status;
 use vatwork_api::{ClientFrame, MAX_FRAME_REQUEST_COUNT, ServerFrame};
 use vatwork_client::Error;
-use vatwork_types::{
-    SessionId,
-    request::{ReplyAddress, Request, RequestBody, RequestError, Response},
-};
+use vatwork_types::request::{ReplyAddress, Request, RequestBody, RequestError, Response};
 
 use crate::{
     Gateway, IngressPermit, RequestBatch,
-    admission::{Admission, Import, Origin, admit_request, prepare_import},
+    admission::{Admission, Origin, Preparation, admit_request, prepare_request},
     authentication::Caller,
     budget::Holder,
     gateway::Tables,
@@ -32,7 +29,7 @@ use crate::{
 
 /// Estimated size of one stream's requests that the backend has not consumed.
 const MAX_INGRESS_BYTES: usize = 4 << 20;
-const MAX_PENDING_IMPORT_COUNT: usize = MAX_FRAME_REQUEST_COUNT;
+const MAX_PREPARATION_COUNT: usize = MAX_FRAME_REQUEST_COUNT;
 /// A stream that is not being read cannot answer pings, so it sends frames at this interval.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
 pub(crate) const OVERLOADED: RequestError = RequestError::Overloaded { retry_after_ms: 100 };
@@ -94,30 +91,30 @@ struct FrameReader {
 impl FrameReader {
     async fn read_frames(self, frames: impl Stream<Item = Result<ClientFrame, Status>>) {
         let mut frames = pin!(frames);
-        let mut imports = JoinSet::new();
+        let mut preparations = JoinSet::new();
         while let Some(frame) = frames.next().await {
-            while imports.try_join_next().is_some() {}
+            while preparations.try_join_next().is_some() {}
             match frame {
                 Ok(frame) if frame.requests.is_empty() => self.update_outbox(Outbox::request_frame),
-                Ok(frame) => self.handle_frame(frame, &mut imports).await,
+                Ok(frame) => self.handle_frame(frame, &mut preparations).await,
                 Err(status) => return self.update_outbox(|outbox| outbox.close(status)),
             }
         }
-        imports.join_all().await;
+        preparations.join_all().await;
     }
 
-    async fn handle_frame(&self, frame: ClientFrame, imports: &mut JoinSet<()>) {
+    async fn handle_frame(&self, frame: ClientFrame, preparations: &mut JoinSet<()>) {
         let mut requests = Vec::with_capacity(frame.requests.len());
         let mut byte_count = 0;
         for (request_id, request) in frame.requests {
             byte_count += request.estimate_size();
             match admit_request(&self.caller, self.origin, request) {
                 Ok(Admission::Forward(body)) => requests.push(self.build_request(request_id, body)),
-                Ok(Admission::Prepare(..)) if imports.len() >= MAX_PENDING_IMPORT_COUNT => {
+                Ok(Admission::Prepare(..)) if preparations.len() >= MAX_PREPARATION_COUNT => {
                     self.refuse_request(request_id, OVERLOADED);
                 }
-                Ok(Admission::Prepare(session, import)) => {
-                    imports.spawn(self.clone().perform_import(request_id, session, import));
+                Ok(Admission::Prepare(preparation)) => {
+                    preparations.spawn(self.clone().prepare_and_forward(request_id, preparation));
                 }
                 Err(error) => self.refuse_request(request_id, error),
             }
@@ -127,10 +124,10 @@ impl FrameReader {
         }
     }
 
-    async fn perform_import(self, request_id: u64, session: SessionId, import: Import) {
+    async fn prepare_and_forward(self, request_id: u64, preparation: Preparation) {
         let prepare = async {
             let local_client = self.gateway.get_local_client(&self.caller).await?;
-            prepare_import(&local_client.client, session, import).await
+            prepare_request(&local_client.client, preparation).await
         };
         match prepare.await {
             Ok(body) => {

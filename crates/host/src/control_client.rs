@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
 use vatwork_types::{
-    ClientId, MonotonicTime, NodeId, ShardId, TokenId,
+    ClientId, MonotonicTime, NodeId, Now, ShardId, TokenId,
     abi::ModuleHash,
     control::{ActionBatch, ControlRequest, ControlResponse},
     module_chunks::{get_next_chunk_index, is_last_chunk},
@@ -74,9 +74,11 @@ impl ControlClient {
         self.requests.retain(|_, pending| pending.shard != Some(shard));
     }
 
-    pub fn record_action(&mut self, principal: Principal, action: String) {
-        let request = ControlRequest::RecordAction { key: action.clone(), action };
-        if self.requests.values().all(|pending| pending.request != request) {
+    pub fn record_action(&mut self, now: Now, principal: Principal, action: String) {
+        let batch = ActionBatch::from_repeatable_action(action, now.unix_us);
+        let request = ControlRequest::RecordActions(batch);
+        let mut requests = self.requests.values();
+        if !requests.any(|pending| pending.request == request && pending.principal == principal) {
             self.add_request(request, principal, None);
         }
     }

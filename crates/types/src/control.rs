@@ -67,12 +67,14 @@ pub enum ControlRequest {
     RemoveNode {
         node: NodeId,
     },
-    /// Appends `action` to the audit log, once for each distinct `key` of the calling token.
+    /// Appends `action` to the audit log as a quoted note, once for each distinct `key` of the
+    /// calling token.
     RecordAction {
         key: String,
         action: String,
     },
-    /// `RecordAction` for each element, in order and in one commit.
+    /// Only nodes send this. Appends each action to the audit log, in order and in one commit, once
+    /// for each distinct key. No key of a note matches these.
     RecordActions(ActionBatch),
     /// Returns `AuditRecords`, oldest first.
     ListAuditRecords {
@@ -164,6 +166,12 @@ pub struct ActionBatch(pub Vec<(String, String)>);
 
 impl ActionBatch {
     pub const MAX_LENGTH: usize = 256;
+
+    /// For an action that a client repeats whenever it resends a request. It is recorded once in each
+    /// minute, so that an early attempt cannot stand in for a later one.
+    pub fn from_repeatable_action(action: String, unix_time_us: u64) -> Self {
+        Self(vec![(format!("{action} minute={}", unix_time_us / 60_000_000), action)])
+    }
 
     pub fn get_last_key(&self) -> &str {
         self.0.last().map_or("", |(key, _)| key)

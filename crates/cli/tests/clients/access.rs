@@ -1,8 +1,15 @@
 //! Tokens and the audit log.
 
-use vatwork_client::{Error, NoArguments, SessionOptions};
+use vatwork_api::ClientRequest;
+use vatwork_client::{Error, NoArguments, Operator, SessionOptions};
 use vatwork_node::{NodeConfig, load_recovery_token};
-use vatwork_types::{NodeId, request::RequestError, session::Capability};
+use vatwork_types::{
+    NodeId, ShardId,
+    backup::{BackupRequest, CutId, CutStep},
+    control::{ActionBatch, ControlRequest},
+    request::{RequestBody, RequestError},
+    session::Capability,
+};
 
 use crate::{
     http::HttpClient,
@@ -180,4 +187,44 @@ fn key_of_a_node_creates_an_audited_operator_token_and_grants_nothing_else() {
             cluster.assert_failure(arguments, expected_cause);
         }
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn no_client_preempts_forges_or_skips_a_record() {
+    let mut cluster = TestCluster::start(1);
+    let deployment = cluster.run_json("deploy counter counter_v1.wasm --shard 1");
+    let component = deployment["component"].as_str().unwrap();
+    let operator = Operator::new(&cluster.connect().await);
+    let status = operator.get_node_status(NodeId(1)).await.unwrap();
+    for replica in status.replicas {
+        let Some(statistics) = replica.statistics else { continue };
+        for index in 0..4 {
+            let key = format!("admin {}.{}.{index}", replica.shard, statistics.epoch);
+            let action = format!("resume component={component}");
+            let batch = ActionBatch(vec![(key.clone(), action.clone())]);
+            for request in [
+                ControlRequest::RecordActions(batch),
+                ControlRequest::RegisterFounder { node: NodeId(2), boot_id: 1 },
+            ] {
+                let result = operator.send_control(request).await;
+                assert!(matches!(
+                    result,
+                    Err(Error::Refused(RequestError::PermissionDenied { .. }))
+                ));
+            }
+            operator.send_control(ControlRequest::RecordAction { key, action }).await.unwrap();
+        }
+    }
+    cluster.run("terminate counter");
+    for expected in [format!("terminate component={component}"), "spawn module=".to_owned()] {
+        wait_until(|| cluster.run("audit").contains(&format!("(operator) {expected}")));
+    }
+    assert!(!cluster.run("audit").contains("(operator) resume"));
+
+    let operator_config_path = cluster.config_path.clone();
+    cluster.switch_to_new_token("silent", "--backup");
+    let request = RequestBody::Backup(ShardId(1), BackupRequest::Cut(CutId(1), CutStep::Prepare));
+    cluster.connect().await.send_request(ClientRequest::Routed(request)).await.unwrap();
+    cluster.config_path = operator_config_path;
+    assert_contains(&cluster.run("audit"), "(silent) capture the stored data");
 }

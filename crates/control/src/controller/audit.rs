@@ -10,9 +10,15 @@ use vatwork_types::{
 use super::{Controller, RequestContext, check_length, get_page_size};
 use crate::schema::Table;
 
+/// Precedes the key of a node's record. No UTF-8 text has this byte, so no note's key can match.
+const NODE_KEY_PREFIX: &[u8] = &[0xFF];
+
 impl Controller {
-    /// Returns the record's sequence number.
-    pub(super) fn append_audit_record(&mut self, context: RequestContext, action: String) -> u64 {
+    pub(super) fn append_audit_record(&mut self, context: RequestContext, action: String) {
+        self.store_audit_record(self.create_audit_record(context, action));
+    }
+
+    fn create_audit_record(&self, context: RequestContext, action: String) -> AuditRecord {
         let token = context.principal.token;
         let token_label = match self.map.tokens.get(&token) {
             Some(record) => record.label.clone(),
@@ -20,13 +26,7 @@ impl Controller {
             None => String::new(),
         };
         let unix_time_us = context.now.unix_us;
-        self.store_audit_record(AuditRecord {
-            sequence: 0,
-            unix_time_us,
-            token,
-            token_label,
-            action,
-        })
+        AuditRecord { sequence: 0, unix_time_us, token, token_label, action }
     }
 
     /// Gives `record` the next sequence number, and returns that.
@@ -38,6 +38,7 @@ impl Controller {
         sequence
     }
 
+    /// Records a client's own text, in a form that no other record has.
     pub(super) fn record_action(
         &mut self,
         context: RequestContext,
@@ -46,14 +47,20 @@ impl Controller {
     ) -> Result<(), RequestError> {
         check_length("key", key, MAX_TEXT_BYTES)?;
         check_length("action", &action, MAX_TEXT_BYTES)?;
-        let suffix = [&context.principal.token.0.to_be_bytes(), key.as_bytes()].concat();
-        if Table::ActionKeys.get_row::<u64>(&self.state, &suffix).is_none() {
-            let sequence = self.append_audit_record(context, action);
-            Table::ActionKeys.put_row(&mut self.state, &suffix, &sequence);
-        }
+        let record = self.create_audit_record(context, format!("note {action:?}"));
+        self.store_record_once(key.as_bytes(), record);
         Ok(())
     }
 
+    fn store_record_once(&mut self, key: &[u8], record: AuditRecord) {
+        let suffix = [&record.token.0.to_be_bytes(), key].concat();
+        if Table::ActionKeys.get_row::<u64>(&self.state, &suffix).is_none() {
+            let sequence = self.store_audit_record(record);
+            Table::ActionKeys.put_row(&mut self.state, &suffix, &sequence);
+        }
+    }
+
+    /// Records what nodes and shards report. No text is refused, because that would lose the record.
     pub(super) fn record_actions(
         &mut self,
         context: RequestContext,
@@ -67,7 +74,15 @@ impl Controller {
             );
             return Err(RequestError::Invalid { message });
         }
-        actions.into_iter().try_for_each(|(key, action)| self.record_action(context, &key, action))
+        for (key, action) in actions {
+            let mut record = self.create_audit_record(context, action);
+            // A shard reports this ID for a session that had closed before its message was sent.
+            if record.token == TokenId::NODE {
+                record.token_label = "unknown".to_owned();
+            }
+            self.store_record_once(&[NODE_KEY_PREFIX, key.as_bytes()].concat(), record);
+        }
+        Ok(())
     }
 
     pub(super) fn list_audit_records(&self, after: Option<u64>, limit: u32) -> ControlResponse {

@@ -130,7 +130,10 @@ fn a_repeated_request_is_audited_once() {
         .collect();
     assert_eq!(
         rows,
-        [(1, "root", "upgrade hub"), (2, "root", "add shard=4 key=\"k\" is_dedicated=false")]
+        [
+            (1, "root", "note \"upgrade hub\""),
+            (2, "root", "add shard=4 key=\"k\" is_dedicated=false")
+        ]
     );
 }
 
@@ -178,4 +181,27 @@ fn overlapping_batches_audit_each_action_once_in_order() {
     let records = list_audit_records(&mut fixture);
     let actions: Vec<_> = records.iter().map(|record| &*record.action).collect();
     assert_eq!(actions, ["0", "1", "2", "3", "4"]);
+}
+
+#[test]
+fn a_note_neither_preempts_nor_imitates_the_record_of_a_node() {
+    let mut fixture = create_fixture();
+    let (key, action) = ("admin 1.1.0".to_owned(), "terminate component=c1.1.1".to_owned());
+    fixture
+        .execute_request(ControlRequest::RecordAction { key: key.clone(), action: action.clone() });
+    fixture
+        .execute_request(ControlRequest::RecordActions(ActionBatch(vec![(key, action.clone())])));
+    let records = list_audit_records(&mut fixture);
+    let actions: Vec<_> = records.iter().map(|record| &*record.action).collect();
+    assert_eq!(actions, ["note \"terminate component=c1.1.1\"", &action]);
+}
+
+#[test]
+fn a_repeatable_action_is_recorded_again_in_a_later_minute() {
+    let mut fixture = create_fixture();
+    for unix_time_s in [60, 61, 120] {
+        let batch = ActionBatch::from_repeatable_action("import".into(), unix_time_s * 1_000_000);
+        fixture.execute_request(ControlRequest::RecordActions(batch));
+    }
+    assert_eq!(list_audit_records(&mut fixture).len(), 2);
 }

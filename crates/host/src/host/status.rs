@@ -151,7 +151,7 @@ impl Host {
         let action =
             format!("{action} on node={} boot_id={}", self.config.node, self.config.boot_id);
         tracing::warn!(token = %request.principal.token, action, "an operator overrode recovery");
-        self.control_client.record_action(request.principal, action);
+        self.control_client.record_action(now, request.principal, action);
         response
     }
 }

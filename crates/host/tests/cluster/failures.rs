@@ -8,7 +8,7 @@ use std::time::Duration;
 use rand::Rng;
 use vatwork_types::{
     NodeId, ShardId,
-    control::{ControlRequest, ControlResponse},
+    control::{AuditRecord, ControlRequest, ControlResponse},
     request::RequestError,
     status::ShardHealth,
 };
@@ -264,7 +264,9 @@ fn vouching_for_a_disk_ends_the_wait_for_a_dead_node() {
     else {
         panic!("expected audit records")
     };
-    assert!(records[0].action.starts_with("vouch for the disk on node=2"));
+    let is_vouch =
+        |record: &&AuditRecord| record.action.starts_with("vouch for the disk on node=2");
+    assert_eq!(records.iter().filter(is_vouch).count(), 1);
 }
 
 #[test]

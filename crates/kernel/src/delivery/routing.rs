@@ -35,7 +35,12 @@ impl Kernel {
     pub(crate) fn send_message(&mut self, message: Box<Message>) {
         let shard = match message.target {
             Identity::Promise(promise) => return self.pipeline_message(promise, message),
-            Identity::Spawner => self.place_component(&message),
+            Identity::Spawner => {
+                if message.sender.holder.is_session {
+                    self.queue_spawn_record(&message);
+                }
+                self.place_component(&message)
+            }
             Identity::Admin(component) if message.sender.holder.is_session => {
                 self.queue_admin_record(component, &message);
                 Ok(component.shard)

@@ -1,10 +1,12 @@
-//! Records each request of a client session to an `Admin` in the cluster's audit log.
+//! Records each request of a client session to an `Admin` or the `Spawner` in the cluster's audit log.
 //!
 //! The record commits with the message, so no client can omit it. It stays in a queue in this shard
 //! until the control group has it. Records are reported in order, one batch at a time. Each has its own
 //! key, so a new leader need not form the same batches.
 
-use vatwork_abi::services::{self, DeadLetterArguments, TerminateArguments, UpgradeArguments};
+use vatwork_abi::services::{
+    self, DeadLetterArguments, SpawnArguments, TerminateArguments, UpgradeArguments,
+};
 use vatwork_types::{
     ComponentId, TokenId,
     control::ActionBatch,
@@ -13,7 +15,7 @@ use vatwork_types::{
 
 use crate::{
     Kernel,
-    identity::Message,
+    identity::{Message, Sender},
     lifecycle::admin::decode_arguments,
     storage::{
         rows::push_index,
@@ -46,13 +48,25 @@ impl Kernel {
     /// `request` is from a session to the `Admin` of `component`.
     pub(crate) fn queue_admin_record(&mut self, component: ComponentId, request: &Message) {
         let Some(arguments) = describe_arguments(request) else { return };
-        let Message { sender, method, .. } = request;
+        let action = format!("{} component={component}{arguments}", request.method);
+        self.queue_session_record(request.sender, action);
+    }
+
+    /// `request` is from a session to the `Spawner`.
+    pub(crate) fn queue_spawn_record(&mut self, request: &Message) {
+        if request.method == services::SPAWN
+            && let Ok(SpawnArguments { module, .. }) = decode_arguments(request)
+        {
+            self.queue_session_record(request.sender, format!("spawn module={module}"));
+        }
+    }
+
+    fn queue_session_record(&mut self, sender: Sender, action: String) {
         // A session can close while its message waits for a promise, and a session of another shard
         // can redeliver a dead letter.
         let row = self.store.get(SessionKey(sender.holder)).filter(|_| sender.shard == self.shard);
-        let token = row.map_or(TokenId(0), |row| row.token);
-        let action = format!("{method} component={component}{arguments} session={sender}");
-        self.push_admin_record(token, action);
+        let token = row.map_or(TokenId::NODE, |row| row.token);
+        self.push_admin_record(token, format!("{action} session={sender}"));
     }
 
     pub(super) fn push_admin_record(&mut self, token: TokenId, action: String) {
