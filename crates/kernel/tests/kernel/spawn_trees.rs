@@ -185,6 +185,19 @@ fn bystanders_in_every_shard_are_answered_at_once_while_a_tree_grows() {
 }
 
 #[test]
+fn members_that_wait_for_the_turns_of_their_tree_do_not_look_like_a_stalled_shard() {
+    let (mut client, growth) = start_cluster(1, u64::MAX);
+    spawn_root(&mut client, Growth { activity: Activity::SendToSelf, ..growth });
+    let mut previous_heads = Vec::new();
+    for _ in 0..50 {
+        client.run_for(Duration::from_millis(2));
+        let heads = Vec::from_iter(client.get_shard(1).kernel.sample_queue_heads());
+        assert_ne!(heads, previous_heads);
+        previous_heads = heads;
+    }
+}
+
+#[test]
 fn sibling_of_a_runaway_subtree_is_answered_and_can_spawn() {
     let (mut client, growth) = start_cluster(1, 8000);
     spawn_root(&mut client, Growth { height: 1, ..growth });
