@@ -21,7 +21,7 @@ Calls with an `Idempotency-Key` use a second session per token and component, wh
 
 The gateway caches each name. A time limit would put the control group on the path of calls, and a check on
 `Terminated` would miss one-way messages. So the gateway monitors the component and forgets the name when it terminates,
-which is the only time that `deploy` binds a name again.
+which is the only time that `deploy` binds a name again. That proved [too late](sequential-requests.md#names).
 
 ## Measurements
 

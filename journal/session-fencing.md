@@ -30,7 +30,7 @@ mistaken for another, so it needs no fence. A client therefore adds its ID to ke
 
 ## Clients without a process ID
 
-The conflict rule has no false positives, because two different commands under one number prove that there are two processes. It turns
-the audit's case into "none of the three runs". It misses equal commands, a first result that was already discarded, and a change of leader
+The conflict rule has no false positives, because two different commands under one number prove that there are two processes. With it, none of the audit's three
+calls runs, measured with the released Python client. It misses equal commands, a first result that was already discarded, and a change of leader
 between the delayed commands. Such a client's open leaves the session without an owner, which fences a predecessor that has an ID.
 Its `keep_alive` does not, although `resume_session` used that request: a predecessor sends it too. So it cannot resume a session that has an owner.

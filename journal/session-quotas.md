@@ -30,6 +30,11 @@ A local call writes three rows. An exact total would add a row for the session a
 through the count that the session's row already has, only larger results update a sum, and the client's account follows in steps of 16 KiB.
 Messages under 4 KiB are not charged while they are queued, because the queues' limits bound their number.
 
+Cachegrind, on the kernel's `call` benchmark with 256,000 calls, one run each: this entry's changes together with [fencing](session-fencing.md) and
+[order](sequential-requests.md) took it from 12.05 to 12.61 billion instructions (+4.6%), with the same writes and log bytes. The first guess had been that
+some twenty more reads of cached rows for each call were negligible. A short path for a request from the previous one's token, and comparing only
+the account with the quota, saved 0.42 billion on a later commit, which leaves about 1%.
+
 Rows of format version 1 were never charged. The sums stop at 0 when such rows are freed, so they can be too low until those are gone.
 That avoids reading every stored result during the upgrade. `recount` checks the sums of newer sessions, and every client's account.
 

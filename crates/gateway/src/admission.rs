@@ -7,7 +7,7 @@ use std::time::UNIX_EPOCH;
 use vatwork_api::ClientRequest;
 use vatwork_client::{Client, Operator};
 use vatwork_types::{
-    SessionId,
+    ComponentId, SessionId,
     backup::{BackupRequest, CutStep, RestoreStep},
     control::{ActionBatch, ControlRequest},
     request::{RequestBody, RequestError, ShardRequest},
@@ -18,13 +18,24 @@ use crate::authentication::Caller;
 
 pub(crate) enum Admission {
     Forward(RequestBody),
-    /// Forward once the control group has answered.
+    /// Forward once another group has answered.
     Prepare(Preparation),
 }
 
 pub(crate) enum Preparation {
-    ResolveName { session: SessionId, name: String },
-    RecordAction { action: String, body: Box<RequestBody> },
+    ResolveName {
+        session: SessionId,
+        name: String,
+    },
+    RecordAction {
+        action: String,
+        body: Box<RequestBody>,
+    },
+    /// Nodes cache names, and rely on a name moving only after its component has ended.
+    UnbindName {
+        name: String,
+        component: ComponentId,
+    },
 }
 
 /// Who composed a stream's requests.
@@ -76,6 +87,11 @@ pub(crate) fn admit_request(
             | ShardRequest::GetGeneration(_),
         ) => {}
         RequestBody::Control(ControlRequest::ResolveName { name }) => caller.check_name(name)?,
+        RequestBody::Control(ControlRequest::UnbindName { name, component }) => {
+            caller.check_operator()?;
+            let (name, component) = (name.clone(), *component);
+            return Ok(Admission::Prepare(Preparation::UnbindName { name, component }));
+        }
         _ => caller.check_operator()?,
     }
     Ok(match describe_audited_action(&body) {
@@ -118,6 +134,15 @@ pub(crate) async fn prepare_request(
     preparation: Preparation,
 ) -> vatwork_client::Result<RequestBody> {
     match preparation {
+        Preparation::UnbindName { name, component } => {
+            if Operator::new(client).is_live(component).await? {
+                let message = format!(
+                    "name={name:?} cannot be unbound until component={component} has terminated"
+                );
+                return Err(RequestError::Conflict { message }.into());
+            }
+            Ok(RequestBody::Control(ControlRequest::UnbindName { name, component }))
+        }
         Preparation::ResolveName { session, name } => {
             let operation =
                 SessionOperation::Import(Capability::Root(client.resolve_name(&name).await?));

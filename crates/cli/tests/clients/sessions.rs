@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use serde_json::{Value, json};
-use vatwork_client::{Cleanup, CommandId, Error, RequestError, SessionOptions};
-use vatwork_types::NodeId;
+use vatwork_client::{Cleanup, CommandId, Error, Operator, RequestError, SessionOptions};
+use vatwork_types::{NodeId, control::ControlRequest};
 
 use crate::{
     http::HttpClient,
@@ -172,6 +172,19 @@ fn paused_node_sends_nothing_to_the_previous_binding_of_a_name() {
             }
         }
     }
+}
+
+#[tokio::test]
+async fn name_of_a_live_component_cannot_be_unbound() {
+    let cluster = TestCluster::start(1);
+    cluster.run("deploy counter counter_v1.wasm");
+    let operator = Operator::new(&cluster.connect().await);
+    let component = operator.get_client().resolve_name("counter").await.unwrap();
+    let request = ControlRequest::UnbindName { name: "counter".into(), component };
+    let result = operator.send_control(request.clone()).await;
+    assert!(matches!(result, Err(Error::Refused(RequestError::Conflict { .. }))), "{result:?}");
+    operator.terminate(component, "test").await.unwrap();
+    operator.send_control(request).await.unwrap();
 }
 
 #[tokio::test]

@@ -129,15 +129,19 @@ impl Operator {
             Err(Error::Refused(RequestError::NotFound { .. })) => return Ok(None),
             result => result?,
         };
-        let is_live = match self.get_component(component).await {
-            Err(Error::Refused(RequestError::NotFound { .. })) => false,
-            details => !matches!(details?.summary.status, ComponentStatus::Terminated { .. }),
-        };
-        if !is_live {
+        if !self.is_live(component).await? {
             return Ok(Some(component));
         }
         let message = format!("name={name:?} is already bound to component={component}");
         Err(RequestError::Conflict { message }.into())
+    }
+
+    /// False once `component` has terminated or is lost.
+    pub async fn is_live(&self, component: ComponentId) -> Result<bool> {
+        match self.get_component(component).await {
+            Err(Error::Refused(RequestError::NotFound { .. })) => Ok(false),
+            details => Ok(!matches!(details?.summary.status, ComponentStatus::Terminated { .. })),
+        }
     }
 
     /// Upgrades `component` to `module`, or with `None` to its previous module. References among
