@@ -70,6 +70,8 @@ pub enum Effect {
     /// The new type lacks this stored field, and the kernel keeps it.
     PreservedField(MemberId),
     DiscardedField(MemberId),
+    /// The new module ignores this field of an outcome, which another component may still send.
+    IgnoredField,
     /// Other components would not read what the new module sends.
     BreaksCallers,
     /// The new module would read the arguments of old callers with another meaning.
@@ -597,7 +599,7 @@ impl<'a> Comparison<'a> {
             _ if is_distinct => {
                 Err(" from a set's element or a map's key, which could make two equal")
             }
-            Usage::Outcome => Ok((Effect::Compatible, "")),
+            Usage::Outcome => Ok((Effect::IgnoredField, "")),
             Usage::Record(Discard) => {
                 Ok((Effect::DiscardedField(id), ", and its stored values are discarded"))
             }

@@ -289,7 +289,14 @@ impl RecordCheck<'_> {
                 }
             }
             causes.extend(self.find_replaced_field(owner, writer, &differences)?);
-            updated.has_unknown_fields |= has_unknown_fields(&differences);
+            // A migration would replace the stamp, and so forget a field that an outcome may have.
+            let ignores_fields =
+                differences.iter().any(|difference| difference.effect == Effect::IgnoredField)
+                    && self
+                        .new
+                        .find_schema(owner)
+                        .is_some_and(|schema| schema.version == stamp.version);
+            updated.has_unknown_fields |= ignores_fields || has_unknown_fields(&differences);
             let is_superseded = self.is_equivalent(owner, writer, &differences)
                 && (self.new.has_declared_layouts() || !writer.has_declared_layouts());
             updated.modules.push(if is_superseded { self.new.hash } else { *hash });

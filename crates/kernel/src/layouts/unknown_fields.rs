@@ -1,9 +1,13 @@
 //! Carries the fields that a module does not know from the records that it read to those it writes.
 //!
-//! A field stays at its path in its record. If the struct that holds it is *removed* from its path,
-//! it follows an equal struct that is *inserted* at a new path in the same delivery. If only a
-//! different struct of that type is inserted, that may be the same value after a change, or another
-//! value. Either guess could be wrong, so [`Transfer::find_ambiguous_field`] reports it.
+//! The kernel sees only the records before and after a delivery, so it identifies a struct by its
+//! path and its content:
+//!
+//! - A struct at a path that held one before keeps that one's fields.
+//! - A struct that equals one that has *left* its path takes that one's fields, if it is at a new
+//!   path or has *replaced* another, which means that it differs from it in several fields.
+//! - A struct at a new path that equals none may be a removed struct after a change, or another
+//!   value. Either guess could be wrong, so the delivery fails if a removed field is not empty.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -14,152 +18,113 @@ use vatwork_abi::{
 
 use super::values::{Content, Node, ValueInterpreter, is_empty_value};
 
-/// A struct with unknown fields, at any depth, that is no longer at its path.
-struct RemovedStruct<'a> {
+/// One changed field is an ordinary update, even if the result equals another struct.
+const MIN_REPLACED_FIELD_COUNT: usize = 2;
+
+/// The value of one record before and after a delivery.
+pub struct ValueChange<'a> {
+    pub value_type: TypeIndex,
+    /// `None` if the record is new, or the delivery did not read it.
+    pub old: Option<&'a mut Item>,
+    pub new: Option<&'a mut Item>,
+    /// Otherwise any unknown field of `old` is declared to be discarded.
+    pub has_preserved_fields: bool,
+    /// Whether `new` can be stored with unknown fields.
+    pub can_hold_fields: bool,
+    /// A handler consumes its context, so the fields that do not move with it are dropped.
+    pub is_context: bool,
+    /// The delivery removed the element, and then inserted one under the same key.
+    pub is_reinserted: bool,
+}
+
+/// The name of a field that would be lost or misplaced if the module moved a value and changed it.
+#[derive(Debug, PartialEq, Eq)]
+pub struct AmbiguousField(pub String);
+
+/// Adds unknown fields to the new values. Returns for each change whether it added any.
+pub fn transfer_fields(
+    layouts: &Layouts,
+    changes: &mut [ValueChange],
+) -> Result<Vec<bool>, AmbiguousField> {
+    let mut transfer = Transfer::new(layouts);
+    for change in changes.iter_mut() {
+        let (node, first_index) = (Node::new(change.value_type), transfer.departed.len());
+        let Some(old) = change.old.as_deref_mut() else { continue };
+        if !change.has_preserved_fields {
+            transfer.values.remove_unknown_fields(node, old);
+        }
+        transfer.find_departures(node, old, change.new.as_deref());
+        if change.is_context {
+            transfer.departed[first_index..].iter_mut().for_each(|gone| gone.valuable_field = None);
+        }
+    }
+    transfer.check_reinsertions(changes)?;
+    let have_fields = changes.iter_mut().map(|change| {
+        let mut node = Node::new(change.value_type);
+        node.is_movable = !change.can_hold_fields;
+        let old = change.old.as_deref();
+        change.new.as_mut().is_some_and(|new| transfer.add_fields(node, old, new))
+    });
+    let have_fields = have_fields.collect();
+    let lost = transfer.departed.into_iter().filter(|gone| !gone.is_moved);
+    let mut ambiguous = lost.filter(|gone| transfer.ambiguous_types.contains(&gone.node.index));
+    ambiguous
+        .find_map(|gone| gone.valuable_field)
+        .map_or(Ok(have_fields), |name| Err(AmbiguousField(name)))
+}
+
+/// A struct that is no longer at its path: one that is replaced, or is removed with unknown fields.
+struct DepartedStruct<'a> {
     node: Node<'a>,
     item: Item,
-    /// The name of an unknown field whose value is not empty.
+    /// If it is removed, the name of an unknown field, at any depth, whose value is not empty.
     valuable_field: Option<String>,
-    /// The index in [`Transfer::removed`] of the first struct that this one contains.
+    /// The index in [`Transfer::departed`] of the first struct that was removed with this one.
     first_index: usize,
     is_moved: bool,
 }
 
-/// The transfer of unknown fields within one delivery. Call `attach_moved_fields` for the records
-/// that it wrote after the other methods have seen all that it read.
-pub struct Transfer<'a> {
+struct Transfer<'a> {
     values: ValueInterpreter<'a>,
-    /// Each follows those that it contains.
-    removed: Vec<RemovedStruct<'a>>,
-    /// Indexes of `removed`, by type and by what the module saw of them. `None` if structs that
+    departed: Vec<DepartedStruct<'a>>,
+    /// Indexes of `departed`, by type and by what the module saw of them. `None` if structs that
     /// look alike to the module have different unknown fields.
-    removed_indexes: BTreeMap<TypeIndex, BTreeMap<Content, Option<Vec<usize>>>>,
-    /// The types of the inserted structs that match no removed one, or several different ones.
+    departed_indexes: BTreeMap<TypeIndex, BTreeMap<Content, Option<Vec<usize>>>>,
+    removed_types: BTreeSet<TypeIndex>,
+    /// The removed types of which a struct at a new path matches none, or several different ones.
     ambiguous_types: BTreeSet<TypeIndex>,
-    /// What the module saw of the records that it removed and then inserted with other contents,
-    /// each with a valuable field.
-    displaced_contents: BTreeMap<(TypeIndex, Content), String>,
-    /// Those other contents.
-    reinserted_contents: BTreeSet<(TypeIndex, Content)>,
 }
 
 impl<'a> Transfer<'a> {
-    pub fn new(layouts: &'a Layouts) -> Self {
-        Self {
-            values: ValueInterpreter::new(layouts),
-            removed: Vec::new(),
-            removed_indexes: BTreeMap::new(),
-            ambiguous_types: BTreeSet::new(),
-            displaced_contents: BTreeMap::new(),
-            reinserted_contents: BTreeSet::new(),
-        }
+    fn new(layouts: &'a Layouts) -> Self {
+        let (departed, departed_indexes, removed_types, ambiguous_types) = Default::default();
+        let values = ValueInterpreter::new(layouts);
+        Self { values, departed, departed_indexes, removed_types, ambiguous_types }
     }
 
-    /// Copies the unknown fields of `old` whose paths `new` still has. Returns whether there are any.
-    pub fn keep_fields(&mut self, value_type: TypeIndex, old: &Item, new: &mut Item) -> bool {
-        self.copy_fields(Node::new(value_type), old, new)
+    fn is_replaced(&self, node: Node<'a>, old: &Item, new: &Item) -> bool {
+        self.values.is_struct(node, old)
+            && self.values.count_changed_fields(node, old, new) >= MIN_REPLACED_FIELD_COUNT
     }
 
-    pub fn add_removed_value(&mut self, value_type: TypeIndex, old: &Item) {
-        self.find_unknown_fields(Node::new(value_type), old, true);
-    }
-
-    /// A handler consumes its context, so the fields that do not move with it are dropped.
-    pub fn add_consumed_context(&mut self, value_type: TypeIndex, old: &Item) {
-        let first_index = self.removed.len();
-        self.add_removed_value(value_type, old);
-        self.removed[first_index..].iter_mut().for_each(|removed| removed.valuable_field = None);
-    }
-
-    /// A record that is removed and inserted under its key stays the same record. But if it gets the
-    /// content of another such record, the module may have exchanged them.
-    pub fn add_reinsertion(&mut self, value_type: TypeIndex, old: &Item, new: &Item) {
-        let node = Node::new(value_type);
-        let [old_content, new_content] =
-            [old, new].map(|item| (value_type, self.values.encode_canonically(node, item)));
-        if old_content != new_content {
-            self.reinserted_contents.insert(new_content);
-            let field = self.find_unknown_fields(node, old, false).flatten();
-            self.displaced_contents.extend(field.map(|field| (old_content, field)));
-        }
-    }
-
-    pub fn has_removed_values(&self) -> bool {
-        !self.removed.is_empty()
-    }
-
-    /// Adds the fields of removed structs to the equal ones that `new` has and `old` does not, if
-    /// `can_hold_fields`. Returns whether it added any.
-    pub fn attach_moved_fields(
-        &mut self,
-        value_type: TypeIndex,
-        old: Option<&Item>,
-        new: &mut Item,
-        can_hold_fields: bool,
-    ) -> bool {
-        let mut node = Node::new(value_type);
-        node.is_movable = !can_hold_fields;
-        self.visit_written_part(node, old, new)
-    }
-
-    /// The name of a field that would be lost or misplaced if the module moved a value and changed it.
-    pub fn find_ambiguous_field(&self) -> Option<&str> {
-        let lost = self.removed.iter().filter(|removed| !removed.is_moved);
-        let mut ambiguous =
-            lost.filter(|removed| self.ambiguous_types.contains(&removed.node.index));
-        let mut exchanged = self
-            .reinserted_contents
-            .iter()
-            .filter_map(|content| self.displaced_contents.get(content));
-        let field = ambiguous.find_map(|removed| removed.valuable_field.as_ref());
-        field.or_else(|| exchanged.next()).map(String::as_str)
-    }
-
-    fn copy_fields(&mut self, node: Node<'a>, old: &Item, new: &mut Item) -> bool {
+    fn find_departures(&mut self, node: Node<'a>, old: &Item, new: Option<&Item>) {
         let node = self.values.resolve_node(node);
-        if node.is_movable {
-            return false;
-        }
-        if !have_same_container(old, new) {
+        let Some(new) = new.filter(|new| have_same_container(old, new) && !node.is_movable) else {
             self.find_unknown_fields(node, old, true);
-            return false;
+            return;
+        };
+        if self.is_replaced(node, old, new) {
+            self.add_departure(node, old, None, self.departed.len());
         }
         let new_parts = BTreeMap::from_iter(self.values.index_parts(node, new));
-        let mut has_copied = false;
         for (segment, part) in self.values.index_parts(node, old) {
-            let old_part = part.position.select_part(old);
-            match new_parts.get(&segment) {
-                Some(new_part) => {
-                    has_copied |= self.copy_fields(
-                        part.node,
-                        old_part,
-                        new_part.position.select_part_mut(new),
-                    );
-                }
-                None => _ = self.find_unknown_fields(part.node, old_part, true),
-            }
+            let new_part = new_parts.get(&segment).map(|part| part.position.select_part(new));
+            self.find_departures(part.node, part.position.select_part(old), new_part);
         }
-        // An inferred layout may lack a field that the module does write.
-        let [old_indexes, new_indexes] =
-            [old, new].map(|item| self.values.list_unknown_fields(node, item));
-        if let (Item::Map(old), Item::Map(new)) = (old, new) {
-            let get_name = |(name, _): &(Item, Item)| {
-                if let Item::Text(name) = name { name.clone() } else { String::new() }
-            };
-            let written_names: BTreeSet<_> =
-                new_indexes.iter().map(|index| get_name(&new[*index])).collect();
-            for entry in old_indexes.into_iter().map(|index| &old[index]) {
-                if !written_names.contains(&get_name(entry)) {
-                    new.push(entry.clone());
-                    has_copied = true;
-                }
-            }
-        }
-        has_copied
     }
 
     /// Returns `None` if `item` has no unknown field, and otherwise the name of a valuable one. With
-    /// `is_removed`, it lists the structs that hold them.
+    /// `is_removed`, the structs that hold them depart.
     fn find_unknown_fields(
         &mut self,
         node: Node<'a>,
@@ -170,7 +135,7 @@ impl<'a> Transfer<'a> {
         if node.is_movable {
             return None;
         }
-        let (first_index, mut found) = (self.removed.len(), Vec::new());
+        let (first_index, mut found) = (self.departed.len(), Vec::new());
         for part in self.values.list_parts(node, item) {
             found.extend(self.find_unknown_fields(
                 part.node,
@@ -178,71 +143,114 @@ impl<'a> Transfer<'a> {
                 is_removed,
             ));
         }
-        if let Item::Map(entries) = item {
-            let indexes = self.values.list_unknown_fields(node, item).into_iter();
-            found.extend(indexes.map(|index| match &entries[index] {
-                (Item::Text(name), value) if !is_empty_value(value) => Some(name.clone()),
-                _ => None,
-            }));
-        }
+        let fields = self.values.list_unknown_fields(node, item).into_iter();
+        found.extend(fields.map(|(name, value)| (!is_empty_value(value)).then(|| name.clone())));
         let valuable_field = (!found.is_empty()).then(|| found.into_iter().flatten().next())?;
         if is_removed && self.values.is_struct(node, item) {
-            let indexes = self.removed_indexes.entry(node.index).or_default();
-            let candidates = indexes
-                .entry(self.values.encode_canonically(node, item))
-                .or_insert(Some(Vec::new()));
-            candidates.take_if(|others| {
-                others.first().is_some_and(|other| self.removed[*other].item != *item)
-            });
-            candidates.iter_mut().for_each(|candidates| candidates.push(self.removed.len()));
-            let (item, valuable_field) = (item.clone(), valuable_field.clone());
-            self.removed.push(RemovedStruct {
-                node,
-                item,
-                valuable_field,
-                first_index,
-                is_moved: false,
-            });
+            self.removed_types.insert(node.index);
+            self.add_departure(node, item, valuable_field.clone(), first_index);
         }
         Some(valuable_field)
     }
 
-    fn visit_written_part(&mut self, node: Node<'a>, old: Option<&Item>, new: &mut Item) -> bool {
+    fn add_departure(
+        &mut self,
+        node: Node<'a>,
+        item: &Item,
+        valuable_field: Option<String>,
+        first_index: usize,
+    ) {
+        let indexes = self.departed_indexes.entry(node.index).or_default();
+        let candidates =
+            indexes.entry(self.values.encode_canonically(node, item)).or_insert(Some(Vec::new()));
+        candidates.take_if(|others| {
+            others.first().is_some_and(|other| self.departed[*other].item != *item)
+        });
+        candidates.iter_mut().for_each(|candidates| candidates.push(self.departed.len()));
+        let item = item.clone();
+        self.departed.push(DepartedStruct {
+            node,
+            item,
+            valuable_field,
+            first_index,
+            is_moved: false,
+        });
+    }
+
+    /// Fails if a reinserted record has the content of another, from which it differed in one field.
+    /// The module may have exchanged the records, or updated them.
+    fn check_reinsertions(&mut self, changes: &[ValueChange]) -> Result<(), AmbiguousField> {
+        let (mut old_contents, mut new_contents) = (BTreeMap::new(), Vec::new());
+        for change in changes.iter().filter(|change| change.is_reinserted) {
+            let Some((old, new)) = change.old.as_deref().zip(change.new.as_deref()) else {
+                continue;
+            };
+            let node = self.values.resolve_node(Node::new(change.value_type));
+            let [old_content, new_content] =
+                [old, new].map(|item| (node.index, self.values.encode_canonically(node, item)));
+            if old_content != new_content && !self.is_replaced(node, old, new) {
+                let field = self.find_unknown_fields(node, old, false).flatten();
+                old_contents.extend(field.map(|field| (old_content, field)));
+                new_contents.push(new_content);
+            }
+        }
+        let field = new_contents.iter().find_map(|content| old_contents.remove(content));
+        field.map_or(Ok(()), |name| Err(AmbiguousField(name)))
+    }
+
+    /// Returns whether it added a field to `new`. `old` is what the path held before.
+    fn add_fields(&mut self, node: Node<'a>, old: Option<&Item>, new: &mut Item) -> bool {
         let node = self.values.resolve_node(node);
         let old = old.filter(|old| have_same_container(old, new));
-        if old.is_none()
+        if self.departed_indexes.contains_key(&node.index)
             && self.values.is_struct(node, new)
-            && self.removed_indexes.contains_key(&node.index)
+            && old.is_none_or(|old| self.is_replaced(node, old, new))
         {
-            let Some(index) = self.find_moved_struct(node, new) else {
+            if let Some(index) = self.take_departure(node, new) {
+                let DepartedStruct { node, ref item, first_index, .. } = self.departed[index];
+                let item = item.clone();
+                self.departed[first_index..=index].iter_mut().for_each(|gone| gone.is_moved = true);
+                return self.copy_fields(node, Some(&item), new);
+            }
+            if old.is_none() && self.removed_types.contains(&node.index) {
                 self.ambiguous_types.insert(node.index);
                 return false;
-            };
-            let RemovedStruct { node, ref item, first_index, .. } = self.removed[index];
-            let has_copied = self.copy_fields(node, &item.clone(), new);
-            self.removed[first_index..=index]
-                .iter_mut()
-                .for_each(|removed| removed.is_moved = true);
-            return has_copied;
+            }
         }
-        let old_parts = old.into_iter().flat_map(|old| self.values.index_parts(node, old));
-        let old_parts = BTreeMap::from_iter(old_parts);
-        let mut has_attached = false;
+        self.copy_fields(node, old, new)
+    }
+
+    fn copy_fields(&mut self, node: Node<'a>, old: Option<&Item>, new: &mut Item) -> bool {
+        let old_parts =
+            BTreeMap::from_iter(old.into_iter().flat_map(|old| self.values.index_parts(node, old)));
+        let mut has_added = false;
         for (segment, part) in self.values.index_parts(node, new) {
             let old_part =
                 old.zip(old_parts.get(&segment)).map(|(old, part)| part.position.select_part(old));
-            has_attached |=
-                self.visit_written_part(part.node, old_part, part.position.select_part_mut(new));
+            has_added |= self.add_fields(part.node, old_part, part.position.select_part_mut(new));
         }
-        has_attached
+        let Some(old) = old.filter(|_| !node.is_movable) else { return has_added };
+        let mut fields = BTreeMap::from_iter(self.values.list_unknown_fields(node, old));
+        // An inferred layout may lack a field that the module does write.
+        for (name, _) in self.values.list_unknown_fields(node, new) {
+            fields.remove(name);
+        }
+        let fields: Vec<_> = fields
+            .into_iter()
+            .map(|(name, value)| (Item::Text(name.clone()), value.clone()))
+            .collect();
+        has_added |= !fields.is_empty();
+        if let Item::Map(entries) = new {
+            entries.extend(fields);
+        }
+        has_added
     }
 
-    /// The removed struct that `inserted` must be, if it is one.
-    fn find_moved_struct(&mut self, node: Node<'a>, inserted: &Item) -> Option<usize> {
-        let candidates = self.removed_indexes.get_mut(&node.index).filter(|_| !node.is_movable)?;
-        let candidates = candidates.get_mut(&self.values.encode_canonically(node, inserted))?;
-        let index = candidates.as_mut()?.pop()?;
-        Some(index).filter(|index| !self.removed[*index].is_moved)
+    /// The departed struct that `new` must be, if it is one.
+    fn take_departure(&mut self, node: Node<'a>, new: &Item) -> Option<usize> {
+        let candidates = self.departed_indexes.get_mut(&node.index).filter(|_| !node.is_movable)?;
+        let candidates = candidates.get_mut(&self.values.encode_canonically(node, new))?;
+        candidates.as_mut()?.pop().filter(|index| !self.departed[*index].is_moved)
     }
 }
 

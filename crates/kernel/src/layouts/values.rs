@@ -225,19 +225,53 @@ impl<'a> ValueInterpreter<'a> {
         indexed.collect()
     }
 
-    /// The indexes of the entries of `item` that the resolved type `node` does not know.
-    pub fn list_unknown_fields(&self, node: Node, item: &Item) -> Vec<usize> {
-        let (Type::Struct(_), Item::Map(entries)) = (self.layouts.get_type(node.index), item)
-        else {
-            return Vec::new();
-        };
-        let is_unknown = |index: &usize| match &entries[*index].0 {
-            name @ Item::Text(text) => {
-                node.tag != Some(text) && self.find_member(node.index, name).is_none()
-            }
-            _ => false,
-        };
-        (0..entries.len()).filter(is_unknown).collect()
+    fn is_unknown_field(&self, node: Node, name: &Item) -> bool {
+        matches!(self.layouts.get_type(node.index), Type::Struct(_))
+            && matches!(name, Item::Text(text) if node.tag != Some(text))
+            && self.find_member(node.index, name).is_none()
+    }
+
+    /// The fields of `item` that the resolved type `node` does not know.
+    pub fn list_unknown_fields<'i>(
+        &self,
+        node: Node,
+        item: &'i Item,
+    ) -> Vec<(&'i String, &'i Item)> {
+        let Item::Map(entries) = item else { return Vec::new() };
+        let fields = entries.iter().filter_map(|(name, value)| match name {
+            Item::Text(text) if self.is_unknown_field(node, name) => Some((text, value)),
+            _ => None,
+        });
+        fields.collect()
+    }
+
+    /// At every depth.
+    pub fn remove_unknown_fields(&self, node: Node<'a>, item: &mut Item) {
+        let node = self.resolve_node(node);
+        for part in self.list_parts(node, item) {
+            self.remove_unknown_fields(part.node, part.position.select_part_mut(item));
+        }
+        if let Item::Map(entries) = item {
+            entries.retain(|(name, _)| !self.is_unknown_field(node, name));
+        }
+    }
+
+    /// The number of fields in which two values of the resolved struct `node` differ for the module.
+    pub fn count_changed_fields(&self, node: Node<'a>, old: &Item, new: &Item) -> usize {
+        let [mut old, new] = [old, new].map(|item| self.canonicalize_fields(node, item));
+        new.into_iter().filter(|(index, value)| old.remove(index).as_ref() != Some(value)).count()
+            + old.len()
+    }
+
+    /// The fields that are not empty, by index.
+    fn canonicalize_fields(&self, node: Node<'a>, item: &Item) -> BTreeMap<usize, Item> {
+        let fields = self.list_parts(node, item).into_iter().filter_map(|part| {
+            Some((
+                part.member_index?,
+                self.canonicalize_item(part.node, part.position.select_part(item)),
+            ))
+        });
+        fields.filter(|(_, value)| !is_empty_value(value)).collect()
     }
 
     /// Encodes what the module sees of `item`. The result does not depend on which compatible
@@ -260,12 +294,8 @@ impl<'a> ValueInterpreter<'a> {
                 None => item.clone(),
             },
             (Type::Struct(_), Item::Map(_)) => {
-                let mut parts = self.list_parts(node, item);
-                parts.sort_by_key(|part| part.member_index);
-                let fields = parts
-                    .into_iter()
-                    .filter_map(|part| Some((create_key(part.member_index?), canonicalize(part))));
-                Item::Map(fields.filter(|(_, value)| !is_empty_value(value)).collect())
+                let fields = self.canonicalize_fields(node, item).into_iter();
+                Item::Map(fields.map(|(index, value)| (create_key(index), value)).collect())
             }
             _ => match self.list_parts(node, item) {
                 parts if parts.is_empty() => item.clone(),

@@ -5,14 +5,15 @@ use std::collections::BTreeMap;
 
 use vatwork_abi::{
     LocalName, Record,
-    codec::{Item, decode_value, encode_value},
+    codec::{CodecError, Item, decode_value, encode_value},
+    layout::Layouts,
 };
 
 use super::{Effect, Scope, Trap, check_limit, check_value_size};
 use crate::{
     layouts::{
-        stamps::{Stamps, Writer},
-        unknown_fields::Transfer,
+        stamps::Stamps,
+        unknown_fields::{AmbiguousField, ValueChange, transfer_fields},
         values::select_value,
     },
     storage::{
@@ -22,8 +23,8 @@ use crate::{
 };
 
 /// Bounds the sum of [`measure_item`] over the records of one delivery.
-const MAX_TRANSFER_COST: usize = 1 << 24;
-const COST_UNIT_NS: u64 = 30;
+const MAX_TRANSFER_COST: usize = 1 << 23;
+const COST_UNIT_NS: u64 = 100;
 
 /// What a delivery has done with the stored record of a collection's element.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -66,15 +67,6 @@ impl<'a> Change<'a> {
     }
 }
 
-/// A [`Change`] with its records decoded.
-struct Rewrite<'a> {
-    writer: Writer,
-    old: Option<Item>,
-    new: Item,
-    record: &'a mut Record,
-    is_changed: bool,
-}
-
 /// An upper bound of the work on `item`, which is copied once for each item that encloses it.
 fn measure_item(item: &Item, depth: usize) -> usize {
     let measure = |part| measure_item(part, depth + 1);
@@ -99,12 +91,7 @@ impl Scope<'_> {
         let layouts = layouts.or_else(|| self.store.get(LayoutsKey(stamps.module)).cloned());
         let layouts = layouts.expect("a module with stamps has layouts");
         let mut cost = 0;
-        let result = transfer_fields(
-            self.list_changes(*reads),
-            &stamps,
-            Transfer::new(&layouts.layouts),
-            &mut cost,
-        );
+        let result = merge_records(self.list_changes(*reads), &stamps, &layouts.layouts, &mut cost);
         self.store.add_cost(cost as u64 * COST_UNIT_NS);
         result
     }
@@ -144,77 +131,58 @@ impl Scope<'_> {
     }
 }
 
-fn transfer_fields(
+/// Adds the work that it does to `cost`.
+fn merge_records(
     changes: Vec<Change>,
     stamps: &Stamps,
-    mut transfer: Transfer,
+    layouts: &Layouts,
     cost: &mut usize,
 ) -> Result<(), Trap> {
-    let mut decode_record = |record: &Record| {
-        let item = decode_value(&record.value)
-            .map_err(|error| format!("cannot preserve unknown fields: {error}"))?;
-        *cost += measure_item(&item, 1);
-        check_limit("unknown_field_transfer_cost", *cost, MAX_TRANSFER_COST).map(|()| item)
-    };
-    let has_unknown_fields = |Change { schema, old, .. }: &Change| {
+    let has_preserved_fields = |Change { schema, old, .. }: &Change| {
         let stamp = old.as_ref().and_then(|old| stamps.find_stamp(*schema, old));
         stamp.is_some_and(|stamp| stamp.has_unknown_fields)
     };
-    let (sources, others): (Vec<_>, Vec<_>) = changes.into_iter().partition(has_unknown_fields);
-    let mut rewrites = Vec::new();
-    for Change { schema, old, new, is_reinserted } in sources {
-        let (Some(writer), Some(old)) = (stamps.find_writer(schema), old) else { continue };
-        let mut old = decode_record(&old)?;
-        let Some(record) = new else {
-            match writer.is_handler {
-                true => transfer.add_consumed_context(writer.value_type, select_value(&mut old)),
-                false => transfer.add_removed_value(writer.value_type, select_value(&mut old)),
-            }
-            continue;
-        };
-        let mut new = decode_record(record)?;
-        if is_reinserted {
-            transfer.add_reinsertion(
-                writer.value_type,
-                select_value(&mut old),
-                select_value(&mut new),
-            );
-        }
-        let is_changed =
-            transfer.keep_fields(writer.value_type, select_value(&mut old), select_value(&mut new));
-        rewrites.push(Rewrite { writer, old: Some(old), new, record, is_changed });
+    if !changes.iter().any(has_preserved_fields) {
+        return Ok(());
     }
-    if transfer.has_removed_values() {
-        for Change { schema, old, new, .. } in others {
-            let (Some(writer), Some(record)) = (stamps.find_writer(schema), new) else { continue };
-            let (old, new) =
-                (old.as_ref().map(&mut decode_record).transpose()?, decode_record(record)?);
-            rewrites.push(Rewrite { writer, old, new, record, is_changed: false });
-        }
-        for Rewrite { writer, old, new, is_changed, .. } in &mut rewrites {
-            let (old, new) = (old.as_mut().map(|old| &*select_value(old)), select_value(new));
-            *is_changed |= transfer.attach_moved_fields(
-                writer.value_type,
-                old,
-                new,
-                writer.merged_number.is_some(),
-            );
-        }
+    let describe_error = |error: CodecError| format!("cannot preserve unknown fields: {error}");
+    let mut decode_record = |record: &Record| {
+        let item = decode_value(&record.value).map_err(describe_error)?;
+        *cost += measure_item(&item, 1);
+        check_limit("unknown_field_transfer_cost", *cost, MAX_TRANSFER_COST).map(|()| item)
+    };
+    let mut decoded = Vec::new();
+    for change in changes {
+        let Some(writer) = stamps.find_writer(change.schema) else { continue };
+        let old = change.old.as_ref().map(&mut decode_record).transpose()?;
+        let new = change.new.as_deref().map(&mut decode_record).transpose()?;
+        decoded.push((change, writer, old, new));
     }
-    if let Some(field) = transfer.find_ambiguous_field() {
-        return Err(format!(
-            "this delivery removes a value that holds the field {field:?} of a later version, and \
+    let values = decoded.iter_mut().map(|(change, writer, old, new)| ValueChange {
+        value_type: writer.value_type,
+        old: old.as_mut().map(select_value),
+        new: new.as_mut().map(select_value),
+        has_preserved_fields: has_preserved_fields(change),
+        can_hold_fields: writer.merged_number.is_some(),
+        is_context: writer.is_handler,
+        is_reinserted: change.is_reinserted,
+    });
+    let have_fields = transfer_fields(layouts, &mut Vec::from_iter(values)).map_err(|AmbiguousField(name)| {
+        format!(
+            "this delivery removes a value that holds the field {name:?} of a later version, and \
              stores another value of its type that the field may or may not belong to: upgrade to a \
              module that has the field"
-        ));
-    }
-    for Rewrite { writer, new, record, .. } in
-        rewrites.into_iter().filter(|rewrite| rewrite.is_changed)
-    {
-        record.value = encode_value(&new)
-            .map_err(|error| format!("cannot preserve unknown fields: {error}"))?;
-        record.schema_version = writer.merged_number.expect("the schema can hold unknown fields");
-        check_value_size(&record.value)?;
+        )
+    })?;
+    for ((change, writer, _, new), has_fields) in decoded.into_iter().zip(have_fields) {
+        if let (Some(record), Some(number), true) = (change.new, writer.merged_number, has_fields) {
+            *record = Record {
+                schema_version: number,
+                value: encode_value(&new.expect("a written record is decoded"))
+                    .map_err(describe_error)?,
+            };
+            check_value_size(&record.value)?;
+        }
     }
     Ok(())
 }

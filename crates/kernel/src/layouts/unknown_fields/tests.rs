@@ -6,7 +6,7 @@ use serde_json::{Value as Json, json};
 use vatwork_abi::codec::{Item, decode_value, encode_value};
 use vatwork_sdk::prelude::*;
 
-use super::Transfer;
+use super::{AmbiguousField, ValueChange, transfer_fields};
 use crate::layouts::test_support::create_state_manifest;
 
 #[data]
@@ -43,18 +43,29 @@ fn convert_to_item(json: &Json) -> Item {
     decode_value(&encode_value(json).unwrap()).unwrap()
 }
 
-/// What is stored when a module with `Book` reads `old` and writes `new`, or the ambiguous field.
+/// What is stored when a module reads and writes these records of type `T`, or the ambiguous field.
+fn rewrite_records<T: Data>(
+    records: &[(Json, Json)],
+    is_reinserted: bool,
+) -> Result<Vec<Json>, String> {
+    let layouts = create_state_manifest::<T>().layouts.unwrap();
+    let mut items: Vec<_> =
+        records.iter().map(|(old, new)| [old, new].map(convert_to_item)).collect();
+    let changes = items.iter_mut().map(|[old, new]| ValueChange {
+        value_type: layouts.records[0].value,
+        old: Some(old),
+        new: Some(new),
+        has_preserved_fields: true,
+        can_hold_fields: true,
+        is_context: false,
+        is_reinserted,
+    });
+    transfer_fields(&layouts, &mut Vec::from_iter(changes)).map_err(|AmbiguousField(name)| name)?;
+    Ok(items.iter().map(|[_, new]| decode_value(&encode_value(new).unwrap()).unwrap()).collect())
+}
+
 fn rewrite_book(old: Json, new: Json) -> Result<Json, String> {
-    let layouts = create_state_manifest::<Book>().layouts.unwrap();
-    let (value_type, old, mut new) =
-        (layouts.records[0].value, convert_to_item(&old), convert_to_item(&new));
-    let mut transfer = Transfer::new(&layouts);
-    transfer.keep_fields(value_type, &old, &mut new);
-    transfer.attach_moved_fields(value_type, Some(&old), &mut new, true);
-    match transfer.find_ambiguous_field() {
-        Some(field) => Err(field.into()),
-        None => Ok(decode_value(&encode_value(&new).unwrap()).unwrap()),
-    }
+    rewrite_records::<Book>(&[(old, new)], false).map(|mut books| books.remove(0))
 }
 
 #[test]
@@ -136,16 +147,32 @@ fn move_of_one_of_two_equal_structs_or_into_a_sequence_is_ambiguous() {
 }
 
 #[test]
-fn reinserted_records_are_ambiguous_only_if_they_exchange_their_contents() {
-    let layouts = create_state_manifest::<Order>().layouts.unwrap();
-    for (new_ids, expected) in [([3, 4], None), ([1, 2], None), ([2, 1], Some("note"))] {
-        let mut transfer = Transfer::new(&layouts);
-        for (old_id, new_id) in [1, 2].into_iter().zip(new_ids) {
-            let [old, new] = [json!({"id": old_id, "note": old_id}), json!({"id": new_id})]
-                .each_ref()
-                .map(convert_to_item);
-            transfer.add_reinsertion(layouts.records[0].value, &old, &new);
-        }
-        assert_eq!(transfer.find_ambiguous_field(), expected);
+fn field_follows_a_struct_that_replaces_another() {
+    let (first, second) = (json!({"id": 1, "quantity": 10}), json!({"id": 2, "quantity": 20}));
+    let mut noted = first.clone();
+    noted["note"] = "a".into();
+    let exchange = [(noted.clone(), second.clone()), (second.clone(), first.clone())];
+    for is_reinserted in [false, true] {
+        assert_eq!(
+            rewrite_records::<Order>(&exchange, is_reinserted),
+            Ok(vec![second.clone(), noted.clone()])
+        );
     }
+    let old = json!({"best": {"id": 2, "quantity": 20, "note": "b"}, "orders": {"a": noted}});
+    assert_eq!(
+        rewrite_book(old, json!({"best": first, "orders": {}})),
+        Ok(json!({"best": noted, "orders": {}}))
+    );
+}
+
+#[test]
+fn exchange_of_one_field_is_an_update_unless_both_records_were_removed() {
+    let create_transfer = |new_ids: [u32; 2]| {
+        [1, 2].map(|id| (json!({"id": id, "note": id}), json!({"id": new_ids[id - 1]})))
+    };
+    let expected = vec![json!({"id": 2, "note": 1}), json!({"id": 1, "note": 2})];
+    assert_eq!(rewrite_records::<Order>(&create_transfer([2, 1]), false), Ok(expected));
+    assert_eq!(rewrite_records::<Order>(&create_transfer([2, 1]), true), Err("note".into()));
+    let expected = vec![json!({"id": 3, "note": 1}), json!({"id": 4, "note": 2})];
+    assert_eq!(rewrite_records::<Order>(&create_transfer([3, 4]), true), Ok(expected));
 }
