@@ -24,11 +24,20 @@ Three queues needed more than their obvious position:
 - **Channels.** A receiver holds up to 8,192 deferred rejections without acknowledging them, and a busy one applies 16 every 50 ms. One sender can therefore wait 25 s in a healthy
   storm. Treating any frame from the peer as progress would hide a one-way partition, so a frame says whether its sender holds deferred segments.
 
+## Measurements
+
+- Six nodes, with one leader cut off from another shard's three replicas: status named all four stalled channels, and only the cut-off node was unready. With one link cut, a relay carried the
+  traffic and nothing was reported.
+- `settlement --scale 0.2 --rate 30000` on three development nodes of a busy machine, where the waiters took 32 s to resubscribe: all 309 polls of `cluster status` were healthy.
+
 ## Readiness
 
 A load balancer drops each node whose check fails. Every shard sends to the hub, so if a stalled channel made its node unready, one stopped shard would take all nodes out of
-service. A stall therefore counts against a node only if the cause is there: its own leader's queues, or a channel to a shard that it has no route to, although the control group reaches
+service. A stall therefore counts against a node only if the cause is there: a leader that has stopped altogether, or a channel to a shard that it has no route to, although the control group reaches
 a replica that it does not. Other stalls appear in the body of a 200.
+
+A starved component first counted against its node too. But a spawn tree spreads over every shard, and its members share one turn, so one runaway tree would have made all nodes unready while
+every bystander was served. It now only degrades the shard.
 
 The first rule required every replica of the destination to be down in the node's view. It never held, because a peer without expected replies keeps its last liveness.
 The second blamed both ends of a broken link, even the one that had a relay.

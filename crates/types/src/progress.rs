@@ -34,7 +34,13 @@ pub struct Stall {
 }
 
 impl WorkQueue {
-    /// The shard at the other end of a channel. A stall of any other queue stops its own shard.
+    /// Whether a stall of this queue stops all of its shard's work. A component can starve within
+    /// a large spawn tree while the others are served.
+    pub fn stops_shard(self) -> bool {
+        matches!(self, Self::Thread | Self::Commits | Self::Requests)
+    }
+
+    /// The shard at the other end of a channel.
     pub fn get_destination(self) -> Option<ShardId> {
         match self {
             Self::Channel(destination) => Some(destination),

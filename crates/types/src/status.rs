@@ -135,8 +135,7 @@ pub struct ReplicaSummary {
 impl ReplicaSummary {
     /// Whether the replica, if it leads, serves its shard.
     fn can_serve(&self) -> bool {
-        self.waiting_for.is_none()
-            && self.stalls.iter().all(|stall| stall.queue.get_destination().is_some())
+        self.waiting_for.is_none() && !self.stalls.iter().any(|stall| stall.queue.stops_shard())
     }
 }
 
@@ -145,7 +144,7 @@ impl ReplicaSummary {
 pub enum ShardHealth {
     Healthy,
     /// The shard serves, but a replica is unreachable, recovering, catching up or moving, or a
-    /// channel to another shard is stalled.
+    /// component or a channel to another shard is stalled.
     Degraded,
     /// The shard has no leader, or its leader's work does not advance.
     Unavailable,
@@ -231,6 +230,30 @@ fn summarize_shard(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn stalled_shard_is_unavailable_unless_other_components_are_served() {
+        use crate::progress::WorkQueue::*;
+        let (shard, node) = (ShardId(1), NodeId(1));
+        let placement = ShardPlacement::new([node].into(), node);
+        for (queue, expected) in [
+            (Thread, ShardHealth::Unavailable),
+            (Commits, ShardHealth::Unavailable),
+            (Requests, ShardHealth::Unavailable),
+            (Deliveries, ShardHealth::Degraded),
+            (Channel(ShardId(2)), ShardHealth::Degraded),
+        ] {
+            let (role, stall) = (ReplicaRole::Leader, Stall { queue, age_ms: 6000 });
+            let replicas =
+                vec![ReplicaSummary { shard, role, stalls: vec![stall], ..Default::default() }];
+            let statuses = [(node, NodeStatus { node, replicas, ..Default::default() })];
+            let summary = summarize_shard(shard, &placement, &statuses.into());
+            assert_eq!(
+                (summary.health, summary.waiting_for),
+                (expected, vec![format!("node=1: {stall}")])
+            );
+        }
+    }
 
     #[test]
     fn shard_is_healthy_only_once_every_replica_votes() {

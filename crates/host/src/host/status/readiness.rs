@@ -52,7 +52,11 @@ impl Host {
         } else {
             let mut stalls = replica.stalls.iter();
             let stall = stalls.find(|stall| {
-                stall.queue.get_destination().is_none_or(|shard| self.is_partitioned_from(shard))
+                stall.queue.stops_shard()
+                    || stall
+                        .queue
+                        .get_destination()
+                        .is_some_and(|shard| self.is_partitioned_from(shard))
             });
             stall.map(ToString::to_string)
         }
