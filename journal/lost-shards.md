@@ -100,6 +100,7 @@ to agree on where it starts. And it would have missed the late frame. The epochs
 
 Seed 75 of the random test failed, as did 3 more of the first 1,500. We expected a diverged shard. In fact the session had got a congestion mark, and the kernel refused
 one command as `Overloaded`. The test's client took that retryable refusal for a final answer. It now resends, and requires an idle cluster to admit everything.
+Seeds 0 to 3,999 then passed.
 
 ## What remains
 

@@ -9,6 +9,7 @@ mod runtime;
 use std::{io, process::ExitCode};
 
 use clap::Parser;
+use vatwork_client::Error;
 
 #[global_allocator]
 static ALLOCATOR: vatwork_allocator::CachingAllocator = vatwork_allocator::CachingAllocator;
@@ -27,12 +28,22 @@ fn main() -> ExitCode {
         // Exit as SIGPIPE would: the reader, such as `head`, has closed standard output.
         Err(error) if is_broken_pipe(&error) => ExitCode::from(141),
         Err(error) => {
-            let message = format!("error: {error:#}");
+            let message = format!("error: {:#}", note_unknown_outcome(error));
             // The prefix keeps a component's text from passing for a line of this program.
             let lines: Vec<_> = message.lines().map(output::escape_controls).collect();
             eprintln!("{}", lines.join("\n  | "));
             ExitCode::FAILURE
         }
+    }
+}
+
+/// Adds a note if the cluster's answer leaves the outcome of a request unknown.
+fn note_unknown_outcome(error: anyhow::Error) -> anyhow::Error {
+    match error.downcast_ref() {
+        Some(cause @ (Error::Rejected(_) | Error::Refused(_))) if cause.is_outcome_unknown() => {
+            error.context("the request may have taken effect")
+        }
+        _ => error,
     }
 }
 

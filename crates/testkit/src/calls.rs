@@ -3,7 +3,9 @@
 use std::marker::PhantomData;
 
 use vatwork_abi::codec::encode_value;
-use vatwork_sdk::{Call, Data, HandlerInput, Outcome, Promise, Reference, Termination};
+use vatwork_sdk::{
+    Call, Data, HandlerInput, Outcome, Promise, Reference, Termination, UpgradeMarker,
+};
 use vatwork_types::{
     request::Response,
     session::{Command, SessionOperation},
@@ -72,6 +74,12 @@ impl TestCluster {
         let (proof, object) = (collect_names(&proof)[0], reference.get_local_name());
         let pending = self.start_command(Command::CheckProof { proof, object });
         self.wait_for_outcome(pending).expect("a proof check is never rejected")
+    }
+
+    /// The test's counterpart of `UpgradeMarker::is_from_owner_of`.
+    #[track_caller]
+    pub fn check_marker(&mut self, marker: UpgradeMarker, reference: impl Reference) -> bool {
+        self.identify_name(collect_names(&marker)[0]) == self.identify_owner(reference)
     }
 
     /// Drops the test's references, promises and proofs in `value`, so that they can be freed.

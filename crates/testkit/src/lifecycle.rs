@@ -118,7 +118,12 @@ impl TestCluster {
 
     #[track_caller]
     pub(crate) fn identify_owner(&mut self, reference: impl Reference) -> ComponentId {
-        match self.run_operation(SessionOperation::Identify(reference.get_local_name())) {
+        self.identify_name(reference.get_local_name())
+    }
+
+    #[track_caller]
+    pub(crate) fn identify_name(&mut self, name: vatwork_abi::LocalName) -> ComponentId {
+        match self.run_operation(SessionOperation::Identify(name)) {
             Some(Response::Identified(component)) => component,
             response => report_unexpected_response(response),
         }

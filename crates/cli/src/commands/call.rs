@@ -85,7 +85,11 @@ pub fn run(mut arguments: Arguments) -> Result<()> {
             (cause, is_unknown)
         }
     };
-    Err(if is_outcome_unknown { error.context("the call may have taken effect") } else { error })
+    Err(if is_outcome_unknown {
+        anyhow!("the call may have taken effect: {error:#}")
+    } else {
+        error
+    })
 }
 
 /// A result, or a rejection with the component whose upgrade marker it holds.

@@ -261,7 +261,7 @@ impl Simulation {
 }
 
 pub fn list_seeds() -> std::ops::Range<u64> {
-    let seeds = std::env::var("KERNEL_TEST_SEEDS").unwrap_or("0..40".into());
+    let seeds = std::env::var("KERNEL_TEST_SEEDS").unwrap_or("0..80".into());
     let (start, end) = seeds.split_once("..").expect("KERNEL_TEST_SEEDS is START..END");
     start.parse().unwrap()..end.parse().unwrap()
 }

@@ -15,6 +15,7 @@ fn assert_marker(
     let marker = rejection.get_upgrade().expect("expected a marker");
     assert_eq!(marker.incarnation, 2);
     for (probe, expected) in [(upgraded, true), (other, false)] {
+        assert_eq!(cluster.check_marker(marker, probe), expected);
         assert_eq!(cluster.run_actions(other, [CheckMarker(marker, probe)]), encode_any(expected));
     }
 }
