@@ -120,7 +120,7 @@ impl Host {
                 self.apply_map(now);
             }
         } else if map.down_nodes.contains(&founder)
-            && map.shards[&ShardId::CONTROL].replicas.contains(&config.node)
+            && map.iter_node_shards(config.node).next() == Some(ShardId::CONTROL)
         {
             // No group monitors it once its replicas have moved.
             self.peers.send_heartbeat(founder);
