@@ -82,7 +82,12 @@ impl Host {
     }
 
     fn check_permission(&self, request: &Request) -> Result<(), RequestError> {
-        let token = request.principal.token;
+        let (token, node) = (request.principal.token, request.reply_to.node);
+        // A peer with an older map may have relayed the request.
+        if node != self.config.node && self.map_cache.get_map().removed_nodes.contains(&node) {
+            let message = format!("node={node} has been removed");
+            return Err(RequestError::PermissionDenied { message });
+        }
         if self.map_cache.get_map().revoked_tokens.contains(&token)
             && request.reply_to.connection_id != HOST_CONNECTION_ID
         {

@@ -6,7 +6,7 @@ use vatwork_sim::cluster::{Cluster, OPERATOR};
 use vatwork_types::{
     NodeId, ShardId,
     control::{ControlRequest, ControlResponse},
-    request::{RequestBody, RequestError},
+    request::{ReplyAddress, Request, RequestBody, RequestError},
 };
 
 use crate::{
@@ -105,6 +105,14 @@ fn removed_node_gets_no_map_and_no_service_whatever_its_disk_and_after_restarts(
         cluster.kill_node(peer);
         cluster.start_node(peer);
     }
+    cluster.wait_until_healthy();
+    // What a peer with an older map would relay.
+    let reply_to = ReplyAddress { node, connection_id: 1, request_id: 1 };
+    let body = RequestBody::Control(ControlRequest::SetReplicaCount { replica_count: 1 });
+    let now = cluster.get_now(NodeId(2));
+    cluster
+        .get_host(NodeId(2))
+        .handle_request(now, Request { reply_to, principal: OPERATOR, body });
     for disk in [old_disk, Default::default()] {
         cluster.disks.insert(node, disk);
         cluster.start_node(node);
