@@ -72,7 +72,13 @@ impl Worker {
 
     /// The rows of `shard` as this build's types encode them.
     pub(super) fn create_native_reader(&self, shard: ShardId) -> Box<dyn StateReader> {
-        self.create_translation(shard).wrap_reader(self.state.create_reader(shard))
+        let translation = self.create_translation(shard);
+        let version = translation.stored_version;
+        assert!(
+            version >= self.config.formats.oldest_version,
+            "shard={shard} has version={version}"
+        );
+        translation.wrap_reader(self.state.create_reader(shard))
     }
 
     /// Starts the next state machine of `shard`, if it has waited for the entry at `applied_index`.

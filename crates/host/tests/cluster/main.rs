@@ -2,6 +2,7 @@
 
 mod backup;
 mod client;
+mod cluster_version;
 mod cuts;
 mod disk_spaces;
 mod efficiency;

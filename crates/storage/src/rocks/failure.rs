@@ -59,6 +59,10 @@ pub(crate) fn exit_on_corruption(directory: &Path, error: impl Display) -> ! {
 
 pub(crate) fn exit_on_failure(directory: &Path, error: impl Display) -> ! {
     tracing::error!(?directory, %error, "stopping after a storage failure");
+    // A command that uses a temporary store has no logger.
+    if !tracing::dispatcher::has_been_set() {
+        eprintln!("error: storage failure in directory={directory:?}: {error}");
+    }
     exit_immediately(STORAGE_FAILURE_EXIT_CODE)
 }
 
