@@ -18,16 +18,17 @@ use tokio::{
     time::{Instant, sleep_until},
 };
 use vatwork_client::{Error, generate_key};
-use vatwork_control::{ClusterOutline, select_late_rows};
+use vatwork_control::{CONTROL_FORMAT, ClusterOutline, select_late_rows};
 use vatwork_kernel::{CutChecker, CutError};
 use vatwork_types::{
     NodeId, ShardId,
     backup::{BackupRequest, BackupResponse, CutId, CutStep, decode_chunk},
     control::ControlRequest,
+    format::FormatVersion,
     request::RequestError,
 };
 
-use crate::{Cluster, Progress, archive::Header};
+use crate::{Cluster, Progress, archive::Header, cluster::check_cluster_version};
 
 const MAX_ATTEMPT_COUNT: u32 = 10;
 /// Multiplied by the number of attempts so far, because changes of leader come in bursts.
@@ -170,10 +171,22 @@ impl Cut<'_> {
 
     async fn read_outline(&self) -> Result<(ClusterOutline, Vec<Bytes>)> {
         let (mut outline, mut chunks) = (ClusterOutline::default(), Vec::new());
+        // No row can be interpreted before that of the version, which is among the last.
+        let (mut undecoded_chunks, mut has_version) = (Vec::new(), false);
         while !outline.is_complete {
-            let step = CutStep::Read { chunk_index: chunks.len() as u64 };
+            let step =
+                CutStep::Read { chunk_index: (chunks.len() + undecoded_chunks.len()) as u64 };
             let Some(chunk) = self.run_step(ShardId::CONTROL, step).await? else { break };
-            chunks.push(outline.select_early_rows(&decode_chunk(&chunk)?).into_bytes());
+            let mut rows = decode_chunk(&chunk)?.into_iter();
+            if let Some((_, &[version])) = rows.find(|(key, _)| *key == CONTROL_FORMAT.version_key)
+            {
+                check_cluster_version(FormatVersion(version))?;
+                has_version = true;
+            }
+            undecoded_chunks.push(chunk.clone());
+            for chunk in undecoded_chunks.extract_if(.., |_| has_version) {
+                chunks.push(outline.select_early_rows(&decode_chunk(&chunk)?).into_bytes());
+            }
         }
         Ok((outline, chunks))
     }

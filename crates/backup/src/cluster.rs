@@ -2,12 +2,13 @@
 
 use std::{num::NonZeroU32, time::Duration};
 
-use anyhow::{Result, anyhow};
+use anyhow::{Result, anyhow, ensure};
 use vatwork_api::ClientRequest;
 use vatwork_client::{Error, Operator};
 use vatwork_types::{
     ShardId,
     backup::{BackupRequest, BackupResponse},
+    format::FormatVersion,
     request::{RequestBody, Response},
 };
 
@@ -53,4 +54,15 @@ impl Cluster<'_> {
         })?;
         Ok(result?)
     }
+}
+
+/// Rows pass through this process, so it must encode them as the cluster does.
+pub(crate) fn check_cluster_version(version: FormatVersion) -> Result<()> {
+    let own_version = FormatVersion::CURRENT;
+    ensure!(
+        version == own_version,
+        "the cluster has format_version={version}, but this command has {own_version}; use the \
+         vatwork command of that version"
+    );
+    Ok(())
 }

@@ -21,7 +21,7 @@ use vatwork_types::{
 
 use crate::{
     ArchiveSummary, Cluster, Progress, archive::ArchiveReader, batches::BatchReader,
-    capture::list_shards, files::verify_archive,
+    capture::list_shards, cluster::check_cluster_version, files::verify_archive,
 };
 
 /// Most chunks in transit, each of another shard.
@@ -44,6 +44,8 @@ pub async fn restore_backup(cluster: Cluster<'_>, path: &Path) -> Result<Restore
         }
         Ok(())
     })?;
+    let map = cluster.apply_timeout(ShardId::CONTROL, cluster.operator.get_cluster_map()).await?;
+    check_cluster_version(map.format.version)?;
     let (mut reader, header) = ArchiveReader::open(file)?;
     let restore = Restore { cluster, archive: archive.id };
     let step = RestoreStep::Begin { generation: choose_generation(&header.generations) };

@@ -110,6 +110,10 @@ fn binary_is_rolled_forward_and_back_under_load_until_the_version_rises() {
         fixture.wait_until_healthy();
     });
 
+    let mut recount = Command::new(CURRENT_BUILD);
+    let stderr = recount.arg("recount").arg("--config").arg(&config_path).output().unwrap().stderr;
+    assert!(String::from_utf8_lossy(&stderr).contains(&format!("has format_version={next}")));
+
     // The old build is refused by its own store, and without one by its peers.
     for expected_count in [1, 2] {
         fixture.cluster.terminate_node(NodeId(2)).unwrap();

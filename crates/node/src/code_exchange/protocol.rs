@@ -56,3 +56,18 @@ pub(super) fn send_blob(stream: &mut impl Write, blob: &[u8]) -> io::Result<()> 
         send_bytes(stream, chunk)
     })
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn encodings_are_pinned() {
+        let (mut pins, mut blob) = (vatwork_pins::Pins::default(), Vec::new());
+        send_blob(&mut blob, b"code").unwrap();
+        pins.add_bytes("blob", &blob);
+        pins.add_bytes("protocol name", CODE_PROTOCOL_NAME);
+        pins.add_bytes("tags", &[PENDING_TAG, MODULE_REQUEST_TAG, ARTIFACT_TAG]);
+        pins.assert_pinned("code-exchange");
+    }
+}
