@@ -63,3 +63,6 @@ outside any budget. One delivery can send 100,000 of them, each with its own cop
 A three-node cluster of release 0.1 was stopped with the input above, and stayed stopped across a restart. With this change it was ready 7 s after
 its start, with no command. Its counter continued from the last acknowledged value, and `recount` found no mismatch. Each node's resident memory
 peaked at 1.5 to 1.7 GB meanwhile, because that entry is still copied whole. This was one run of a development build on a busy machine.
+
+Bounded batches do not make the copies cheap. In the audit's `shared-result`, on that machine, calls within the shard waited at most 0.5 s, but a call between the two
+shards waited 40 s behind the copies in their channel. Only sharing the value, or a channel that interleaves its senders, would end that.

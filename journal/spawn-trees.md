@@ -63,6 +63,7 @@ These are single runs of a development build, on three nodes of a machine with a
 |---|---|
 | `recursive-spawn`, bystander in the tree's shard | p99 of 13 ms before the tree, and 58 ms during its first 26 s. No refusal. |
 | A tree of 137,000 whose members also double their messages | `terminate --tree` returned after 16 s, with its root already terminated. |
+| `amplifier`, `timer-doubling`, `unbounded-recursion` | One component each, so the existing limits apply. Bystanders' longest waits were 2.9, 0.5 and 0.2 s, and `terminate` worked. |
 
 ## What remains
 

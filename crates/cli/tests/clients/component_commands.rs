@@ -166,7 +166,8 @@ fn dead_letter_can_be_redelivered_or_discarded() {
     cluster.run("call counter reset --one-way");
     wait_until(|| cluster.run_json("dead-letters counter")[1]["entry_point"] == "reset");
     let letters = cluster.run_json("dead-letters counter");
-    assert_eq!(cluster.run("list").split_whitespace().last(), Some("2"));
+    // The last column is the parent.
+    assert_eq!(cluster.run("list").split_whitespace().nth_back(1), Some("2"));
     assert_eq!(cluster.run_json("dead-letters c1.0.0"), json!([]));
     cluster.run("upgrade counter counter_v2.wasm");
     cluster.run(&format!("dead-letters counter --discard {}", letters[0]["sequence"]));
