@@ -71,6 +71,7 @@ fn check_members(layouts: &Layouts) -> Result<()> {
         let Type::Enum(EnumType { tagging, variants }) = candidate else { continue };
         collect_member_names("variant", candidate)?;
         let Tagging::Internal { tag } = tagging else { continue };
+        check_names("tag", [tag])?;
         for variant in variants {
             let Some(payload) = variant.payload else { continue };
             let index = find_struct(layouts, payload).ok_or_else(|| {

@@ -148,12 +148,21 @@ impl Kernel {
         Ok(())
     }
 
-    /// The distinct modules of the component's earlier incarnations, newest first.
+    /// The modules of the component's incarnations, newest first, without those that have the schemas
+    /// of their successor.
     fn list_past_modules(&mut self, component: HolderId) -> Vec<ModuleHash> {
-        let mut listed = BTreeSet::from([self.store.get_component(component).module]);
         let records = self.store.get(HistoryKey(component)).into_iter().flatten().rev();
         let modules = records.filter(|record| record.failure.is_none()).map(|record| record.module);
-        modules.filter(|module| listed.insert(*module)).collect()
+        let (mut modules, mut later_schemas) = (Vec::from_iter(modules), Vec::new());
+        modules.retain(|hash| {
+            let schemas =
+                self.store.get(ManifestKey(*hash)).into_iter().flat_map(Manifest::iter_schemas);
+            let schemas: Vec<_> = schemas.map(|(owner, schema)| (owner, schema.clone())).collect();
+            let is_distinct = !schemas.is_empty() && schemas != later_schemas;
+            later_schemas = schemas;
+            is_distinct
+        });
+        modules
     }
 
     fn describe_module(
