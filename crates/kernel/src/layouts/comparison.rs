@@ -190,6 +190,13 @@ impl<'a> Comparison<'a> {
         new: TypeIndex,
         context: Context,
     ) -> Result {
+        // Most parts are equal scalars, which need no visit.
+        if let (Type::Scalar(old), Type::Scalar(new)) =
+            (self.old.get_type(old), self.new.get_type(new))
+            && self.budget.add_text(old).map(|()| old == new)?
+        {
+            return Ok(());
+        }
         if self.visited_pairs.insert((old, new, context)) {
             self.visits.push(Visit { old, new, context, parent: self.visit_index, segment });
         }
@@ -258,12 +265,7 @@ impl<'a> Comparison<'a> {
         let element = Segment::Text("[]");
         match (old_type, new_type) {
             (Type::Scalar(old), Type::Scalar(new)) => {
-                self.budget.add_text(old)?;
-                if old == new {
-                    Ok(())
-                } else {
-                    self.add_type_change(may_widen && is_wider_scalar(old, new))
-                }
+                self.add_type_change(may_widen && is_wider_scalar(old, new))
             }
             (_, Type::Scalar(name)) if name == Type::ANY_VALUE => self.add_type_change(may_widen),
             (Type::Optional(old), Type::Optional(new)) => {

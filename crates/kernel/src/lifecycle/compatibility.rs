@@ -8,7 +8,7 @@ use crate::{
     delivery::dead_letters::truncate_text,
     layouts::{
         Budget, TooComplex,
-        comparison::{Effect, Usage, compare_types},
+        comparison::{Difference, Effect, Usage, compare_types},
         description::ModuleDescription,
         records::{
             RecordCheck, compare_records, describe_record_difference, list_record_problems,
@@ -55,13 +55,19 @@ pub fn check_upgrade(check: &RecordCheck) -> Result<(Verdict, Stamps)> {
     if old.manifest.on_trap != new.manifest.on_trap {
         verdict.changes.push(format!("on_trap changes to {:?}", new.manifest.on_trap));
     }
+    let mut changed_owners = Vec::new();
     for owner in old.iter_owners() {
+        let change_count = verdict.changes.len();
         verdict.describe_schema_changes(owner, check)?;
+        changed_owners.extend((verdict.changes.len() > change_count).then_some(owner));
     }
     for owner in new.iter_owners().filter(|owner| old.find_schema(owner).is_none()) {
         verdict.changes.push(format!("{owner} is added"));
+        changed_owners.push(owner);
     }
-    for InterfaceChange { text, effect } in compare_interfaces(old, new, budget)? {
+    let interface_changes = compare_interfaces(old, new, budget)?;
+    let is_interface_changed = !interface_changes.is_empty();
+    for InterfaceChange { text, effect } in interface_changes {
         match effect {
             Effect::ReinterpretsArguments if check.has_saved_messages => {
                 verdict
@@ -82,7 +88,12 @@ pub fn check_upgrade(check: &RecordCheck) -> Result<(Verdict, Stamps)> {
         }
     }
     if verdict.problems.is_empty() {
-        verdict.warn_of_rollback_obstacles(old, new, budget)?;
+        for owner in changed_owners {
+            verdict.warn_of_irreversible_records(owner, check)?;
+        }
+        if is_interface_changed {
+            verdict.warn_of_added_interface(check)?;
+        }
     }
     truncate_sentences(&mut verdict.problems, MAX_SENTENCE_COUNT);
     truncate_sentences(&mut verdict.changes, MAX_SENTENCE_COUNT);
@@ -108,35 +119,34 @@ fn can_have_live_records(module: &ModuleDescription, owner: &SchemaOwner) -> boo
     }
 }
 
-/// Why `reader` would be refused while a record of `owner` that `writer` wrote is live.
+/// Why `reader` would be refused while a record of `owner` that `writer` wrote is live. `differences`
+/// is the result of [`compare_records`].
 fn find_obstacle(
     owner: &SchemaOwner,
     writer: &ModuleDescription,
     reader: &ModuleDescription,
-    budget: &Budget,
-) -> Result<Option<String>> {
-    let Some(written) = writer.find_schema(owner).filter(|_| can_have_live_records(writer, owner))
-    else {
-        return Ok(None);
-    };
+    differences: Option<&[Difference]>,
+) -> Option<String> {
+    let written = writer.find_schema(owner).filter(|_| can_have_live_records(writer, owner))?;
     if reader.find_schema(owner).is_none() {
         // Entries are reached through handles, which are compared in the records that hold them.
-        return Ok((!matches!(owner, SchemaOwner::Entry(_))).then(|| "it is missing".into()));
+        return (!matches!(owner, SchemaOwner::Entry(_))).then(|| "it is missing".into());
     }
     if !can_have_live_records(reader, owner) {
-        return Ok(Some("it becomes transient".into()));
+        return Some("it becomes transient".into());
     }
-    Ok(match compare_records(owner, writer, reader, budget)? {
-        Some(differences) => list_record_problems(&differences).into_iter().next(),
+    match differences {
+        Some(differences) => list_record_problems(differences).into_iter().next(),
         None => Some(format!("it has no migration from schema version={}", written.version)),
-    })
+    }
 }
 
 impl Verdict {
     fn describe_schema_changes(&mut self, owner: &SchemaOwner, check: &RecordCheck) -> Result {
         let RecordCheck { running: old, new, budget, .. } = *check;
         let old_schema = old.find_schema(owner).expect("the owner is the old module's");
-        let mut obstacle = find_obstacle(owner, old, new, budget)?;
+        let differences = compare_records(owner, old, new, budget)?;
+        let mut obstacle = find_obstacle(owner, old, new, differences.as_deref());
         match new.find_schema(owner) {
             None => self.changes.push(format!("{owner} is removed")),
             Some(schema) => {
@@ -153,7 +163,7 @@ impl Verdict {
                 }
             }
         }
-        for difference in compare_records(owner, old, new, budget)?.unwrap_or_default() {
+        for difference in differences.unwrap_or_default() {
             let text = format!("{owner}: {}", describe_record_difference(&difference));
             if difference.effect == Effect::BreaksCallers && !check.allows_broken_callers {
                 obstacle.get_or_insert(describe_record_difference(&difference));
@@ -173,21 +183,17 @@ impl Verdict {
         Ok(())
     }
 
-    fn warn_of_rollback_obstacles(
-        &mut self,
-        old: &ModuleDescription,
-        new: &ModuleDescription,
-        budget: &Budget,
-    ) -> Result {
-        for owner in new.iter_owners() {
-            self.warnings.extend(find_obstacle(owner, new, old, budget)?.map(|cause| {
-                format!(
-                    "irreversible while {owner} has a record that the new module wrote: in a \
-                     rollback, {cause}"
-                )
-            }));
-        }
-        let changes = compare_interfaces(new, old, budget)?;
+    fn warn_of_irreversible_records(&mut self, owner: &SchemaOwner, check: &RecordCheck) -> Result {
+        let RecordCheck { running: old, new, budget, .. } = *check;
+        let differences = compare_records(owner, new, old, budget)?;
+        self.warnings.extend(find_obstacle(owner, new, old, differences.as_deref()).map(|cause| {
+            format!("irreversible while {owner} has a record that the new module wrote: in a rollback, {cause}")
+        }));
+        Ok(())
+    }
+
+    fn warn_of_added_interface(&mut self, check: &RecordCheck) -> Result {
+        let changes = compare_interfaces(check.new, check.running, check.budget)?;
         let first_break = changes.into_iter().find(|change| change.effect.is_breaking());
         self.warnings.extend(first_break.map(|InterfaceChange { text, .. }| {
             format!("a rollback needs --allow-removed-methods, because {text}")
