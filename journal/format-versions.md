@@ -3,7 +3,7 @@
 ## The problem
 
 Rows, log entries and peer messages are postcard, which is positional. Swapping two `u64` fields of the stored `Channel` row failed no test,
-because every test wrote and read with the same build. Ten separate version constants were all compared for equality, so no format could change, and the binary could
+because every test wrote and read with the same build. Twelve separate version constants were all compared for equality, so no format could change, and the binary could
 never be upgraded node by node across a change.
 
 ## Pins
@@ -39,7 +39,7 @@ The archive's checksums did not cover its version field. That was harmless while
 
 A node's copy of the cluster map was a second encoding of the same elements. It is now stored as control rows, so one conversion serves both.
 
-Version 2 has so far needed no conversion of a row: its changes are new tables and appended variants. A cluster of three nodes with 925,000 rows, killed under the released
+Version 2 has so far needed no conversion of a row: its changes are new tables and appended variants. As a trial, two fields of `Channel` were swapped: the pin failed and named the field, and with a conversion the recorded stores and archive passed their tests. A cluster of three nodes with 925,000 rows, killed under the released
 binary, was ready 1.0 s after the new one started, and recounted without a mismatch.
 
 ## Running at an older version
