@@ -54,8 +54,8 @@ Fuel for one delivery, with the released SDK and with this one:
 The first version read keys as tokens and collected them in a `BTreeMap`. Now it reads raw heads, and sorts only if the keys are out of order. A
 binary heap was tried in place of `sort_unstable` to save code: the size was the same, and the reversed set cost 191,966.
 
-The counter's `increment` took 2.1 to 2.3 µs before and after, in three alternating runs on a busy machine. The example and test modules grew by 3 to
-9%, mostly because argument types now link `Serialize`.
+The counter's `increment` took 2.1 to 2.3 µs before and after, in three alternating runs on a busy machine. The first version grew the example and test modules by 3 to
+9%, mostly because argument types now link `Serialize`. A module with a map, a set and a tagged enum among its parameters grew from 134 to 171 KB.
 
 ## Modules built with the released SDK
 

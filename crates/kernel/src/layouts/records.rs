@@ -420,9 +420,12 @@ impl RecordCheck<'_> {
             return Ok(None);
         };
         Ok(match compare_records(owner, self.running, self.new, self.budget)? {
-            Some(changes) => iter_lost_fields(&changes)
-                .next()
-                .and_then(|_| describe_replacement(removed, &changes)),
+            Some(changes) if iter_lost_fields(&changes).next().is_some() => {
+                describe_replacement(removed, &changes)
+            }
+            // The running module lacks the struct that holds `removed`.
+            Some(changes) => describe_replacement(removed, &changes)
+                .and_then(|_| describe_replacement(removed, differences)),
             None => describe_replacement(removed, differences),
         })
     }

@@ -282,6 +282,28 @@ fn changed_outcome_type_does_not_strand_a_pending_watcher() {
 }
 
 #[test]
+fn migration_does_not_forget_the_outcome_type_of_a_pending_watcher() {
+    let [first, second, third] = ["fee: Option<u8>", "", "fee: Option<String>"].map(|field| {
+        let receipt = format!(
+            "#[data] #[derive(Debug)] pub struct Receipt {{ id: u64, {field} }} component!"
+        );
+        build_exchange(&[
+            ("Outcome<u64>", "Outcome<Receipt>"),
+            ("AnyValue::new(&9)", "AnyValue::new(&arguments! { id: 9, fee: 2 })"),
+            ("component!", &receipt),
+        ])
+    });
+    let mut exchange = Deployment::new(first);
+    exchange.call_method("begin_trade");
+    exchange.upgrade(&second).unwrap();
+    let admin = exchange.cluster.get_admin(exchange.root);
+    exchange.cluster.call(admin.migrate()).unwrap();
+    exchange.try_upgrade(&third, "fee");
+    exchange.finish_trade();
+    exchange.assert_state("got Receipt { id: 9");
+}
+
+#[test]
 fn value_that_serde_cannot_read_back_is_never_stored() {
     let definitions = [
         (
@@ -347,6 +369,65 @@ fn record_that_the_old_version_replaces_does_not_inherit_added_fields() {
         exchange.upgrade(&wasm).unwrap();
         exchange.assert_state("terms: Terms { days: 0, notes: [] }, hold: None }");
     }
+}
+
+#[test]
+fn added_fields_survive_a_downgrade_to_a_module_that_never_ran() {
+    let wasm = build_exchange(&ADDED_FIELDS);
+    let mut exchange = Deployment::new(wasm.clone());
+    exchange.call_method("write_additions");
+    exchange.upgrade(&build_exchange(&[])).unwrap();
+    exchange.call_method("rewrite_records");
+    exchange.upgrade(&wasm).unwrap();
+    exchange.assert_state(REWRITTEN_ACCOUNT);
+}
+
+#[test]
+fn added_fields_follow_records_that_the_old_version_exchanges() {
+    let swap = (
+        "self.accounts.insert(&2, account);",
+        "self.accounts.insert(&1, self.accounts.get(&2).unwrap()); self.accounts.insert(&2, account);",
+    );
+    let second_account =
+        ("self.balances.insert(&1, 7);", "self.accounts.insert(&2, Account::default());");
+    let wasm = build_exchange(&ADDED_FIELDS);
+    let mut exchange = Deployment::new(build_exchange(&[swap, second_account]));
+    exchange.upgrade(&wasm).unwrap();
+    exchange.call_method("write_additions");
+    exchange.roll_back().unwrap();
+    exchange.call_method("rewrite_records");
+    exchange.call_method("move_account");
+    exchange.upgrade(&wasm).unwrap();
+    exchange.assert_state(&format!("hold: None }})\nmoved_account={REWRITTEN_ACCOUNT}"));
+}
+
+#[test]
+fn renamed_field_is_not_hidden_by_a_rollback_through_a_version_that_lacks_its_struct() {
+    let build_with_fields = |fields: &str, statement: &str| {
+        build_exchange(&[
+            ("    terms: Terms,", "terms: Terms, lien: Option<Lien>,"),
+            (
+                "component!",
+                &format!("#[data] #[derive(Debug)] pub struct Lien {{ {fields} }} component!"),
+            ),
+            (
+                "write_additions(&mut self) {}",
+                &format!("write_additions(&mut self) {{ {statement} }}"),
+            ),
+        ])
+    };
+    let second = build_with_fields("sum: Option<u64>", "");
+    let third = build_with_fields(
+        r#"#[serde(alias = "sum")] total: Option<u64>"#,
+        "self.accounts.update(&1, |account| account.lien = Some(Lien { total: Some(6) }));",
+    );
+    let mut exchange = Deployment::new(build_exchange(&[]));
+    exchange.upgrade(&third).unwrap();
+    exchange.call_method("write_additions");
+    exchange.roll_back().unwrap();
+    assert_contains(&exchange.upgrade(&second).unwrap_err(), "lien.total");
+    exchange.upgrade(&third).unwrap();
+    exchange.assert_state("total: Some(6)");
 }
 
 #[test]
