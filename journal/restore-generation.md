@@ -31,6 +31,7 @@ component's ID with the generation. The request does not check that the componen
 
 The row commits with the hook's effects, which makes it exactly once. Only components that have a hook have a row, so stores of version 1 need no
 conversion, and the scan needs no stored cursor. Generation 0 skips both; in a later one a delivery reads one more cached row.
+Together with the [epoch fences](lost-shards.md), this added 0.6% to the instructions of the kernel's `call` benchmark in generation 0, in the dev profile.
 
 The hook is a handler with a reserved name. A manifest field or a new event would have changed encodings that released modules decode.
 

@@ -31,6 +31,9 @@ timer, whatever arrives later, and senders keep their fair turns. Background eve
 The lists are volatile. A new leader puts the queued timers behind the whole inbox, which is safe and late. Only a series of leaders that each last less than
 the backlog could starve a timer. A timer that has suspended its component by trapping is exempt, because it must stay the next event.
 
+Without a due timer the cost is one test of an empty map for each event. The kernel's `call` benchmark, cut to 10,000 calls a case in the dev profile, ran
+3,709 million instructions before and 3,707 million after.
+
 ## Before the inbox
 
 The settlement queue is shared by the shard and need never be empty. Waiting for the turns that it held at the due time is not enough, since a turn
