@@ -41,7 +41,7 @@ About 1,000 histories on successive versions of the new check found these. All a
 
 One failure was the model's: it assumed that `migrate` rewrites only records of an old version number, and it rewrites every old layout.
 
-The default seeds found only the first, so the rarer faults have scenarios or unit tests. After changing the check, run a few dozen seeds.
+The default seeds found only the first. The wrong values have scenarios now, but the two false refusals need more seeds. After changing the check, run a few dozen seeds.
 
 ## Modules built with the released SDK
 
