@@ -270,6 +270,17 @@ impl RecordCheck<'_> {
                 causes.push("its collections may hold the keys of a later schema version".into());
                 continue;
             };
+            let are_outcomes_known =
+                writer.has_declared_layouts() && self.new.has_declared_layouts();
+            if matches!(owner, SchemaOwner::Handler(_))
+                && !are_outcomes_known
+                && *hash != self.new.hash
+            {
+                verdict.warnings.push(format!(
+                    "unchecked: a module declares no layouts, so it is unknown whether {owner} takes \
+                     the outcomes that its pending watchers await"
+                ));
+            }
             let used_members = self.find_used_members(owner, stamp, count, writer, &differences)?;
             for difference in &differences {
                 let cause = describe_record_difference(difference);

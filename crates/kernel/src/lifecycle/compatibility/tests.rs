@@ -429,6 +429,7 @@ fn handler_must_take_the_outcomes_that_its_watchers_await() {
     component.add_record(&SchemaOwner::Handler("Root.finish".into()));
     component.upgrade(describe_old());
     assert!(component.stamps.has_unknown_fields);
+    assert_mentioned(&component.upgrade(remove_layouts(describe_old())).warnings, "unchecked");
 }
 
 define_module!(describe_interface { #[idempotent] pub fn submit(&self, _order: Plain) -> (Plain, Old) { unreachable!() } });
