@@ -16,7 +16,8 @@ use parking_lot::Mutex;
 use tokio::{sync::Notify, time::Instant};
 use vatwork_types::TokenId;
 
-/// A younger lease is a transfer in progress, so an owner that has used its share waits for it.
+/// A lease that was created or renewed more recently is a transfer in progress, so an owner that has
+/// used its share waits for it.
 const MIN_EVICTION_AGE: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -119,6 +120,22 @@ impl Budget {
         Self { capacity, share, accounts: Arc::default() }
     }
 
+    /// The next addition evicts whatever exceeds `capacity`.
+    pub fn set_capacity(&mut self, capacity: usize) {
+        self.capacity = capacity;
+    }
+
+    pub fn get_usage(&self) -> usize {
+        self.accounts.lock().total_usage
+    }
+
+    /// Whether `owner` uses at least `factor` times as much as is free.
+    pub fn exceeds_remainder(&self, owner: Owner, factor: usize) -> bool {
+        let accounts = self.accounts.lock();
+        let remainder = self.capacity.saturating_sub(accounts.total_usage);
+        accounts.by_owner.get(&owner).is_some_and(|account| account.usage >= factor * remainder)
+    }
+
     /// Adds `amount` to `lease`, which is created if absent. Returns false if the holder's owner has
     /// used its share, or `lease` is evicted or pinned. One addition can exceed the share.
     pub fn try_extend(&self, holder: &Holder, lease: &mut Option<Lease>, amount: usize) -> bool {
@@ -188,6 +205,18 @@ pub(crate) struct Lease {
 }
 
 impl Lease {
+    /// Makes the lease its owner's newest, because its holder has made progress.
+    pub fn renew(&mut self) {
+        let accounts = &mut *self.budget.accounts.lock();
+        if let Some(account) = accounts.by_owner.get_mut(&self.owner)
+            && let Some(entry) = account.entries.remove(&self.id)
+        {
+            accounts.last_lease_id += 1;
+            self.id = accounts.last_lease_id;
+            account.entries.insert(self.id, Entry { start_time: Instant::now(), ..entry });
+        }
+    }
+
     /// Exempts the lease from eviction, once it waits for the node and not for the client.
     pub fn pin(mut self) -> Self {
         let entry = self.budget.accounts.lock().take_entry(self.owner, self.id);

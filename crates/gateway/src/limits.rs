@@ -15,8 +15,11 @@ const MAX_AUTHENTICATED_COUNT: usize = 16_384;
 const MAX_UNAUTHENTICATED_COUNT: usize = 1024;
 /// Half of the file descriptors, up to this many, are left to storage and the links to peers.
 const MAX_RESERVED_FILE_COUNT: usize = 8192;
-/// The capacity of each of the three budgets of memory.
+/// The capacity of each budget of memory but that of HTTP bodies.
 const BUDGET_BYTES: usize = 128 << 20;
+const BODY_BUDGET_BYTES: usize = 64 << 20;
+/// A token's HTTP calls are refused once its open requests use this multiple of what is free.
+const MAX_HEAD_SHARE_FACTOR: usize = 7;
 /// What an open request costs besides its head.
 const REQUEST_OVERHEAD_BYTES: usize = 4096;
 /// What a chunk of a response costs besides its contents.
@@ -50,7 +53,9 @@ impl ConnectionLimits {
 pub(crate) struct MemoryBudgets {
     /// Open requests, whether HTTP requests or gRPC streams.
     heads: Budget,
-    /// HTTP bodies and gRPC frames, from before they are buffered.
+    /// gRPC frames, from before they are buffered.
+    pub frames: Budget,
+    /// HTTP bodies. Each lasts until its call is answered, so they must not displace frames.
     pub bodies: Budget,
     /// Responses until they are written to the socket.
     pub responses: Budget,
@@ -60,7 +65,8 @@ impl Default for MemoryBudgets {
     fn default() -> Self {
         Self {
             heads: Budget::new(BUDGET_BYTES, Share::Whole),
-            bodies: Budget::new(BUDGET_BYTES, Share::Remainder),
+            frames: Budget::new(BUDGET_BYTES, Share::Remainder),
+            bodies: Budget::new(BODY_BUDGET_BYTES, Share::Remainder),
             responses: Budget::new(BUDGET_BYTES, Share::Remainder),
         }
     }
@@ -73,6 +79,11 @@ impl MemoryBudgets {
             headers.map(|(name, value)| name.as_str().len() + value.len()).sum();
         let path_bytes = request.uri().path_and_query().map_or(0, |path| path.as_str().len());
         self.heads.charge(holder, REQUEST_OVERHEAD_BYTES + header_bytes + path_bytes)
+    }
+
+    /// If so, a further call is refused. An eviction would leave the outcomes of earlier ones unknown.
+    pub fn has_too_many_requests(&self, holder: &Holder) -> bool {
+        self.heads.exceeds_remainder(holder.owner, MAX_HEAD_SHARE_FACTOR)
     }
 
     /// The result keeps `head_lease` until it ends.

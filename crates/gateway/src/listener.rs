@@ -13,6 +13,8 @@ use tokio::{
 use crate::budget::{Budget, Holder, Lease, Owner, Share};
 
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// Bounds the memory of the handshakes that use the limit of authenticated connections.
+const MAX_BORROWED_COUNT: usize = 4096;
 
 /// A connection's part of the limit on unauthenticated ones. Drop it once it has authenticated.
 pub struct HandshakeSlot {
@@ -21,8 +23,9 @@ pub struct HandshakeSlot {
 }
 
 /// Runs `serve_connection` for each connection, on each of `runtimes` in turn or else on the current
-/// one. Beyond `max_unauthenticated_count`, it cancels the oldest connection of the address that
-/// has most. The caller must keep the others within `max_authenticated_count`.
+/// one. Unauthenticated connections can use `max_unauthenticated_count`, and half of what the others
+/// leave of `max_authenticated_count`, so that a burst of clients is served. Beyond that, it cancels
+/// the oldest one of the address that has most. The caller must keep the others within their limit.
 ///
 /// Dropping the future closes every connection.
 pub async fn accept_connections<F: Future<Output = ()> + Send + 'static>(
@@ -32,7 +35,7 @@ pub async fn accept_connections<F: Future<Output = ()> + Send + 'static>(
     runtimes: Vec<Handle>,
     serve_connection: impl Fn(TcpStream, HandshakeSlot) -> F,
 ) -> std::convert::Infallible {
-    let handshakes = Budget::new(max_unauthenticated_count, Share::Whole);
+    let mut handshakes = Budget::new(max_unauthenticated_count, Share::Whole);
     let mut connections = JoinSet::new();
     let mut runtimes = runtimes.into_iter().cycle();
     loop {
@@ -42,6 +45,11 @@ pub async fn accept_connections<F: Future<Output = ()> + Send + 'static>(
             Some(_) = connections.join_next() => {}
             result = listener.accept(), if has_capacity => match result {
                 Ok((stream, address)) => {
+                    while connections.try_join_next().is_some() {}
+                    let used_count = connections.len().saturating_sub(handshakes.get_usage());
+                    let unused_count = max_authenticated_count.saturating_sub(used_count);
+                    let borrowed_count = (unused_count / 2).min(MAX_BORROWED_COUNT);
+                    handshakes.set_capacity(max_unauthenticated_count + borrowed_count);
                     let close_signal = Arc::new(Notify::new());
                     let owner = Owner::Address(address.ip());
                     let holder = Holder { owner, close_signal: close_signal.clone() };

@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 use tokio::{
     net::{TcpListener, TcpStream},
     runtime::Handle,
-    sync::Notify,
+    sync::{Notify, Semaphore},
     time::sleep,
 };
 use tokio_rustls::TlsAcceptor;
@@ -29,6 +29,7 @@ use crate::{
     ConnectionLimits, Gateway, HandshakeSlot, accept_connections,
     authentication::Caller,
     budget::{Budget, Holder, Lease, Owner, Share},
+    exchange::OVERLOADED,
     grpc,
     head_timer::{HeadTimer, RequestPhase},
     http,
@@ -43,8 +44,12 @@ const MONITORING_PATHS: [&str; 3] = ["/healthz", "/readyz", "/metrics"];
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(60);
 const EXPIRY_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 const MAX_STREAM_COUNT: u32 = 1024;
-/// Also the limit of a request's head.
-const HTTP1_BUFFER_BYTES: usize = 64 << 10;
+/// Also the limit of a request's head, as in HTTP/2.
+const HTTP1_BUFFER_BYTES: usize = 16 << 10;
+/// The HTTP library buffers a whole HTTP/2 frame outside every budget. So only one in this many of
+/// the permitted connections can send frames above the protocol's default size.
+const LARGE_FRAME_DIVISOR: usize = 64;
+const DEFAULT_HTTP2_FRAME_BYTES: u32 = 16 << 10;
 
 impl Gateway {
     /// Serves gRPC, the HTTP API and `extra_routes`, each to holders of a valid token only,
@@ -69,6 +74,7 @@ impl Gateway {
             acceptor: TlsAcceptor::from(Arc::new(tls)),
             router: http::build_router(self.clone()).merge(extra_routes),
             connections: Budget::new(authenticated_count, Share::Whole),
+            large_frame_permits: Semaphore::new(authenticated_count.div_ceil(LARGE_FRAME_DIVISOR)),
         });
         let accept_task = accept_connections(
             listener,
@@ -91,14 +97,15 @@ struct Server {
     gateway: Gateway,
     acceptor: TlsAcceptor,
     router: Router,
-    /// Those that have authenticated, each charged to its first valid token.
+    /// Those that have authenticated, each charged to its first valid token and renewed by a request.
     connections: Budget,
+    large_frame_permits: Semaphore,
 }
 
 /// The limit that a connection counts toward.
 enum Slot {
     Unauthenticated { _slot: HandshakeSlot },
-    Authenticated { _lease: Lease },
+    Authenticated(Lease),
 }
 
 struct Connection {
@@ -134,14 +141,21 @@ impl Server {
         // This moves the socket from the listener's I/O driver to that of the current runtime.
         let stream = TcpStream::from_std(stream.into_std()?)?;
         stream.set_nodelay(true)?;
-        let stream = HeadTimer::new(self.acceptor.accept(stream).await?, connection.phase.clone());
+        let stream = self.acceptor.accept(stream).await?;
+        let is_http2 = stream.get_ref().1.alpn_protocol() == Some(b"h2");
+        let permit = is_http2.then(|| self.large_frame_permits.try_acquire().ok()).flatten();
+        let max_frame_bytes = match permit {
+            Some(_) => vatwork_api::MAX_HTTP2_FRAME_BYTES,
+            None => DEFAULT_HTTP2_FRAME_BYTES,
+        };
+        let stream = HeadTimer::new(stream, connection.phase.clone());
         let mut builder = auto::Builder::new(TokioExecutor::new());
         builder.http1().max_buf_size(HTTP1_BUFFER_BYTES);
         builder
             .http2()
             .timer(TokioTimer::new())
             .keep_alive_interval(KEEP_ALIVE_INTERVAL)
-            .max_frame_size(vatwork_api::MAX_HTTP2_FRAME_BYTES)
+            .max_frame_size(max_frame_bytes)
             .max_concurrent_streams(MAX_STREAM_COUNT);
         let service = service_fn(|request| self.handle_request(request, connection));
         builder.serve_connection(TokioIo::new(stream), service).await
@@ -156,10 +170,11 @@ impl Server {
         let owner =
             caller.as_ref().map_or(Owner::Anonymous, |caller| Owner::Token(caller.principal.token));
         let holder = Holder { owner, close_signal: connection.close_signal.clone() };
-        if caller.is_ok()
-            && let slot @ Slot::Unauthenticated { .. } = &mut *connection.slot.lock()
-        {
-            *slot = Slot::Authenticated { _lease: self.connections.charge(&holder, 1) };
+        if caller.is_ok() {
+            match &mut *connection.slot.lock() {
+                Slot::Authenticated(lease) => lease.renew(),
+                slot => *slot = Slot::Authenticated(self.connections.charge(&holder, 1)),
+            }
         }
         let head_lease = self.gateway.0.budgets.charge_head(&holder, &request);
         let phase = (request.version() != Version::HTTP_2).then(|| connection.phase.clone());
@@ -196,12 +211,17 @@ impl Server {
                 return error.with_unknown_outcome(false).into_response();
             }
         };
-        let (body, _lease) =
-            match http::read_body(body, &self.gateway.0.budgets.bodies, holder).await {
-                Ok(result) => result,
-                Err(error) => return error.into_response(),
-            };
-        let _guard = match MONITORING_PATHS.contains(&head.uri.path()) {
+        let budgets = &self.gateway.0.budgets;
+        let is_monitoring = MONITORING_PATHS.contains(&head.uri.path());
+        if !is_monitoring && budgets.has_too_many_requests(holder) {
+            http::discard_body(body).await;
+            return http::ApiError::from(OVERLOADED).into_response();
+        }
+        let (body, _lease) = match http::read_body(body, &budgets.bodies, holder).await {
+            Ok(result) => result,
+            Err(error) => return error.into_response(),
+        };
+        let _guard = match is_monitoring {
             true => Some(caller.status_lock.lock().await),
             false => None,
         };

@@ -13,17 +13,30 @@ use tokio::{
     time,
 };
 use tokio_rustls::{TlsConnector, client::TlsStream};
-use vatwork_api::{ClientConfig, TLS_SERVER_NAME};
+use vatwork_api::{ClientConfig, MAX_HTTP2_FRAME_BYTES, TLS_SERVER_NAME};
 use vatwork_types::cluster_map::Grant;
 
 type Connection = TlsStream<TcpStream>;
 
+/// Besides their own limit, handshakes can use half of the unused limit of other connections.
+const MAX_HANDSHAKE_COUNT: usize = LIMITS.unauthenticated_count + LIMITS.authenticated_count / 2;
+
 async fn connect_tls(config: &ClientConfig) -> Connection {
+    let socket = TcpStream::connect(&config.endpoints[0]).await.unwrap();
+    perform_handshake(config, socket, b"http/1.1").await
+}
+
+async fn perform_handshake(
+    config: &ClientConfig,
+    socket: TcpStream,
+    protocol: &[u8],
+) -> Connection {
     let mut roots = rustls::RootCertStore::empty();
     roots.add(CertificateDer::from_pem_slice(config.ca_certificate.as_bytes()).unwrap()).unwrap();
     #[allow(deprecated, reason = "ring is the only provider that is built")]
-    let tls = rustls::ClientConfig::builder().with_root_certificates(roots).with_no_client_auth();
-    let socket = TcpStream::connect(&config.endpoints[0]).await.unwrap();
+    let mut tls =
+        rustls::ClientConfig::builder().with_root_certificates(roots).with_no_client_auth();
+    tls.alpn_protocols = vec![protocol.to_vec()];
     let name = TLS_SERVER_NAME.try_into().unwrap();
     TlsConnector::from(Arc::new(tls)).connect(name, socket).await.unwrap()
 }
@@ -75,7 +88,7 @@ async fn unauthenticated_connections_evict_only_each_other() {
     }
     connect_authenticated(&config).await;
     check_serves(&mut authenticated, &config).await;
-    for connection in idle_connections.drain(..).rev().skip(LIMITS.unauthenticated_count) {
+    for connection in idle_connections.drain(..).rev().skip(MAX_HANDSHAKE_COUNT) {
         read_until_closed(connection).await;
     }
 }
@@ -90,6 +103,53 @@ async fn authenticated_connection_beyond_the_limit_replaces_the_oldest() {
     read_until_closed(connections.remove(0)).await;
     for connection in &mut connections {
         check_serves(connection, &config).await;
+    }
+}
+
+#[tokio::test]
+async fn connection_in_use_outlasts_newer_idle_ones() {
+    let config = start_gateway(Grant::Operator).await.config;
+    let mut in_use = connect_authenticated(&config).await;
+    let mut idle_connections = Vec::new();
+    for _ in 0..LIMITS.authenticated_count {
+        idle_connections.push(connect_authenticated(&config).await);
+        check_serves(&mut in_use, &config).await;
+    }
+    read_until_closed(idle_connections.remove(0)).await;
+}
+
+#[tokio::test]
+async fn burst_of_handshakes_is_served_while_the_node_has_unused_connections() {
+    let config = start_gateway(Grant::Operator).await.config;
+    let mut sockets = Vec::new();
+    for _ in 0..MAX_HANDSHAKE_COUNT {
+        sockets.push(TcpStream::connect(&config.endpoints[0]).await.unwrap());
+    }
+    // The last handshake comes first, so the gateway has accepted all sockets before the others.
+    for socket in sockets.into_iter().rev() {
+        check_serves(&mut perform_handshake(&config, socket, b"http/1.1").await, &config).await;
+    }
+}
+
+#[tokio::test]
+async fn only_the_first_connections_can_send_large_http2_frames() {
+    const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
+    const MAX_FRAME_SIZE_SETTING: [u8; 2] = [0, 5];
+    let config = start_gateway(Grant::Operator).await.config;
+    let _http1_connection = connect_authenticated(&config).await;
+    let mut connections = Vec::new();
+    for expected in [MAX_HTTP2_FRAME_BYTES, 16 << 10] {
+        let socket = TcpStream::connect(&config.endpoints[0]).await.unwrap();
+        let mut connection = perform_handshake(&config, socket, b"h2").await;
+        connection.write_all(PREFACE).await.unwrap();
+        let mut header = [0; 9];
+        connection.read_exact(&mut header).await.unwrap();
+        let mut settings = vec![0; header[2].into()];
+        connection.read_exact(&mut settings).await.unwrap();
+        let setting =
+            settings.chunks(6).find_map(|bytes| bytes.strip_prefix(&MAX_FRAME_SIZE_SETTING));
+        assert_eq!(setting, Some(&expected.to_be_bytes()[..]));
+        connections.push(connection);
     }
 }
 

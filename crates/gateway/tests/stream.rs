@@ -4,11 +4,13 @@ mod support;
 
 use std::{collections::BTreeSet, pin::pin, sync::Arc, time::Duration};
 
-use futures::channel::mpsc;
-use support::{NODE, start_gateway};
+use axum::http;
+use futures::{StreamExt, channel::mpsc, stream::FuturesUnordered};
+use support::{NODE, UNANSWERED_PATH, start_gateway};
 use tokio::time::timeout;
 use tonic::{
     Code, Status, Streaming,
+    codegen::Service,
     transport::{Certificate, Channel, ClientTlsConfig, Endpoint},
 };
 use vatwork_abi::Value;
@@ -244,4 +246,54 @@ async fn stream_beyond_the_limit_of_its_connection_waits_until_another_ends() {
     assert!(timeout(Duration::from_millis(300), &mut new_stream).await.is_err());
     streams.pop();
     new_stream.await.unwrap();
+}
+
+/// Starts HTTP calls that are never answered, until one is refused. Returns what keeps them open.
+async fn post_until_refused(
+    config: &ClientConfig,
+    header_bytes: usize,
+    body_bytes: usize,
+) -> impl Sized {
+    const CALLS_PER_CONNECTION: usize = 1000;
+    let (mut calls, mut channels) = (FuturesUnordered::new(), Vec::new());
+    loop {
+        if calls.len().is_multiple_of(CALLS_PER_CONNECTION) {
+            channels.push(open_channel(config).await);
+        }
+        let channel = channels.last_mut().unwrap();
+        let request = http::Request::post(UNANSWERED_PATH)
+            .header("authorization", format!("Bearer {}", config.token))
+            .header("padding", "x".repeat(header_bytes))
+            .body(tonic::body::Body::new(axum::body::Body::from(vec![0; body_bytes])));
+        std::future::poll_fn(|context| channel.poll_ready(context)).await.unwrap();
+        calls.push(channel.call(request.unwrap()));
+        // This round trip follows the head of the call.
+        RawStream::open_on_channel(config, channel.clone()).await.unwrap();
+        if let std::task::Poll::Ready(Some(response)) = futures::poll!(calls.next()) {
+            assert_eq!(response.unwrap().status(), http::StatusCode::TOO_MANY_REQUESTS);
+            return (calls, channels);
+        }
+    }
+}
+
+#[tokio::test]
+async fn http_call_beyond_the_limit_of_open_requests_is_refused_and_closes_no_connection() {
+    let mut node = start_gateway(Grant::Operator).await;
+    let stream = RawStream::open(&node.config).await.unwrap();
+    let _calls = post_until_refused(&node.config, 15_000, 0).await;
+    stream.send_requests([create_keep_alive()]);
+    assert_eq!(node.batches.recv().await.unwrap().requests.len(), 1);
+}
+
+#[tokio::test]
+async fn bodies_of_waiting_http_calls_leave_memory_for_the_frames_of_their_token() {
+    let mut node = start_gateway(Grant::Operator).await;
+    let _calls = post_until_refused(&node.config, 0, 8192).await;
+    let mut stream = RawStream::open(&node.config).await.unwrap();
+    let wasm = vec![0; 100_000].into();
+    stream.send_requests([create_control_request(ControlRequest::PutModule { wasm })]);
+    tokio::select! {
+        batch = node.batches.recv() => assert_eq!(batch.unwrap().requests.len(), 1),
+        Err(status) = stream.receive_frame() => panic!("{status}"),
+    }
 }

@@ -93,6 +93,7 @@ impl MessageReader {
             if !self.fill_chunk().await? {
                 return Err(Status::internal("the stream ended within a message"));
             }
+            self.lease.iter_mut().for_each(Lease::renew);
             let byte_count = self.chunk.len().min(length - bytes.len());
             bytes.extend_from_slice(&self.chunk.split_to(byte_count));
         }
@@ -149,7 +150,9 @@ fn encode_message(message: &impl Message) -> Bytes {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
+    use std::{sync::Arc, time::Duration};
+
+    use futures::FutureExt;
 
     use super::*;
     use crate::budget::{Owner, Share};
@@ -185,6 +188,26 @@ mod tests {
             let result = timeout(2 * TRANSFER_TIMEOUT, reader.read_message::<proto::Empty>()).await;
             assert_eq!(result.ok().map(|result| result.unwrap_err().code()), expected);
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn slow_message_is_not_evicted_while_its_bytes_arrive() {
+        let message = proto::NodeStatus { json: "x".repeat(9000) };
+        let chunks = Vec::from_iter(encode_message(&message).chunks(1000).map(<[u8]>::to_vec));
+        let mut reader = create_reader(&[], 1);
+        let (budget, holder) = (reader.budget.clone(), reader.holder.clone());
+        let chunks = stream::iter(chunks).then(move |chunk| {
+            let (budget, holder) = (budget.clone(), holder.clone());
+            async move {
+                tokio::time::sleep(Duration::from_secs(1)).await;
+                // Another client of the token retries.
+                budget.try_extend(&holder, &mut None, 9000);
+                Ok::<_, Infallible>(chunk)
+            }
+        });
+        reader.chunks = Body::from_stream(chunks).into_data_stream();
+        assert_eq!(reader.read_message().await.unwrap(), Some(message));
+        assert_eq!(reader.holder.close_signal.notified().now_or_never(), None);
     }
 
     #[tokio::test]

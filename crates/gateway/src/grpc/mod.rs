@@ -22,7 +22,7 @@ impl Gateway {
         holder: &Holder,
         body: Body,
     ) -> Result<Response, Status> {
-        let reader = MessageReader::new(body, self.0.budgets.bodies.clone(), holder.clone());
+        let reader = MessageReader::new(body, self.0.budgets.frames.clone(), holder.clone());
         match method {
             "Exchange" => {
                 let frames = stream::try_unfold(reader, read_client_frame);

@@ -33,6 +33,7 @@ pub(crate) async fn read_body(
     let mut result = Ok((Vec::new(), None));
     visit_chunks(body, |chunk| {
         let Ok((contents, lease)) = &mut result else { return };
+        lease.iter_mut().for_each(Lease::renew);
         let byte_count = contents.len() + chunk.len();
         if byte_count > MAX_JSON_BYTES {
             result = Err(describe_excess(format!("the body exceeds limit={MAX_JSON_BYTES} bytes")));

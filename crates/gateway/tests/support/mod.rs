@@ -19,6 +19,8 @@ pub const LIMITS: ConnectionLimits =
     ConnectionLimits { authenticated_count: 64, unauthenticated_count: 16 };
 /// Of the response at `/large`. The sockets' buffers hold less.
 pub const LARGE_BODY_BYTES: usize = 48 << 20;
+/// Stands for an HTTP call whose promise never settles.
+pub const UNANSWERED_PATH: &str = "/v1/unanswered";
 
 pub struct TestGateway {
     pub gateway: Gateway,
@@ -65,8 +67,9 @@ pub async fn start_gateway(grant: Grant) -> TestGateway {
         ..ClusterMap::default()
     }));
     let server = gateway.clone();
-    let routes =
-        axum::Router::new().route("/large", axum::routing::get(async || vec![0; LARGE_BODY_BYTES]));
+    let routes = axum::Router::new()
+        .route("/large", axum::routing::get(async || vec![0; LARGE_BODY_BYTES]))
+        .route(UNANSWERED_PATH, axum::routing::post(std::future::pending::<()>));
     tokio::spawn(async move { server.serve(listener, tls, routes, Vec::new(), LIMITS).await });
     let config = ClientConfig {
         endpoints: vec![address],
