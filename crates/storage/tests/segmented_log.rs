@@ -37,6 +37,13 @@ fn read_files(directory: &Path) -> Files {
     entries.filter_map(|entry| Some((entry.file_name(), fs::read(entry.path()).ok()?))).collect()
 }
 
+/// Repeats the read until the allocator has renamed no file meanwhile.
+fn read_stable_files(directory: &Path) -> Files {
+    let mut files = read_files(directory);
+    while std::mem::replace(&mut files, read_files(directory)) != files {}
+    files
+}
+
 fn write_files(files: &Files) -> TempDir {
     let directory = create_directory();
     files.iter().for_each(|(name, bytes)| fs::write(directory.path().join(name), bytes).unwrap());
@@ -265,6 +272,41 @@ fn truncation_of_the_newest_segment_is_reported_as_damage() {
         files.get_mut(name).unwrap().truncate(byte_count);
         assert!(is_reported_as_damaged(&files), "byte_count={byte_count}");
     }
+}
+
+#[test]
+fn write_that_is_torn_after_its_salt_does_not_revive_a_frame_of_a_reused_file() {
+    let (directory, shard) = (create_directory(), SHARDS[1]);
+    let (log, mut revivable_count) = (open_log(directory.path()), 0);
+    // Indexes of two bytes give every frame the same size, and so the same offsets in a reused file.
+    for first_index in 200..600 {
+        let mut batch = create_append_batch(shard, first_index);
+        batch.push(LogRecord::TruncatePrefix { shard, first_index });
+        let (sender, copies) = mpsc::channel();
+        let path = directory.path().to_owned();
+        let handle = log.create_handle(move || sender.send(read_stable_files(&path)).unwrap());
+        handle.submit_batch(batch);
+        let mut files = copies.recv_timeout(TIMEOUT).unwrap();
+        let has_frames = |(name, contents): &(&OsString, &mut Vec<u8>)| {
+            let salt = contents.first_chunk().map(|&salt| u64::from_le_bytes(salt));
+            salt.is_some_and(|salt| name.to_str().unwrap().contains(&format!("-{salt:016x}-")))
+        };
+        let (_, contents) = files.iter_mut().rfind(has_frames).unwrap();
+        let salt = contents[..8].to_vec();
+        let offset = contents.windows(8).rposition(|bytes| bytes == salt).unwrap();
+        let length = u64::from_le_bytes(contents[offset + 12..][..8].try_into().unwrap());
+        let end_offset = offset + 29 + length as usize;
+        if let Some(stale_salt) = contents.get_mut(end_offset..end_offset + 8)
+            && *stale_salt != [0; 8]
+            && offset + 2 * (end_offset - offset) < SEGMENT_BYTES as usize
+        {
+            stale_salt.copy_from_slice(&salt);
+            revivable_count += 1;
+            let expected = read_contents(&handle);
+            assert!(recover_contents(&files) == Some(expected), "first_index={first_index}");
+        }
+    }
+    assert!(revivable_count > 0);
 }
 
 #[test]

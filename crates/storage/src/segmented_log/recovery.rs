@@ -34,7 +34,11 @@ pub(super) fn recover_log(directory: &Path) -> io::Result<(LogIndex, Vec<Segment
         if std::mem::take(&mut last_header.ends_segment) {
             name.check_size(segment.capacity_bytes)?;
             index.push_segment(segment);
-            while let Some((header, frame)) = decode_frame(&contents, name.salt, end_offset) {
+            while let Some((header, frame)) = decode_frame(&contents, name.salt, end_offset)
+                // A write that is torn after its salt can complete a frame from the file's earlier
+                // use, since the checksum omits the salt. That frame predates the file's release.
+                && header.first_segment_number >= last_header.first_segment_number
+            {
                 index.apply_frame(frame)?;
                 (last_header, end_offset) = (header, end_offset + frame.len());
             }
