@@ -124,6 +124,20 @@ impl Replicator {
         }
     }
 
+    /// Sets the nodes that may have joined the group since the local disk was written. A recovering
+    /// replica that knows of no other voter needs their answers, and waits while `nodes` is `None`.
+    /// Initially there are none.
+    pub fn set_possible_members(
+        &mut self,
+        now: MonotonicTime,
+        shard: ShardId,
+        nodes: Option<BTreeSet<NodeId>>,
+    ) {
+        if let Some((replica, _)) = self.get_replica_mut(now, shard) {
+            replica.set_possible_members(nodes);
+        }
+    }
+
     /// Sets the successor that the local replica chooses among equally suitable ones.
     pub fn set_preferred_leader(&mut self, now: MonotonicTime, shard: ShardId, node: NodeId) {
         if let Some((replica, _)) = self.get_replica_mut(now, shard) {

@@ -37,6 +37,7 @@ pub enum WaitReason {
     Snapshot { received_bytes: u64 },
     Leader,
     IntactLogs { nodes: BTreeSet<NodeId> },
+    PossibleMembers,
 }
 
 fn format_nodes(nodes: &BTreeSet<NodeId>) -> String {
@@ -66,6 +67,10 @@ impl fmt::Display for WaitReason {
             Self::Snapshot { received_bytes } => {
                 write!(formatter, "a snapshot (received_bytes={received_bytes})")
             }
+            Self::PossibleMembers => formatter.write_str(
+                "this node's seeds to show that the cluster has not grown, or for \
+                 `vatwork cluster vouch` if this is its latest disk",
+            ),
             Self::Leader => formatter.write_str("a leader"),
             Self::IntactLogs { nodes } => write!(
                 formatter,

@@ -10,7 +10,7 @@
 //! a node knows that. For the control group itself, only an operator can. See `journal/founding.md`.
 //!
 //! A sole founder's witnesses are its seeds. Its files may predate the cluster's growth and list
-//! none, so it also listens for peers before it acts on the computed map. See `journal/replica-count.md`.
+//! none, so it also listens for peers before it acts on the computed map. See [`super::sole_voters`].
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -24,8 +24,6 @@ use crate::{HostConfig, count_ticks, worker::Command};
 const MAX_WITNESS_COUNT: usize = 20;
 /// With this many confirmations, witnesses that are down are not awaited.
 const SUFFICIENT_CONFIRMATION_COUNT: usize = 16;
-/// How long a sole founder listens. The peers of a grown cluster contact it at each tick.
-const LISTENING_TICK_COUNT: u32 = count_ticks(Duration::from_millis(600));
 const WARNING_TICK_COUNT: u32 = count_ticks(Duration::from_secs(10));
 
 /// What this process knows about the replicas of its node's earlier processes.
@@ -107,23 +105,6 @@ impl Host {
         self.founding.unconfirmed_witnesses.clear();
         if self.map_cache.has_stored_map() {
             self.found_groups(now);
-        }
-    }
-
-    pub(super) fn handle_sole_founder_tick(&mut self, now: Now) {
-        let (config, map) = (&self.config, self.map_cache.get_map());
-        let mut founders = config.bootstrap.nodes.keys().copied();
-        let (Some(founder), None) = (founders.next(), founders.next()) else { return };
-        if founder == config.node {
-            let has_listened = self.tick_count == LISTENING_TICK_COUNT && config.seeds.is_empty();
-            if has_listened && !self.map_cache.has_stored_map() {
-                self.apply_map(now);
-            }
-        } else if map.down_nodes.contains(&founder)
-            && map.iter_node_shards(config.node).next() == Some(ShardId::CONTROL)
-        {
-            // No group monitors it once its replicas have moved.
-            self.peers.send_heartbeat(founder);
         }
     }
 

@@ -48,6 +48,9 @@ impl Host {
 
     /// Every packet carries the sender's map version.
     pub(super) fn handle_peer_map_version(&mut self, now: Now, from: NodeId, peer_version: u64) {
+        if let Some(search) = &mut self.map_search {
+            search.record_peer_version(from, peer_version);
+        }
         let version = self.map_cache.get_map().version;
         if peer_version > version && now.monotonic >= self.map_request_deadline {
             self.map_request_deadline = now.monotonic + MAP_REQUEST_TIMEOUT;
@@ -127,7 +130,7 @@ impl Host {
     pub(super) fn handle_membership_tick(&mut self, now: Now) {
         self.send_join();
         self.probe_witnesses(now);
-        self.handle_sole_founder_tick(now);
+        self.handle_sole_voter_tick(now);
         if self.tick_count.is_multiple_of(GOSSIP_TICK_COUNT) {
             self.gossip_neighbours.iter().for_each(|&node| self.peers.expect_reply(node));
             if self.map_cache.has_stored_map() {

@@ -8,6 +8,7 @@ mod removal;
 mod repair;
 mod request_rates;
 mod routing;
+mod sole_voters;
 mod status;
 
 use std::{
@@ -82,6 +83,7 @@ pub struct Host {
     misrouted_inputs: BTreeSet<(NodeId, ShardId)>,
     gossip_neighbours: BTreeSet<NodeId>,
     founding: founding::Founding,
+    map_search: Option<sole_voters::MapSearch>,
     /// No other map is requested before this time, unless the requested one arrives.
     map_request_deadline: MonotonicTime,
     is_report_due: bool,
@@ -122,6 +124,7 @@ impl Host {
             reassembler: Reassembler::default(),
             routes: Routes::default(),
             founding: founding::Founding::new(&config, map_cache.get_map()),
+            map_search: Some(sole_voters::MapSearch::new(&config, map_cache.get_map())),
             map_cache,
             cluster_version,
             control_client: ControlClient::new(config.node, config.boot_id),

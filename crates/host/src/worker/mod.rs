@@ -183,6 +183,15 @@ impl Worker {
                 self.replicator
                     .open_replica(now.monotonic, shard)
                     .expect("the host has checked the replica");
+                self.replicator.set_possible_members(now.monotonic, shard, None);
+            }
+            Command::ReleaseSoleVoters { absent_nodes } => {
+                for shard in self.replicator.list_shards() {
+                    let placement = self.map.shards.get(&shard);
+                    let nodes = placement.into_iter().flat_map(|placement| placement.iter_nodes());
+                    let nodes = nodes.filter(|node| !absent_nodes.contains(node)).collect();
+                    self.replicator.set_possible_members(now.monotonic, shard, Some(nodes));
+                }
             }
             Command::BootstrapGroup { shard, is_disk_current } => {
                 self.bootstrap_group(now, shard, is_disk_current)

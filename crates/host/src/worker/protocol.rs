@@ -27,7 +27,12 @@ pub enum Command {
     /// Precedes every message with data of that version.
     SetClusterVersion(FormatVersion),
     SetDiskSpaces(Arc<[(NodeId, DiskSpace)]>),
+    /// A sole voter then waits for [`Self::ReleaseSoleVoters`].
     OpenReplica(ShardId),
+    /// No newer map was found. A sole voter queries its placement, except for `absent_nodes`.
+    ReleaseSoleVoters {
+        absent_nodes: BTreeSet<NodeId>,
+    },
     BootstrapGroup {
         shard: ShardId,
         /// The node cannot have lost a replica of `shard`.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use vatwork_sim::cluster::Cluster;
-use vatwork_types::{NodeId, ShardId, control::ControlRequest};
+use vatwork_types::{NodeId, ShardId, control::ControlRequest, status::ReplicaRole};
 
 use crate::{client::Counter, setup::start_cluster};
 
@@ -23,9 +23,18 @@ fn wait_for_voter_count(cluster: &mut Cluster, voter_count: usize) {
     });
 }
 
-/// Returns a counter that a client uses through node 2.
+fn start_founder_with_seeds(cluster: &mut Cluster) {
+    let mut config = cluster.create_config(FOUNDER);
+    config.seeds = [2, 3].map(|node| (NodeId(node), format!("peer-{node}"))).into();
+    cluster.start_configured_node(config);
+}
+
 fn grow_cluster(node_count: u32) -> (Cluster, Counter) {
-    let mut cluster = start_cluster(1);
+    add_nodes(start_cluster(1), node_count)
+}
+
+/// Returns a counter that a client uses through node 2.
+fn add_nodes(mut cluster: Cluster, node_count: u32) -> (Cluster, Counter) {
     set_replica_count(&mut cluster, 3);
     cluster.start_node(NodeId(2));
     wait_for_voter_count(&mut cluster, 2);
@@ -63,13 +72,92 @@ fn empty_sole_founder_waits_for_its_seeds_instead_of_founding_again() {
     cluster.kill_node(FOUNDER);
     cluster.disks.remove(&FOUNDER);
     cluster.isolate_node(FOUNDER);
-    let mut config = cluster.create_config(FOUNDER);
-    config.seeds = [2, 3].map(|node| (NodeId(node), format!("peer-{node}"))).into();
-    cluster.start_configured_node(config);
+    start_founder_with_seeds(&mut cluster);
     cluster.run_for(Duration::from_secs(15));
     assert_eq!(cluster.get_statuses()[&FOUNDER].replicas, []);
     cluster.network.blocked_links.clear();
     wait_for_voter_count(&mut cluster, 3);
+    counter.verify_increments(&mut cluster);
+}
+
+/// Fails if the founder leads a group alone before the cluster is healthy with 3 voters in each.
+fn wait_for_founder_to_rejoin(cluster: &mut Cluster) {
+    cluster.poll_condition(Duration::from_millis(1), |cluster| {
+        let replicas = &cluster.get_statuses()[&FOUNDER].replicas;
+        for replica in replicas.iter().filter(|replica| replica.role == ReplicaRole::Leader) {
+            assert!(replica.voters.len() > 1, "{replica:?}");
+        }
+        cluster.is_healthy() && replicas.iter().all(|replica| replica.voters.len() == 3)
+    });
+}
+
+/// Grows a cluster, kills its founder, and restores the disk that the founder had when it was alone.
+fn roll_back_founder(node_count: u32) -> (Cluster, Counter) {
+    let mut cluster = start_cluster(1);
+    cluster.run_for(Duration::from_secs(3));
+    let old_disk = cluster.disks[&FOUNDER].clone_durable();
+    let (mut cluster, mut counter) = add_nodes(cluster, node_count);
+    cluster.kill_node(FOUNDER);
+    cluster.disks.insert(FOUNDER, old_disk);
+    cluster.run_for(Duration::from_secs(60));
+    counter.verify_increments(&mut cluster);
+    (cluster, counter)
+}
+
+#[test]
+fn sole_founder_with_a_disk_from_before_the_growth_catches_up() {
+    for node_count in [3, 4] {
+        let (mut cluster, mut counter) = roll_back_founder(node_count);
+        cluster.start_node(FOUNDER);
+        wait_for_founder_to_rejoin(&mut cluster);
+        cluster.kill_node(NodeId(3));
+        counter.verify_increments(&mut cluster);
+    }
+}
+
+#[test]
+fn isolated_sole_founder_with_an_old_disk_waits_for_its_seeds() {
+    let (mut cluster, mut counter) = roll_back_founder(3);
+    cluster.isolate_node(FOUNDER);
+    start_founder_with_seeds(&mut cluster);
+    cluster.run_for(Duration::from_secs(15));
+    for replica in &cluster.get_statuses()[&FOUNDER].replicas {
+        assert!(
+            replica.role != ReplicaRole::Leader && replica.waiting_for.is_some(),
+            "{replica:?}"
+        );
+    }
+    cluster.network.blocked_links.clear();
+    wait_for_founder_to_rejoin(&mut cluster);
+    counter.verify_increments(&mut cluster);
+}
+
+#[test]
+fn sole_founder_that_restarts_before_its_seeds_have_joined_serves_once_they_start() {
+    let mut cluster = start_cluster(1);
+    set_replica_count(&mut cluster, 3);
+    cluster.kill_node(FOUNDER);
+    start_founder_with_seeds(&mut cluster);
+    cluster.run_for(Duration::from_secs(5));
+    [2, 3].into_iter().for_each(|node| cluster.start_node(NodeId(node)));
+    wait_for_voter_count(&mut cluster, 3);
+}
+
+#[test]
+fn disk_from_before_a_higher_replica_count_catches_up() {
+    let mut cluster = start_cluster(3);
+    set_replica_count(&mut cluster, 1);
+    wait_for_voter_count(&mut cluster, 1);
+    cluster.run_for(Duration::from_secs(3));
+    assert_ne!(cluster.get_statuses()[&FOUNDER].replicas, []);
+    let old_disk = cluster.disks[&FOUNDER].clone_durable();
+    set_replica_count(&mut cluster, 3);
+    wait_for_voter_count(&mut cluster, 3);
+    let mut counter = Counter::deploy(&mut cluster, NodeId(2), ShardId(1), ShardId(2));
+    cluster.kill_node(FOUNDER);
+    cluster.disks.insert(FOUNDER, old_disk);
+    cluster.start_node(FOUNDER);
+    wait_for_founder_to_rejoin(&mut cluster);
     counter.verify_increments(&mut cluster);
 }
 

@@ -6,6 +6,8 @@
 //! and votes only for a log at least as recent as the best reported. `tests/recovery_model` checks
 //! this rule, and has counterexamples for seven weaker ones.
 //!
+//! A sole voter has nobody to ask, so it asks the nodes that its host names as possible members.
+//!
 //! A log that a repair has marked as incomplete is a rollback that is known. Its replica follows the
 //! same rule, and also counts as lost until it has caught up, so that a majority of such logs waits.
 
@@ -31,6 +33,9 @@ pub(super) struct Recovery {
     /// True from the restart until the first query has finished.
     is_recovering: bool,
     is_log_incomplete: bool,
+    /// See [`crate::Replicator::set_possible_members`].
+    possible_members: BTreeSet<NodeId>,
+    are_possible_members_unknown: bool,
     query: Option<Query>,
     /// The best position reported. `None` once the local log is as recent.
     required_position: Option<Position>,
@@ -40,6 +45,7 @@ pub(super) struct Recovery {
 
 /// One round of queries.
 struct Query {
+    sender: Address,
     nonce: u64,
     /// The serial and last position of each responder, including the local replica.
     answers: BTreeMap<NodeId, (Serial, Position)>,
@@ -60,6 +66,10 @@ impl Query {
             self.committed_membership.iter_members().chain(self.newest_membership.iter_members());
         let required_members = members.filter(|&(_, role)| role != MemberRole::Learner);
         required_members.map(|(address, _)| address).collect::<BTreeSet<_>>().into_iter()
+    }
+
+    fn is_sender_sole_voter(&self) -> bool {
+        self.iter_required_members().eq([self.sender])
     }
 
     fn has_replica_answered(&self, member: Address) -> bool {
@@ -97,12 +107,29 @@ impl Recovery {
         !self.is_recovering && Some(last_position) >= self.required_position
     }
 
+    fn iter_possible_members(&self, query: &Query) -> impl Iterator<Item = NodeId> {
+        let is_sole_voter = query.is_sender_sole_voter();
+        self.possible_members.iter().copied().filter(move |_| is_sole_voter)
+    }
+
+    /// The nodes whose answers `query` still needs. `None` while they are unknown.
+    fn get_missing_nodes(&self, query: &Query) -> Option<BTreeSet<NodeId>> {
+        if self.are_possible_members_unknown && query.is_sender_sole_voter() {
+            return None;
+        }
+        let mut nodes = query.get_missing_nodes();
+        nodes.extend(
+            self.iter_possible_members(query).filter(|node| !query.answers.contains_key(node)),
+        );
+        Some(nodes)
+    }
+
     pub fn get_wait_reason(&self) -> Option<WaitReason> {
         if let Some(query) = &self.query {
-            let nodes = query.get_missing_nodes();
-            return Some(match self.is_log_incomplete {
-                true => WaitReason::IntactLogs { nodes },
-                false => WaitReason::RecoveryAnswers { nodes },
+            return Some(match self.get_missing_nodes(query) {
+                None => WaitReason::PossibleMembers,
+                Some(nodes) if self.is_log_incomplete => WaitReason::IntactLogs { nodes },
+                Some(nodes) => WaitReason::RecoveryAnswers { nodes },
             });
         }
         self.required_position.map(|Position { term, index }| WaitReason::CatchUp { term, index })
@@ -115,6 +142,14 @@ impl Replica {
         self.recovery.is_log_incomplete =
             is_log_incomplete(&**environment.log.get_store(), self.shard);
         self.start_recovery_query(environment);
+    }
+
+    pub fn set_possible_members(&mut self, nodes: Option<BTreeSet<NodeId>>) {
+        if self.recovery.is_recovering {
+            self.recovery.are_possible_members_unknown = nodes.is_none();
+            self.recovery.possible_members = nodes.unwrap_or_default();
+            self.schedule_immediate_step();
+        }
     }
 
     pub(super) fn end_recovery(&mut self, environment: &mut Environment) {
@@ -132,6 +167,7 @@ impl Replica {
         let report = self.create_log_report();
         let boot_ids = self.recovery.query.take().map(|query| query.boot_ids).unwrap_or_default();
         self.recovery.query = Some(Query {
+            sender: self.address,
             nonce: environment.generate_nonce(),
             answers: [(self.address.node, (self.get_reported_serial(), report.last_position))]
                 .into(),
@@ -208,7 +244,7 @@ impl Replica {
 
     pub(super) fn advance_recovery(&mut self, environment: &mut Environment) {
         if let Some(query) = &self.recovery.query
-            && query.get_missing_nodes().is_empty()
+            && self.recovery.get_missing_nodes(query).is_some_and(|nodes| nodes.is_empty())
         {
             if query.has_new_boot_id {
                 self.start_recovery_query(environment);
@@ -241,6 +277,8 @@ impl Replica {
         // Learners and earlier responders are asked too: they may know of a newer membership.
         let members =
             query.iter_required_members().chain(query.newest_membership.iter_non_voters());
+        let members =
+            members.chain(self.recovery.iter_possible_members(query).map(Address::from_node));
         for member in members.filter(|member| member.node != self.address.node) {
             self.send_message(environment, member, Body::RecoveryQuery { nonce: query.nonce });
         }
@@ -270,6 +308,7 @@ impl Replica {
     /// Acts on the answers received so far.
     fn finish_recovery_query(&mut self, environment: &mut Environment) {
         let Some(query) = self.recovery.query.take() else { return };
+        self.recovery.are_possible_members_unknown = false;
         self.recovery.required_position = query.get_best_position();
         self.recovery.deadline =
             environment.now + environment.config.retransmit_interval * REPEAT_INTERVAL_FACTOR;
