@@ -27,16 +27,29 @@ session, a delayed resend ran again, so the check now keeps a cursor.
 
 ## Whose keys they are
 
-| Option; only the last was built | Verdict |
+| Option; only the last two were built | Verdict |
 |---|---|
 | The component's, for all tokens | Two applications that both use `order-17` would get each other's results. |
 | A `token rotate` that keeps the token's ID | Whoever rotates by `create` and `revoke` still gets duplicates. Backups hold no tokens, so it does nothing for a restore. |
 | A chain of predecessors in the control group | The same gap for restores. |
-| The client's: all tokens with the same label and grant | Built. The label already named the token's holder, and the identity is a hash that any cluster computes alike. |
+| The client's: all tokens with the same label and grant | Built, and removed in review: see below. |
+| The client's: a token and those that are declared to replace it | Built. |
 
-The grant is part of the identity because a session holds references: a client token must not open the session of an operator who has the same label.
-So a rotation that changes the grant starts without keys.
+Version 1 allowed equal labels, and promised that no token could use another's session. With label and grant as the identity, the upgrade would have merged
+two applications that were both labelled `web`: one's keyed call would get the other's result and never run. A later token would also have
+inherited whatever the holder of a stolen one had stored. Version 1 documented no rotation, so the only procedure was `create` and `revoke`.
 
-Stored sessions name only a token. A shard's leader learns the labels from the cluster map and assigns the clients in the background. A version 1 archive
-has no tokens, but its audit log records the label and grant of each. A restore reads them from there, and files each session under a stand-in for its client.
-That fails for a label that the log had to escape, and for a token that was revoked before the upgrade of a running cluster.
+Nothing in those two commands tells a rotation from a second application, and either guess gives wrong results silently. Merging only at the revocation
+fails both ways: the application switches before it, and the surviving token may be a stranger's. So the control group refuses the ambiguous `create`, which breaks
+scripts that reuse a label, but with an error that names the choice. It decides by itself only for the documented procedure after a restore, and only if one client fits.
+
+A client's ID is that of its first token, so every token of version 1 is its own client. Every cluster's first operator token has one fixed client. Adopting the backup's
+at the end of a restore was considered, but nodes would have learned the change at different times. The table of past tokens has no secrets and is backed up, which
+closes the gap of the earlier options. For version 1, a conversion fills it from the audit log. It compares the recorded text, and so needs no parser for labels.
+
+The grant must be equal because a session holds references: a client token must not open an operator's session. So a rotation that changes the grant starts without keys.
+
+Stored sessions name only a token. A shard's leader learns the clients from the cluster map and assigns them in the background, and a restore files each such session under a
+stand-in for its client. The keys of a token that was revoked before the upgrade of a running cluster are lost, as are the restored keys for a token that was created before the restore.
+
+The review also suspected that a resend after the acknowledgement could be refused as stale and reported as "not found". It cannot: the client then sends only `Fetch`.

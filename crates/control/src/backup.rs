@@ -2,8 +2,8 @@
 //! cluster and are left out.
 //!
 //! The rows come from two captures. Names and rollouts refer to components and their upgrades, so
-//! they are captured *before* the shards. A shard refers to modules, so modules and the audit log
-//! are captured *after* them.
+//! they are captured *before* the shards. A shard refers to modules, so modules, the audit log
+//! and the history of tokens are captured *after* them.
 
 use std::collections::BTreeSet;
 
@@ -52,7 +52,7 @@ impl ClusterOutline {
 pub fn select_late_rows(rows: &[Row<'_>]) -> WriteSet {
     select_rows(rows, |(key, _)| {
         // The action keys stop a restored shard from repeating a record that it has yet to delete.
-        [Table::AuditRecords, Table::ActionKeys, Table::ModuleBytes]
+        [Table::AuditRecords, Table::ActionKeys, Table::TokenHistories, Table::ModuleBytes]
             .iter()
             .any(|table| table.contains_key(key))
     })

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use vatwork_types::{
-    NodeId, ShardId, TokenId,
+    ClientId, NodeId, ShardId, TokenId,
     cluster_map::{ClusterMap, Grant, NodeDescriptor, ShardPlacement, TokenRecord},
 };
 
@@ -67,6 +67,12 @@ impl BootstrapConfig {
         shard.0 <= self.shard_count
     }
 
+    /// Sets the client of the initial tokens, which a `map` of format version 1 lacks.
+    pub fn assign_first_operator(&self, map: &mut ClusterMap) {
+        let tokens = self.tokens.keys().filter(|token| map.tokens.contains_key(token));
+        map.token_clients.extend(tokens.map(|&token| (token, ClientId::FIRST_OPERATOR)));
+    }
+
     /// Requires a valid configuration.
     pub fn create_initial_map(&self) -> ClusterMap {
         let mut map = ClusterMap {
@@ -76,6 +82,7 @@ impl BootstrapConfig {
             tokens: self.tokens.clone(),
             ..ClusterMap::default()
         };
+        self.assign_first_operator(&mut map);
         let rates = DeliveryRates::new();
         let mut load = ClusterLoad::from_map(&map, &rates);
         let copysets = self.create_copysets();

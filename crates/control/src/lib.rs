@@ -1,7 +1,6 @@
 //! Leader logic of the control group, sans-IO: nodes, placement, the module registry, names,
 //! tokens, rollouts and the audit log. Nothing here is on the message path.
 
-mod archived_clients;
 mod backup;
 mod bootstrap;
 mod config;
@@ -16,8 +15,8 @@ mod placement;
 mod planner;
 mod report;
 mod schema;
+mod token_history;
 
-pub use archived_clients::collect_archived_clients;
 pub use backup::{ClusterOutline, select_late_rows};
 pub use bootstrap::{
     BootstrapConfig, BootstrapError, DEFAULT_REPLICA_COUNT, INITIAL_MAP_VERSION,
@@ -29,6 +28,7 @@ pub use conversions::{CONTROL_FORMAT, v1_map::MapV1};
 pub use map_delta::MapDelta;
 pub use map_rows::{decode_map_rows, encode_map_rows};
 pub use report::{MembershipReport, NodeReport};
+pub use token_history::collect_archived_clients;
 
 /// Most kernel shards in one cluster.
 pub const MAX_SHARD_COUNT: u32 = 16_384;

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use vatwork_types::{
-    NodeId, ShardId, TokenId,
+    ClientId, NodeId, ShardId, TokenId,
     cluster_map::{ClusterMap, NodeDescriptor, ShardPlacement, TokenRecord},
     format::FormatVersion,
 };
@@ -22,6 +22,7 @@ pub(crate) enum MapChange {
     RevokedToken(TokenId, bool),
     Format { version: FormatVersion, is_held: bool },
     UpgradedNode(NodeId, Option<FormatVersion>),
+    TokenClient(TokenId, Option<ClientId>),
 }
 
 impl MapChange {
@@ -51,6 +52,7 @@ impl MapChange {
             Self::UpgradedNode(node, version) => {
                 set_entry(&mut map.format.upgraded_nodes, node, version)
             }
+            Self::TokenClient(token, client) => set_entry(&mut map.token_clients, token, client),
         }
     }
 }
@@ -91,6 +93,7 @@ impl MapDelta {
                 &next.format.upgraded_nodes,
                 MapChange::UpgradedNode,
             ))
+            .chain(diff_entries(&base.token_clients, &next.token_clients, MapChange::TokenClient))
             .collect();
         Self { base_version: base.version, changes }
     }

@@ -8,7 +8,7 @@ use vatwork_types::{
     rollout::{Rollout, TargetStatus},
 };
 
-use crate::{CONTROL_FORMAT, map_delta::MapChange, schema::Table};
+use crate::{CONTROL_FORMAT, map_delta::MapChange, schema::Table, token_history::TokenHistory};
 
 /// The `match` fails to compile if a table is missing.
 macro_rules! add_tables {
@@ -42,6 +42,7 @@ fn encodings_are_pinned() {
         Generations: u32,
         FirstBootIds: u64,
         IsReplicaCountChosen: bool,
+        TokenHistories: TokenHistory,
     }
     pins.add_group_conversions(CONTROL_FORMAT);
     pins.assert_pinned("control");

@@ -20,6 +20,7 @@
 //! | `d`, shard | a `ShardId` that is dedicated in the restored backup |
 //! | `g`, generation | the generation of a restore that this cluster descends from |
 //! | `f`, node | the boot ID of its first process that founded shards |
+//! | `h`, token | `TokenHistory`, also of revoked and backed-up tokens |
 //! | `p` | `true`; absent in version 1, whose replica count the founders limited |
 
 use std::ops::ControlFlow;
@@ -53,6 +54,7 @@ pub enum Table {
     Generations = b'g',
     FirstBootIds = b'f',
     IsReplicaCountChosen = b'p',
+    TokenHistories = b'h',
 }
 
 impl Table {
@@ -131,6 +133,7 @@ pub fn encode_element_suffix(change: &MapChange) -> Vec<u8> {
         MapChange::RevokedToken(token, _) => (7, token.0),
         MapChange::Format { .. } => (8, 0),
         MapChange::UpgradedNode(node, _) => (9, node.0.into()),
+        MapChange::TokenClient(token, _) => (10, token.0),
     };
     [&[kind][..], &id.to_be_bytes()].concat()
 }

@@ -127,7 +127,7 @@ impl CallerTable {
             let caller = caller
                 .filter(|caller| caller.principal.token == token && caller.grant == record.grant)
                 .unwrap_or_else(|| {
-                    Arc::new(Caller::new(token, record.get_client_id(), record.grant.clone()))
+                    Arc::new(Caller::new(token, map.get_client_id(token), record.grant.clone()))
                 });
             (record.secret_hash, caller)
         });

@@ -32,8 +32,9 @@ impl MapCache {
     /// empty one.
     pub fn open(config: &HostConfig, log: Arc<dyn LogStore>) -> Result<Self, StartError> {
         let node = config.node;
-        let stored_map =
+        let mut stored_map =
             log.get_metadata(METADATA_KEY).map(|value| decode_map(config, &value)).transpose()?;
+        stored_map.iter_mut().for_each(|map| config.bootstrap.assign_first_operator(map));
         let stored_version = stored_map.as_ref().map(|map| map.version);
         let is_founder = config.bootstrap.nodes.contains_key(&node);
         let map = stored_map.or_else(|| is_founder.then(|| config.bootstrap.create_initial_map()));

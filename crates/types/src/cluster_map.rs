@@ -28,9 +28,17 @@ pub struct ClusterMap {
     pub revoked_tokens: BTreeSet<TokenId>,
     #[serde(default)]
     pub format: ClusterFormat,
+    /// The valid tokens whose client's ID is not their own.
+    #[serde(default)]
+    pub token_clients: BTreeMap<TokenId, ClientId>,
 }
 
 impl ClusterMap {
+    /// The client of a valid `token`. It never changes.
+    pub fn get_client_id(&self, token: TokenId) -> ClientId {
+        self.token_clients.get(&token).copied().unwrap_or(ClientId(token.0))
+    }
+
     /// Whether a majority of the last reported membership of `placement` is up.
     pub fn has_quorum(&self, placement: &ShardPlacement) -> bool {
         let members =
@@ -130,24 +138,10 @@ pub struct TokenRecord {
     pub grant: Grant,
 }
 
-impl TokenRecord {
-    /// Equal for tokens with the same label and grant, in any cluster. Shards store the result, so
-    /// this function is part of the disk format.
-    pub fn get_client_id(&self) -> ClientId {
-        let (kind, names) = match &self.grant {
-            Grant::Operator => ("operator", None),
-            Grant::Roots(names) => ("roots", Some(names)),
-            Grant::Viewer => ("viewer", None),
-            Grant::Backup => ("backup", None),
-        };
-        let names = names.into_iter().flatten().map(String::as_str);
-        let mut hasher = blake3::Hasher::new();
-        for text in [self.label.as_str(), kind].into_iter().chain(names) {
-            hasher.update(&(text.len() as u64).to_le_bytes()).update(text.as_bytes());
-        }
-        let prefix = hasher.finalize().as_bytes().first_chunk().copied();
-        ClientId(u64::from_le_bytes(prefix.expect("a hash has 32 bytes")))
-    }
+impl ClientId {
+    /// The client of every cluster's first operator token, whose keys therefore survive a restore.
+    /// Generated token IDs are lower.
+    pub const FIRST_OPERATOR: Self = Self(1 << 53);
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -13,6 +13,20 @@ use crate::{
     rollout::{RolloutRequest, RolloutResponse},
 };
 
+/// Whose sessions, idempotency keys and quota a new token gets.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ClientChoice {
+    /// `New` if no earlier token has the same label and grant. If one client had them in a restored
+    /// backup and has had no token since, that client. Otherwise the request is a `Conflict`.
+    #[default]
+    Automatic,
+    /// Its own.
+    New,
+    /// Those of a valid, revoked or backed-up token with the same label and grant.
+    Replaces(TokenId),
+}
+
 /// Each variant names its [`ControlResponse`]; the default is `Response::Done`. All but
 /// `ResolveName` require an operator.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -53,6 +67,8 @@ pub enum ControlRequest {
     PutToken {
         token: TokenId,
         record: TokenRecord,
+        #[serde(default)]
+        client: ClientChoice,
     },
     /// A `Conflict` if `token` is the last operator token.
     RevokeToken {

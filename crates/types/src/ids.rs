@@ -39,7 +39,7 @@ define_integer_id! {
 }
 define_integer_id! {
     /// The application or person that holds a token. It outlasts the token, so that sessions and
-    /// idempotency keys survive a rotation. See `TokenRecord::get_client_id`.
+    /// idempotency keys survive a rotation. See `ClusterMap::get_client_id`.
     ClientId(u64)
 }
 define_integer_id! {

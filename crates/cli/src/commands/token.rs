@@ -7,7 +7,7 @@ use futures::{StreamExt, stream};
 use serde_json::json;
 use vatwork_client::{Client, ClientConfig, Error, Operator};
 use vatwork_node::{NodeConfig, NodeSettings, load_recovery_token};
-use vatwork_types::{TokenId, cluster_map::Grant};
+use vatwork_types::{TokenId, cluster_map::Grant, control::ClientChoice};
 
 use crate::{
     connection::ConnectionOptions,
@@ -47,6 +47,13 @@ pub struct CommonArguments {
 struct NewTokenArguments {
     /// Identifies the token's holder in the audit log
     label: String,
+    /// Share the sessions and idempotency keys of this token, which must have the same label and
+    /// grant. It can be valid, revoked or in a restored backup, and is not revoked by this command
+    #[arg(long, value_name = "ID")]
+    replaces: Option<u64>,
+    /// Share nothing with earlier tokens that have the same label and grant
+    #[arg(long, conflicts_with = "replaces")]
+    new_client: bool,
     /// Also write a new client configuration that uses the token
     #[arg(long, value_name = "FILE")]
     write_config: Option<PathBuf>,
@@ -140,6 +147,8 @@ fn recover_token(RecoverArguments { node_config, token, timeout }: RecoverArgume
         ca_certificate: std::fs::read_to_string(ca_file)
             .with_context(|| format!("cannot read ca_certificate_file={ca_file:?}"))?,
     };
+    // Recovery must not depend on knowing the lost token's ID.
+    let token = NewTokenArguments { new_client: true, ..token };
     let connection = ConnectionOptions { config: None, timeout };
     let result = connection.run_with_config(&config, async |operator| {
         connection.apply_timeout(issue_token(operator, &config, Grant::Operator, token)).await
@@ -153,12 +162,17 @@ async fn issue_token(
     operator: &Operator,
     config: &ClientConfig,
     grant: Grant,
-    NewTokenArguments { label, write_config, output }: NewTokenArguments,
+    NewTokenArguments { label, replaces, new_client, write_config, output }: NewTokenArguments,
 ) -> Result<()> {
     if let Some(path) = &write_config {
         ensure!(!path.exists(), "--write-config={path:?} already exists");
     }
-    let token = operator.create_token(&label, grant).await?;
+    let client = match replaces {
+        Some(predecessor) => ClientChoice::Replaces(TokenId(predecessor)),
+        None if new_client => ClientChoice::New,
+        None => ClientChoice::Automatic,
+    };
+    let token = operator.create_token_for(client, &label, grant).await?;
     let config = ClientConfig { token: token.text.clone(), ..config.clone() };
     // A node that is cut off learns the token later.
     let _ = tokio::time::timeout(PROPAGATION_TIMEOUT, wait_for_propagation(&config)).await;

@@ -90,11 +90,11 @@ fn assert_components_continue(cluster: &TestCluster) {
 }
 
 /// Repeats the recorded keyed calls as the operator, and with a successor of the `web` token.
-fn assert_keys_hold_for_new_tokens(cluster: &TestCluster) {
+fn assert_keys_hold_for_new_tokens(cluster: &TestCluster, token_flags: &str) {
     let keyed_call =
         r#"call counter increment {"amount":1} --session desk --idempotency-key first"#;
     assert_eq!(cluster.run(keyed_call), "1");
-    let token = cluster.run("token create web --root counter");
+    let token = cluster.run(&format!("token create web {token_flags}"));
     let options =
         ["--oauth2-bearer", &token, "-H", "Idempotency-Key: order", "-d", r#"{"amount":10}"#];
     let response = HttpClient::new(cluster, 1).send_request(
@@ -122,7 +122,10 @@ fn assert_stores_continue(cluster: &TestCluster) {
     assert_eq!(increment_over_http("web.token", "order", 10), create_response(11));
     assert_eq!(increment_over_http("web.token", "order", 20).0, 409);
     assert_eq!(increment_over_http("former.token", "new", 1).0, 401);
-    assert_keys_hold_for_new_tokens(cluster);
+    let tokens = cluster.run_json("token list");
+    let web_token = tokens.as_array().unwrap().iter().find(|token| token["label"] == "web");
+    let token_flags = format!("--root counter --replaces {}", web_token.unwrap()["id"]);
+    assert_keys_hold_for_new_tokens(cluster, &token_flags);
     assert_eq!(cluster.run("call counter get"), "111");
 
     assert_eq!(run_actions(cluster, "receiver", json!([{"Resolve": [2, 5]}])), "true");
@@ -208,7 +211,7 @@ fn released_archive_is_recounted_and_restored_whole() {
     let (cluster, path) = (TestCluster::start(1), get_fixture_path("backup.vwb"));
     cluster.run(&format!("recount {path}"));
     assert_eq!(cluster.run_json(&format!("restore {path}"))["shard_count"], 3);
-    assert_keys_hold_for_new_tokens(&cluster);
+    assert_keys_hold_for_new_tokens(&cluster, "--root counter");
     assert_eq!(cluster.run("call counter get"), "11");
     assert_components_continue(&cluster);
 }

@@ -104,12 +104,12 @@ fn key_holds_through_a_rotation_an_operators_close_and_a_restore() {
     let mut cluster = TestCluster::start(1);
     let operator_config = cluster.config_path.clone();
     cluster.run("deploy counter counter_v1.wasm");
-    let use_new_token = |cluster: &mut TestCluster, label: &str| {
-        cluster.switch_to_new_token(label, "--root counter");
+    let use_new_token = |cluster: &mut TestCluster, label: &str, flags: &str| {
+        cluster.switch_to_new_token(label, format!("--root counter {flags}").trim());
         let total = repeat_keyed_call(cluster, 1);
         (total, std::mem::replace(&mut cluster.config_path, cluster.nodes.get_client_config_path()))
     };
-    let (total, path) = use_new_token(&mut cluster, "web");
+    let (total, path) = use_new_token(&mut cluster, "web", "");
     assert_eq!(total, 1);
     std::fs::remove_file(path).unwrap();
     let tokens = cluster.run_json("token list");
@@ -124,7 +124,7 @@ fn key_holds_through_a_rotation_an_operators_close_and_a_restore() {
     };
     wait_until(|| list_statuses() == [true]);
 
-    let (total, web_config) = use_new_token(&mut cluster, "web");
+    let (total, web_config) = use_new_token(&mut cluster, "web", &format!("--replaces {token}"));
     assert_eq!(total, 1);
     let sessions = cluster.run_json("session list");
     let is_keyed = |session: &&Value| session["key"].as_str().unwrap().starts_with("http c");
@@ -142,8 +142,53 @@ fn key_holds_through_a_rotation_an_operators_close_and_a_restore() {
     cluster.run(&format!("backup {archive}"));
     let mut target = TestCluster::start(1);
     target.run(&format!("restore {archive}"));
-    assert_eq!(use_new_token(&mut target, "web").0, 1);
-    assert_eq!(use_new_token(&mut target, "another").0, 2);
+    assert_eq!(use_new_token(&mut target, "web", "").0, 1);
+    assert_eq!(use_new_token(&mut target, "another", "").0, 2);
+}
+
+#[test]
+fn tokens_with_one_label_and_grant_share_keys_only_if_one_replaces_the_other() {
+    const COMMAND: &str = "token create web --root counter";
+    let create_token = |cluster: &TestCluster, flags: &str| {
+        let report = cluster.run_json(format!("{COMMAND} {flags}").trim());
+        let (token, body) = (report["token"].as_str().unwrap(), r#"{"amount":1}"#);
+        let options = ["--oauth2-bearer", token, "-H", "Idempotency-Key: invoice", "-d", body];
+        let path = "components/counter/call/increment";
+        let (_, body) = HttpClient::new(cluster, 1).send_request("POST", path, &options);
+        let total = serde_json::from_str::<Value>(&body).unwrap()["result"].as_u64().unwrap();
+        (report["id"].as_u64().unwrap(), total)
+    };
+    let restore_backup = |source: &TestCluster, file_name: &str| {
+        let (archive, target) = (source.get_path(file_name), TestCluster::start(1));
+        source.run(&format!("backup {archive}"));
+        target.run(&format!("restore {archive}"));
+        target
+    };
+    let source = TestCluster::start(1);
+    source.run("deploy counter counter_v1.wasm");
+    let (first, _) = create_token(&source, "");
+    source.assert_failure(COMMAND, &format!("tokens=[{first}]"));
+    source.assert_failure(&format!("token create web --operator --replaces {first}"), "no token=");
+    let (second, total) = create_token(&source, "--new-client");
+    assert_eq!(total, 2);
+    let (successor, total) = create_token(&source, &format!("--replaces {first}"));
+    assert_eq!(total, 1);
+    let operator_call = r#"call counter increment {"amount":1} --session a --idempotency-key b"#;
+    assert_eq!(source.run(operator_call), "3");
+
+    let target = restore_backup(&source, "two-clients");
+    assert_eq!(target.run(operator_call), "3");
+    target.assert_failure(COMMAND, "--replaces");
+    assert_eq!(create_token(&target, &format!("--replaces {second}")).1, 2);
+    assert_eq!(create_token(&target, &format!("--replaces {successor}")).1, 1);
+
+    for token in [first, second, successor] {
+        source.run(&format!("token revoke {token}"));
+    }
+    source.assert_failure(COMMAND, "--replaces");
+    let target = restore_backup(&source, "revoked");
+    target.assert_failure(COMMAND, "--replaces");
+    assert_eq!(create_token(&target, "--new-client").1, 4);
 }
 
 #[test]

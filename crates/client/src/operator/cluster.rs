@@ -8,7 +8,7 @@ use vatwork_api::token::{NewToken, generate_token};
 use vatwork_types::{
     ComponentId, NodeId, TokenId,
     cluster_map::{ClusterMap, Grant},
-    control::{AuditRecord, ControlRequest, ControlResponse},
+    control::{AuditRecord, ClientChoice, ControlRequest, ControlResponse},
     hash_module,
     status::NodeStatus,
 };
@@ -51,11 +51,23 @@ impl Operator {
         Ok(self.list_names().await?.into_iter().map(|(name, id)| (id, name)).collect())
     }
 
+    /// Like [`Self::create_token_for`] with [`ClientChoice::Automatic`].
     pub async fn create_token(&self, label: &str, grant: Grant) -> Result<NewToken> {
+        self.create_token_for(ClientChoice::Automatic, label, grant).await
+    }
+
+    /// `client` says whose sessions and idempotency keys the token gets.
+    pub async fn create_token_for(
+        &self,
+        client: ClientChoice,
+        label: &str,
+        grant: Grant,
+    ) -> Result<NewToken> {
         let token = generate_token(label, grant);
         self.send_control(ControlRequest::PutToken {
             token: token.id,
             record: token.record.clone(),
+            client,
         })
         .await?;
         Ok(token)

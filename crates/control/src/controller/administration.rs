@@ -1,9 +1,9 @@
 //! Operator requests that change the cluster map.
 
 use vatwork_types::{
-    NodeId, ShardId, TokenId,
-    abi::limits::{MAX_IDENTIFIER_BYTES, MAX_KEY_BYTES},
-    cluster_map::{Grant, ShardPlacement, TokenRecord},
+    NodeId, ShardId,
+    abi::limits::MAX_KEY_BYTES,
+    cluster_map::ShardPlacement,
     control::ControlResponse,
     request::{RequestError, Response},
     state_machine::Output,
@@ -15,9 +15,6 @@ use crate::{
     schema::Table,
 };
 
-/// Every node holds every token, so their total size is limited.
-const MAX_TOKEN_COUNT: usize = 1024;
-const MAX_GRANTED_NAME_COUNT: usize = 64;
 const MAX_SHARD_WAITER_COUNT: usize = 4096;
 
 impl Controller {
@@ -122,65 +119,6 @@ impl Controller {
         });
     }
 
-    pub(super) fn put_token(
-        &mut self,
-        context: RequestContext,
-        token: TokenId,
-        record: TokenRecord,
-    ) -> Result<(), RequestError> {
-        check_token_record(&record)?;
-        if self.map.tokens.get(&token) == Some(&record) {
-            return Ok(());
-        }
-        let message = if self.map.revoked_tokens.contains(&token) {
-            format!("token={token} has been revoked")
-        } else if token == TokenId::NODE {
-            format!("token={token} is reserved")
-        } else if self.map.tokens.contains_key(&token) {
-            format!("token={token} exists with another record")
-        } else if self.map.tokens.values().any(|other| other.secret_hash == record.secret_hash) {
-            format!("token={token} has the secret of another token")
-        } else if self.map.tokens.len() >= MAX_TOKEN_COUNT {
-            format!("the cluster has the maximum token_count={MAX_TOKEN_COUNT}")
-        } else {
-            let action =
-                format!("create token={token} label={:?} grant={:?}", record.label, record.grant);
-            self.record_map_change(context, action);
-            self.map.tokens.insert(token, record);
-            return Ok(());
-        };
-        Err(RequestError::Conflict { message })
-    }
-
-    pub(super) fn revoke_token(
-        &mut self,
-        context: RequestContext,
-        token: TokenId,
-    ) -> Result<(), RequestError> {
-        if self.map.revoked_tokens.contains(&token) {
-            return Ok(());
-        }
-        if !self.map.tokens.contains_key(&token) {
-            return Err(RequestError::NotFound {
-                message: format!("token={token} does not exist"),
-            });
-        }
-        if !self
-            .map
-            .tokens
-            .iter()
-            .any(|(&id, record)| id != token && record.grant == Grant::Operator)
-        {
-            let message =
-                format!("token={token} is the last operator token: create another one first");
-            return Err(RequestError::Conflict { message });
-        }
-        self.record_map_change(context, format!("revoke token={token}"));
-        self.map.tokens.remove(&token);
-        self.map.revoked_tokens.insert(token);
-        Ok(())
-    }
-
     pub(super) fn set_draining(
         &mut self,
         context: RequestContext,
@@ -255,17 +193,4 @@ impl Controller {
         }
         Err(RequestError::NotFound { message: format!("node={node} is not in the cluster") })
     }
-}
-
-fn check_token_record(record: &TokenRecord) -> Result<(), RequestError> {
-    check_length("label", &record.label, MAX_IDENTIFIER_BYTES)?;
-    let Grant::Roots(names) = &record.grant else { return Ok(()) };
-    if names.len() > MAX_GRANTED_NAME_COUNT {
-        let message = format!(
-            "grant has name_count={}, expected at most {MAX_GRANTED_NAME_COUNT}",
-            names.len()
-        );
-        return Err(RequestError::Invalid { message });
-    }
-    names.iter().try_for_each(|name| check_length("name", name, MAX_IDENTIFIER_BYTES))
 }

@@ -7,6 +7,7 @@ mod names;
 mod registry;
 mod restore;
 mod rollouts;
+mod tokens;
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -26,7 +27,7 @@ use vatwork_types::{
 
 use crate::{
     BootstrapConfig, ControlConfig, DEFAULT_REPLICA_COUNT, MapDelta, MembershipReport, NodeReport,
-    node_health::NodeHealth, placement::DeliveryRates, planner::Planner, schema,
+    node_health::NodeHealth, placement::DeliveryRates, planner::Planner, schema, token_history,
 };
 
 /// The least time between planning steps, which limits the rate of new map versions.
@@ -87,6 +88,9 @@ impl Controller {
         let stored_map = schema::load_map(&state).map(Arc::new);
         let mut map =
             stored_map.as_deref().cloned().unwrap_or_else(|| bootstrap.create_initial_map());
+        // No node may see a token without its client, so even the stored version gets it.
+        bootstrap.assign_first_operator(&mut map);
+        let committed_map = stored_map.is_some().then(|| (0, Arc::new(map.clone())));
         if schema::Table::IsReplicaCountChosen.get_row(&state, &[]) != Some(true) {
             // Version 1 allowed no more replicas than founders, so such a count was not a choice.
             if stored_map.is_some() && map.replica_count as usize == bootstrap.nodes.len() {
@@ -94,6 +98,7 @@ impl Controller {
             }
             schema::Table::IsReplicaCountChosen.put_row(&mut state, &[], &true);
         }
+        token_history::store_valid_tokens(&mut state, &map);
         let mut health = NodeHealth::default();
         health.set_reachability(node, true);
         Self {
@@ -102,8 +107,8 @@ impl Controller {
             state,
             map,
             is_map_dirty: true,
-            sealed_map: stored_map.clone().unwrap_or_default(),
-            uncommitted_maps: stored_map.map(|map| (0, map)).into_iter().collect(),
+            sealed_map: stored_map.unwrap_or_default(),
+            uncommitted_maps: committed_map.into_iter().collect(),
             sealed_batch_number: 0,
             applied_batch_number: 0,
             outputs: Vec::new(),
@@ -129,6 +134,7 @@ impl Controller {
         }
         if cached_map.version > self.map.version {
             self.map = cached_map.clone();
+            token_history::store_valid_tokens(&mut self.state, &self.map);
             let stored_shard =
                 schema::Table::LastShard.get_row(&self.state, &[]).unwrap_or_default();
             let last_shard = self.map.shards.keys().copied().fold(stored_shard, ShardId::max);
@@ -228,7 +234,9 @@ impl Controller {
             ControlRequest::AddShard { key, is_dedicated } => {
                 return self.add_shard(context, &key, is_dedicated).map(|()| None);
             }
-            ControlRequest::PutToken { token, record } => self.put_token(context, token, record)?,
+            ControlRequest::PutToken { token, record, client } => {
+                self.put_token(context, token, record, client)?
+            }
             ControlRequest::RevokeToken { token } => self.revoke_token(context, token)?,
             ControlRequest::SetDraining { node, is_draining } => {
                 self.set_draining(context, node, is_draining)?

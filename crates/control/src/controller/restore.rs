@@ -11,7 +11,9 @@ use vatwork_types::{
 };
 
 use super::{Controller, RequestContext, registry::parse_chunk_key};
-use crate::{backup::is_copied_row, map_delta::MapChange, schema::Table};
+use crate::{
+    backup::is_copied_row, map_delta::MapChange, schema::Table, token_history::TokenHistory,
+};
 
 impl Controller {
     pub fn run_restore_step(
@@ -76,6 +78,8 @@ impl Controller {
             self.store_audit_record(parse_value(row)?);
         } else if Table::ActionKeys.contains_key(key) {
             Table::ActionKeys.put_row(&mut self.state, &key[1..], &parse_value::<u64>(row)?);
+        } else if Table::TokenHistories.contains_key(key) {
+            parse_value::<TokenHistory>(row)?.store_row(&mut self.state);
         } else if Table::ModuleBytes.contains_key(key) {
             let parts = parse_chunk_key(key).filter(|_| value.len() <= CHUNK_BYTES);
             let (module, chunk_index) = parts.ok_or_else(|| describe_malformed_row(key))?;

@@ -102,7 +102,7 @@ fn an_operator_token_always_remains_and_a_revoked_token_never_returns() {
     let token = TokenId(2);
     let record =
         TokenRecord { label: "second".into(), secret_hash: [2; 32], grant: Grant::Operator };
-    let put_request = ControlRequest::PutToken { token, record };
+    let put_request = ControlRequest::PutToken { token, record, client: Default::default() };
     assert_eq!(fixture.execute_request(put_request.clone()), Response::Done);
     assert_eq!(fixture.execute_request(ControlRequest::RevokeToken { token }), Response::Done);
     fixture.replace_leader();

@@ -101,7 +101,12 @@ fn resumed_cut_outlasts_the_leadership_and_the_replica_but_not_the_process() {
 fn create_token(cluster: &mut Cluster, grant: Grant) -> Principal {
     let (token, record) =
         (TokenId(8), TokenRecord { label: "other".into(), secret_hash: [8; 32], grant });
-    cluster.execute_control(NodeId(1), ControlRequest::PutToken { token, record }).unwrap();
+    cluster
+        .execute_control(
+            NodeId(1),
+            ControlRequest::PutToken { token, record, client: Default::default() },
+        )
+        .unwrap();
     Principal { token, client: ClientId(8), is_operator: true }
 }
 

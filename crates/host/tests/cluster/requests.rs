@@ -127,7 +127,12 @@ fn a_revoked_token_is_refused_by_every_node() {
     let token = TokenId(8);
     let record =
         TokenRecord { label: "second".into(), secret_hash: [1; 32], grant: Grant::Operator };
-    cluster.execute_control(NodeId(9), ControlRequest::PutToken { token, record }).unwrap();
+    cluster
+        .execute_control(
+            NodeId(9),
+            ControlRequest::PutToken { token, record, client: Default::default() },
+        )
+        .unwrap();
     let principal = Principal { token, client: ClientId(0), is_operator: true };
     let body = RequestBody::Shard(ShardId(2), ShardRequest::Inspect(Query::Statistics));
     assert!(matches!(

@@ -121,7 +121,6 @@ impl Kernel {
         }
         let Session { token, key, .. } = self.get_session(session);
         let (token, key) = (*token, key.clone());
-        // If two tokens of the client used one key, each still finds its own session first.
         self.store.get_slot(ClientSessionKey(client, key)).get_or_insert(session);
         let details = SessionDetails::new(session, client, token);
         self.add_to_account(session, SessionDetails { indexed_token: Some(token), ..details });
@@ -173,7 +172,7 @@ impl Kernel {
         } else if (self.store.get(SessionDetailsKey(session)))
             .is_none_or(|details| details.client != principal.client)
         {
-            let message = format!("session={id} belongs to a token with another label or grant");
+            let message = format!("session={id} belongs to the token of another client");
             return Err(RequestError::PermissionDenied { message });
         }
         self.record_request(session, principal).map(|()| session)

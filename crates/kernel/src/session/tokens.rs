@@ -42,7 +42,7 @@ impl Kernel {
     pub fn set_tokens(&mut self, map: &ClusterMap) {
         let tokens = &mut self.sessions.tokens;
         if tokens.revoked != map.revoked_tokens || !tokens.clients.keys().eq(map.tokens.keys()) {
-            let clients = map.tokens.iter().map(|(&token, record)| (token, record.get_client_id()));
+            let clients = map.tokens.keys().map(|&token| (token, map.get_client_id(token)));
             *tokens = Tokens {
                 clients: clients.collect(),
                 revoked: map.revoked_tokens.clone(),

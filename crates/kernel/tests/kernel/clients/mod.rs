@@ -6,13 +6,7 @@ mod order;
 mod quotas;
 
 use vatwork_abi::{codec::Slot, services::*};
-use vatwork_types::{
-    cluster_map::{ClusterMap, Grant, TokenRecord},
-    inspect::*,
-    request::*,
-    session::*,
-    *,
-};
+use vatwork_types::{cluster_map::ClusterMap, inspect::*, request::*, session::*, *};
 
 use crate::support::*;
 
@@ -25,18 +19,10 @@ struct Process {
     options: RequestOptions,
 }
 
-fn create_record(label: &str) -> TokenRecord {
-    TokenRecord {
-        label: label.into(),
-        secret_hash: [0; 32],
-        grant: Grant::Roots(["a".into()].into()),
-    }
-}
-
-fn create_principal(token: u64, label: &str) -> Principal {
+fn create_principal(token: u64, client_name: &str) -> Principal {
     Principal {
         token: TokenId(token),
-        client: create_record(label).get_client_id(),
+        client: ClientId(xxhash_rust::xxh3::xxh3_64(client_name.as_bytes())),
         is_operator: false,
     }
 }

@@ -1,0 +1,167 @@
+//! Creates and revokes tokens, and decides whose sessions and idempotency keys a new one gets.
+//! See `journal/idempotency-keys.md`.
+
+use std::collections::BTreeSet;
+
+use vatwork_types::{
+    ClientId, TokenId,
+    abi::limits::MAX_IDENTIFIER_BYTES,
+    cluster_map::{Grant, TokenRecord},
+    control::ClientChoice,
+    request::RequestError,
+};
+
+use super::{Controller, RequestContext, check_length};
+use crate::token_history::{TokenHistory, describe_token};
+
+/// Every node holds every token, so their total size is limited.
+const MAX_TOKEN_COUNT: usize = 1024;
+const MAX_GRANTED_NAME_COUNT: usize = 64;
+const MAX_LISTED_TOKEN_COUNT: usize = 8;
+
+impl Controller {
+    pub(super) fn put_token(
+        &mut self,
+        context: RequestContext,
+        token: TokenId,
+        record: TokenRecord,
+        choice: ClientChoice,
+    ) -> Result<(), RequestError> {
+        check_token_record(&record)?;
+        if self.map.tokens.get(&token) == Some(&record) {
+            return Ok(());
+        }
+        let message = if self.map.revoked_tokens.contains(&token) {
+            format!("token={token} has been revoked")
+        } else if token == TokenId::NODE || token.0 == ClientId::FIRST_OPERATOR.0 {
+            format!("token={token} is reserved")
+        } else if self.map.tokens.contains_key(&token) {
+            format!("token={token} exists with another record")
+        } else if self.map.tokens.values().any(|other| other.secret_hash == record.secret_hash) {
+            format!("token={token} has the secret of another token")
+        } else if self.map.tokens.len() >= MAX_TOKEN_COUNT {
+            format!("the cluster has the maximum token_count={MAX_TOKEN_COUNT}")
+        } else {
+            let client = self.choose_client(token, &record, choice)?;
+            let description = describe_token(&record.label, &record.grant);
+            let mut action = format!("create token={token} {description}");
+            if client != ClientId(token.0) {
+                action += &format!(" client={client}");
+                self.map.token_clients.insert(token, client);
+            }
+            self.record_map_change(context, action);
+            self.map.tokens.insert(token, record);
+            TokenHistory { token, client, description, is_revoked: false }
+                .store_row(&mut self.state);
+            return Ok(());
+        };
+        Err(RequestError::Conflict { message })
+    }
+
+    pub(super) fn revoke_token(
+        &mut self,
+        context: RequestContext,
+        token: TokenId,
+    ) -> Result<(), RequestError> {
+        if self.map.revoked_tokens.contains(&token) {
+            return Ok(());
+        }
+        if !self.map.tokens.contains_key(&token) {
+            return Err(RequestError::NotFound {
+                message: format!("token={token} does not exist"),
+            });
+        }
+        if !self
+            .map
+            .tokens
+            .iter()
+            .any(|(&id, record)| id != token && record.grant == Grant::Operator)
+        {
+            let message =
+                format!("token={token} is the last operator token: create another one first");
+            return Err(RequestError::Conflict { message });
+        }
+        self.record_map_change(context, format!("revoke token={token}"));
+        let client = self.map.get_client_id(token);
+        self.map.tokens.remove(&token);
+        self.map.token_clients.remove(&token);
+        self.mark_revoked_tokens(client);
+        self.map.revoked_tokens.insert(token);
+        Ok(())
+    }
+
+    fn choose_client(
+        &self,
+        token: TokenId,
+        record: &TokenRecord,
+        choice: ClientChoice,
+    ) -> Result<ClientId, RequestError> {
+        let description = describe_token(&record.label, &record.grant);
+        let (earlier_tokens, other_tokens): (Vec<_>, Vec<_>) = TokenHistory::list_rows(&self.state)
+            .partition(|history| history.description == description);
+        if other_tokens.iter().any(|history| history.token == token) {
+            let message = format!("token={token} had another label or grant in a restored backup");
+            return Err(RequestError::Conflict { message });
+        }
+        let has_sessions = match &record.grant {
+            Grant::Operator => true,
+            Grant::Roots(names) => !names.is_empty(),
+            Grant::Viewer | Grant::Backup => false,
+        };
+        match choice {
+            ClientChoice::Replaces(predecessor) => (earlier_tokens.iter())
+                .find(|history| history.token == predecessor)
+                .map(|history| history.client)
+                .ok_or_else(|| RequestError::NotFound {
+                    message: format!("no token={predecessor} has had {description}"),
+                }),
+            ClientChoice::Automatic if has_sessions && !earlier_tokens.is_empty() => {
+                self.find_restored_client(&earlier_tokens).ok_or_else(|| {
+                    let listed_tokens = earlier_tokens.iter().take(MAX_LISTED_TOKEN_COUNT);
+                    let ids = Vec::from_iter(listed_tokens.map(|history| history.token.0));
+                    let message = format!(
+                        "tokens={ids:?} have had {description}: use `--replaces ID` to keep one's \
+                         sessions and idempotency keys, or `--new-client` to start without them"
+                    );
+                    RequestError::Conflict { message }
+                })
+            }
+            ClientChoice::Automatic | ClientChoice::New => Ok(ClientId(token.0)),
+        }
+    }
+
+    /// The only client of `earlier_tokens` that a restore has left without a token.
+    fn find_restored_client(&self, earlier_tokens: &[TokenHistory]) -> Option<ClientId> {
+        let has_local_token = earlier_tokens.iter().any(|TokenHistory { token, .. }| {
+            self.map.tokens.contains_key(token) || self.map.revoked_tokens.contains(token)
+        });
+        let valid_tokens = earlier_tokens.iter().filter(|history| !history.is_revoked);
+        let clients = BTreeSet::from_iter(valid_tokens.map(|history| history.client));
+        clients.first().copied().filter(|_| clients.len() == 1 && !has_local_token)
+    }
+
+    /// Marks every token of `client` that is no longer valid, including those of a restored backup.
+    fn mark_revoked_tokens(&mut self, client: ClientId) {
+        for history in TokenHistory::list_rows(&self.state) {
+            if history.client == client
+                && !history.is_revoked
+                && !self.map.tokens.contains_key(&history.token)
+            {
+                TokenHistory { is_revoked: true, ..history }.store_row(&mut self.state);
+            }
+        }
+    }
+}
+
+fn check_token_record(record: &TokenRecord) -> Result<(), RequestError> {
+    check_length("label", &record.label, MAX_IDENTIFIER_BYTES)?;
+    let Grant::Roots(names) = &record.grant else { return Ok(()) };
+    if names.len() > MAX_GRANTED_NAME_COUNT {
+        let message = format!(
+            "grant has name_count={}, expected at most {MAX_GRANTED_NAME_COUNT}",
+            names.len()
+        );
+        return Err(RequestError::Invalid { message });
+    }
+    names.iter().try_for_each(|name| check_length("name", name, MAX_IDENTIFIER_BYTES))
+}
