@@ -24,6 +24,9 @@ together discards none of them in time.
 A watch that settles above a quota fails, and can be repeated. A call has had its effect, so its outcome is stored up to twice the client's quota, and
 is then replaced by a rejection that means "unknown". Keeping a reference to the promise in place of a copy was only reasoned about: it helps only where outcomes are shared.
 
+At first the session's quota counted everything that the session stored. Review found that 12 keyed calls/s, kept for a day, then made every
+watch of more than 256 bytes fail. It now counts only what results store beyond their flat charge.
+
 ## Counting without writes
 
 A local call writes three rows. An exact total would add a row for the session and one for its client to each batch. Instead each result costs a flat 256 bytes

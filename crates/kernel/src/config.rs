@@ -32,7 +32,7 @@ pub struct KernelConfig {
     pub storage_quota_bytes: u64,
     /// Most live descendants of a root in this shard. See `docs/limits.md`.
     pub max_descendant_count: u64,
-    /// A watch with a large outcome fails while its session stores more than this.
+    /// A watch with a large outcome fails while its session's large results exceed this.
     pub session_quota_bytes: u64,
     /// A client's commands are refused while its sessions in the shard store more than this.
     pub client_quota_bytes: u64,

@@ -58,11 +58,14 @@ impl Kernel {
         }
     }
 
-    fn check_session_quota(&self, session_bytes: u64) -> Result<(), String> {
+    /// Counts only large results, so that ordinary keys and references never make a watch fail.
+    fn check_session_quota(&mut self, session: HolderId) -> Result<(), String> {
+        let details = self.store.get(SessionDetailsKey(session));
+        let result_bytes = details.map_or(0, |details| details.result_bytes);
         match self.config.session_quota_bytes {
-            quota_bytes if session_bytes > quota_bytes => Err(format!(
-                "session_bytes={session_bytes} exceeds session_quota_bytes={quota_bytes}; discard \
-                 results and release references"
+            quota_bytes if result_bytes > quota_bytes => Err(format!(
+                "the session's result_bytes={result_bytes} exceeds \
+                 session_quota_bytes={quota_bytes}; discard results"
             )),
             _ => Ok(()),
         }
@@ -102,9 +105,7 @@ impl Kernel {
             true if usage.client_total / OUTCOME_LIMIT_FACTOR <= self.config.client_quota_bytes => {
                 Ok(())
             }
-            _ => self
-                .check_client_quota(usage.client_total)
-                .and(self.check_session_quota(usage.total)),
+            _ => self.check_client_quota(usage.client_total).and(self.check_session_quota(session)),
         }
     }
 

@@ -57,6 +57,29 @@ fn watches_fail_above_the_sessions_quota_until_results_are_discarded() {
 }
 
 #[test]
+fn small_results_do_not_make_a_watch_fail() {
+    let quota_bytes = 16 << 10;
+    let config = KernelConfig { session_quota_bytes: quota_bytes, ..Default::default() };
+    let mut client = Client::with_config(1, config);
+    let (_, component) = spawn_component(&mut client, 1);
+    let mut process = Process::open(&mut client, 1, create_principal(2, "a"), "key", 1);
+    let root = process.import_root(&mut client, component);
+    for key in 0..100 {
+        process.run_command(&mut client, Some(&key.to_string()), create_call(root, "add", 0));
+    }
+    assert!(sum_bytes(&mut client) > quota_bytes);
+    let arguments = to_value(("durable", 20, ()));
+    let call =
+        Command::Call { target: root.0, method: "create".into(), arguments, names_promise: true };
+    let request_id = process.send_command(&mut client, None, call);
+    client.run_until(|cluster| cluster.responses.contains_key(&request_id));
+    let Response::Accepted { promise: Some(promise) } = client.responses[&request_id][0] else {
+        panic!("the call was not accepted");
+    };
+    assert!(is_fulfilled(&process.run_command(&mut client, None, Command::Watch { promise })));
+}
+
+#[test]
 fn pending_watches_and_calls_cannot_settle_far_past_the_quotas() {
     let config = KernelConfig { client_quota_bytes: QUOTA_BYTES, ..Default::default() };
     for is_call in [false, true] {
