@@ -17,11 +17,12 @@ use vatwork_control::collect_archived_clients;
 use vatwork_types::{
     ShardId,
     backup::{ArchiveId, BackupRequest, BackupResponse, RestoreStep, decode_chunk},
+    format::FormatVersion,
 };
 
 use crate::{
     ArchiveSummary, Cluster, Progress, archive::ArchiveReader, batches::BatchReader,
-    capture::list_shards, cluster::check_cluster_version, files::verify_archive,
+    capture::list_shards, files::verify_archive,
 };
 
 /// Most chunks in transit, each of another shard.
@@ -44,12 +45,14 @@ pub async fn restore_backup(cluster: Cluster<'_>, path: &Path) -> Result<Restore
         }
         Ok(())
     })?;
-    let map = cluster.apply_timeout(ShardId::CONTROL, cluster.operator.get_cluster_map()).await?;
-    check_cluster_version(map.format.version)?;
     let (mut reader, header) = ArchiveReader::open(file)?;
     let restore = Restore { cluster, archive: archive.id };
-    let step = RestoreStep::Begin { generation: choose_generation(&header.generations) };
-    let generation = match restore.run_step(ShardId::CONTROL, step).await? {
+    let begin = BackupRequest::BeginRestore {
+        archive: archive.id,
+        generation: choose_generation(&header.generations),
+        version: FormatVersion::CURRENT,
+    };
+    let generation = match cluster.send_request(ShardId::CONTROL, begin).await? {
         Some(BackupResponse::Generation(generation)) => generation,
         response => return Err(Error::from_unexpected_response(response).into()),
     };

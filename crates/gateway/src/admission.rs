@@ -119,9 +119,11 @@ fn describe_audited_action(body: &RequestBody) -> Option<String> {
         RequestBody::Backup(_, BackupRequest::Cut(_, CutStep::Prepare)) => {
             Some("capture the stored data".to_owned())
         }
-        RequestBody::Backup(_, BackupRequest::Restore(_, RestoreStep::Begin { generation })) => {
-            Some(format!("begin a restore in generation={generation}"))
-        }
+        RequestBody::Backup(
+            _,
+            BackupRequest::BeginRestore { generation, .. }
+            | BackupRequest::Restore(_, RestoreStep::Begin { generation }),
+        ) => Some(format!("begin a restore in generation={generation}")),
         RequestBody::Backup(shard, BackupRequest::Restore(_, RestoreStep::BeginReplacement)) => {
             Some(format!("begin to replace shard={shard}"))
         }

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     NodeId,
+    format::FormatVersion,
     request::RequestError,
     state::{Write, WriteSet},
 };
@@ -26,6 +27,13 @@ pub enum BackupRequest {
     Restore(ArchiveId, RestoreStep),
     /// `Read` or `Release`, performed by the node that answered `Resume`, whether or not it leads.
     ResumedCut(NodeId, CutId, CutStep),
+    /// The control group's [`RestoreStep::Begin`], which precedes every other step. It changes
+    /// nothing unless the cluster can load chunks of `version`.
+    BeginRestore {
+        archive: ArchiveId,
+        generation: u32,
+        version: FormatVersion,
+    },
 }
 
 /// A cut exists only in its leader's memory, so it is `NotFound` if the leader changes before

@@ -67,6 +67,8 @@ fn get_interval(body: &RequestBody) -> Option<Duration> {
                 CutStep::Capture | CutStep::Resume | CutStep::Release => None,
             }
         }
-        RequestBody::Backup(_, BackupRequest::Restore(..)) => None,
+        RequestBody::Backup(_, BackupRequest::Restore(..) | BackupRequest::BeginRestore { .. }) => {
+            None
+        }
     }
 }

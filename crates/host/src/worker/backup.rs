@@ -4,6 +4,7 @@ use vatwork_kernel::ShardLoader;
 use vatwork_types::{
     Now, ShardId,
     backup::{ArchiveId, BackupRequest, CutId, CutStep, RestoreStep},
+    format::FormatVersion,
     request::{Principal, ReplyAddress, RequestError, Response},
     state_machine::Output,
 };
@@ -21,7 +22,12 @@ impl Worker {
         principal: Principal,
         request: BackupRequest,
     ) {
-        let (result, leader) = match (request, self.leaders.get_mut(&shard)) {
+        if let Some(version) = get_restore_version(shard, &request)
+            && let Err(error) = self.check_restore_version(version)
+        {
+            return self.release_response(shard, reply_to, Err(error));
+        }
+        let (archive, step) = match (request, self.leaders.get_mut(&shard)) {
             (BackupRequest::ResumedCut(_, id, step), _) => {
                 let result = self.run_resumed_cut_step(now, shard, principal, id, step);
                 return self.release_response(shard, reply_to, result);
@@ -40,21 +46,38 @@ impl Worker {
                 if !matches!(step, CutStep::Prepare | CutStep::Resume) {
                     return self.release_response(shard, reply_to, result);
                 }
-                (result, leader)
+                let response = result.unwrap_or_else(Response::Refused);
+                return leader.get_machine_mut().send_response(reply_to, response);
             }
-            (BackupRequest::Restore(archive, step), Some(leader)) => {
-                let result = match leader.get_machine_mut() {
-                    Machine::Loader(loader) => loader.run_step(archive, step),
-                    Machine::Controller(controller) => {
-                        controller.run_restore_step(now, reply_to, principal, archive, step)
-                    }
-                    Machine::Kernel(_) => return self.start_loader(shard, reply_to, archive, step),
-                    Machine::Migrator(_) => return,
-                };
-                (result, leader)
+            (BackupRequest::BeginRestore { archive, generation, .. }, _) => {
+                (archive, RestoreStep::Begin { generation })
             }
+            (BackupRequest::Restore(archive, step), _) => (archive, step),
+        };
+        let leader = self.leaders.get_mut(&shard).expect("the match found the leader");
+        let result = match leader.get_machine_mut() {
+            Machine::Loader(loader) => loader.run_step(archive, step),
+            Machine::Controller(controller) => {
+                controller.run_restore_step(now, reply_to, principal, archive, step)
+            }
+            Machine::Kernel(_) => return self.start_loader(shard, reply_to, archive, step),
+            Machine::Migrator(_) => return,
         };
         leader.get_machine_mut().send_response(reply_to, result.unwrap_or_else(Response::Refused));
+    }
+
+    /// Loaders take rows as this build's types encode them, and an archive has the cluster version.
+    fn check_restore_version(&self, version: FormatVersion) -> Result<(), RequestError> {
+        let cluster_version = self.migrations.get_cluster_version();
+        let native_version = self.config.formats.native_version;
+        if version == cluster_version && version == native_version {
+            return Ok(());
+        }
+        let message = format!(
+            "the command has format_version={version}, but the cluster has {cluster_version} and \
+             its build has {native_version}; restore with a command, cluster and build of one version"
+        );
+        Err(RequestError::Invalid { message })
     }
 
     fn run_resumed_cut_step(
@@ -133,5 +156,16 @@ impl Worker {
         let response = result.unwrap_or_else(Response::Refused);
         let outputs = vec![Output::Response { reply_to, response }];
         self.events.push(Event::Released { shard, outputs, cuts: Vec::new() });
+    }
+}
+
+/// The version of the command that sent `request`, if that is the first step of a restore.
+fn get_restore_version(shard: ShardId, request: &BackupRequest) -> Option<FormatVersion> {
+    match *request {
+        BackupRequest::BeginRestore { version, .. } => Some(version),
+        BackupRequest::Restore(_, RestoreStep::Begin { .. }) if shard == ShardId::CONTROL => {
+            Some(FormatVersion::V1)
+        }
+        _ => None,
     }
 }

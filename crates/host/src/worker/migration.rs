@@ -29,6 +29,10 @@ impl Migrations {
         Self { cluster_version, stopped_leaders: BTreeMap::new() }
     }
 
+    pub fn get_cluster_version(&self) -> FormatVersion {
+        self.cluster_version
+    }
+
     pub fn handle_leadership_lost(&mut self, shard: ShardId) {
         self.stopped_leaders.remove(&shard);
     }

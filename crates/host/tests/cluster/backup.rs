@@ -5,12 +5,36 @@ use std::time::Duration;
 use vatwork_sim::cluster::OPERATOR;
 use vatwork_types::{
     NodeId, ShardId,
-    backup::{BackupRequest, CutId, CutStep, RestoreStep},
+    backup::{BackupRequest, BackupResponse, CutId, CutStep, RestoreStep},
     control::{ControlRequest, ControlResponse},
-    request::{RequestBody, Response},
+    format::FormatVersion,
+    request::{RequestBody, RequestError, Response},
 };
 
 use crate::setup::start_cluster;
+
+fn create_begin_request(generation: u32, version: FormatVersion) -> BackupRequest {
+    BackupRequest::BeginRestore { archive: [generation as u8; 32], generation, version }
+}
+
+#[test]
+fn a_restore_by_a_command_of_another_version_leaves_the_cluster_unchanged() {
+    let mut cluster = start_cluster(3);
+    let mut send_request = |request| {
+        cluster.execute_request(NodeId(1), OPERATOR, RequestBody::Backup(ShardId::CONTROL, request))
+    };
+    let released_request = BackupRequest::Restore([1; 32], RestoreStep::Begin { generation: 1 });
+    let later_request = create_begin_request(2, FormatVersion(FormatVersion::CURRENT.0 + 1));
+    for request in [released_request, later_request] {
+        let response = send_request(request);
+        assert!(
+            matches!(response, Response::Refused(RequestError::Invalid { .. })),
+            "{response:?}"
+        );
+    }
+    let response = send_request(create_begin_request(3, FormatVersion::CURRENT));
+    assert_eq!(response, Response::Backup(BackupResponse::Generation(3)));
+}
 
 /// Its state could lack what a successor has acknowledged.
 #[test]
@@ -30,7 +54,7 @@ fn a_leader_without_a_majority_prepares_no_cut() {
 #[test]
 fn a_shard_that_a_restore_adds_keeps_its_id_while_a_founder_is_down() {
     let mut cluster = start_cluster(3);
-    let begin = BackupRequest::Restore([1; 32], RestoreStep::Begin { generation: 1 });
+    let begin = create_begin_request(1, FormatVersion::CURRENT);
     cluster.execute_request(NodeId(1), OPERATOR, RequestBody::Backup(ShardId::CONTROL, begin));
     cluster.crash_node(NodeId(3));
     let request = ControlRequest::AddShard { key: "restore".into(), is_dedicated: false };

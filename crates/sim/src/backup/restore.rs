@@ -7,8 +7,9 @@ use rand::Rng;
 use vatwork_kernel::expire_sessions;
 use vatwork_types::{
     SessionId, ShardId,
-    backup::{BackupRequest, BackupResponse, RestoreStep},
+    backup::{ArchiveId, BackupRequest, BackupResponse, RestoreStep},
     control::{ControlRequest, ControlResponse},
+    format::FormatVersion,
     request::{RequestError, Response},
     session::SessionOperation,
 };
@@ -23,6 +24,7 @@ use crate::{
     workload::{TaskContext, Workload, create_session_request},
 };
 
+const ARCHIVE_ID: ArchiveId = [1; 32];
 const CRASH_DELAY: Delay = Delay::new(Duration::from_millis(50), Duration::from_secs(2));
 
 /// `old_sessions` are those of the original cluster.
@@ -64,7 +66,7 @@ async fn attempt_restore(context: &TaskContext, archive: &Archive) -> Result<(),
 }
 
 fn create_request(step: RestoreStep) -> BackupRequest {
-    BackupRequest::Restore([1; 32], step)
+    BackupRequest::Restore(ARCHIVE_ID, step)
 }
 
 /// Performs every step but the control group's `Finish`.
@@ -72,7 +74,8 @@ async fn restore_shards(context: &TaskContext, archive: &Archive) -> Result<(), 
     let generation = context
         .access_workload(|workload| workload.cluster.random.random_range(1..=u32::MAX))
         .await;
-    let request = create_request(RestoreStep::Begin { generation });
+    let version = FormatVersion::CURRENT;
+    let request = BackupRequest::BeginRestore { archive: ARCHIVE_ID, generation, version };
     let response = send_step(context, ShardId::CONTROL, request).await?;
     let Response::Backup(BackupResponse::Generation(generation)) = response else {
         panic!("Begin got response={response:?}");
