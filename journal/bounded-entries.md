@@ -24,12 +24,15 @@ Only the last option was built.
 | Audit each producer, and assert a limit | One legal delivery has 32 MiB of atomic effects, and the next producer would be missed too. |
 | Split between rows, and stage them in the state store | One row can have 2 MiB. Snapshots and backups would have to know the staged rows. |
 | Split bytes; apply each part into a buffer | The stored applied index would differ from Raft's, and truncation, snapshots and restart would each need the right one. |
-| Split bytes; apply nothing until the end is committed | Built. The applied index never rests in a run, so none of those changed. |
+| Split bytes; apply nothing until the end is committed | Built. The applied index never rests in a run, so snapshots and restart did not change. |
 
 The leader appends a run and its end in one step, so no membership lies between them. The end is an empty write set of the same term.
 A new leader's first entry is also an empty write set, but of another term, so voiding a run needs no abort record.
 
-The one rule that changed is "campaign only once everything committed is applied". A follower that knows half a run as committed could never have met it.
+Two rules changed. One is "campaign only once everything committed is applied". A follower that knows half a run as committed could never have met it.
+
+Review found the other: a log is never truncated within a run. A follower that loses its state accepts no entry before a snapshot that covers its base, and a restarted
+leader may learn the commit index from that base alone. Within a run, it could not apply that far, so with the third replica lost the group stopped for good.
 
 A run is applied in one step, as the single entry was. A large commit therefore still holds its thread, but no longer its connection.
 

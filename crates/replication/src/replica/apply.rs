@@ -48,7 +48,6 @@ impl Replica {
 
     /// The write set that takes effect after `parts`, with an entry of `end_term`.
     fn complete_write_set(&self, parts: &[LogEntry], end_term: u64) -> Option<Bytes> {
-        // Without state, the log can begin within a run.
         let write_set = join_parts(parts, end_term).filter(|_| self.has_state)?;
         if !is_valid_write_set(&write_set) {
             tracing::error!(shard = %self.shard, end_term, "skipped an invalid write set");

@@ -191,8 +191,9 @@ impl Replica {
         self.raft.mut_store().evict_entries(persisted_index, environment.config.max_cache_bytes);
 
         let retained_index = if self.has_state { self.get_retained_index(environment) } else { 0 };
-        self.persistence.reclaimable_index = unneeded_index.min(retained_index);
-        let log = self.raft.store();
+        let (log, index) = (self.raft.store(), unneeded_index.min(retained_index));
+        self.persistence.reclaimable_index =
+            log.part_runs.find_run(index).map_or(index, |run| run.start - 1);
         self.persistence.reclaimable_bytes =
             log.get_bytes_after(0) - log.get_bytes_after(self.persistence.reclaimable_index);
     }
@@ -204,7 +205,11 @@ impl Replica {
     /// Truncates the older half of the reclaimable entries, as far as their effects are flushed.
     /// The newer half lets a slightly lagging replica catch up if this one becomes the leader.
     pub fn truncate_log(&mut self, environment: &mut Environment) {
-        let middle_index = self.raft.store().find_middle_index(self.persistence.reclaimable_index);
+        let log = self.raft.store();
+        let middle_index = log.find_middle_index(self.persistence.reclaimable_index);
+        // A replica that loses its state needs a snapshot that covers its base. A restarted leader
+        // may learn the commit index from that base alone, and could not apply a part of a run.
+        let middle_index = log.part_runs.find_run(middle_index).map_or(middle_index, |run| run.end);
         let base_index = middle_index.min(environment.state.get_flushed_index(self.shard));
         if base_index > self.raft.store().get_base().index {
             self.raft.mut_store().truncate_prefix(base_index);

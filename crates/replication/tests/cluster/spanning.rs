@@ -15,7 +15,11 @@ const ROW_COUNT: u8 = 4;
 const ROW_BYTES: usize = 20_000;
 
 fn start_cluster(node_count: u32) -> Cluster {
-    let config = ReplicationConfig { max_entry_bytes: MAX_ENTRY_BYTES, ..create_small_config() };
+    start_cluster_with(node_count, create_small_config())
+}
+
+fn start_cluster_with(node_count: u32, config: ReplicationConfig) -> Cluster {
+    let config = ReplicationConfig { max_entry_bytes: MAX_ENTRY_BYTES, ..config };
     let mut cluster = Cluster::new(1, node_count, config);
     cluster.add_group(SHARD, create_node_set(1..=3));
     cluster.start_all_nodes();
@@ -103,6 +107,33 @@ fn write_set_reaches_a_replica_that_is_added_while_it_commits() {
     cluster.commit_writes(300);
     cluster.wait_until_converged();
     assert_eq!([NODE_2, NODE_3, NODE_4].map(|node| has_large_rows(&cluster, node)), [true; 3]);
+}
+
+/// The leader cannot commit without the follower, which accepts no entry before its snapshot.
+#[test]
+fn restarted_leader_sends_a_snapshot_to_a_follower_that_truncated_its_log_after_a_write_set() {
+    let mut cluster = start_cluster_with(
+        3,
+        ReplicationConfig { max_retained_bytes: 1 << 20, ..create_small_config() },
+    );
+    // The leader retains its log for this follower, so it never flushes its state.
+    cluster.crash_node(NODE_3);
+    let index = propose_large_write_set(&mut cluster);
+    cluster.run_for_ms(3000);
+    assert!(cluster.get_status(NODE_2).first_index > index / 2);
+
+    cluster.crash_node(NODE_2);
+    // This entry makes the leader's log the only electable one.
+    cluster.get_replicator(NODE_1).propose(SHARD, Bytes::new()).unwrap();
+    cluster.run_for_ms(20);
+    cluster.crash_node(NODE_1);
+    cluster.get_node(NODE_2).disk.state.clear_shard(SHARD);
+    cluster.replace_disk(NODE_3, Disk::default());
+    cluster.start_all_nodes();
+    assert!(!has_large_rows(&cluster, NODE_1));
+    cluster.commit_writes(5);
+    cluster.wait_until_converged();
+    assert_eq!([NODE_1, NODE_2, NODE_3].map(|node| has_large_rows(&cluster, node)), [true; 3]);
 }
 
 #[test]
