@@ -50,6 +50,8 @@ entry of 200 MB may be committed. Responses, frames, snapshot rows and module up
 A leader repeated its last append with every probe of a follower whose position it did not know, which here means reading and encoding 270 MB
 several times a second. A probe of a follower that lags by more than a window is now empty.
 
+An outdated packet between two fragments first discarded their payload. That left no gap in the sequence numbers, so nothing reported the loss. It is now skipped.
+
 Fragments keep their order, so a vote still waits behind the bulk data on its connection.
 
 ## Counting copies
@@ -68,4 +70,4 @@ its start, with no command. Its counter continued from the last acknowledged val
 peaked at 1.5 to 1.7 GB meanwhile, because that entry is still copied whole. This was one run of a development build on a busy machine.
 
 Bounded batches do not make the copies cheap. In the audit's `shared-result`, on that machine, calls within the shard waited at most 0.5 s, but a call between the two
-shards waited 40 s behind the copies in their channel. Only sharing the value, or a channel that interleaves its senders, would end that.
+shards waited 40 s behind the copies in their channel (31 s in a second run, and 179 s with release 0.1, under a load that varied). Only sharing the value, or a channel that interleaves its senders, would end that.

@@ -70,6 +70,15 @@ impl Reassembler {
         bytes: &'a [u8],
     ) -> Cow<'a, [u8]> {
         let &Header { boot_id, sequence, fragment, .. } = header;
+        // A duplicate, or a packet of a replaced connection. If it discarded the partial payload,
+        // no gap in the sequence numbers would report that loss.
+        let is_outdated = self
+            .0
+            .get(&peer)
+            .is_some_and(|partial| partial.boot_id == boot_id && sequence <= partial.last_sequence);
+        if is_outdated {
+            return if fragment == FragmentPosition::Whole { bytes.into() } else { Cow::default() };
+        }
         let previous = self.0.remove(&peer).filter(|partial| {
             partial.boot_id == boot_id && sequence.checked_sub(1) == Some(partial.last_sequence)
         });
@@ -134,6 +143,19 @@ mod tests {
             let (payload, later_packets) = create_packets(header, 2 * CHUNK_BYTES);
             assert!(receive_packets(reassembler, &[packets, later_packets].concat()) == payload);
         }
+    }
+
+    /// Such a packet leaves no gap in the sequence numbers, so no loss would be reported.
+    #[test]
+    fn outdated_packet_between_fragments_loses_no_payload() {
+        let (header, reassembler) = (&mut Header::default(), &mut Reassembler::default());
+        let (small_payload, small_packets) = create_packets(header, 1);
+        let (_, old_packets) = create_packets(header, 2 * CHUNK_BYTES);
+        let (payload, packets) = create_packets(header, 2 * CHUNK_BYTES);
+        assert!(receive_packets(reassembler, &packets[..1]).is_empty());
+        assert!(receive_packets(reassembler, &[&old_packets, &packets[..1]].concat()).is_empty());
+        assert_eq!(receive_packets(reassembler, &small_packets), small_payload);
+        assert!(receive_packets(reassembler, &packets[1..]) == payload);
     }
 
     #[test]
