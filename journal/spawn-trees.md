@@ -27,8 +27,10 @@ The ancestry travels with the spawn, as a channel item of its own, so stored mes
 for an execution slot: a tree whose members exit, or compute for long, would otherwise delay others' termination proofs and long deliveries.
 
 The first version used all 16 levels. A busy binary tree then gives a leaf one turn in 3¹⁶, and a test's tree reached 449 components instead of 4,003. Only four levels now
-divide the share. Even so, the leaves of a busy tree of about 100,000 waited so long that status called two shards unavailable, while a bystander was answered in 0.1 s. The stall
-detector now ignores the waits of descendants.
+divide the share. Even so, the leaves of a busy tree of about 100,000 waited so long that status called two shards unavailable, while a bystander was answered in 0.1 s.
+
+Ignoring the waits of descendants was tried, and reverted. Nearly every component of a deployment descends from a hub, so it disabled the [detector](stall-detection.md) there,
+and status said healthy beside a runaway tree. A starved component now degrades its shard instead.
 
 Cachegrind counted these instructions for a client's call to one of 1,000 components, with native guests and the test driver. Each is the difference of two runs, over 32,000 calls.
 

@@ -57,7 +57,7 @@ struct Inbox {
     holds: Holds,
     /// The run queue that holds this component.
     priority: Option<Priority>,
-    /// Background work may wait for any number of rounds, and so may a member of a spawn tree.
+    /// Background work may wait for any number of rounds.
     foreground_wait: WaitStart,
 }
 
@@ -271,8 +271,7 @@ fn update_run_queues(
     if priority == inbox.priority {
         return;
     }
-    let is_waiting = priority == Some(Priority::Foreground) && inbox.owners.is_empty();
-    rounds.restart_wait(&mut inbox.foreground_wait, is_waiting);
+    rounds.restart_wait(&mut inbox.foreground_wait, priority == Some(Priority::Foreground));
     if let Some(old) = std::mem::replace(&mut inbox.priority, priority) {
         queues[old as usize].remove(component, &inbox.owners);
     }

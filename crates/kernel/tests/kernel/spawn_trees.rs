@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use vatwork_abi::{codec::Slot, services::*, *};
 use vatwork_kernel::KernelConfig;
-use vatwork_types::{inspect::*, request::*, session::*, *};
+use vatwork_types::{inspect::*, progress::WorkQueue, request::*, session::*, *};
 
 use crate::support::*;
 
@@ -87,6 +87,9 @@ fn run_member(guest: &mut Guest, event: Event) -> GuestResult {
         Event::Message { method, arguments, .. } if method == "grow" => {
             spawn_children(guest, from_value(&arguments))?
         }
+        Event::Message { method, arguments, .. } if method == "echo" => {
+            return Ok(Completion::Return(arguments));
+        }
         Event::Message { method, arguments, .. } if method == "call" => {
             let (target, method, reason): (Slot, String, String) = from_value(&arguments);
             send_message(
@@ -124,7 +127,7 @@ fn start_cluster(shard_count: u32, max_descendant_count: u64) -> (Client, Growth
     );
     let module = client
         .engine
-        .register_module(create_manifest(&["grow", "act", "call"], &[], 1), run_member);
+        .register_module(create_manifest(&["grow", "act", "call", "echo"], &[], 1), run_member);
     let spawner = import_capability(&mut client, Capability::Spawner);
     (client, Growth { spawner, module, child_count: 2, height: u64::MAX, activity: Activity::None })
 }
@@ -184,17 +187,25 @@ fn bystanders_in_every_shard_are_answered_at_once_while_a_tree_grows() {
     assert!(client.get_statistics(2).queued_event_count > 2000);
 }
 
+/// Returns for how many milliseconds in a row, at most, the head of the deliveries is the same.
+fn measure_longest_stall_ms(client: &mut Client, duration_ms: usize) -> usize {
+    let heads = Vec::from_iter((0..duration_ms).map(|_| {
+        client.run_for(Duration::from_millis(1));
+        let mut heads = client.get_shard(1).kernel.sample_queue_heads();
+        heads.find(|(queue, _)| *queue == WorkQueue::Deliveries).expect("the tree is busy")
+    }));
+    heads.chunk_by(PartialEq::eq).map(<[_]>::len).max().unwrap()
+}
+
 #[test]
-fn members_that_wait_for_the_turns_of_their_tree_do_not_look_like_a_stalled_shard() {
-    let (mut client, growth) = start_cluster(1, u64::MAX);
-    spawn_root(&mut client, Growth { activity: Activity::SendToSelf, ..growth });
-    let mut previous_heads = Vec::new();
-    for _ in 0..50 {
-        client.run_for(Duration::from_millis(2));
-        let heads = Vec::from_iter(client.get_shard(1).kernel.sample_queue_heads());
-        assert_ne!(heads, previous_heads);
-        previous_heads = heads;
-    }
+fn starved_members_of_a_runaway_tree_stall_the_deliveries_but_busy_children_of_a_hub_do_not() {
+    let [hub_ms, runaway_ms] = [(100, 1), (2, u64::MAX)].map(|(child_count, height)| {
+        let (mut client, growth) = start_cluster(1, u64::MAX);
+        let activity = Activity::SendToSelf;
+        spawn_root(&mut client, Growth { child_count, height, activity, ..growth });
+        measure_longest_stall_ms(&mut client, 400)
+    });
+    assert!(hub_ms < 20 && runaway_ms > 100, "hub_ms={hub_ms} runaway_ms={runaway_ms}");
 }
 
 #[test]
