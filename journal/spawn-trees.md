@@ -55,7 +55,8 @@ Each shard stores the tree's ID, refuses its spawns from then on, and scans its 
 itself can fill the channel. The request stays in its admin lane until all shards confirm, so a new leader needs no other record of it. Members end by the ordinary
 path, which keeps G6.
 
-Components cannot call it. It ends components whose `Admin` the caller never had, and each call leaves a row in every shard.
+Only an operator can call it, because it ends components whose `Admin` the caller never had. At first any session could, which widened every `Admin` that a component
+had given to a client token. Messages do not record their token, so the session's shard checks the command, and the `Admin` refuses a call that a promise forwarded or that was redelivered.
 
 ## Results
 
@@ -73,3 +74,4 @@ These are single runs of a development build, on three nodes of a machine with a
 - The lanes of one inbox take turns by sender, not by tree. A tree that floods one component delays that component's other senders.
 - A terminated member's queued one-way messages become its dead letters, which are discarded one component at a time.
 - The components of a tree that release 0.1 stored are all roots.
+- A component that was lost with its shard has no `Admin`, so each of its children's trees needs its own command.

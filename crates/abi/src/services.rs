@@ -16,7 +16,7 @@ pub const SPAWN: &str = "spawn";
 pub const UPGRADE: &str = "upgrade";
 /// `Admin.terminate(TerminateArguments) -> null`
 pub const TERMINATE: &str = "terminate";
-/// `Admin.terminate_tree(TerminateArguments) -> null`: also ends every descendant. Clients only.
+/// `Admin.terminate_tree(TerminateArguments) -> null`: also ends every descendant. Operators only.
 pub const TERMINATE_TREE: &str = "terminate_tree";
 /// `Admin.suspend({}) -> null`
 pub const SUSPEND: &str = "suspend";

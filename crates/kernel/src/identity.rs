@@ -239,7 +239,7 @@ pub struct Message {
     pub trace: TraceId,
     /// Set if the message responds to a rejection.
     pub retry: RetryChain,
-    /// How many target promises have forwarded this message.
+    /// How many target promises have forwarded this message. Redelivery to an `Admin` sets it too.
     pub forward_count: u8,
     /// For a queued message that carries a proof: the end of its target's notification lane on
     /// arrival. Those notifications may report the terminated component's last results.

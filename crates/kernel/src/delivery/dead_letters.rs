@@ -8,7 +8,7 @@ use vatwork_types::inspect::DeadLetter;
 
 use crate::{
     Kernel,
-    identity::{HolderId, Sender},
+    identity::{HolderId, Identity, Sender},
     quota::get_dead_letter_charge,
     storage::{
         rows::{Component, Event, Lane, StoredDeadLetter},
@@ -85,6 +85,10 @@ impl Kernel {
         match self.take_dead_letter(component, sequence)? {
             Event::Message(mut message) => {
                 message.sender = requester;
+                // The requester's token was not checked for this message's method.
+                if matches!(message.target, Identity::Admin(_)) {
+                    message.forward_count = 1;
+                }
                 self.send_message(message);
             }
             event => self.push_event(component, Lane::Notifications, event),

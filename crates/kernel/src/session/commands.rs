@@ -3,10 +3,11 @@
 use vatwork_abi::{
     LocalName, NameKind, Value,
     limits::{MAX_KEY_BYTES, MAX_SLOT_COUNT},
+    services::TERMINATE_TREE,
 };
 use vatwork_types::{
     TraceId,
-    request::{ReplyAddress, RequestError},
+    request::{Principal, ReplyAddress, RequestError},
     session::{Command, CommandId, RequestOptions},
 };
 
@@ -53,6 +54,17 @@ impl Action {
         }
     }
 
+    /// `terminate_tree` ends components whose `Admin` the session lacks. An operator could import those.
+    fn check_authority(&self, principal: Principal) -> Result<(), String> {
+        let terminates_tree = self.get_message().is_some_and(|message| {
+            matches!(message.target, Identity::Admin(_)) && message.method == TERMINATE_TREE
+        });
+        match terminates_tree && !principal.is_operator {
+            true => Err(format!("method={TERMINATE_TREE} requires an operator token")),
+            false => Ok(()),
+        }
+    }
+
     /// Releasing and administration free storage, so no quota stops them.
     fn is_exempt_from_quota(&self) -> bool {
         matches!(self, Self::Release(_))
@@ -70,7 +82,7 @@ fn compute_fingerprint(command: &Command) -> [u8; 8] {
 impl Kernel {
     pub(super) fn submit_command(
         &mut self,
-        RequestContext { reply_to, is_overdue, .. }: RequestContext,
+        RequestContext { reply_to, principal, is_overdue }: RequestContext,
         session: HolderId,
         options: RequestOptions,
         id: CommandId,
@@ -90,6 +102,7 @@ impl Kernel {
             true => Action::Refuse(CommandState::StaleTarget),
             false => self
                 .validate_command(session, options, trace, command)
+                .and_then(|action| action.check_authority(principal).map(|()| action))
                 .unwrap_or_else(|message| Action::Refuse(CommandState::Invalid(message))),
         };
         let action = self.apply_quotas(session, &id, action)?;

@@ -117,8 +117,11 @@ impl Kernel {
         let request = self.store.peek_message(component, Lane::Admin);
         let TerminateArguments { reason } = decode_arguments(request)?;
         // It ends components whose `Admin` the caller lacks, and leaves a row in every shard.
-        if !request.sender.holder.is_session {
-            return Err(create_failure("only a client can call terminate_tree"));
+        // The session's shard has checked the token only if the command named the `Admin` itself.
+        if !request.sender.holder.is_session || request.forward_count > 0 {
+            return Err(create_failure(
+                "only an operator can call terminate_tree, and not through a promise or a redelivery",
+            ));
         }
         if self.store.get_ancestors(component).len() == MAX_ANCESTOR_COUNT {
             return Err(create_failure(&format!(

@@ -405,7 +405,7 @@ fn termination_is_refused_to_a_component_and_below_the_recorded_depth() {
     let root = spawn_root(&mut client, Growth { child_count: 1, height: 20, ..growth });
     client.call_method::<()>(root.root, "call", (root.admin, TERMINATE_TREE, "test"));
     client.run_until_idle();
-    assert!(client.list_dead_letters(root.root)[0].cause.contains("only a client"));
+    assert!(client.list_dead_letters(root.root)[0].cause.contains("only an operator"));
 
     let chain = list_running(&mut client);
     assert_eq!((chain[20].parent, chain[20].ancestors.len()), (Some(chain[19].component), 16));
@@ -418,4 +418,53 @@ fn termination_is_refused_to_a_component_and_below_the_recorded_depth() {
     assert_eq!(list_running(&mut client).len(), 21);
     terminate_tree(&mut client, last_recorded);
     assert_eq!(list_running(&mut client).len(), 15);
+}
+
+/// A client token can receive an `Admin` from a component, but none of its descendants' with it.
+#[test]
+fn client_token_cannot_terminate_a_tree_directly_through_a_promise_or_by_redelivery() {
+    let (mut client, growth) = start_cluster(1, u64::MAX);
+    let root = spawn_root(&mut client, Growth { height: 1, ..growth });
+    client.call_method::<()>(root.root, "call", (root.admin, TERMINATE_TREE, "test"));
+    client.run_until_idle();
+    let sequence = client.list_dead_letters(root.root)[0].sequence;
+    let (target, method, arguments) = (root.root.0, "echo".into(), to_value(root.admin));
+    let request_id =
+        client.submit_command(Command::Call { target, method, arguments, names_promise: true });
+    client.run_until_idle();
+    let Response::Accepted { promise: Some(promise) } = client.responses[&request_id][0] else {
+        panic!("responses={:?} name no promise", client.responses[&request_id])
+    };
+
+    let responses = [
+        create_tree_termination(root.admin),
+        create_tree_termination(Slot(promise)),
+        create_call(root.admin, REDELIVER_DEAD_LETTER, DeadLetterArguments { sequence }),
+        create_call(root.admin, TERMINATE, TerminateArguments { reason: "test".into() }),
+    ]
+    .map(|command| {
+        let (id, trace) = (CommandId::Sequence(client.next_sequence), TraceId(1));
+        client.next_sequence += 1;
+        let (session, operation) =
+            (client.session, SessionOperation::Submit { id, trace, command });
+        let request = ShardRequest::Session { session, options: Default::default(), operation };
+        let principal = Principal { is_operator: false, ..OPERATOR };
+        let request_id = client.send_request(1, principal, request);
+        client.wait_for_response(request_id)
+    });
+    client.run_until_idle();
+    assert_eq!(list_running(&mut client).len(), 2);
+    assert!(
+        matches!(
+            responses,
+            [
+                Response::Refused(RequestError::Invalid { .. }),
+                Response::Settled(Err(_)),
+                Response::Settled(Ok(_)),
+                Response::Settled(Ok(_)),
+            ]
+        ),
+        "responses={responses:?}"
+    );
+    client.audit_state();
 }
