@@ -23,7 +23,28 @@ The documented way to replace a disk is to copy the node's original directory. A
 | `cluster init --add` lists the added nodes as the founder's seeds, and it waits for all of them | Built. It depends on no clock, but does not cover a copy of the directory that predates the growth. |
 | Listen for 600 ms before founding | Built, for that copy. Peers contact a missing member at each tick. Once its replicas have moved none does, so the control group's nodes now do. It delays the first start of a single node. |
 
-An old copy that starts while it can reach no peer still founds again. Only the first option would close that.
+An old copy that starts while it can reach no peer still founds again.
+
+## A sole voter that returns with an old disk
+
+Review found that only the empty disk had been considered. An image from before the growth lists one voter, so the [recovery rule](recovery-rule.md) asked nobody, and the node
+led at once, with every peer reachable and its seeds configured. The simulator reported `replicas of shard=0 diverge`. The same happened in any cluster after `set-replicas` rose from 1.
+The model starts with at least two voters, and could not see it.
+
+The wait of the empty founder now also holds every sole voter, which then queries the nodes of its placement in the newest map. Nodes that were down before the restart and
+still are, are skipped: after a forced recovery they stay in the placement, and every restart would need an operator. The price is 600 ms at each restart of a single node,
+and a wait for added nodes that have never started.
+
+Without seeds and without a reachable peer, the files are those of a legitimate single node, so no rule can refuse one and start the other.
+
+| Option for that case | Verdict |
+|---|---|
+| A flag or a command for the first start | Breaks every first start of one node, and does nothing for an old image, which is an ordinary restart. |
+| Found only within a day of the certificate's issue | Covers most replacements, but depends on the wall clock, and misses old images too. |
+| Detect the fork at the first contact | Built. A cluster's only node issues every map, so a peer with a newer one proves a fork. The node drops the packet, marks its store and stops. |
+
+Clients that reach the node meanwhile still get wrong answers, but the real groups never see its logs. The fork goes undetected if it has issued at least as many maps as the real cluster,
+or if the old image already lists other nodes.
 
 ## Removed nodes
 

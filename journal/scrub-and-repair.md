@@ -51,6 +51,12 @@ inherent. Now a segment's name records its size, and an idle writer starts the n
 Our first such marker was the salt alone. In a reused file it completed a stale frame, because the checksum does not cover the salt, and two tests
 failed with `segment=44 is missing`. The marker is now a whole invalid header. Damage that erases it together with the last frame is still undetected.
 
+Review found the same revival in a torn write: if a sector ends right after the salt, and the file's earlier use had a frame at that offset, recovery replayed the stale frame and
+discarded synced entries. Version 1 had this too. Adding the salt to the checksum would change the format. But a stale frame names an older first segment than the frame before it, which no current frame does, so recovery ends there.
+
+We also suspected that reordered sectors could leave a marker after a torn frame, and so make a crash look like damage. They cannot: the marker is written only after that frame's sync.
+It costs one buffered write of 29 bytes, after the commit is reported and only if no batch waits, and no sync.
+
 ## The scrub
 
 | Way to read the tables | Verdict |

@@ -79,6 +79,12 @@ pub enum StartError {
     InvalidBootstrap(#[from] BootstrapError),
     #[error("the disk belongs to node={stored}, but this is node={configured}")]
     WrongNode { stored: NodeId, configured: NodeId },
+    #[error(
+        "this node ran as a cluster of its own, from files older than the real cluster's growth, \
+         and the real cluster lacks what it accepted meanwhile; move `store` out of its data_dir \
+         and start it again to rejoin"
+    )]
+    ForkedStore,
     #[error(transparent)]
     OutdatedBuild(#[from] OutdatedBuild),
     #[error("the stored cluster map is malformed: {0}")]

@@ -2,6 +2,7 @@
 
 mod cluster_version;
 mod eligibility;
+mod fork;
 mod founding;
 mod membership;
 mod removal;
@@ -82,6 +83,7 @@ pub struct Host {
     /// Peers whose inputs for a shard were dropped in this turn.
     misrouted_inputs: BTreeSet<(NodeId, ShardId)>,
     gossip_neighbours: BTreeSet<NodeId>,
+    fork_guard: fork::ForkGuard,
     founding: founding::Founding,
     map_search: Option<sole_voters::MapSearch>,
     /// No other map is requested before this time, unless the requested one arrives.
@@ -110,6 +112,7 @@ impl Host {
     ) -> Result<Self, StartError> {
         config.bootstrap.validate()?;
         let cluster_version = ClusterVersion::open(&config.formats, stores.log.clone())?;
+        let fork_guard = fork::ForkGuard::open(stores.log.clone())?;
         let map_cache = MapCache::open(&config, stores.log.clone())?;
         let stored_shards = check_stored_replicas(&config, &stores, now)?;
         let worker = Worker::new(&config, stores, engine);
@@ -123,6 +126,7 @@ impl Host {
             peers: Peers::default(),
             reassembler: Reassembler::default(),
             routes: Routes::default(),
+            fork_guard,
             founding: founding::Founding::new(&config, map_cache.get_map()),
             map_search: Some(sole_voters::MapSearch::new(&config, map_cache.get_map())),
             map_cache,
@@ -175,6 +179,9 @@ impl Host {
             return Ok(());
         }
         let (header, payload) = decode_header(&packet)?;
+        if self.refuse_packet_after_fork(now, header.map_version) {
+            return Ok(());
+        }
         let payload = self.reassembler.add_packet(from, &header, payload);
         let payload = self.config.formats.convert_from_peer(header.versions.version, &payload);
         let messages = decode_messages(&payload)?;
@@ -368,7 +375,10 @@ impl Host {
             Event::Released { shard, outputs, cuts } => {
                 outputs.into_iter().for_each(|output| self.send_output(now, shard, output, &cuts));
             }
-            Event::MapCommitted(map) => self.update_map(now, |cache| cache.replace_map(map)),
+            Event::MapCommitted(map) => {
+                self.fork_guard.record_committed_map();
+                self.update_map(now, |cache| cache.replace_map(map))
+            }
             Event::LeaderReady { shard, term } => self.handle_leader_ready(shard, term),
             Event::LeadershipLost { shard } => self.handle_leadership_lost(shard),
             Event::LeaderChanged { shard, leader, term } => {

@@ -1,7 +1,8 @@
 //! Clusters that grow from one node, and changes of the replica count.
 
-use std::time::Duration;
+use std::{mem, time::Duration};
 
+use vatwork_host::{Host, StartError};
 use vatwork_sim::cluster::Cluster;
 use vatwork_types::{NodeId, ShardId, control::ControlRequest, status::ReplicaRole};
 
@@ -130,6 +131,41 @@ fn isolated_sole_founder_with_an_old_disk_waits_for_its_seeds() {
     cluster.network.blocked_links.clear();
     wait_for_founder_to_rejoin(&mut cluster);
     counter.verify_increments(&mut cluster);
+}
+
+#[test]
+fn founder_that_has_run_alone_on_old_files_stops_when_the_real_cluster_reaches_it() {
+    for is_disk_empty in [false, true] {
+        let (mut cluster, mut counter) = roll_back_founder(3);
+        if is_disk_empty {
+            cluster.disks.remove(&FOUNDER);
+        }
+        // The founder's second history is exempt from the comparison with the real one.
+        let commit_log = mem::take(&mut cluster.commit_log);
+        for shard in commit_log.lock().iter_shards() {
+            cluster.commit_log.lock().accept_data_loss(shard);
+        }
+        cluster.isolate_node(FOUNDER);
+        cluster.start_node(FOUNDER);
+        cluster.commit_log = commit_log;
+        cluster.run_for(Duration::from_secs(5));
+        let forked_map_version = cluster.get_statuses()[&FOUNDER].map_version;
+
+        cluster.network.blocked_links.clear();
+        cluster.run_for(Duration::from_secs(5));
+        counter.verify_increments(&mut cluster);
+        assert!(cluster.get_host(FOUNDER).is_handed_over());
+        assert_eq!(cluster.get_statuses()[&FOUNDER].map_version, forked_map_version);
+        let (engine, now) = (cluster.processes[&FOUNDER].engine.clone(), cluster.get_now(FOUNDER));
+        cluster.crash_node(FOUNDER);
+        let stores = cluster.disks.remove(&FOUNDER).unwrap().into();
+        let result = Host::new(cluster.create_config(FOUNDER), stores, engine, now);
+        assert!(matches!(result, Err(StartError::ForkedStore)));
+
+        cluster.start_node(FOUNDER);
+        wait_for_voter_count(&mut cluster, 3);
+        counter.verify_increments(&mut cluster);
+    }
 }
 
 #[test]
