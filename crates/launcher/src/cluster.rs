@@ -93,8 +93,14 @@ impl LocalCluster {
     /// Starts every node that is down, and waits until all are ready.
     pub fn start_all_nodes(&self) -> Result<()> {
         raise_file_limit();
-        self.start_nodes(&self.get_node_ids())?;
-        self.wait_until_ready()
+        let nodes = self.get_node_ids();
+        self.start_nodes(&nodes)?;
+        // A process that has just been killed looks as if it ran until its exit is complete.
+        self.wait_for_nodes(|| {
+            let is_down = |node: &NodeId| self.get_process(*node).needs_start();
+            let exited_nodes: Vec<_> = nodes.iter().copied().filter(is_down).collect();
+            self.start_nodes(&exited_nodes)
+        })
     }
 
     /// Attaches to the cluster in `data_directory` without starting or owning its nodes.
@@ -156,22 +162,32 @@ impl LocalCluster {
 
     /// Waits for every node that is running and not paused.
     pub fn wait_until_ready(&self) -> Result<()> {
-        let probe = ReadinessProbe::new(&ClientConfig::load(&self.get_client_config_path())?)?;
-        self.get_node_ids().into_iter().try_for_each(|node| self.wait_for_node(&probe, node))
+        self.wait_for_nodes(|| Ok(()))
     }
 
-    fn wait_for_node(&self, probe: &ReadinessProbe, node: NodeId) -> Result<()> {
-        let process = self.get_process(node);
-        let client_address = self.get_client_address(node)?;
-        let start_time = Instant::now();
-        while process.is_expected_to_respond()? {
-            let Err(cause) = probe.check_node(&client_address) else { break };
-            ensure!(
-                start_time.elapsed() < READINESS_TIMEOUT,
-                "node={node} is not ready after timeout={READINESS_TIMEOUT:?}: {cause}; {}",
-                process.quote_log()
-            );
-            thread::sleep(READINESS_POLL_INTERVAL);
+    /// Calls `restart_nodes` whenever a node is found down or not ready.
+    fn wait_for_nodes(&self, restart_nodes: impl Fn() -> Result<()>) -> Result<()> {
+        let probe = ReadinessProbe::new(&ClientConfig::load(&self.get_client_config_path())?)?;
+        for node in self.get_node_ids() {
+            let process = self.get_process(node);
+            let client_address = self.get_client_address(node)?;
+            let start_time = Instant::now();
+            loop {
+                if !process.is_expected_to_respond()? {
+                    restart_nodes()?;
+                    if !process.is_expected_to_respond()? {
+                        break;
+                    }
+                }
+                let Err(cause) = probe.check_node(&client_address) else { break };
+                ensure!(
+                    start_time.elapsed() < READINESS_TIMEOUT,
+                    "node={node} is not ready after timeout={READINESS_TIMEOUT:?}: {cause}; {}",
+                    process.quote_log()
+                );
+                thread::sleep(READINESS_POLL_INTERVAL);
+                restart_nodes()?;
+            }
         }
         Ok(())
     }

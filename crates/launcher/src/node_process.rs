@@ -109,8 +109,20 @@ impl NodeProcess {
         Ok(!state.is_paused && (state.child.is_some() || self.get_pid().is_some()))
     }
 
+    /// Whether the node is down, and this launcher has not started it.
+    pub(crate) fn needs_start(&self) -> bool {
+        !self.has_child() && self.get_pid().is_none()
+    }
+
+    fn has_child(&self) -> bool {
+        self.state.lock().child.is_some()
+    }
+
+    /// Does nothing unless this launcher started the process.
     pub(crate) fn wait_until_started(&self) -> Result<()> {
-        self.wait_until("start", || Ok(self.has_exited_cleanly()? || self.get_pid().is_some()))
+        self.wait_until("start", || {
+            Ok(!self.has_child() || self.has_exited_cleanly()? || self.get_pid().is_some())
+        })
     }
 
     pub(crate) fn wait_until_exited(&self) -> Result<()> {

@@ -93,6 +93,25 @@ fn cluster_up_restarts_only_stopped_nodes_and_keeps_their_data() {
     assert!(cluster.get_pid(NodeId(4)).is_some());
 }
 
+/// A paused process stands for one that has been killed and still holds its lock.
+#[test]
+fn cluster_up_restarts_a_node_that_was_still_exiting_when_the_command_began() {
+    let workspace = Workspace::new();
+    let cluster = workspace.start_counter_cluster();
+    cluster.kill_node(NodeId(3)).unwrap();
+    cluster.pause_node(NodeId(1)).unwrap();
+    cluster.pause_node(NodeId(2)).unwrap();
+    let report = std::thread::scope(|scope| {
+        let command = scope.spawn(|| workspace.expect_success("cluster up --data-dir data"));
+        // Nodes start in order, so the command has found the other two running.
+        wait_until(|| cluster.get_pid(NodeId(3)).is_some());
+        (1..=2).for_each(|node| cluster.kill_node(NodeId(node)).unwrap());
+        command.join().unwrap()
+    });
+    assert!(report.contains("3-node cluster is ready"), "{report}");
+    assert_eq!(workspace.expect_success("call counter get"), "2");
+}
+
 #[test]
 fn removed_node_exits_and_does_not_block_cluster_up() {
     let workspace = Workspace::new();
