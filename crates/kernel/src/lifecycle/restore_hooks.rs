@@ -118,8 +118,9 @@ impl Kernel {
         scan.next_page_time = now + SCAN_INTERVAL;
         let page = self.store.scan_bounded_page(&mut scan.remaining, SCAN_PAGE_ROW_COUNT);
         for (RestoreHookKey(component), generation) in page {
+            // Any event runs the hook first, but an admin request does not.
             if generation != self.names.get_generation()
-                && self.scheduler.get_queue_length(component) == 0
+                && self.scheduler.iter_lanes(component).all(|lane| lane == Lane::Admin)
             {
                 // The root's name has no watcher, so this is dropped after the hook has run.
                 let event =

@@ -82,6 +82,22 @@ fn hooks_of_idle_components_run_a_few_at_a_time_in_each_generation() {
 }
 
 #[test]
+fn hook_runs_in_a_component_that_has_only_admin_requests_queued() {
+    let config = KernelConfig { max_slice_event_count: 1, ..Default::default() };
+    let mut client = Client::with_config(2, config);
+    let (module, _) = register_hooked_service(&mut client);
+    let Spawned { root, admin } = spawn_module(&mut client, module);
+    client.run_until_idle();
+    for _ in 0..5 {
+        client.submit_command(create_call(admin, UPGRADE, create_upgrade(module, ())));
+    }
+    client.run_until(|cluster| cluster.get_statistics(2).queued_event_count > 0);
+    start_generation(&mut client);
+    client.run_until_idle();
+    assert_eq!(read_log(&mut client, root), ["Count(1)"]);
+}
+
+#[test]
 fn component_serves_nothing_until_its_hook_has_committed() {
     let mut client = Client::new(2);
     let (module, is_failing) = register_hooked_service(&mut client);
