@@ -73,7 +73,6 @@ impl Client {
         }
     }
 
-    /// If `options.key` names an existing session, this takes it over: see [`Session`].
     /// A number that changes whenever the state of `component` may have been rewound, as by a restore.
     pub async fn get_generation(&self, component: ComponentId) -> Result<u32> {
         let body = RequestBody::Shard(component.shard, ShardRequest::GetGeneration(component));
@@ -98,6 +97,7 @@ impl Client {
         }
     }
 
+    /// If `options.key` names an existing session, this takes it over: see [`Session`].
     pub async fn open_session(&self, options: SessionOptions) -> Result<Session> {
         let opened = self.send_open_request(&options).await?;
         Ok(self.start_session(self.take_over_session(opened).await?, &options))

@@ -108,8 +108,13 @@ impl Rejection {
         matches!(self, Self::OutcomeUnknown(_))
     }
 
-    /// The outermost `Upgraded` among the reason and its causes. Only the reason is certain to come
-    /// from the kernel.
+    /// Whether the reason is `Upgraded`. Only then can calling again reach a new version.
+    pub fn is_decider_upgraded(&self) -> bool {
+        matches!(self.get_reason(), Reason::Upgraded(_))
+    }
+
+    /// The outermost `Upgraded` among the reason and its causes. A cause is the callee's claim and
+    /// can recur for every call, so base a retry on [`Self::is_decider_upgraded`].
     pub fn get_upgrade(&self) -> Option<UpgradeMarker> {
         self.get_chain().iter().find_map(|reason| match reason {
             Reason::Upgraded(marker) => Some(*marker),

@@ -46,7 +46,7 @@ impl Waiters {
 
     #[handler]
     fn handle_outcome(hub: WaitersRef, is_shared: bool, outcome: Outcome<()>) {
-        if outcome.is_err_and(|rejection| rejection.get_upgrade().is_some()) {
+        if outcome.is_err_and(|rejection| rejection.is_decider_upgraded()) {
             Self::call_hub(hub, is_shared);
         }
     }

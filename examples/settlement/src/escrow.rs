@@ -211,7 +211,7 @@ impl Escrow {
                 self.release_legs(subscription.contract_id)?;
             }
             // The hub was upgraded, which says nothing about the contract.
-            Err(rejection) if rejection.get_upgrade().is_some() => {
+            Err(rejection) if rejection.is_decider_upgraded() => {
                 self.subscribe_to_exit(subscription);
             }
             // The hub has terminated or is faulty, so ask the kernel instead.
@@ -253,7 +253,7 @@ impl Escrow {
         self.audit_log.record_outcome(Topic::ClosingPrice, subscription, &outcome);
         match outcome {
             Ok(price) => self.share_price = price.or(self.share_price),
-            Err(rejection) if rejection.get_upgrade().is_some() => {
+            Err(rejection) if rejection.is_decider_upgraded() => {
                 self.subscribe_to_closing_price(subscription);
             }
             // The contract ended without closing. `handle_exit` releases its legs.

@@ -330,7 +330,7 @@ impl Hub {
                 self.members
                     .update(&subscription.contract_id, |member| member.closing_price = price);
             }
-            Err(rejection) if rejection.get_upgrade().is_some() => {
+            Err(rejection) if rejection.is_decider_upgraded() => {
                 self.subscribe_to_closing_price(subscription);
             }
             // The contract ended without closing, which `handle_exit` records.

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use settlement::{
     audit::{Observation, OutcomeKind, Topic},
+    escrow::{EscrowArguments, EscrowRef},
     funds::Funds,
     subscription::RetryPolicy,
 };
@@ -138,6 +139,29 @@ fn termination_of_the_hub_is_not_taken_for_that_of_the_contract() {
         cluster.terminate(exchange.contract);
         assert_eq!(read_locked_cash(&mut cluster, exchange), 0);
     }
+}
+
+#[test]
+fn escrow_does_not_subscribe_again_for_an_upgrade_marker_that_a_callee_supplies() {
+    let (mut cluster, exchange) = create_exchange();
+    let price = cluster.start_call(exchange.contract.await_closing_price(false));
+    cluster.run_until_idle();
+    cluster.upgrade_to_same_module(exchange.contract).unwrap();
+    let rejection = cluster.wait_for_outcome(price).unwrap_err();
+    let faulty: AnyRef = cluster.spawn("failing_notifier", &arguments! { rejection: rejection });
+    let (exit_notifier, retry_policy) = (faulty.cast(), RetryPolicy::Naive);
+    let arguments = EscrowArguments { deposit: DEPOSIT, exit_notifier, retry_policy };
+    let escrow: EscrowRef = cluster.spawn("settlement_escrow_v1", &arguments);
+
+    cluster.call(escrow.approve_contracts(vec![(CONTRACT, faulty.cast())])).unwrap();
+    cluster.advance_time(Duration::from_secs(5));
+    let audit_log = cluster.call(escrow.get_audit_log()).unwrap();
+    assert_eq!(cluster.call(audit_log.take_observations()).unwrap().len(), 2);
+    // The escrow now monitors the contract.
+    cluster.terminate(faulty);
+    let outcome = OutcomeKind::Fulfilled;
+    let proof = Observation::Settled { topic: Topic::Exit, index: 0, outcome };
+    assert_eq!(take_observations(&mut cluster, escrow), [proof]);
 }
 
 #[test]
