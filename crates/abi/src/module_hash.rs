@@ -2,19 +2,32 @@
 
 use std::{fmt, str::FromStr};
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 
 use crate::ParseIdError;
 
 /// BLAKE3 hash of a module's bytes. Serialized as 64 hexadecimal digits in every format, so that
 /// it can be written in JSON arguments.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-#[serde(into = "String", try_from = "String")]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Deserialize)]
+#[serde(try_from = "String")]
 pub struct ModuleHash(pub [u8; 32]);
+
+impl ModuleHash {
+    fn encode_digits<'a>(&self, buffer: &'a mut [u8; 64]) -> &'a str {
+        hex::encode_to_slice(self.0, buffer).expect("the buffer has two digits for each byte");
+        str::from_utf8(buffer).expect("hexadecimal digits are ASCII")
+    }
+}
+
+impl Serialize for ModuleHash {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_str(self.encode_digits(&mut [0; 64]))
+    }
+}
 
 impl fmt::Display for ModuleHash {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.pad(&hex::encode(self.0))
+        formatter.pad(self.encode_digits(&mut [0; 64]))
     }
 }
 

@@ -298,8 +298,17 @@ impl<K: Key> TableCache<K> {
         }
     }
 
-    /// Writes the changed rows to the overlay.
+    /// Writes the changed rows to the overlay. Each batch calls this for every table, and most have
+    /// nothing to write.
+    #[inline]
     pub fn flush(&mut self, backend: &mut Backend) {
+        if !self.dirty_indexes.is_empty() || self.created_rows.len() > MAX_CREATED_ROW_COUNT {
+            self.write_dirty_rows(backend);
+        }
+    }
+
+    #[inline(never)]
+    fn write_dirty_rows(&mut self, backend: &mut Backend) {
         for index in self.dirty_indexes.drain(..) {
             if let Some(cached) = self.rows.get_mut(index).filter(|cached| cached.is_dirty) {
                 self.estimated_bytes -= cached.estimate_bytes();
@@ -329,7 +338,16 @@ impl<K: Key> TableCache<K> {
     }
 
     /// Frees as much as was added since the previous call, so the caller's slices bound its work.
+    #[inline]
     pub fn evict(&mut self, backend: &mut Backend, limit_bytes: usize) {
+        if self.get_evictable_bytes() > limit_bytes || self.rows.capacity() > MAX_SPARSE_SLOT_COUNT
+        {
+            self.evict_and_compact_rows(backend, limit_bytes);
+        }
+    }
+
+    #[inline(never)]
+    fn evict_and_compact_rows(&mut self, backend: &mut Backend, limit_bytes: usize) {
         let is_full = self.get_evictable_bytes() > limit_bytes;
         while self.get_evictable_bytes() > limit_bytes {
             let index = self.eviction_index;

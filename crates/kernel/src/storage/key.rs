@@ -237,8 +237,9 @@ impl KeyRange {
         }
     }
 
+    /// Every deadline query tests some default ranges, so those need no comparison.
     pub fn is_empty(&self) -> bool {
-        self.start >= self.end
+        self.end.is_empty() || self.start >= self.end
     }
 
     pub fn contains(&self, encoded_key: &[u8]) -> bool {
