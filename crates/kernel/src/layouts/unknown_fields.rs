@@ -5,9 +5,12 @@
 //!
 //! - A struct at a path that held one before keeps that one's fields.
 //! - A struct that equals one that has *left* its path takes that one's fields, if it is at a new
-//!   path or has *replaced* another, which means that it differs from it in several fields.
+//!   path or has *replaced* another, which means that it differs from it in several fields. Amounts
+//!   also become equal by arithmetic, so this needs more evidence: see `classify_match`.
 //! - A struct at a new path that equals none may be a removed struct after a change, or another
-//!   value. Either guess could be wrong, so the delivery fails if a removed field is not empty.
+//!   value. So may the struct at a path from which another has moved.
+//!
+//! Where either guess could be wrong, the delivery fails unless the fields are empty.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -16,7 +19,7 @@ use vatwork_abi::{
     layout::{Layouts, TypeIndex},
 };
 
-use super::values::{Content, Node, ValueInterpreter, is_empty_value};
+use super::values::{Content, FieldChanges, Node, ValueInterpreter, is_empty_value};
 
 /// One changed field is an ordinary update, even if the result equals another struct.
 const MIN_REPLACED_FIELD_COUNT: usize = 2;
@@ -33,8 +36,18 @@ pub struct ValueChange<'a> {
     pub can_hold_fields: bool,
     /// A handler consumes its context, so the fields that do not move with it are dropped.
     pub is_context: bool,
-    /// The delivery removed the element, and then inserted one under the same key.
-    pub is_reinserted: bool,
+    pub write_kind: WriteKind,
+}
+
+/// How a delivery overwrote a record that it had read.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub enum WriteKind {
+    /// The record is an object, or the element that it had read last, as in `Map::update`.
+    Update,
+    /// It removed the element, and then inserted one under the same key.
+    Reinsertion,
+    #[default]
+    Other,
 }
 
 /// The name of a field that would be lost or misplaced if the module moved a value and changed it.
@@ -47,7 +60,8 @@ pub fn transfer_fields(
     changes: &mut [ValueChange],
 ) -> Result<Vec<bool>, AmbiguousField> {
     let mut transfer = Transfer::new(layouts);
-    for change in changes.iter_mut() {
+    for (index, change) in changes.iter_mut().enumerate() {
+        transfer.record = RecordWrite { index, kind: change.write_kind };
         let (node, first_index) = (Node::new(change.value_type), transfer.departed.len());
         let Some(old) = change.old.as_deref_mut() else { continue };
         if !change.has_preserved_fields {
@@ -59,25 +73,39 @@ pub fn transfer_fields(
         }
     }
     transfer.check_reinsertions(changes)?;
-    let have_fields = changes.iter_mut().map(|change| {
+    let have_fields = changes.iter_mut().enumerate().map(|(index, change)| {
+        transfer.record = RecordWrite { index, kind: change.write_kind };
         let mut node = Node::new(change.value_type);
         node.is_movable = !change.can_hold_fields;
         let old = change.old.as_deref();
         change.new.as_mut().is_some_and(|new| transfer.add_fields(node, old, new))
     });
     let have_fields = have_fields.collect();
-    let lost = transfer.departed.into_iter().filter(|gone| !gone.is_moved);
-    let mut ambiguous = lost.filter(|gone| transfer.ambiguous_types.contains(&gone.node.index));
-    ambiguous
-        .find_map(|gone| gone.valuable_field)
-        .map_or(Ok(have_fields), |name| Err(AmbiguousField(name)))
+    transfer.find_ambiguous_field().map_or(Ok(have_fields), |name| Err(AmbiguousField(name)))
 }
 
-/// A struct that is no longer at its path: one that is replaced, or is removed with unknown fields.
+#[derive(Clone, Copy, Default)]
+struct RecordWrite {
+    /// The index of its [`ValueChange`].
+    index: usize,
+    kind: WriteKind,
+}
+
+/// Why a new struct equals a departed one.
+enum MatchCause {
+    Move,
+    Coincidence,
+    Unknown,
+}
+
+/// A struct that is no longer at its path, because it is replaced or removed.
 struct DepartedStruct<'a> {
     node: Node<'a>,
     item: Item,
-    /// If it is removed, the name of an unknown field, at any depth, whose value is not empty.
+    record: RecordWrite,
+    /// How it differs from the struct that replaces it. `None` if it is removed.
+    replacement: Option<FieldChanges>,
+    /// The name of an unknown field, at any depth, whose value is not empty.
     valuable_field: Option<String>,
     /// The index in [`Transfer::departed`] of the first struct that was removed with this one.
     first_index: usize,
@@ -90,21 +118,38 @@ struct Transfer<'a> {
     /// Indexes of `departed`, by type and by what the module saw of them. `None` if structs that
     /// look alike to the module have different unknown fields.
     departed_indexes: BTreeMap<TypeIndex, BTreeMap<Content, Option<Vec<usize>>>>,
+    /// The types of which a struct with unknown fields is removed.
     removed_types: BTreeSet<TypeIndex>,
     /// The removed types of which a struct at a new path matches none, or several different ones.
     ambiguous_types: BTreeSet<TypeIndex>,
+    /// The replaced structs whose fields stay at their path.
+    inherited_contents: BTreeSet<(TypeIndex, Content)>,
+    /// A field of the first match whose cause is unknown.
+    ambiguous_field: Option<String>,
+    /// The record that is being traversed.
+    record: RecordWrite,
 }
 
 impl<'a> Transfer<'a> {
     fn new(layouts: &'a Layouts) -> Self {
         let (departed, departed_indexes, removed_types, ambiguous_types) = Default::default();
-        let values = ValueInterpreter::new(layouts);
-        Self { values, departed, departed_indexes, removed_types, ambiguous_types }
+        let (inherited_contents, ambiguous_field, record) = Default::default();
+        Self {
+            values: ValueInterpreter::new(layouts),
+            departed,
+            departed_indexes,
+            removed_types,
+            ambiguous_types,
+            inherited_contents,
+            ambiguous_field,
+            record,
+        }
     }
 
-    fn is_replaced(&self, node: Node<'a>, old: &Item, new: &Item) -> bool {
-        self.values.is_struct(node, old)
-            && self.values.count_changed_fields(node, old, new) >= MIN_REPLACED_FIELD_COUNT
+    fn find_replacement(&self, node: Node<'a>, old: &Item, new: &Item) -> Option<FieldChanges> {
+        let changes =
+            self.values.is_struct(node, old).then(|| self.values.compare_fields(node, old, new));
+        changes.filter(|changes| changes.count >= MIN_REPLACED_FIELD_COUNT)
     }
 
     fn find_departures(&mut self, node: Node<'a>, old: &Item, new: Option<&Item>) {
@@ -113,8 +158,9 @@ impl<'a> Transfer<'a> {
             self.find_unknown_fields(node, old, true);
             return;
         };
-        if self.is_replaced(node, old, new) {
-            self.add_departure(node, old, None, self.departed.len());
+        if let replacement @ Some(_) = self.find_replacement(node, old, new) {
+            let valuable_field = self.find_unknown_fields(node, old, false).flatten();
+            self.add_departure(node, old, replacement, valuable_field, self.departed.len());
         }
         let new_parts = BTreeMap::from_iter(self.values.index_parts(node, new));
         for (segment, part) in self.values.index_parts(node, old) {
@@ -124,7 +170,7 @@ impl<'a> Transfer<'a> {
     }
 
     /// Returns `None` if `item` has no unknown field, and otherwise the name of a valuable one. With
-    /// `is_removed`, the structs that hold them depart.
+    /// `is_removed`, its structs depart.
     fn find_unknown_fields(
         &mut self,
         node: Node<'a>,
@@ -145,18 +191,20 @@ impl<'a> Transfer<'a> {
         }
         let fields = self.values.list_unknown_fields(node, item).into_iter();
         found.extend(fields.map(|(name, value)| (!is_empty_value(value)).then(|| name.clone())));
-        let valuable_field = (!found.is_empty()).then(|| found.into_iter().flatten().next())?;
+        let found = (!found.is_empty()).then(|| found.into_iter().flatten().next());
         if is_removed && self.values.is_struct(node, item) {
-            self.removed_types.insert(node.index);
-            self.add_departure(node, item, valuable_field.clone(), first_index);
+            self.removed_types.extend(found.is_some().then_some(node.index));
+            // One without unknown fields must not inherit those of a struct that it replaces.
+            self.add_departure(node, item, None, found.clone().flatten(), first_index);
         }
-        Some(valuable_field)
+        found
     }
 
     fn add_departure(
         &mut self,
         node: Node<'a>,
         item: &Item,
+        replacement: Option<FieldChanges>,
         valuable_field: Option<String>,
         first_index: usize,
     ) {
@@ -171,6 +219,8 @@ impl<'a> Transfer<'a> {
         self.departed.push(DepartedStruct {
             node,
             item,
+            record: self.record,
+            replacement,
             valuable_field,
             first_index,
             is_moved: false,
@@ -181,14 +231,14 @@ impl<'a> Transfer<'a> {
     /// The module may have exchanged the records, or updated them.
     fn check_reinsertions(&mut self, changes: &[ValueChange]) -> Result<(), AmbiguousField> {
         let (mut old_contents, mut new_contents) = (BTreeMap::new(), Vec::new());
-        for change in changes.iter().filter(|change| change.is_reinserted) {
+        for change in changes.iter().filter(|change| change.write_kind == WriteKind::Reinsertion) {
             let Some((old, new)) = change.old.as_deref().zip(change.new.as_deref()) else {
                 continue;
             };
             let node = self.values.resolve_node(Node::new(change.value_type));
             let [old_content, new_content] =
                 [old, new].map(|item| (node.index, self.values.encode_canonically(node, item)));
-            if old_content != new_content && !self.is_replaced(node, old, new) {
+            if old_content != new_content && self.find_replacement(node, old, new).is_none() {
                 let field = self.find_unknown_fields(node, old, false).flatten();
                 old_contents.extend(field.map(|field| (old_content, field)));
                 new_contents.push(new_content);
@@ -202,22 +252,95 @@ impl<'a> Transfer<'a> {
     fn add_fields(&mut self, node: Node<'a>, old: Option<&Item>, new: &mut Item) -> bool {
         let node = self.values.resolve_node(node);
         let old = old.filter(|old| have_same_container(old, new));
-        if self.departed_indexes.contains_key(&node.index)
-            && self.values.is_struct(node, new)
-            && old.is_none_or(|old| self.is_replaced(node, old, new))
-        {
-            if let Some(index) = self.take_departure(node, new) {
-                let DepartedStruct { node, ref item, first_index, .. } = self.departed[index];
-                let item = item.clone();
-                self.departed[first_index..=index].iter_mut().for_each(|gone| gone.is_moved = true);
-                return self.copy_fields(node, Some(&item), new);
-            }
-            if old.is_none() && self.removed_types.contains(&node.index) {
-                self.ambiguous_types.insert(node.index);
-                return false;
+        if !self.departed_indexes.contains_key(&node.index) || !self.values.is_struct(node, new) {
+            return self.copy_fields(node, old, new);
+        }
+        let replacement = old.and_then(|old| self.find_replacement(node, old, new));
+        if old.is_some() && replacement.is_none() {
+            return self.copy_fields(node, old, new);
+        }
+        if let Some(index) = self.find_departure(node, new) {
+            match self.classify_match(&self.departed[index], replacement) {
+                MatchCause::Move => return self.move_fields(index, old.is_none(), new),
+                MatchCause::Coincidence => {}
+                MatchCause::Unknown => {
+                    let own_field =
+                        old.and_then(|old| self.find_unknown_fields(node, old, false)?);
+                    let field = own_field.or_else(|| self.departed[index].valuable_field.clone());
+                    self.ambiguous_field = self.ambiguous_field.take().or(field);
+                }
             }
         }
+        if let Some(old) = old {
+            self.inherited_contents.insert((node.index, self.values.encode_canonically(node, old)));
+        } else if self.removed_types.contains(&node.index) {
+            self.ambiguous_types.insert(node.index);
+            return false;
+        }
         self.copy_fields(node, old, new)
+    }
+
+    /// Why a struct of the current record equals `source`. `replacement` is how it differs from the
+    /// struct that its path held, if there was one.
+    fn classify_match(
+        &self,
+        source: &DepartedStruct,
+        replacement: Option<FieldChanges>,
+    ) -> MatchCause {
+        let Some(changes) = replacement else {
+            // A new zero balance also equals the former value of any balance that is credited.
+            let was_empty = source
+                .replacement
+                .is_some_and(|changes| changes.were_empty && !changes.has_identifier);
+            return if was_empty { MatchCause::Coincidence } else { MatchCause::Move };
+        };
+        let kinds = [self.record.kind, source.record.kind];
+        let are_separate_updates =
+            kinds == [WriteKind::Update; 2] && self.record.index != source.record.index;
+        match source.replacement {
+            Some(_) if kinds.contains(&WriteKind::Reinsertion) => MatchCause::Move,
+            _ if changes.are_empty => MatchCause::Coincidence,
+            _ if changes.has_identifier => MatchCause::Move,
+            // Adding a removed balance to a zero one gives the same result as moving it.
+            None if !changes.were_empty => MatchCause::Move,
+            Some(_) if are_separate_updates => MatchCause::Coincidence,
+            _ => MatchCause::Unknown,
+        }
+    }
+
+    /// Gives `new` the fields of the departed struct `index`.
+    fn move_fields(&mut self, index: usize, is_at_new_path: bool, new: &mut Item) -> bool {
+        let source = &mut self.departed[index];
+        // A copy was stored, and then the original was updated: the fields belong to both.
+        if is_at_new_path
+            && source
+                .replacement
+                .is_some_and(|changes| changes.has_kept_field && !changes.has_identifier)
+        {
+            source.valuable_field = None;
+        }
+        let (node, item, first_index) = (source.node, source.item.clone(), source.first_index);
+        self.departed[first_index..=index].iter_mut().for_each(|gone| gone.is_moved = true);
+        self.copy_fields(node, Some(&item), new)
+    }
+
+    /// A field that is not empty, and may have been lost, duplicated or given to another struct.
+    fn find_ambiguous_field(&self) -> Option<String> {
+        let ambiguous =
+            self.departed.iter().filter(|gone| match (gone.replacement, gone.is_moved) {
+                (None, false) => self.ambiguous_types.contains(&gone.node.index),
+                (Some(_), true) => self.inherited_contents.contains(&(
+                    gone.node.index,
+                    self.values.encode_canonically(gone.node, &gone.item),
+                )),
+                _ => false,
+            });
+        ambiguous
+            .map(|gone| &gone.valuable_field)
+            .chain([&self.ambiguous_field])
+            .flatten()
+            .next()
+            .cloned()
     }
 
     fn copy_fields(&mut self, node: Node<'a>, old: Option<&Item>, new: &mut Item) -> bool {
@@ -246,11 +369,13 @@ impl<'a> Transfer<'a> {
         has_added
     }
 
-    /// The departed struct that `new` must be, if it is one.
-    fn take_departure(&mut self, node: Node<'a>, new: &Item) -> Option<usize> {
+    /// The index of a departed struct that equals `new` and has not moved.
+    fn find_departure(&mut self, node: Node<'a>, new: &Item) -> Option<usize> {
         let candidates = self.departed_indexes.get_mut(&node.index).filter(|_| !node.is_movable)?;
         let candidates = candidates.get_mut(&self.values.encode_canonically(node, new))?;
-        candidates.as_mut()?.pop().filter(|index| !self.departed[*index].is_moved)
+        let candidates = candidates.as_mut()?;
+        while candidates.pop_if(|index| self.departed[*index].is_moved).is_some() {}
+        candidates.last().copied()
     }
 }
 

@@ -81,6 +81,20 @@ pub enum PathSegment {
     Itself(Content),
 }
 
+/// The fields in which two structs differ.
+#[derive(Clone, Copy)]
+pub struct FieldChanges {
+    pub count: usize,
+    /// Whether one holds text, bytes or a reference, which arithmetic cannot match by coincidence.
+    pub has_identifier: bool,
+    /// Whether another field is unchanged and not empty.
+    pub has_kept_field: bool,
+    /// Whether all are empty in the old struct.
+    pub were_empty: bool,
+    /// Whether all are empty in the new struct.
+    pub are_empty: bool,
+}
+
 pub struct ValueInterpreter<'a> {
     layouts: &'a Layouts,
     /// For each struct and enum that has been met, the indexes of its members by name.
@@ -256,11 +270,22 @@ impl<'a> ValueInterpreter<'a> {
         }
     }
 
-    /// The number of fields in which two values of the resolved struct `node` differ for the module.
-    pub fn count_changed_fields(&self, node: Node<'a>, old: &Item, new: &Item) -> usize {
-        let [mut old, new] = [old, new].map(|item| self.canonicalize_fields(node, item));
-        new.into_iter().filter(|(index, value)| old.remove(index).as_ref() != Some(value)).count()
-            + old.len()
+    /// How two values of the resolved struct `node` differ for the module.
+    pub fn compare_fields(&self, node: Node<'a>, old: &Item, new: &Item) -> FieldChanges {
+        let [old, new] = [old, new].map(|item| self.canonicalize_fields(node, item));
+        let (kept, changed): (Vec<&usize>, Vec<_>) =
+            (BTreeSet::from_iter(old.keys().chain(new.keys())).into_iter())
+                .partition(|index| old.get(index) == new.get(index));
+        let mut values =
+            changed.iter().flat_map(|index| [old.get(index), new.get(index)]).flatten();
+        FieldChanges {
+            count: changed.len(),
+            has_identifier: values
+                .any(|value| matches!(value, Item::Text(_) | Item::Bytes(_) | Item::Name(_))),
+            has_kept_field: !kept.is_empty(),
+            were_empty: changed.iter().all(|index| !old.contains_key(index)),
+            are_empty: changed.iter().all(|index| !new.contains_key(index)),
+        }
     }
 
     /// The fields that are not empty, by index.

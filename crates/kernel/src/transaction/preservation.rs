@@ -13,7 +13,7 @@ use super::{Effect, Scope, Trap, check_limit, check_value_size};
 use crate::{
     layouts::{
         stamps::Stamps,
-        unknown_fields::{AmbiguousField, ValueChange, transfer_fields},
+        unknown_fields::{AmbiguousField, ValueChange, WriteKind, transfer_fields},
         values::select_value,
     },
     storage::{
@@ -30,6 +30,8 @@ const COST_UNIT_NS: u64 = 100;
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum ElementAccess {
     Read,
+    /// It was overwritten before any other element was read.
+    Updated,
     Removed,
     /// It was overwritten unread, so nothing that the delivery writes derives from it.
     Replaced,
@@ -39,15 +41,25 @@ pub enum ElementAccess {
 #[derive(Default)]
 pub struct ReadSet {
     elements: BTreeMap<(LocalName, Vec<u8>), ElementAccess>,
+    last_read_element: Option<(LocalName, Vec<u8>)>,
     /// The context of the running handler.
     pub context: Option<(SchemaIndex, Record)>,
 }
 
 impl ReadSet {
     pub fn record_access(&mut self, collection: LocalName, key: &[u8], access: ElementAccess) {
-        let recorded = self.elements.entry((collection, key.to_vec())).or_insert(access);
-        if (*recorded, access) == (ElementAccess::Read, ElementAccess::Removed) {
-            *recorded = access;
+        use ElementAccess::*;
+        let element = (collection, key.to_vec());
+        let recorded = self.elements.entry(element.clone()).or_insert(access);
+        match (*recorded, access) {
+            (Read | Updated, Removed) => *recorded = Removed,
+            (Read, Replaced) if self.last_read_element.as_ref() == Some(&element) => {
+                *recorded = Updated
+            }
+            _ => {}
+        }
+        if access != Replaced {
+            self.last_read_element = Some(element);
         }
     }
 }
@@ -57,13 +69,12 @@ struct Change<'a> {
     schema: SchemaIndex,
     old: Option<Record>,
     new: Option<&'a mut Record>,
-    /// The delivery removed the element before it inserted one under the same key.
-    is_reinserted: bool,
+    write_kind: WriteKind,
 }
 
 impl<'a> Change<'a> {
     fn new(schema: SchemaIndex, old: Option<Record>, new: Option<&'a mut Record>) -> Self {
-        Self { schema, old, new, is_reinserted: false }
+        Self { schema, old, new, write_kind: WriteKind::Other }
     }
 }
 
@@ -104,7 +115,8 @@ impl Scope<'_> {
                 Some(Referent::Object(stored)) => stored.record.clone(),
                 _ => None,
             };
-            changes.push(Change::new(object.value.kind, old, object.value.record.as_mut()));
+            let (schema, new) = (object.value.kind, object.value.record.as_mut());
+            changes.push(Change { schema, old, new, write_kind: WriteKind::Update });
         }
         for (name, elements) in &mut staged.elements {
             let collection = staged.collections[name].value;
@@ -116,8 +128,12 @@ impl Scope<'_> {
                     None | Some(ElementAccess::Replaced) => None,
                     Some(_) => self.store.get(key).cloned(),
                 };
-                let is_reinserted = access == Some(ElementAccess::Removed) && new.is_some();
-                changes.push(Change { schema, old, new: new.as_mut(), is_reinserted });
+                let write_kind = match access {
+                    Some(ElementAccess::Updated) => WriteKind::Update,
+                    Some(ElementAccess::Removed) if new.is_some() => WriteKind::Reinsertion,
+                    _ => WriteKind::Other,
+                };
+                changes.push(Change { schema, old, new: new.as_mut(), write_kind });
             }
         }
         for effect in &mut staged.effects {
@@ -165,13 +181,13 @@ fn merge_records(
         has_preserved_fields: has_preserved_fields(change),
         can_hold_fields: writer.merged_number.is_some(),
         is_context: writer.is_handler,
-        is_reinserted: change.is_reinserted,
+        write_kind: change.write_kind,
     });
     let have_fields = transfer_fields(layouts, &mut Vec::from_iter(values)).map_err(|AmbiguousField(name)| {
         format!(
-            "this delivery removes a value that holds the field {name:?} of a later version, and \
-             stores another value of its type that the field may or may not belong to: upgrade to a \
-             module that has the field"
+            "this delivery removes or replaces a value that holds the field {name:?} of a later \
+             version, and stores another value of its type that the field may or may not belong to: \
+             upgrade to a module that has the field"
         )
     })?;
     for ((change, writer, _, new), has_fields) in decoded.into_iter().zip(have_fields) {

@@ -1,6 +1,8 @@
 //! Changes that must not alter a stored value, and changes that must be accepted. The first version
 //! is built with the current SDK, and again with the released one.
 
+mod rolled_back_writes;
+
 use serde::Serialize;
 use vatwork_engine::describe_module;
 use vatwork_sdk::prelude::*;

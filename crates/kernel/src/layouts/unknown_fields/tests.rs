@@ -6,7 +6,7 @@ use serde_json::{Value as Json, json};
 use vatwork_abi::codec::{Item, decode_value, encode_value};
 use vatwork_sdk::prelude::*;
 
-use super::{AmbiguousField, ValueChange, transfer_fields};
+use super::{AmbiguousField, ValueChange, WriteKind, transfer_fields};
 use crate::layouts::test_support::create_state_manifest;
 
 #[data]
@@ -46,7 +46,7 @@ fn convert_to_item(json: &Json) -> Item {
 /// What is stored when a module reads and writes these records of type `T`, or the ambiguous field.
 fn rewrite_records<T: Data>(
     records: &[(Json, Json)],
-    is_reinserted: bool,
+    write_kind: WriteKind,
 ) -> Result<Vec<Json>, String> {
     let layouts = create_state_manifest::<T>().layouts.unwrap();
     let mut items: Vec<_> =
@@ -58,14 +58,14 @@ fn rewrite_records<T: Data>(
         has_preserved_fields: true,
         can_hold_fields: true,
         is_context: false,
-        is_reinserted,
+        write_kind,
     });
     transfer_fields(&layouts, &mut Vec::from_iter(changes)).map_err(|AmbiguousField(name)| name)?;
     Ok(items.iter().map(|[_, new]| decode_value(&encode_value(new).unwrap()).unwrap()).collect())
 }
 
 fn rewrite_book(old: Json, new: Json) -> Result<Json, String> {
-    rewrite_records::<Book>(&[(old, new)], false).map(|mut books| books.remove(0))
+    rewrite_records::<Book>(&[(old, new)], WriteKind::Update).map(|mut books| books.remove(0))
 }
 
 #[test]
@@ -152,12 +152,12 @@ fn field_follows_a_struct_that_replaces_another() {
     let mut noted = first.clone();
     noted["note"] = "a".into();
     let exchange = [(noted.clone(), second.clone()), (second.clone(), first.clone())];
-    for is_reinserted in [false, true] {
-        assert_eq!(
-            rewrite_records::<Order>(&exchange, is_reinserted),
-            Ok(vec![second.clone(), noted.clone()])
-        );
-    }
+    assert_eq!(
+        rewrite_records::<Order>(&exchange, WriteKind::Reinsertion),
+        Ok(vec![second.clone(), noted.clone()])
+    );
+    // Arithmetic on both records could have the same result.
+    assert_eq!(rewrite_records::<Order>(&exchange, WriteKind::Other), Err("note".into()));
     let old = json!({"best": {"id": 2, "quantity": 20, "note": "b"}, "orders": {"a": noted}});
     assert_eq!(
         rewrite_book(old, json!({"best": first, "orders": {}})),
@@ -171,8 +171,14 @@ fn exchange_of_one_field_is_an_update_unless_both_records_were_removed() {
         [1, 2].map(|id| (json!({"id": id, "note": id}), json!({"id": new_ids[id - 1]})))
     };
     let expected = vec![json!({"id": 2, "note": 1}), json!({"id": 1, "note": 2})];
-    assert_eq!(rewrite_records::<Order>(&create_transfer([2, 1]), false), Ok(expected));
-    assert_eq!(rewrite_records::<Order>(&create_transfer([2, 1]), true), Err("note".into()));
+    assert_eq!(rewrite_records::<Order>(&create_transfer([2, 1]), WriteKind::Other), Ok(expected));
+    assert_eq!(
+        rewrite_records::<Order>(&create_transfer([2, 1]), WriteKind::Reinsertion),
+        Err("note".into())
+    );
     let expected = vec![json!({"id": 3, "note": 1}), json!({"id": 4, "note": 2})];
-    assert_eq!(rewrite_records::<Order>(&create_transfer([3, 4]), true), Ok(expected));
+    assert_eq!(
+        rewrite_records::<Order>(&create_transfer([3, 4]), WriteKind::Reinsertion),
+        Ok(expected)
+    );
 }
