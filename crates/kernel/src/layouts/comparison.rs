@@ -560,12 +560,16 @@ impl<'a> Comparison<'a> {
         }
         let (writer, reader) = if context.usage == Usage::Result { (new, old) } else { (old, new) };
         let are_defaults_exact = self.old.has_declared_layouts() && self.new.has_declared_layouts();
-        let is_optional = |module: &ModuleDescription, field: &Field| {
-            matches!(module.get_type(field.value), Type::Optional(_))
+        // The default of an `Option` is not an empty sequence, and an author's type defines its own.
+        let classify_default = |module: &ModuleDescription, field: &Field| {
+            let value = module.get_type(field.value);
+            (matches!(value, Type::Optional(_)), matches!(value, Type::Named(_)))
         };
         let restores_empty_value = match reader.default {
             FieldDefault::Required => false,
-            FieldDefault::TypeDefault => is_optional(self.old, old) == is_optional(self.new, new),
+            FieldDefault::TypeDefault => {
+                classify_default(self.old, old) == classify_default(self.new, new)
+            }
             FieldDefault::Custom => !are_defaults_exact,
             FieldDefault::Unknown => reader.is_omitted_if_empty,
         };

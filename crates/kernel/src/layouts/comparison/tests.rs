@@ -159,6 +159,28 @@ fn omitted_empty_value_must_be_read_as_empty() {
 }
 
 #[test]
+fn omitted_sequence_cannot_become_a_type_with_its_own_default() {
+    #[data]
+    struct Omitting {
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        venues: Vec<u8>,
+    }
+    #[data]
+    struct Venues(Vec<u8>);
+    impl Default for Venues {
+        fn default() -> Self {
+            Self(vec![9])
+        }
+    }
+    #[data]
+    struct Wrapping {
+        #[serde(default)]
+        venues: Venues,
+    }
+    assert_refused::<Omitting, Wrapping>("would not be read as empty");
+}
+
+#[test]
 fn enum_can_gain_and_reorder_variants_but_not_lose_or_retag_them() {
     #[data]
     enum Old {
