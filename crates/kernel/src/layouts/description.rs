@@ -16,6 +16,8 @@ use super::{Budget, TooComplex, inference::infer_layouts};
 
 /// Parsing a text costs this many times as much as comparing it.
 const INFERENCE_WEIGHT: usize = 4;
+/// Inferred layouts are stored, and can be far larger than their texts. This bounds them at 8 MiB.
+const INFERRED_BYTES_PER_STEP: usize = 16;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ModuleLayouts {
@@ -77,9 +79,16 @@ impl ModuleDescription {
         for text in texts {
             (0..weight).try_for_each(|_| budget.add_text(text))?;
         }
-        let layouts = layouts.unwrap_or_else(|| {
-            Rc::new(ModuleLayouts { layouts: infer_layouts(&manifest), is_declared: false })
-        });
+        let layouts = match layouts {
+            Some(layouts) => layouts,
+            None => {
+                let layouts = infer_layouts(&manifest);
+                let bytes = postcard::experimental::serialized_size(&layouts)
+                    .expect("layouts can be encoded");
+                budget.add_steps(bytes / INFERRED_BYTES_PER_STEP)?;
+                Rc::new(ModuleLayouts { layouts, is_declared: false })
+            }
+        };
         Ok(Self { hash, manifest, layouts, record_indexes })
     }
 

@@ -118,10 +118,13 @@ fn find_container_suffix(fields: &[FieldSpec]) -> &str {
     let is_field_option = |suffix: &str| {
         [" #[skip_", " #[with=", " #[flatten]"].iter().any(|start| suffix.starts_with(start))
     };
-    for field in fields {
-        while !field.type_name.ends_with(suffix) || is_field_option(suffix) {
-            suffix = suffix[1..].find(" #[").map_or("", |index| &suffix[1 + index..]);
-        }
+    let common_lengths = fields.iter().map(|field| {
+        let pairs = field.type_name.bytes().rev().zip(suffix.bytes().rev());
+        pairs.take_while(|(own_byte, byte)| own_byte == byte).count()
+    });
+    let common_length = common_lengths.min().unwrap_or(0);
+    while suffix.len() > common_length || is_field_option(suffix) {
+        suffix = suffix[1..].find(" #[").map_or("", |index| &suffix[1 + index..]);
     }
     suffix
 }
@@ -138,6 +141,8 @@ struct Parser<'a> {
     /// The author's types that are being parsed, outermost first. `^n` counts from the end.
     enclosing_types: Vec<TypeIndex>,
     depth: usize,
+    /// How many more bytes `is_at_tuple` may read. Only unbalanced brackets exhaust it.
+    lookahead_bytes: usize,
     /// A collection's key ignores serde options.
     is_in_key: bool,
 }
@@ -154,6 +159,7 @@ impl<'a> Parser<'a> {
         parse: impl FnOnce(&mut Self) -> Option<T>,
     ) -> Option<T> {
         (self.input, self.depth, self.is_in_key) = (text, 0, false);
+        self.lookahead_bytes = text.len() * MAX_NESTING_DEPTH;
         self.enclosing_types.clear();
         parse(self).filter(|_| self.input.is_empty())
     }
@@ -357,7 +363,7 @@ impl<'a> Parser<'a> {
     fn parse_named_type(&mut self) -> Option<Parsed<'a>> {
         let (start, index) = (self.input, self.add_scalar(Type::UNIT));
         // A tuple struct with several fields cannot be told from a tuple, which is more common.
-        let is_tuple = is_tuple(start);
+        let is_tuple = self.is_at_tuple()?;
         self.enclosing_types.extend((!is_tuple).then_some(index));
         let (body, attributes) = if self.input.starts_with('(') {
             let body = self.parse_unnamed_fields()?;
@@ -376,6 +382,20 @@ impl<'a> Parser<'a> {
         let schema = self.versioned_types.and_then(|types| types.get(text)).copied();
         *self.layouts.get_type_mut(index) = create_named_type(schema, body);
         Some((index, attributes))
+    }
+
+    /// Whether the input starts with parentheses that directly hold a comma.
+    fn is_at_tuple(&mut self) -> Option<bool> {
+        if !self.input.starts_with('(') {
+            return Some(false);
+        }
+        let (mut bytes, mut depth) = (self.input.bytes(), 0);
+        let end = bytes.find(|byte| {
+            depth += i32::from(b"(<[{".contains(byte)) - i32::from(b")>]}".contains(byte));
+            depth == 0 || (depth == 1 && *byte == b',')
+        });
+        self.lookahead_bytes = self.lookahead_bytes.checked_sub(self.input.len() - bytes.len())?;
+        Some(end == Some(b','))
     }
 
     /// Parses `(A, B)`, `(A,)`, or the newtype `(A)`.
@@ -531,16 +551,6 @@ struct ParsedVariant<'a> {
     payload: Option<TypeIndex>,
     fields: Option<Vec<Field>>,
     attributes: Attributes<'a>,
-}
-
-/// Whether `text` starts with parentheses that directly hold a comma.
-fn is_tuple(text: &str) -> bool {
-    let mut depth = 0;
-    let end = text.bytes().find(|byte| {
-        depth += i32::from(b"(<[{".contains(byte)) - i32::from(b")>]}".contains(byte));
-        depth == 0 || (depth == 1 && *byte == b',')
-    });
-    text.starts_with('(') && end == Some(b',')
 }
 
 /// Without `schema`, the name is empty, which means that the version is unknown.

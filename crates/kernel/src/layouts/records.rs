@@ -485,9 +485,9 @@ impl RecordCheck<'_> {
             stamps.intern_stamp(schema.version, merged_modules, true)
         });
         // Nothing is known of such a record's layout.
-        let older_versions =
-            (schema.oldest_version..schema.version).filter(|_| !self.new.has_declared_layouts());
-        for version in older_versions.rev().take(MAX_WRITABLE_OLD_VERSION_COUNT) {
+        let old_version_count =
+            if self.new.has_declared_layouts() { 0 } else { MAX_WRITABLE_OLD_VERSION_COUNT };
+        for version in (schema.oldest_version..schema.version).rev().take(old_version_count) {
             self.budget.add_steps(stamps.stamps.len())?;
             stamps.intern_stamp(version, Vec::new(), false);
         }

@@ -1,14 +1,19 @@
 #![allow(dead_code)]
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use proptest::prelude::{ProptestConfig, proptest};
-use vatwork_abi::FieldSpec;
+use vatwork_abi::{FieldSpec, Manifest, layout::Type};
 use vatwork_sdk::prelude::*;
+use vatwork_types::hash_module;
 
 use crate::layouts::{
-    Budget,
+    Budget, TooComplex,
     comparison::{UnknownFieldPolicy, Usage, compare_types},
+    description::ModuleDescription,
     test_support::*,
 };
 
@@ -170,7 +175,7 @@ fn flattened_struct_is_inferred_as_its_fields() {
     assert_eq!(differences, Ok(Some(Vec::new())));
 }
 
-fn infer_from_texts(name: &str, texts: &[String]) {
+fn create_text_manifest(name: &str, texts: &[String]) -> Manifest {
     let mut manifest = remove_layouts(create_state_manifest::<u8>());
     let fields = texts.iter().map(|text| FieldSpec {
         name: name.into(),
@@ -178,7 +183,11 @@ fn infer_from_texts(name: &str, texts: &[String]) {
         is_optional: false,
     });
     manifest.kinds[0].schema.fields = fields.collect();
-    let layouts = super::infer_layouts(&manifest);
+    manifest
+}
+
+fn infer_from_texts(name: &str, texts: &[String]) {
+    let layouts = super::infer_layouts(&create_text_manifest(name, texts));
     let mut parts = layouts.types.iter().flat_map(|candidate| candidate.list_parts());
     assert!(parts.all(|part| (part.0 as usize) < layouts.types.len()));
 }
@@ -188,6 +197,21 @@ fn deeply_nested_text_does_not_overflow_the_stack() {
     for opening in ["Vec<", "(", "{a: ", "A(", "["] {
         infer_from_texts("field", &[opening.repeat(200_000)]);
     }
+}
+
+#[test]
+fn text_with_unbalanced_brackets_is_not_scanned_once_for_each_part() {
+    let text = format!("({})", "(u8 #[((]), ".repeat(2_000));
+    let layouts = super::infer_layouts(&create_text_manifest("field", std::slice::from_ref(&text)));
+    assert!(layouts.types.contains(&Type::Scalar(text)));
+}
+
+#[test]
+fn text_whose_layout_is_too_large_to_store_is_refused() {
+    let text = format!("{}{}{}", "Vec<".repeat(60), "A".repeat(200_000), " #[a]>".repeat(60));
+    let manifest = Arc::new(create_text_manifest("field", &[text]));
+    let description = ModuleDescription::new(hash_module(&[]), manifest, None, &Budget::default());
+    assert_eq!(description.err(), Some(TooComplex));
 }
 
 proptest! {
