@@ -9,7 +9,7 @@ use std::{
 use serde::{Deserialize, Serialize};
 use vatwork_abi::{
     KindSpec, Manifest, ModuleHash, Schema, SchemaOwner,
-    layout::{CollectionType, Layouts, NamedType, RecordLayout, Type, TypeIndex},
+    layout::{CollectionType, FieldDefault, Layouts, NamedType, RecordLayout, Type, TypeIndex},
 };
 
 use super::{Budget, TooComplex, inference::infer_layouts};
@@ -29,6 +29,19 @@ pub struct ModuleLayouts {
 impl ModuleLayouts {
     pub fn from_declaration(layouts: Layouts) -> Rc<Self> {
         Rc::new(Self { layouts, is_declared: true })
+    }
+
+    /// The names of the fields that may not read as zero or empty if they are absent.
+    pub fn iter_fields_with_other_defaults(&self) -> impl Iterator<Item = &str> {
+        let fields = self.layouts.types.iter().flat_map(|candidate| match candidate {
+            Type::Struct(definition) => &definition.fields[..],
+            _ => &[],
+        });
+        let fields = fields.filter(|field| {
+            matches!(self.layouts.get_type(field.value), Type::Optional(_))
+                || (self.is_declared && field.default == FieldDefault::Custom)
+        });
+        fields.map(|field| field.name.as_str())
     }
 }
 

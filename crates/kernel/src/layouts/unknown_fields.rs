@@ -10,7 +10,7 @@
 //! - A struct at a new path that equals none may be a removed struct after a change, or another
 //!   value. So may the struct at a path from which another has moved.
 //!
-//! Where either guess could be wrong, the delivery fails unless the fields are empty.
+//! Where either guess could be wrong, the delivery fails unless the fields have their defaults.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -55,11 +55,13 @@ pub enum WriteKind {
 pub struct AmbiguousField(pub String);
 
 /// Adds unknown fields to the new values. Returns for each change whether it added any.
+/// `has_other_default` says whether an absent field of that name may not read as zero or empty.
 pub fn transfer_fields(
     layouts: &Layouts,
+    has_other_default: &dyn Fn(&str) -> bool,
     changes: &mut [ValueChange],
 ) -> Result<Vec<bool>, AmbiguousField> {
-    let mut transfer = Transfer::new(layouts);
+    let mut transfer = Transfer::new(layouts, has_other_default);
     for (index, change) in changes.iter_mut().enumerate() {
         transfer.record = RecordWrite { index, kind: change.write_kind };
         let (node, first_index) = (Node::new(change.value_type), transfer.departed.len());
@@ -105,7 +107,7 @@ struct DepartedStruct<'a> {
     record: RecordWrite,
     /// How it differs from the struct that replaces it. `None` if it is removed.
     replacement: Option<FieldChanges>,
-    /// The name of an unknown field, at any depth, whose value is not empty.
+    /// The name of an unknown field, at any depth, whose value may not be its default.
     valuable_field: Option<String>,
     /// The index in [`Transfer::departed`] of the first struct that was removed with this one.
     first_index: usize,
@@ -114,6 +116,7 @@ struct DepartedStruct<'a> {
 
 struct Transfer<'a> {
     values: ValueInterpreter<'a>,
+    has_other_default: &'a dyn Fn(&str) -> bool,
     departed: Vec<DepartedStruct<'a>>,
     /// Indexes of `departed`, by type and by what the module saw of them. `None` if structs that
     /// look alike to the module have different unknown fields.
@@ -131,11 +134,12 @@ struct Transfer<'a> {
 }
 
 impl<'a> Transfer<'a> {
-    fn new(layouts: &'a Layouts) -> Self {
+    fn new(layouts: &'a Layouts, has_other_default: &'a dyn Fn(&str) -> bool) -> Self {
         let (departed, departed_indexes, removed_types, ambiguous_types) = Default::default();
         let (inherited_contents, ambiguous_field, record) = Default::default();
         Self {
             values: ValueInterpreter::new(layouts),
+            has_other_default,
             departed,
             departed_indexes,
             removed_types,
@@ -190,7 +194,11 @@ impl<'a> Transfer<'a> {
             ));
         }
         let fields = self.values.list_unknown_fields(node, item).into_iter();
-        found.extend(fields.map(|(name, value)| (!is_empty_value(value)).then(|| name.clone())));
+        found.extend(fields.map(|(name, value)| {
+            let is_default =
+                *value == Item::Null || (is_empty_value(value) && !(self.has_other_default)(name));
+            (!is_default).then(|| name.clone())
+        }));
         let found = (!found.is_empty()).then(|| found.into_iter().flatten().next());
         if is_removed && self.values.is_struct(node, item) {
             self.removed_types.extend(found.is_some().then_some(node.index));
@@ -324,7 +332,7 @@ impl<'a> Transfer<'a> {
         self.copy_fields(node, Some(&item), new)
     }
 
-    /// A field that is not empty, and may have been lost, duplicated or given to another struct.
+    /// A valuable field that may have been lost, duplicated or given to another struct.
     fn find_ambiguous_field(&self) -> Option<String> {
         let ambiguous =
             self.departed.iter().filter(|gone| match (gone.replacement, gone.is_moved) {

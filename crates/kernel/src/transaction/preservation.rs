@@ -1,7 +1,10 @@
 //! Adds the [unknown fields](crate::layouts::unknown_fields) of the records that a delivery read to
 //! those that it wrote. A component whose module knows every stored field skips all of this.
 
-use std::collections::BTreeMap;
+use std::{
+    cell::LazyCell,
+    collections::{BTreeMap, BTreeSet},
+};
 
 use vatwork_abi::{
     LocalName, Record,
@@ -101,8 +104,34 @@ impl Scope<'_> {
         let layouts = self.transaction.version.layouts.clone();
         let layouts = layouts.or_else(|| self.store.get(LayoutsKey(stamps.module)).cloned());
         let layouts = layouts.expect("a module with stamps has layouts");
+        let merged_stamps = stamps
+            .schemas
+            .iter()
+            .flat_map(|schema| &schema.stamps)
+            .filter(|stamp| stamp.has_unknown_fields);
+        let writers: Vec<_> = BTreeSet::from_iter(merged_stamps.flat_map(|stamp| &stamp.modules))
+            .into_iter()
+            .map(|hash| self.store.get(LayoutsKey(*hash)).cloned())
+            .collect();
+        let field_names = LazyCell::new(|| {
+            BTreeSet::from_iter(
+                writers
+                    .iter()
+                    .flatten()
+                    .flat_map(|writer| writer.iter_fields_with_other_defaults()),
+            )
+        });
+        // A module that last ran in format version 1 has no stored layouts.
+        let are_defaults_known = writers.iter().all(Option::is_some);
+        let has_other_default = |name: &str| !are_defaults_known || field_names.contains(name);
         let mut cost = 0;
-        let result = merge_records(self.list_changes(*reads), &stamps, &layouts.layouts, &mut cost);
+        let result = merge_records(
+            self.list_changes(*reads),
+            &stamps,
+            &layouts.layouts,
+            &has_other_default,
+            &mut cost,
+        );
         self.store.add_cost(cost as u64 * COST_UNIT_NS);
         result
     }
@@ -152,6 +181,7 @@ fn merge_records(
     changes: Vec<Change>,
     stamps: &Stamps,
     layouts: &Layouts,
+    has_other_default: &dyn Fn(&str) -> bool,
     cost: &mut usize,
 ) -> Result<(), Trap> {
     let has_preserved_fields = |Change { schema, old, .. }: &Change| {
@@ -183,7 +213,7 @@ fn merge_records(
         is_context: writer.is_handler,
         write_kind: change.write_kind,
     });
-    let have_fields = transfer_fields(layouts, &mut Vec::from_iter(values)).map_err(|AmbiguousField(name)| {
+    let have_fields = transfer_fields(layouts, has_other_default, &mut Vec::from_iter(values)).map_err(|AmbiguousField(name)| {
         format!(
             "this delivery removes or replaces a value that holds the field {name:?} of a later \
              version, and stores another value of its type that the field may or may not belong to: \

@@ -60,7 +60,8 @@ fn rewrite_records<T: Data>(
         is_context: false,
         write_kind,
     });
-    transfer_fields(&layouts, &mut Vec::from_iter(changes)).map_err(|AmbiguousField(name)| name)?;
+    transfer_fields(&layouts, &|_| false, &mut Vec::from_iter(changes))
+        .map_err(|AmbiguousField(name)| name)?;
     Ok(items.iter().map(|[_, new]| decode_value(&encode_value(new).unwrap()).unwrap()).collect())
 }
 

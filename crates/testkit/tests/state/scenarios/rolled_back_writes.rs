@@ -13,8 +13,10 @@ fn assert_same_effects(statements: &[&str], may_trap: bool) {
     let arms =
         statements.iter().enumerate().map(|(index, code)| format!("{index} => {{ {code} }}"));
     let first_source = edit_source(LEDGER, &[("// MATCH_ARMS", &String::from_iter(arms))]);
-    let added_field =
-        [("// ADDED_FIELD", "hold: Option<u32>,"), ("// SET_FIELD", "position.hold = Some(key);")];
+    let added_field = [
+        ("// ADDED_FIELD", "hold: Option<u32>,"),
+        ("// SET_FIELD", "position.hold = Some(key - 1);"),
+    ];
     let [first, second] = [&first_source, &edit_source(&first_source, &added_field)]
         .map(|source| build_module(source).unwrap_or_else(|error| panic!("{error}")));
     let mut mismatches = String::new();
@@ -56,6 +58,8 @@ fn updates_keep_their_fields_when_a_result_equals_another_record() {
         "nested.remove(&3); nested.get_mut(&4).unwrap().add_amounts(-50, -5);",
         "entries.insert(&8, Position::default());
          entries.update(&3, |payee| payee.add_amounts(1, 1));",
+        "let mut position = entries.remove(&1).unwrap(); position.add_amounts(-1, 1);
+         entries.insert(&1, position);",
         "entries.remove(&2); entries.update(&5, |buyer| buyer.add_amounts(1, 1));",
     ];
     assert_same_effects(&statements, false);
@@ -90,6 +94,7 @@ fn change_that_may_be_a_move_or_an_update_gives_no_record_another_ones_field() {
         "let closed = entries.remove(&4).unwrap();
          entries.update(&3, |heir| heir.add_amounts(closed.cash, closed.shares));",
         r#"entries.insert(&8, nested.insert(5, Position::new("joe", 7, 8)).unwrap());"#,
+        "let mut moved = entries.remove(&1).unwrap(); moved.cash += 1; entries.insert(&8, moved);",
         "entries.insert(&8, mem::take(nested.get_mut(&4).unwrap()));",
         r#"let old = entries.remove(&5).unwrap();
          entries.insert(&8, old); entries.insert(&5, Position::new("joe", 7, 8));"#,

@@ -33,7 +33,7 @@ pub struct Ledger {
 
 #[object]
 impl Ledger {
-    /// The `hold` of each position equals its key.
+    /// The `hold` of each position is its key minus 1.
     pub fn write_state(&mut self) {
         let positions = [
             ("", 100, 0),
