@@ -78,3 +78,32 @@ A call pays for one more cached row, the component's stamps. Its log bytes are u
 The check of the settlement hub took 2,900 of the 524,288 permitted steps, and a median of 0.4 ms in a development build on an overloaded machine;
 a contract's took 0.2 ms. That was before the check stopped repeating comparisons. Each pair of types is visited once, so 10,000 nested pairs with 2¹⁰⁰⁰⁰ paths take under
 30,000 steps. Two cycles of coprime lengths have quadratically many pairs, and exhaust the budget.
+
+## Review
+
+The review ran the same statements in a rolled-back version and in the version that knows every field, and compared the results
+(`tests/state/scenarios/rolled_back_writes.rs`). The generated histories change one record in each delivery, so they could not find these:
+
+| In the rolled-back version | Result | Now |
+|---|---|---|
+| A trade between `(cash, shares)` of `(100, 0)` and `(0, 10)`, by two `update`s | The accounts exchanged their holds. | Right. |
+| One account ends where the other began | It took the other's hold, and lost its own. | Right. |
+| The same inside one `BTreeMap`, or a closed account added to an empty one | The same. | Traps: a move gives the same records. |
+| `archive.insert(key, mem::take(&mut current))` | Both had the hold. | Traps: a copy and an update give the same records. |
+| A value without unknown fields moves over one with them | It inherited them. | Right. |
+| A value with `limit: Some(0)` is changed and moved | The limit became `None`. | Traps. |
+
+"Several fields differ" was taken as proof of a move, but settlement changes two amounts at once, and round amounts repeat. A match now needs a
+removal, or a changed text or reference. Trapping on every other match was the smaller rule, but it stops a plain trade. So the kernel notes
+whether an element was written directly after it was read, which is what `update` does. The price is that `mem::swap` of two structs that
+hold only numbers now traps, where it was right before.
+
+These remain guesses, and follow the path: a fresh or changed struct assigned over one that was read, and a move or an exchange that changes one field.
+A mirrored trade written with `remove` and `insert` is taken for an exchange. Only an SDK that tracks values could decide them.
+`BTreeMap<Option<K>, u64>` with the single key `None` has the encoding of a reference, so a rolled-back write of its record traps, or may change a number that is a valid slot index.
+
+Of 31 further type changes, one changed a value unasked: an omitted empty `Vec` that became a newtype read as the newtype's `Default`.
+Reading the parser found two quadratic scans, and layouts 60 times as large as their text.
+
+Wrong guesses: that a handler's context is positional, so that swapped parameters would go unnoticed (it is a struct); that `Some(None)` is stored as `None`
+(the encoder refuses it); that preserved fields escape the quota or the reference counts (both run after the merge).
