@@ -12,7 +12,13 @@ A shard holds back its responses from a backup's `Capture` until its `Resume`, f
 Each token can hold a shard's responses for 1% of the time. The burst is 700 ms, so one attempt that a failover spoils never delays the next. The budget and the limit of eight cuts are for each token,
 so a backup token cannot block an operator's backup.
 
-In simulation, a token that captures every 200 ms and never resumes leaves other callers' p97 below 10 ms over a minute.
+In simulation, a token that captures every 200 ms and never resumes leaves other callers' p97 below 10 ms over a minute. On a real node, the median was 5.8 ms without that token and 5.2 ms with it
+(p99: 15 and 14 ms; one run of 25 s). It got 3 of 117 cuts.
+
+A review showed that the design had the fault of the third option: after one spoiled attempt, a backup that needs 450 ms got 200 ms
+in every retry, and each failure restored the debt. Admitting every cut only once 500 ms are available fixed that, but each spoiled attempt then cost 50 s, not 20 s, and
+simulation seed 470, whose attempts take either about 30 or 550 ms, missed its deadline. So only a token whose `Resume` arrived within 500 ms and still too late waits for a whole hold. That takes up to 50 s,
+within the command's default timeout.
 
 ## Others of the kind
 

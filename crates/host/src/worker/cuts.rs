@@ -43,6 +43,9 @@ const HOLD_DEBT_FACTOR: u32 = 100;
 const MAX_PREPARATION_DEBT: Duration = MAX_HOLD_DURATION.saturating_mul(HOLD_DEBT_FACTOR);
 /// A hold ends at this debt, which leaves a cut that has just been prepared at least 200 ms.
 const MAX_HOLD_DEBT: Duration = Duration::from_secs(70);
+/// At most this debt leaves a cut all of [`MAX_HOLD_DURATION`].
+const MAX_FULL_HOLD_DEBT: Duration =
+    MAX_HOLD_DEBT.saturating_sub(MAX_HOLD_DURATION.saturating_mul(HOLD_DEBT_FACTOR));
 
 /// Whether a cut holds back the shard's responses.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -58,6 +61,8 @@ enum Hold {
 struct Cut {
     token: TokenId,
     hold: Hold,
+    /// When the hold would end if its token had no debt.
+    full_hold_deadline: MonotonicTime,
     expiry_time: MonotonicTime,
     snapshot: Option<Box<dyn SnapshotReader>>,
     read_count: u64,
@@ -74,6 +79,8 @@ pub struct Cuts {
     /// It never moves while a response is held, so overlapping cuts cannot extend that wait.
     latest_hold_deadline: MonotonicTime,
     debts: TokenDebts,
+    /// Each lost a cut only because of its debt, and would lose each retry with as short a hold.
+    tokens_needing_full_hold: BTreeSet<TokenId>,
     /// Since when responses are held without that being part of `debts`.
     uncharged_hold_start: Option<MonotonicTime>,
 }
@@ -81,7 +88,7 @@ pub struct Cuts {
 impl Cuts {
     pub fn new(shard: ShardId, state: Arc<dyn StateStore>) -> Self {
         let (cuts, held_responses, held_bytes, latest_hold_deadline) = Default::default();
-        let (debts, uncharged_hold_start) = Default::default();
+        let (debts, tokens_needing_full_hold, uncharged_hold_start) = Default::default();
         Self {
             shard,
             state,
@@ -90,6 +97,7 @@ impl Cuts {
             held_bytes,
             latest_hold_deadline,
             debts,
+            tokens_needing_full_hold,
             uncharged_hold_start,
         }
     }
@@ -106,6 +114,7 @@ impl Cuts {
             if self.held_responses.is_empty() {
                 self.latest_hold_deadline = now + MAX_HOLD_DURATION;
             }
+            cut.full_hold_deadline = self.latest_hold_deadline;
             let credit = MAX_HOLD_DEBT.saturating_sub(self.debts.get_debt(now, cut.token));
             cut.hold = match self.shard {
                 ShardId::CONTROL => Hold::Resumed,
@@ -199,13 +208,18 @@ impl Cuts {
         let shard = self.shard;
         self.charge_holds(now);
         if step == CutStep::Prepare && !self.cuts.contains_key(&id) {
-            self.debts.check_debt(now, token, MAX_PREPARATION_DEBT)?;
+            let max_debt = match self.tokens_needing_full_hold.contains(&token) {
+                true => MAX_FULL_HOLD_DEBT,
+                false => MAX_PREPARATION_DEBT,
+            };
+            self.debts.check_debt(now, token, max_debt)?;
             if self.cuts.values().filter(|cut| cut.token == token).count() == MAX_CUT_COUNT {
                 let message = format!(
                     "token={token} has the maximum cut_count={MAX_CUT_COUNT} in shard={shard}"
                 );
                 return Err(RequestError::Conflict { message });
             }
+            self.tokens_needing_full_hold.remove(&token);
             self.cuts.insert(id, Cut { token, ..Cut::default() });
         }
         let cut = self.cuts.get_mut(&id).ok_or_else(|| describe_lost_cut(shard))?;
@@ -218,7 +232,12 @@ impl Cuts {
                     cut.hold = Hold::Resumed;
                     return Ok(Response::Backup(BackupResponse::Holder(node)));
                 }
-                Hold::NotStarted | Hold::Expired => return Err(describe_lost_cut(shard)),
+                Hold::NotStarted | Hold::Expired => {
+                    if now < cut.full_hold_deadline {
+                        self.tokens_needing_full_hold.insert(cut.token);
+                    }
+                    return Err(describe_lost_cut(shard));
+                }
             },
             CutStep::Read { chunk_index } => {
                 return cut.read_chunk(chunk_index).ok_or_else(|| describe_lost_cut(shard));

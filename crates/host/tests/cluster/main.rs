@@ -10,6 +10,7 @@ mod failback;
 mod failures;
 mod forced_recovery;
 mod founding;
+mod hold_budget;
 mod membership;
 mod repair;
 mod replica_count;
