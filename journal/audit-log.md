@@ -19,3 +19,5 @@ A record for each cut or each shard's capture would let a backup token grow the 
 At the upgrade, a batch that the control group had stored and its shard had not yet deleted is recorded twice.
 
 A `vouch` or `force-recover` cannot wait for the control group, which may be the group that is down. Its record waits in the node's memory, and is only in that node's log if the process exits first.
+
+A review left both that gap and the token `unknown` open. Each needs a stored format to change: a record on the node's disk, and a token in each pipelined message.

@@ -15,7 +15,7 @@ Listing every buffer found more of the kind:
 
 ## One mechanism
 
-Everything is a lease of one of five budgets: two of connections, and three of memory. A budget that is short evicts the oldest lease of its largest owner, by closing that connection.
+Everything is a lease of one of six budgets: two of connections, and four of memory. A budget that is short evicts the oldest lease of its largest owner, by closing that connection.
 Closing is the only action that also frees what the HTTP/2 and TLS libraries hold.
 
 | Option | Outcome |
@@ -56,7 +56,33 @@ One node with `RLIMIT_DATA` at 512 MiB, in a development build. The released bui
 | 32 | 0.69, 0.70, 0.68 | 0.70, 0.66, 0.67 |
 | 1,024 | 0.60, 0.54, 0.49 | 0.51, 0.48, 0.46 |
 
+## Review: eviction of honest clients
+
+The budgets held against the loads above, but a review found that eviction also reached clients that did nothing wrong. Each case has a test.
+
+| Load | Result | Change |
+|---|---|---|
+| 3,000 HTTPS requests at once, each on a new connection; 600 under `ulimit -n 4096` | 1,271 and 320 were answered. The released build answered all. | Handshakes borrow half of the unused limit of authenticated connections, up to 4,096. All are answered. |
+| Uploads of one token that each take over 2 s, and together exceed its share | Each retry evicted the oldest, which was closest to its end, so none could finish. | An arriving chunk renews its lease. Only a transfer that has stopped is evicted. |
+| HTTP calls that wait for promises, with 64 MiB of bodies | The token's gRPC streams ended at each frame above 4 KiB, for as long as the calls waited. | Frames and bodies have separate budgets. A token gets 32 MiB of bodies, as in the released build. |
+| More open HTTP calls than the budget holds, about 30,000 | The oldest connection closed, which left up to 1,024 outcomes unknown. | A call gets 429 once its token uses 7 times what is free. Eviction remains for streams and unread refusals. |
+| One connection more than the limit | The oldest closed, even if it was the one in use. | A request renews its connection's lease. |
+
+Pausing `accept` while the oldest handshake is young would serve a burst of any size, but a flood would then fill the kernel's backlog, which no address has a share of. Reasoned only.
+
+One unfinished HTTP/2 frame of 256 KiB on each of 4,000 connections held 1,203 MiB. Large frames only save writes, so now 1 in 64 of the permitted connections get them, and the others the
+default of 16 KiB: 307 MiB. An HTTP/1.1 head is limited to 16 KiB for the same reason, as one of HTTP/2 always was.
+
+Wrong guesses: the gateway's own gRPC framing had no fault that `grpcio` could show (status codes, half-close, deadlines, a compressed message), and the released Python client passes its tests of calls.
+The timer of heads does not start during a long call.
+
+| Load on one node | Result |
+|---|---|
+| 256 unfinished frames of 8 MiB | 248 refused; peak 158 MiB |
+| 16,600 idle connections; 4,300 under `ulimit -n 4096` | `/healthz` answers within 30 ms; 5,149 and 1,029 descriptors; peak 118 MiB |
+| A head that never ends | Closed after 30 s |
+
 ## What remains
 
-The libraries' buffers of a connection are bounded only by the number of connections: up to 256 KiB for one HTTP/2 frame, and 64 KiB for TLS.
-A flood of new connections from one address evicts handshakes of honest clients behind the same address, if it opens 1,024 within one handshake's duration.
+Each connection holds about 60 KiB in the libraries' buffers, and more during an unfinished TLS handshake. Only the number of connections bounds that.
+A burst of more than 5,120 simultaneous handshakes, or a flood from the same address, still evicts those of honest clients.
