@@ -1,11 +1,12 @@
 //! The stores, the archive and the modules that `scripts/record-fixtures` recorded from a release.
 
 use std::{
-    fs::{self, File},
-    io::{Read, Write},
-    net::TcpListener,
+    fs,
+    io::{ErrorKind, Read, Write},
+    net::{TcpListener, UdpSocket},
     process::Command,
-    time::Instant,
+    thread,
+    time::{Duration, Instant},
 };
 
 use serde_json::{Value, json};
@@ -18,16 +19,21 @@ use crate::{
 };
 
 const NODE_COUNT: u32 = 5;
+const LOCK_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 fn get_fixture_path(name: &str) -> String {
     format!("{}/../../formats/v1/{name}", env!("CARGO_MANIFEST_DIR"))
 }
 
-/// The stores hold their nodes' addresses, so only one copy can run on a machine.
-fn lock_addresses() -> File {
-    let file = File::create(std::env::temp_dir().join("vatwork-released-cluster.lock")).unwrap();
-    file.lock().unwrap();
-    file
+/// The stores and certificates hold their nodes' addresses, so only one copy can run at a time.
+/// Unlike a file, a socket excludes every process that shares them, whatever its user and TMPDIR.
+fn lock_addresses() -> UdpSocket {
+    loop {
+        match UdpSocket::bind("127.86.0.1:17400") {
+            Err(error) if error.kind() == ErrorKind::AddrInUse => thread::sleep(LOCK_RETRY_DELAY),
+            result => return result.unwrap(),
+        }
+    }
 }
 
 fn extract_stores(options: &ClusterOptions) {
@@ -186,7 +192,7 @@ fn released_stores_survive_a_kill_of_every_node_at_each_stage_of_the_migration()
             node_ids.iter().for_each(|&node| nodes.start_node(node).unwrap());
             while count_events() < target_count {
                 assert!(start_time.elapsed() < CONDITION_TIMEOUT, "round={round}");
-                std::thread::yield_now();
+                thread::yield_now();
             }
             node_ids.iter().for_each(|&node| nodes.pause_node(node).unwrap());
             node_ids.iter().for_each(|&node| nodes.kill_node(node).unwrap());
