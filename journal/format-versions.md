@@ -74,3 +74,32 @@ nodes were rolled forward, back and forward, and the version rose. That run also
 In that run every table of over a million rows was rewritten, by unoptimized builds on a shared machine, and calls stalled for 9.9 s. The stall is proportional to the rows of the changed tables, and was not measured in a release build.
 It could be removed: reversible conversions would let the kernel serve while a cursor advances, with the translation choosing by key. That needs conversion steps to be ordered against uncommitted batches, and backups
 of half-converted shards. It is worth building with the first real change of a large table.
+
+## Review with the released binary
+
+Clusters were built with release 0.1, stopped or killed, and started with this build. Each continued, and recounted without a mismatch:
+
+| State under 0.1 | Result |
+|---|---|
+| Settlement, killed 0.2 s after its hub upgrade (935,000 rows) | The released benchmark stayed connected, the sweep and the retry storm finished, and its checker passed. |
+| The same stores, then `set-replicas`, `session close`, `terminate --tree`, a scrub and a backup | Each coped with the rows that version 1 lacks. The scrub accepted the old segment names. |
+| Restored, with a suspended component: 1, 2 and 5 replicas, and a single node | Keys, queues and promises held. |
+| Force-recovered, with a dedicated shard and a removed node | Continued. |
+| Two shards without a majority | `force-recover` migrated the survivors, found the stale one, and `replace-shards` replaced it. |
+| Stopped by an entry of 270 MB | It served again. |
+| A rollout in its soak, and a drain | Both completed. |
+| One node of three left on 0.1 | Its shards waited for it, as for any node that is down at a cold start, and lost nothing. |
+
+The released Python client's tests pass against this build, and 0.1 refuses each opened store without moving it.
+
+One fault was found. The released `restore` was refused at its first chunk, after `Begin` had claimed every group for its archive. Refusing later cannot be undone safely,
+because the control group has its rows by then. So the first step is now a request of its own that names the command's version, and the node checks it against both the cluster's and its build's.
+The command's own check had missed the second case: a held cluster on a later build.
+
+Wrong guesses about the restart of a leader within its term:
+
+- *Entries that a handover defers are beyond `last_index`, so the next machine could start before them.* A handover counts as congestion, so the host proposes nothing during one.
+- *Remote clients are not told, because the term is unchanged.* `NotLeader` invalidates their routes, and an unresolved route accepts any term.
+- *A payload's fragments could straddle the rise.* They are converted and sealed together.
+
+The sessions of a token that 0.1 had revoked are deleted at the first start, with their keys. Under 0.1 no other token could use them either.
