@@ -53,14 +53,19 @@ impl<T: Copy + Ord> RoundRobin<T> {
     }
 
     pub fn select_next(&mut self) -> Option<T> {
-        let start = self.previous.map_or(Bound::Unbounded, Bound::Excluded);
-        let mut later = self.members.range((start, Bound::Unbounded));
-        let (member, _) =
-            later.find(|(_, turn)| **turn <= self.last_admission_turn).or_else(|| {
-                self.last_admission_turn =
-                    self.turn + self.members.len() as u64 + ADMISSION_TURN_COUNT;
-                self.members.first_key_value()
-            })?;
+        let is_admitted = |(_, turn): &(&T, &u64)| **turn <= self.last_admission_turn;
+        // Most queues have at most one member, which needs no search.
+        let next = if self.members.len() <= 1 {
+            let first = self.members.first_key_value();
+            first.filter(|(member, _)| Some(**member) > self.previous).filter(is_admitted)
+        } else {
+            let start = self.previous.map_or(Bound::Unbounded, Bound::Excluded);
+            self.members.range((start, Bound::Unbounded)).find(is_admitted)
+        };
+        let (member, _) = next.or_else(|| {
+            self.last_admission_turn = self.turn + self.members.len() as u64 + ADMISSION_TURN_COUNT;
+            self.members.first_key_value()
+        })?;
         self.turn += 1;
         self.previous = Some(*member);
         self.previous
