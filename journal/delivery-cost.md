@@ -135,3 +135,21 @@ We first guessed that jemalloc had lost mimalloc's huge pages, but the old build
 
 Only reasoned about: keeping deferred segments encoded, which would need a second decoding or a flag in the frame; and 128 rejections for each
 destination instead of 64, which would halve the hub's packets but lengthen the bursts that bystanders meet.
+
+## The cost of the fixes after release 0.1
+
+The kernel's `call` benchmark seemed to have grown by 10%. These are Callgrind's instruction counts in the release profile, relative to release 0.1, with
+20,000 calls a case and a storm of 40,000 promises. They include the driver.
+
+| Part | Before | Idle tables skipped, hashes encoded in place | And no search in a queue of one |
+|---|---|---|---|
+| Calls, one in a batch | 1.075 | 0.992 | 0.983 |
+| Calls, 32 in a batch | 1.057 | 1.056 | 1.047 |
+| The same, to 1,000 components | 1.045 | 1.045 | 1.039 |
+| The same, from another shard | 1.051 | 1.046 | 1.039 |
+| The retry storm | 1.051 | 1.029 | 1.019 |
+| Spawning 1,000 components | 1.58 | 1.39 | 1.38 |
+
+The whole process had grown by 9%, but two fifths of that were the spawns of its setup, which now describe and store layouts. Each batch also called
+`flush` and `evict` for every table, so each new table cost every batch. What remains of a call is eight more lookups of cached rows, mostly for the session's
+owner and quota, the record stamps and the spawn tree, and the fair queue. We suspected new allocations, but that was only a change of inlining.

@@ -30,3 +30,5 @@ discards, so these partitions exercise heartbeat timeouts but not TCP's own.
   A removed node now exits with code 0, and a failed `cluster up` leaves the others running for diagnosis.
 - Some waits for progress after a restart or a handover took 2 to 6 s instead of 0.3 s, in test builds at a load average
   above 60. Recompiling the module at low priority is the suspected cause; it was not confirmed.
+- `cluster up` within 150 ms of a SIGKILL found the dying process still holding its lock, did not start it, then found it down, and took that for
+  intended. It now starts any node that exits while it waits, unless it had started that process itself.

@@ -37,3 +37,6 @@ The hook is a handler with a reserved name. A manifest field or a new event woul
 
 A failed hook suspends the component whatever its trap policy, because a dead letter would let it serve unreconciled. An upgrade does not wait for the
 hook, since it is the way to repair one. A hook that an upgrade adds does not run for an earlier restore: it could be months late, and undo good work.
+
+The scan first skipped every component with a non-empty inbox, since any event runs the hook. An admin request does not, so a component that had only
+an upgrade queued never ran it until its next message. Review found that, and the scan now ignores the admin lane.

@@ -60,3 +60,11 @@ every timer 1,000 s late. Ending the back-off at each timer would let a periodic
 
 A `send` from a session in another shard then takes three commits instead of one, and waits while the target's shard is unavailable. Clients ask for
 the receipt, so those of release 0.1 behave as before. A session in the target's shard needs none.
+A send to a promise gets no receipt, since it would wait for the resolution.
+
+## On real processes
+
+A component had a timer of 2.5 or 4 s and a longer backlog from the sender that then cancelled it. The cancellation won in all 11 runs, although it was delivered 0.5 to
+11 s after the deadline: from Python's `send` and `start_call` and from a component, each in the same and in another shard, from HTTP with and without sessions, and from the command line.
+
+A timer that was already queued in a store of version 1 stays among the notifications, and so has no such order.

@@ -37,3 +37,9 @@ callee could also do by dropping its resolver. It cannot look like termination, 
 
 Whose marker it is has its own syscall. Letting `CheckProof` accept a component's name would have made a marker pass for a proof. Clients get the
 component's ID, which carries no authority.
+
+## Review
+
+The settlement example subscribed again whenever `get_upgrade()` found a marker. With the wider meaning, a hub that raised one stored rejection kept an escrow
+subscribing (26 rejections in 5 s instead of 2), so it never monitored the contract and would never have released its funds. The examples now retry on
+`is_decider_upgraded()`, which looks only at the reason.
