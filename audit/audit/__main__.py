@@ -9,8 +9,8 @@ import sys
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
-from audit.context import SCENARIOS
-from audit.modules import prepare_modules
+from audit.context import SCENARIOS, Release
+from audit.modules import COMMON_MODULES, prepare_modules
 from audit.runner import RunSettings, run_scenario
 
 CORES_PER_JOB = 6
@@ -20,6 +20,9 @@ def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="scripts/audit", description=__doc__)
     parser.add_argument("selectors", nargs="+", metavar="SCENARIO", help="a scenario, a group, `all`, or `list`")
     parser.add_argument("--binary", type=Path, default=Path("target/release/vatwork"), help="default: %(default)s")
+    parser.add_argument(
+        "--previous-binary", type=Path, help="the last release; without it, the upgrade from it is skipped"
+    )
     parser.add_argument("--seed", type=int, default=1, help="fixes the choices of requests and faults")
     parser.add_argument(
         "--jobs",
@@ -45,7 +48,19 @@ def main() -> int:
     binary, work_directory = arguments.binary.resolve(strict=True), arguments.work_directory.resolve()
     output_directory = work_directory / "runs"
     output_directory.mkdir(parents=True, exist_ok=True)
-    settings = RunSettings(binary, prepare_modules(binary, work_directory), output_directory, arguments.seed)
+    previous_release = None
+    for name in [name for name in names if SCENARIOS[name].needs_previous_release]:
+        if arguments.previous_binary:
+            previous_binary = arguments.previous_binary.resolve(strict=True)
+            previous_release = Release(
+                previous_binary, prepare_modules(previous_binary, work_directory, COMMON_MODULES)
+            )
+        else:
+            print(f"{name}: skipped without --previous-binary")
+            names.remove(name)
+    modules = [*COMMON_MODULES, *(module for name in names for module in SCENARIOS[name].modules)]
+    module_directory = prepare_modules(binary, work_directory, modules)
+    settings = RunSettings(binary, module_directory, output_directory, arguments.seed, previous_release)
     # Each scenario gets a new process, because gRPC's threads outlive their channels.
     with ProcessPoolExecutor(arguments.jobs, max_tasks_per_child=1) as executor:
         summaries = list(executor.map(functools.partial(run_scenario, settings=settings), names))

@@ -3,6 +3,8 @@
 A record holds the history lists of workload.py, and under `logs` the entries of recorder.rs.
 """
 
+import bisect
+import itertools
 import json
 import re
 from collections import Counter, defaultdict
@@ -10,6 +12,8 @@ from collections.abc import Iterator
 from typing import NamedTuple
 
 DISCARDED_NAME = re.compile(r"discarded_name=<([^>]+)>")
+# For each method that leads to a timer: the kind of entry that the timer appends.
+TIMER_ENTRY_KINDS = {"request_deferred": "released", "pass_ticket": "watched"}
 
 
 class Entry(NamedTuple):
@@ -28,6 +32,8 @@ class Checker:
         self.repeats = record.get("repeats", [])
         self.session_references = record.get("session_references", [])
         self.client_promises = record.get("client_promises", [])
+        # When release 0.1 stopped. It ordered neither timers nor HTTP requests, and its errors had fewer fields.
+        self.release_upgrade_s = record.get("release_upgrade_s", 0)
         self.logs = {
             name: [Entry(name, index, *fields) for index, fields in enumerate(log)]
             for name, log in record["logs"].items()
@@ -40,10 +46,15 @@ class Checker:
     def get_entries(self, kind: str, identifier: str) -> list[Entry]:
         return self.entries[kind].get(identifier, [])
 
+    def is_ordered(self, operation: dict) -> bool:
+        """Returns whether later requests and timers must run after `operation`."""
+        return bool(operation["end_s"]) and operation["start_s"] >= self.release_upgrade_s
+
     def find_violations(self) -> list[str]:
         checks = (
             self.check_deliveries,
             self.check_client_order,
+            self.check_deadlines,
             self.check_repeats,
             self.check_numbered_messages,
             self.check_names,
@@ -90,7 +101,7 @@ class Checker:
             latest = None  # Of the HTTP requests delivered so far, the one that started last.
             for _, position, operation in sorted(deliveries, key=lambda item: item[0]):
                 client = operation["client"]
-                if latest and operation["end_s"] and operation["end_s"] < latest["start_s"]:
+                if latest and self.is_ordered(operation) and operation["end_s"] < latest["start_s"]:
                     yield (
                         f"order: {operation['id']} of {client} was {operation['status']}"
                         f" before {latest['id']} of {latest['client']} was sent, but ran later"
@@ -102,12 +113,45 @@ class Checker:
                 elif not latest or operation["start_s"] > latest["start_s"]:
                     latest = operation
 
+    def check_deadlines(self) -> Iterator[str]:
+        """A timer runs after every message that was saved before it was due.
+
+        A timer is due no sooner than `delay_ms` after the start of the request that led to it.
+        """
+        saved = defaultdict(
+            list
+        )  # For each component: `(log_index, end_s, id)` of messages that were saved at `end_s`.
+        for operation in self.operations:
+            identifier, component = operation["id"], operation["component"]
+            if self.is_ordered(operation):
+                for entry in self.get_entries("operation", identifier) + self.get_entries("received", identifier)[-1:]:
+                    # A message that a delivery sends to its own component is saved with the delivery's result.
+                    if entry.kind == "operation" or (entry.component, operation["status"]) == (component, "answered"):
+                        saved[component].append((entry.log_index, operation["end_s"], identifier))
+        earliest_later = {}  # For each position of `saved`: the smallest `(end_s, id)` from there on.
+        for component, messages in saved.items():
+            messages.sort()
+            earliest_later[component] = list(itertools.accumulate((m[1:] for m in reversed(messages)), min))[::-1]
+        for operation in self.operations:
+            if not (timer_kind := TIMER_ENTRY_KINDS.get(operation["method"])):
+                continue
+            due_s = operation["start_s"] + operation["arguments"]["delay_ms"] / 1000
+            for timer in self.get_entries(timer_kind, operation["id"]):
+                position = bisect.bisect(saved[timer.component], (timer.log_index,))
+                for end_s, identifier in earliest_later.get(timer.component, [])[position : position + 1]:
+                    if end_s < due_s:
+                        yield f"deadline: {identifier} was saved {due_s - end_s:.3f} s before {timer}, but ran later"
+
     def check_repeats(self) -> Iterator[str]:
         """Each repeat of an idempotency key gets the first outcome."""
-        responses = {operation["id"]: operation.get("response") for operation in self.operations}
+        operations = {operation["id"]: operation for operation in self.operations}
         for repeat in self.repeats:
-            if repeat["response"] != responses[repeat["id"]]:
-                yield f"idempotency: {repeat} differs from {responses[repeat['id']]}"
+            operation, response = operations[repeat["id"]], repeat["response"]
+            first_response = operation.get("response") or {}
+            if "error" in response and "error" in first_response and operation["start_s"] < self.release_upgrade_s:
+                response = {"error": {field: response["error"].get(field) for field in first_response["error"]}}
+            if response != first_response:
+                yield f"idempotency: {repeat} differs from {first_response}"
 
     def check_numbered_messages(self) -> Iterator[str]:
         """G1, G5: each receiver got exactly the sequence that each sender committed."""

@@ -6,7 +6,7 @@ import json
 import random
 import time
 from collections import Counter
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Sequence
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -24,14 +24,24 @@ ScenarioFunction = Callable[["Context"], Awaitable[None]]
 class Scenario(NamedTuple):
     group: str
     run: ScenarioFunction
+    modules: Sequence[str]  # Besides the common ones.
+    needs_previous_release: bool
+
+
+class Release(NamedTuple):
+    binary: Path
+    module_directory: Path
 
 
 SCENARIOS: dict[str, Scenario] = {}
 
 
-def register_scenario(group: str) -> Callable[[ScenarioFunction], ScenarioFunction]:
+def register_scenario(
+    group: str, modules: Sequence[str] = (), *, needs_previous_release: bool = False
+) -> Callable[[ScenarioFunction], ScenarioFunction]:
     def add_function(function: ScenarioFunction) -> ScenarioFunction:
-        SCENARIOS[function.__name__.removeprefix("run_").replace("_", "-")] = Scenario(group, function)
+        name = function.__name__.removeprefix("run_").replace("_", "-")
+        SCENARIOS[name] = Scenario(group, function, modules, needs_previous_release)
         return function
 
     return add_function
@@ -51,6 +61,7 @@ class Context:
         self.clusters: list[Cluster] = []
         self.cluster: Cluster
         self.workload: Workload
+        self.previous_release: Release | None = None
 
     def log_event(self, message: str) -> None:
         line = f"{time.monotonic() - self.start_s:7.1f} {message}"
@@ -65,6 +76,15 @@ class Context:
     def record_violation(self, description: str) -> None:
         self.violations.append(description)
         self.log_event(f"VIOLATION {description}")
+
+    def record_violations(self, violations: list[str]) -> None:
+        for violation in violations[:10]:
+            self.log_event(f"VIOLATION {violation}")
+        self.violations += violations
+
+    def save_record(self, record: object, name: str) -> None:
+        with gzip.open(self.directory / f"{name}.json.gz", "wt", compresslevel=1) as file:
+            json.dump(record, file)
 
     def record_measurement(self, name: str, value: object) -> None:
         self.measurements[name] = value
@@ -93,6 +113,14 @@ class Context:
             await self.log_status()
             raise TimeoutError(f"not healthy {RECOVERY_TIMEOUT_S} s after {description}")
         self.log_event(f"healthy after {time.monotonic() - start_s:.1f} s")
+
+    def require_detection(self, description: str, violations: Iterable[str], expected_kind: str) -> None:
+        """`violations` are what a check reports for a planted fault."""
+        kinds = Counter(violation.partition(":")[0] for violation in violations)
+        self.log_event(f"planted {description}: the checker reports {dict(kinds)}")
+        self.evidence["planted_faults"] += 1
+        if expected_kind not in kinds:
+            self.record_violation(f"checker: planted fault {description} gave no {expected_kind!r} violation")
 
     def list_stalled_components(self, minimum_s: float) -> list[str]:
         """Returns the recorders whose current keyed request has waited for `minimum_s`."""
@@ -134,13 +162,9 @@ class Context:
         return {"logs": logs, **{field: getattr(workload, field) for field in history_fields}}
 
     def check_record(self, record: dict, name: str = "record") -> None:
-        with gzip.open(self.directory / f"{name}.json.gz", "wt", compresslevel=1) as file:
-            json.dump(record, file)
+        self.save_record(record, name)
         checker = Checker(record)
-        violations = checker.find_violations()
-        for violation in violations[:10]:
-            self.log_event(f"VIOLATION {violation}")
-        self.violations += violations
+        self.record_violations(checker.find_violations())
         self.evidence.update(checker.count_evidence())
 
     async def check_cluster(self, cluster: Cluster, *, has_recount: bool = True) -> None:

@@ -13,6 +13,7 @@ from audit.context import Context
 
 # A small log threshold and memtable make the nodes create table files and send snapshots.
 SMALL_STORE_FLAGS = ("--log-truncation-mib", "1", "--log-retention-mib", "2", "--state-memtable-mib", "1")
+FAILOVER_PAUSE_S = 1.5  # Longer than the election timeout.
 
 
 async def kill_node(context: Context, node: int, duration_s: float, stop_signal: int = signal.SIGKILL) -> None:
@@ -45,6 +46,21 @@ async def kill_cluster(context: Context, absent_nodes: tuple[int, ...] = ()) -> 
     for node in cluster.nodes:
         if node not in absent_nodes:
             cluster.start_node(node)
+
+
+async def fail_leader(context: Context, shard: int, kind: str, duration_s: float = 0.3) -> None:
+    """`kind` is `kill`, `terminate`, `pause`, or `kill-all`, which kills every node."""
+    leader = (await context.cluster.get_shard_status(shard))["leader"]
+    await fail_node(context, leader, kind, duration_s)
+
+
+async def fail_node(context: Context, node: int, kind: str, duration_s: float = 0.3) -> None:
+    if kind == "kill-all":
+        await kill_cluster(context)
+    elif kind == "pause":
+        await pause_node(context, node, max(duration_s, FAILOVER_PAUSE_S))
+    else:
+        await kill_node(context, node, duration_s, {"kill": signal.SIGKILL, "terminate": signal.SIGTERM}[kind])
 
 
 async def copy_disk(context: Context, node: int) -> Path:

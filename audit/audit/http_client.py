@@ -14,14 +14,14 @@ TRANSPORT_ERRORS = (aiohttp.ClientError, TimeoutError, OSError)
 
 
 class HttpClient:
-    def __init__(self, cluster: Cluster) -> None:
+    def __init__(self, cluster: Cluster, token: str | None = None) -> None:
         self.cluster = cluster
         self.tls_context = ssl.create_default_context(cafile=cluster.directory / "ca.pem")
         self.refusal_count = 0
         self._generator = random.Random(0)
         self._session = aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(ssl=self.tls_context, limit=0),
-            headers={"Authorization": f"Bearer {cluster.token}"},
+            headers={"Authorization": f"Bearer {token or cluster.token}"},
         )
 
     async def close(self) -> None:
@@ -53,10 +53,12 @@ class HttpClient:
             self.refusal_count += status == 429
             await asyncio.sleep(response["error"].get("retry_after_ms", 50) / 1000)
 
+    async def send_expecting_success(self, path: str, body: object = None, key: str | None = None) -> dict:
+        status, response = await self.send_until_answered(path, body, key, timeout_s=10)
+        if status not in (200, 201):
+            raise RuntimeError(f"{path} returned status={status}: {response}")
+        return response
+
     async def call_method(self, component: str, method: str, **arguments: object) -> Any:
         """Calls a method that is safe to repeat, and returns its result."""
-        path = f"components/{component}/call/{method}"
-        status, response = await self.send_until_answered(path, arguments, timeout_s=10)
-        if status != 200:
-            raise RuntimeError(f"{path} returned status={status}: {response}")
-        return response["result"]
+        return (await self.send_expecting_success(f"components/{component}/call/{method}", arguments))["result"]

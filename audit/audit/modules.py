@@ -1,4 +1,4 @@
-"""Builds the audit's components with the SDK that the binary under test embeds."""
+"""Builds the audit's components with the SDK that a binary embeds."""
 
 import fcntl
 import hashlib
@@ -7,6 +7,7 @@ import shutil
 import subprocess
 import sys
 import tempfile
+from collections.abc import Iterable
 from pathlib import Path
 
 SOURCE_DIRECTORY = Path(__file__).parent.parent / "components"
@@ -16,32 +17,45 @@ MODULES = {
     "recorder_v2": ("recorder.rs", ["--features", "v2"]),
     "stressor": ("stressor.rs", []),
     "stressor_v2": ("stressor.rs", ["--features", "v2"]),
+    "accounts_v1": ("accounts.rs", []),
+    "accounts_v2": ("accounts.rs", ["--features", "v2"]),
+    "bulk_writer": ("bulk_writer.rs", []),
+    "restorable": ("restorable.rs", []),
+    "tree_node": ("tree_node.rs", []),
 }
+# Every scenario can use these. They build with the SDK of every release.
+COMMON_MODULES = ("recorder_v1", "recorder_v2", "stressor", "stressor_v2")
 
 
-def prepare_modules(binary: Path, work_directory: Path) -> Path:
-    """Returns the directory of the modules for `binary`, which are built unless they exist."""
-    digest = hashlib.sha256()
-    for path in [binary, *sorted(SOURCE_DIRECTORY.glob("*.rs"))]:
-        digest.update(path.read_bytes())
-    module_directory = work_directory / f"modules-{digest.hexdigest()[:16]}"
-    with (work_directory / "modules.lock").open("w") as lock:
+def prepare_modules(binary: Path, work_directory: Path, names: Iterable[str]) -> Path:
+    """Returns the directory of the modules for `binary`. Builds those of `names` that are missing or outdated."""
+    with binary.open("rb") as file:
+        module_directory = work_directory / f"modules-{hashlib.file_digest(file, 'sha256').hexdigest()[:16]}"
+    module_directory.mkdir(exist_ok=True)
+    with (module_directory / "lock").open("w") as lock:
         fcntl.flock(lock, fcntl.LOCK_EX)
-        if not module_directory.exists():
+        sources = {name: (SOURCE_DIRECTORY / MODULES[name][0]).read_bytes() for name in names}
+        for name, source in list(sources.items()):
+            built_source_path = module_directory / f"{name}.rs"
+            if built_source_path.exists() and built_source_path.read_bytes() == source:
+                del sources[name]
+        if sources:
             with tempfile.TemporaryDirectory() as build_directory:
-                shutil.move(build_modules(binary, Path(build_directory)), module_directory)
+                build_modules(binary, sources, Path(build_directory), module_directory)
     return module_directory
 
 
-def build_modules(binary: Path, build_directory: Path) -> Path:
+def build_modules(binary: Path, sources: dict[str, bytes], build_directory: Path, output_directory: Path) -> None:
+    """Writes `NAME.wasm` for each entry of `sources`, and then its source as `NAME.rs`."""
     environment = {name: value for name, value in os.environ.items() if name != "CARGO_TARGET_DIR"}
-    project, output_directory = build_directory / "component", build_directory / "modules"
-    output_directory.mkdir()
+    project = build_directory / "component"
     subprocess.run([binary, "new", project.name], cwd=build_directory, env=environment, stdout=sys.stderr, check=True)
     with (project / "Cargo.toml").open("a") as manifest:
         manifest.write("\n[features]\nv2 = []\n")
-    for name, (source_name, flags) in MODULES.items():
-        shutil.copyfile(SOURCE_DIRECTORY / source_name, project / "src/lib.rs")
-        subprocess.run([binary, "build", *flags], cwd=project, env=environment, stdout=sys.stderr, check=True)
+    for name, source in sources.items():
+        (project / "src/lib.rs").write_bytes(source)
+        subprocess.run(
+            [binary, "build", *MODULES[name][1]], cwd=project, env=environment, stdout=sys.stderr, check=True
+        )
         shutil.copyfile(project / "target/components/component.wasm", output_directory / f"{name}.wasm")
-    return output_directory
+        (output_directory / f"{name}.rs").write_bytes(source)

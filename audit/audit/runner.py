@@ -10,7 +10,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 import audit.scenarios  # noqa: F401 (registers the scenarios)
-from audit.context import SCENARIOS, Context
+from audit.context import SCENARIOS, Context, Release
 
 
 @dataclass(frozen=True)
@@ -19,12 +19,14 @@ class RunSettings:
     module_directory: Path
     output_directory: Path
     seed: int
+    previous_release: Release | None
 
 
 def run_scenario(name: str, settings: RunSettings) -> dict:
     """Returns the summary. An exception of the scenario is a violation."""
     directory = Path(tempfile.mkdtemp(prefix=f"{name}-{settings.seed}-", dir=settings.output_directory))
     context = Context(name, settings.binary, settings.module_directory, directory, settings.seed)
+    context.previous_release = settings.previous_release
     context.log_event(f"seed={settings.seed} evidence={directory}")
     asyncio.run(run_in_context(context))
     summary = {

@@ -58,28 +58,32 @@ class Workload:
             arguments = json.dumps({"name": name, "spawner": [{"$ref": "spawner"}, module_hash]})
             await cluster.query_json("deploy", name, module, arguments, "--shard", shard)
             self.shards[name] = shard
-        client = self._python_client = await asyncio.to_thread(Client, cluster.config_path)
+        self._python_client = await asyncio.to_thread(Client, cluster.config_path)
+        # By HTTP, because the Python client cannot open a session in the previous release.
+        session = (await self.http.send_expecting_success("sessions", {}))["session"]
+        roots = {}
+        for name in self.shards:
+            roots[name] = (await self.http.send_expecting_success(f"sessions/{session}/import/{name}"))["result"]
+        for root, name in itertools.product(roots.values(), roots):
+            path = f"sessions/{session}/references/{root['$ref']}/call/connect_peer"
+            await self.http.send_expecting_success(path, {"name": name, "peer": roots[name]}, f"{root['$ref']}-{name}")
 
-        def connect_peers() -> None:
-            with client.open_session() as session:
-                roots = {name: session.import_name(name) for name in self.shards}
-                for root, name in itertools.product(roots.values(), roots):
-                    root.call("connect_peer", name=name, peer=roots[name])
-
-        await asyncio.to_thread(connect_peers)
-
-    def start_clients(self, *, has_upgrades: bool = True, has_sessions: bool = True) -> None:
+    def start_clients(self, *, has_upgrades: bool = True, has_sessions: bool = True, has_python: bool = True) -> None:
         for name in self.shards:
             self._start_task(self._run_http_client(name, "keyed-a", interval_s=0.04))
             self._start_task(self._run_http_client(name, "keyed-b", interval_s=0.15))
         self._start_task(self._run_unkeyed_client())
         self._start_task(self._repeat_old_keys())
-        for index in range(2 if has_sessions else 0):
-            self._start_task(self._run_session_client(f"session-{index}"))
+        if has_sessions and has_python:
+            self.start_python_clients()
         if has_sessions:
             self._start_task(self._run_reference_client())
         if has_upgrades:
             self._start_task(self._run_upgrades())
+
+    def start_python_clients(self) -> None:
+        for index in range(2):
+            self._start_task(self._run_session_client(f"session-{index}"))
 
     def start_probes(self) -> None:
         """Times calls that cross each pair of shards."""
@@ -132,7 +136,7 @@ class Workload:
         }
         return method, {"peer": peer, **extra_arguments.get(method, {})}
 
-    def _begin_operation(self, client: str, component: str, method: str, arguments: dict) -> dict:
+    def begin_operation(self, client: str, component: str, method: str, arguments: dict) -> dict:
         identifier = f"op{next(self._counter)}"
         operation = {
             "id": identifier,
@@ -148,18 +152,18 @@ class Workload:
         return operation
 
     @staticmethod
-    def _finish_operation(operation: dict, status: str, response: dict | None = None) -> None:
+    def finish_operation(operation: dict, status: str, response: dict | None = None) -> None:
         operation.update(status=status, response=response, end_s=time.monotonic())
 
     async def call_keyed(
         self, client: str, component: str, method: str, arguments: dict, is_one_way: bool = False
     ) -> dict:
-        operation = self._begin_operation(client, component, method, arguments)
+        operation = self.begin_operation(client, component, method, arguments)
         path = f"components/{component}/{'send' if is_one_way else 'call'}/{method}"
         if self.retries_with_new_key:
             await self.http.send_once(path, operation["arguments"], f"{operation['id']}-first")
         status, response = await self.http.send_until_answered(path, operation["arguments"], operation["id"])
-        self._finish_operation(operation, "saved" if is_one_way and status == 200 else "answered", response)
+        self.finish_operation(operation, "saved" if is_one_way and status == 200 else "answered", response)
         if operation["arguments"].pop("payload", None) is None:
             operation["repeatable_path"] = path
         return operation
@@ -176,11 +180,13 @@ class Workload:
         generator = random.Random(f"{self.seed}/unkeyed")
         while not self._is_stopping:
             component = generator.choice(list(self.shards))
-            operation = self._begin_operation("unkeyed", component, "append_operation", {})
+            operation = self.begin_operation("unkeyed", component, "append_operation", {})
             path = f"components/{component}/call/append_operation"
             status, response = await self.http.send_once(path, operation["arguments"], timeout_s=3)
-            if status not in (0, 503):
-                self._finish_operation(operation, "refused" if status == 429 else "answered", response)
+            if status == 503 and response["error"].get("outcome_unknown") is False:
+                self.finish_operation(operation, "refused", response)
+            elif status not in (0, 503):
+                self.finish_operation(operation, "refused" if status == 429 else "answered", response)
             await asyncio.sleep(0.03)
 
     async def _repeat_old_keys(self) -> None:
@@ -203,10 +209,10 @@ class Workload:
 
         async def record_response(operation: dict, pending: Awaitable) -> None:
             try:
-                self._finish_operation(operation, "answered", {"result": await pending})
+                self.finish_operation(operation, "answered", {"result": await pending})
             except errors.VatworkError as error:
                 kind = type(error).__name__.removesuffix("Error").lower()
-                self._finish_operation(operation, "answered", {"error": {"kind": kind, "message": str(error)}})
+                self.finish_operation(operation, "answered", {"error": {"kind": kind, "message": str(error)}})
             window.release()
 
         async with asyncio.TaskGroup() as group:
@@ -215,7 +221,7 @@ class Workload:
                 for _ in range(6):
                     await window.acquire()
                     method, arguments = self._choose_request(generator)
-                    operation = self._begin_operation(client, component, method, arguments)
+                    operation = self.begin_operation(client, component, method, arguments)
                     pending = roots[component].start_call(method, **operation["arguments"])
                     operation["arguments"].pop("payload", None)
                     group.create_task(record_response(operation, pending))

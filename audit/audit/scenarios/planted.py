@@ -3,7 +3,6 @@
 import asyncio
 import copy
 import json
-from collections import Counter
 
 from audit import faults
 from audit.checker import DISCARDED_NAME, Checker
@@ -103,7 +102,12 @@ def report_upgrade_as_termination(record: dict) -> None:
     record["client_promises"][0]["response"] = {"error": {"kind": "terminated"}}
 
 
+def run_timer_before_saved_message(record: dict) -> None:
+    find_operation(record, method="request_deferred")["arguments"]["delay_ms"] = 10**6
+
+
 EXPECTED_KINDS = {
+    run_timer_before_saved_message: "deadline",
     reuse_session_name: "name",
     report_upgrade_as_termination: "promise",
     lose_saved_message: "loss",
@@ -126,11 +130,7 @@ EXPECTED_KINDS = {
 
 
 def require_detection(context: Context, description: str, record: dict, expected_kind: str) -> None:
-    kinds = Counter(violation.partition(":")[0] for violation in Checker(record).find_violations())
-    context.log_event(f"planted {description}: the checker reports {dict(kinds)}")
-    context.evidence["planted_faults"] += 1
-    if expected_kind not in kinds:
-        context.record_violation(f"checker: planted fault {description} gave no {expected_kind!r} violation")
+    context.require_detection(description, Checker(record).find_violations(), expected_kind)
 
 
 @register_scenario("planted")

@@ -1,0 +1,118 @@
+"""Large commits, changes of the replica count, and the step from the previous release, during faults."""
+
+import asyncio
+import time
+
+from audit import faults
+from audit.context import RECOVERY_TIMEOUT_S, Context, register_scenario
+from audit.scenarios.safety import park_promises
+
+# `(row_count, size_bytes)`: near the limits of 32 MiB and of 131,072 operations for one delivery.
+WRITE_SETS = ((14_000, 2048), (120_000, 16), (28, 1_000_000))
+READ_PAGE_BYTES = 4_000_000
+
+
+async def check_rows(context: Context, name: str, row_count: int, size_bytes: int, revision: int) -> None:
+    page_size = min(READ_PAGE_BYTES // size_bytes, 30_000)
+    for start in range(0, row_count, page_size):
+        end = min(start + page_size, row_count)
+        result = await context.workload.http.call_method(
+            name, "count_rows", start=start, end=end, size_bytes=size_bytes
+        )
+        context.evidence["operations"] += 1
+        if result != [revision, [[revision, end - start]]]:
+            context.record_violation(f"atomicity: {name} has {result} in rows {start}..{end} at revision={revision}")
+
+
+@register_scenario("safety", ["bulk_writer"])
+async def run_large_commits(context: Context) -> None:
+    """Leaders fail while they commit write sets near a delivery's limits. Each commits once, and whole."""
+    await context.set_up(3, shard_count=3)
+    cluster, http, generator = context.cluster, context.workload.http, context.generator
+    context.workload.start_clients()
+    for shard, (row_count, size_bytes) in enumerate(WRITE_SETS, 1):
+        name, arguments = f"writer-{shard}", {"row_count": row_count, "size_bytes": size_bytes}
+        await cluster.query_json("deploy", name, context.module_directory / "bulk_writer.wasm", "--shard", shard)
+        duration_s = 0.0  # Of the write without a fault, so that faults meet a commit on any machine.
+        for revision, kind in enumerate((None, "kill", "kill-all", "pause", "kill"), 1):
+            leader, start_s = (await cluster.get_shard_status(shard))["leader"], time.monotonic()
+            path = f"components/{name}/call/write_rows"
+            write = asyncio.create_task(http.send_until_answered(path, arguments, f"write-{revision}", 10))
+            if kind:
+                await asyncio.sleep(generator.uniform(0.2, 0.9) * duration_s)
+                context.evidence["faults_during_write"] += not write.done()
+                await faults.fail_node(context, leader, kind)
+            async with asyncio.timeout(RECOVERY_TIMEOUT_S):
+                _, response = await write
+            duration_s = duration_s or time.monotonic() - start_s
+            if response != {"result": revision}:
+                context.record_violation(f"response: write {revision} of {name} got {response}")
+            await context.require_recovery("a fault during a large commit")
+            await check_rows(context, name, row_count, size_bytes, revision)
+    await context.finish_and_check()
+
+
+@register_scenario("safety")
+async def run_replica_count_changes(context: Context) -> None:
+    """The replica count of five nodes goes through 5, 2, 4, 1 and 3, with a leader's fault during each change."""
+    await context.set_up(5, faults.SMALL_STORE_FLAGS, shard_count=3)
+    cluster, generator = context.cluster, context.generator
+    context.workload.payload_bytes = 2000
+    context.workload.start_clients()
+    await asyncio.sleep(3)
+    for replica_count, kind in ((5, "kill"), (2, "pause"), (4, "kill-all"), (1, "kill"), (3, "kill")):
+        leader = (await cluster.get_shard_status(generator.randrange(4)))["leader"]
+        change = asyncio.create_task(cluster.run_command("cluster", "set-replicas", replica_count))
+        await asyncio.sleep(generator.uniform(0.1, 0.8))
+        context.evidence["faults_during_change"] += not change.done()
+        await faults.fail_node(context, leader, kind, 1)
+        if (result := await change).exit_code != 0:
+            await context.log_status()
+            context.record_violation(f"replicas: set-replicas {replica_count} failed: {result.stderr}")
+        await context.require_recovery(f"a change to replica_count={replica_count}")
+        replica_counts = [len(shard["replicas"]) for shard in await cluster.list_shards()]
+        if set(replica_counts) != {replica_count}:
+            context.record_violation(f"replicas: replica_counts={replica_counts} after set-replicas {replica_count}")
+    await faults.wipe_node(context, (await cluster.get_shard_status(1))["leader"], 0.3)
+    await context.require_recovery("an empty disk after the count has risen from 1 to 3")
+    await context.finish_and_check()
+
+
+@register_scenario("safety", needs_previous_release=True)
+async def run_release_upgrade(context: Context) -> None:
+    """The previous release is killed under load and during a sweep. The new binary starts, and is killed again."""
+    assert context.previous_release
+    binary, module_directory = context.binary, context.module_directory
+    context.binary, context.module_directory = context.previous_release
+    await context.set_up(3, faults.SMALL_STORE_FLAGS, shard_count=3)
+    cluster, workload, generator = context.cluster, context.workload, context.generator
+    workload.payload_bytes = 2000
+    workload.start_clients(has_python=False)
+    await asyncio.sleep(10)
+    await park_promises(context, "recorder-1", 4000)
+    await cluster.query_json("suspend", "recorder-3")
+    await workload.upgrade_recorder("recorder-1", "commit", 2, "recorder-2")
+    await cluster.stop_node(generator.choice(cluster.nodes))  # This replica then has a shorter log.
+    await asyncio.sleep(0.3)
+    cluster.binary = binary
+    await faults.kill_cluster(context)
+    step_s = time.monotonic()
+    for _ in range(3):  # While the stores are converted.
+        await asyncio.sleep(generator.uniform(0.2, 1.5))
+        await faults.kill_cluster(context)
+    await cluster.query_json("resume", "recorder-3")
+    await context.require_recovery("the start of the new binary")
+    workload.start_python_clients()
+    for kind in ("kill", "pause"):  # Modules from the previous SDK, and then the same source rebuilt.
+        await asyncio.sleep(3)
+        await faults.fail_leader(context, 1, kind)
+        await context.require_recovery("a fault of the new binary")
+        workload.module_directory = module_directory
+    for name in workload.shards:
+        if (upgrade := await workload.upgrade_recorder(name, "commit", 2, name))["exit_code"] != 0:
+            context.record_violation(f"upgrade: the rebuilt module was refused: {upgrade}")
+    await faults.wipe_node(context, (await cluster.get_shard_status(1))["leader"], 0.3)
+    await context.require_recovery("an empty disk")
+    record = await context.collect_record()
+    context.check_record({**record, "release_upgrade_s": step_s})
+    await context.check_cluster(cluster)
