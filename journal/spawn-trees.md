@@ -66,6 +66,8 @@ These are single runs of a development build, on three nodes of a machine with a
 |---|---|
 | `recursive-spawn`, bystander in the tree's shard | p99 of 13 ms before the tree, and 58 ms during its first 26 s. No refusal. |
 | A tree of 137,000 whose members also double their messages | `terminate --tree` returned after 16 s, with its root already terminated. |
+| A tree of 85,000, with descendants' waits detected | Five of seven polls of status were degraded, and none unavailable. A bystander's commands took at most 0.35 s. |
+| `settlement` at scales 0.2 and 0.25, the hub sharing a shard, with and without shared turns at the same time | Sharing was suspected of hurting it. In three pairs, p99 was 460, 387 and 370 ms with it, and 331, 381 and 413 ms without. |
 | `amplifier`, `timer-doubling`, `unbounded-recursion` | One component each, so the existing limits apply. Bystanders' longest waits were 2.9, 0.5 and 0.2 s, and `terminate` worked. |
 
 ## What remains
