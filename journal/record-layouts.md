@@ -91,6 +91,7 @@ The review ran the same statements in a rolled-back version and in the version t
 | The same inside one `BTreeMap`, or a closed account added to an empty one | The same. | Traps: a move gives the same records. |
 | `archive.insert(key, mem::take(&mut current))` | Both had the hold. | Traps: a copy and an update give the same records. |
 | A value without unknown fields moves over one with them | It inherited them. | Right. |
+| `best = orders.remove(key)`, where only the IDs differ | It kept the former order's fields. | Traps. |
 | A value with `limit: Some(0)` is changed and moved | The limit became `None`. | Traps. |
 
 "Several fields differ" was taken as proof of a move, but settlement changes two amounts at once, and round amounts repeat. A match now needs a
@@ -98,7 +99,7 @@ removal, or a changed text or reference. Trapping on every other match was the s
 whether an element was written directly after it was read, which is what `update` does. The price is that `mem::swap` of two structs that
 hold only numbers now traps, where it was right before.
 
-These remain guesses, and follow the path: a fresh or changed struct assigned over one that was read, and a move or an exchange that changes one field.
+These remain guesses, and follow the path: a fresh or changed struct assigned over one that was read, and an exchange, or a move over a map's entry, that changes one field.
 A mirrored trade written with `remove` and `insert` is taken for an exchange. Only an SDK that tracks values could decide them.
 `BTreeMap<Option<K>, u64>` with the single key `None` has the encoding of a reference, so a rolled-back write of its record traps, or may change a number that is a valid slot index.
 

@@ -19,7 +19,7 @@ use vatwork_abi::{
     layout::{Layouts, TypeIndex},
 };
 
-use super::values::{Content, FieldChanges, Node, ValueInterpreter, is_empty_value};
+use super::values::{Content, FieldChanges, Node, PathSegment, ValueInterpreter, is_empty_value};
 
 /// One changed field is an ordinary update, even if the result equals another struct.
 const MIN_REPLACED_FIELD_COUNT: usize = 2;
@@ -111,6 +111,8 @@ struct DepartedStruct<'a> {
     valuable_field: Option<String>,
     /// The index in [`Transfer::departed`] of the first struct that was removed with this one.
     first_index: usize,
+    /// Whether it is removed by itself, and not as a part of another value.
+    is_outermost: bool,
     is_moved: bool,
 }
 
@@ -160,6 +162,9 @@ impl<'a> Transfer<'a> {
         let node = self.values.resolve_node(node);
         let Some(new) = new.filter(|new| have_same_container(old, new) && !node.is_movable) else {
             self.find_unknown_fields(node, old, true);
+            if self.values.is_struct(node, old) && !node.is_movable {
+                self.departed.last_mut().expect("a removed struct departs").is_outermost = true;
+            }
             return;
         };
         if let replacement @ Some(_) = self.find_replacement(node, old, new) {
@@ -231,6 +236,7 @@ impl<'a> Transfer<'a> {
             replacement,
             valuable_field,
             first_index,
+            is_outermost: false,
             is_moved: false,
         });
     }
@@ -269,12 +275,19 @@ impl<'a> Transfer<'a> {
         }
         if let Some(index) = self.find_departure(node, new) {
             match self.classify_match(&self.departed[index], replacement) {
-                MatchCause::Move => return self.move_fields(index, old.is_none(), new),
+                MatchCause::Move => {
+                    // If nothing moves to the path of the source, this may be an update after all.
+                    if self.departed[index].replacement.is_some()
+                        && replacement.is_some_and(|changes| !changes.has_identifier)
+                    {
+                        self.departed[index].valuable_field =
+                            self.find_contested_field(node, old, index);
+                    }
+                    return self.move_fields(index, old.is_none(), new);
+                }
                 MatchCause::Coincidence => {}
                 MatchCause::Unknown => {
-                    let own_field =
-                        old.and_then(|old| self.find_unknown_fields(node, old, false)?);
-                    let field = own_field.or_else(|| self.departed[index].valuable_field.clone());
+                    let field = self.find_contested_field(node, old, index);
                     self.ambiguous_field = self.ambiguous_field.take().or(field);
                 }
             }
@@ -286,6 +299,32 @@ impl<'a> Transfer<'a> {
             return false;
         }
         self.copy_fields(node, old, new)
+    }
+
+    /// A valuable field of `old`, or of the departed struct `index` that may have replaced it.
+    fn find_contested_field(
+        &mut self,
+        node: Node<'a>,
+        old: Option<&Item>,
+        index: usize,
+    ) -> Option<String> {
+        let own_field = old.and_then(|old| self.find_unknown_fields(node, old, false)?);
+        own_field.or_else(|| self.departed[index].valuable_field.clone())
+    }
+
+    /// Detects a struct's field that may have been assigned a removed struct, which differs from its
+    /// old value only in one field such as an ID.
+    fn check_assignment(&mut self, node: Node<'a>, old: &Item, new: &Item) {
+        let node = self.values.resolve_node(node);
+        if self.values.is_struct(node, new)
+            && let Some(index) = self.find_departure(node, new)
+            && self.departed[index].is_outermost
+            && let FieldChanges { count: 1, has_kept_field: true, are_empty: false, .. } =
+                self.values.compare_fields(node, old, new)
+        {
+            let field = self.find_contested_field(node, Some(old), index);
+            self.ambiguous_field = self.ambiguous_field.take().or(field);
+        }
     }
 
     /// Why a struct of the current record equals `source`. `replacement` is how it differs from the
@@ -358,6 +397,9 @@ impl<'a> Transfer<'a> {
         for (segment, part) in self.values.index_parts(node, new) {
             let old_part =
                 old.zip(old_parts.get(&segment)).map(|(old, part)| part.position.select_part(old));
+            if let (PathSegment::Member(_), Some(old_part)) = (segment, old_part) {
+                self.check_assignment(part.node, old_part, part.position.select_part(new));
+            }
             has_added |= self.add_fields(part.node, old_part, part.position.select_part_mut(new));
         }
         let Some(old) = old.filter(|_| !node.is_movable) else { return has_added };

@@ -183,3 +183,22 @@ fn exchange_of_one_field_is_an_update_unless_both_records_were_removed() {
         Ok(expected)
     );
 }
+
+#[test]
+fn field_that_equals_a_removed_struct_after_one_change_is_ambiguous() {
+    let old = json!({
+        "best": {"id": 1, "quantity": 10, "note": "a"},
+        "orders": {"b": {"id": 2, "quantity": 10}},
+    });
+    let create_new = |id: u32| json!({"best": {"id": id, "quantity": 10}, "orders": {}});
+    assert_eq!(rewrite_book(old.clone(), create_new(2)), Err("note".into()));
+    assert_eq!(rewrite_book(old, create_new(3)).unwrap()["best"]["note"], "a");
+}
+
+#[test]
+fn reinserted_record_that_ends_where_another_began_does_not_lose_its_field() {
+    let create_order = |amount: u32| json!({"id": amount, "quantity": amount});
+    let noted = json!({"id": 1, "quantity": 1, "note": "a"});
+    let updates = [(noted, create_order(2)), (create_order(2), create_order(3))];
+    assert_eq!(rewrite_records::<Order>(&updates, WriteKind::Reinsertion), Err("note".into()));
+}
