@@ -32,3 +32,25 @@ def test_processes_share_a_session_for_keyed_calls(cluster, client):
         assert counter.call_with_key("invoice", "increment", amount=1) == 2
     with pytest.raises(errors.SessionFencedError):
         last.call("increment", amount=1)
+
+
+def test_no_takeover_is_sent_to_a_node_that_reports_no_owners(cluster, client, monkeypatch):
+    request_session = client._request_session
+
+    def request_session_from_released_node(request, shard):
+        assert not request.session.HasField("take_over")
+        opened = request_session(request, shard)
+        opened.ClearField("owner")
+        return opened
+
+    monkeypatch.setattr(client, "_request_session", request_session_from_released_node)
+    counter = client.open_session().import_name(cluster.deploy_component("counter_v1"))
+    assert counter.call("increment", amount=1) == 1
+
+
+def test_session_without_an_owner_is_taken_over(cluster, client, monkeypatch):
+    name, key = cluster.deploy_component("counter_v1"), uuid.uuid4().hex
+    with monkeypatch.context() as patch:
+        patch.setattr("vatwork.client.generate_process_id", lambda: 0)
+        client.open_session(key=key, takes_over=False)
+    assert client.open_session(key=key).import_name(name).call("increment", amount=1) == 1

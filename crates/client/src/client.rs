@@ -23,6 +23,7 @@ use crate::{
     limiter::{Limiter, Permit},
     reply::{Reply, ReplySender},
     session::OpenedSession,
+    takeover::take_over_session,
     transport::Transport,
 };
 
@@ -128,16 +129,8 @@ impl Client {
         OpenedSession::from_response(self.send_request(ClientRequest::Routed(body)).await?, process)
     }
 
-    /// Each attempt has a new process ID, so that no ID becomes the owner twice.
-    async fn take_over_session(&self, mut opened: OpenedSession) -> Result<OpenedSession> {
-        while opened.owner != opened.process {
-            let process = generate_process_id();
-            let options = RequestOptions { process, ..RequestOptions::default() };
-            let operation = SessionOperation::TakeOver { previous_owner: opened.owner };
-            let request = ClientRequest::with_options(opened.id, options, operation);
-            opened = OpenedSession::from_response(self.send_request(request).await?, process)?;
-        }
-        Ok(opened)
+    async fn take_over_session(&self, opened: OpenedSession) -> Result<OpenedSession> {
+        take_over_session(opened, |request| self.send_request(request)).await
     }
 
     fn start_session(&self, opened: OpenedSession, options: &SessionOptions) -> Session {
@@ -231,7 +224,7 @@ pub fn generate_single_use_key() -> String {
     SINGLE_USE_KEY_PREFIX.to_owned() + &generate_key()
 }
 
-fn generate_process_id() -> ProcessId {
+pub(crate) fn generate_process_id() -> ProcessId {
     ProcessId(rand::random_range(1..=u64::MAX))
 }
 

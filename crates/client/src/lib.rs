@@ -31,6 +31,7 @@ mod pool;
 mod reference;
 mod reply;
 mod session;
+mod takeover;
 pub mod transport;
 
 pub use client::{Client, generate_key, generate_single_use_key, generate_trace};

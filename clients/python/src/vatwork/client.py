@@ -12,9 +12,11 @@ from vatwork._dispatcher import Submission
 from vatwork._driver import Driver
 from vatwork._limiter import ClientBudget, Limiter
 from vatwork.config import ClientConfig
+from vatwork.errors import SessionFencedError
 from vatwork.session import Session
 from vatwork.v1.gateway_pb2 import Request, SessionOpened
 from vatwork.v1.session_pb2 import AllocatedId, OpenSession, SessionRequest, TakeOver
+from vatwork.v1.value_pb2 import Empty
 
 CONTROL_SHARD = 0
 FIRST_KERNEL_SHARD = 1
@@ -82,7 +84,7 @@ class Client:
             process=process,
         )
         opened = self._request_session(Request(open_session=operation), shard)
-        while takes_over and opened.owner != process:
+        while takes_over and not self._is_session_owner(opened, process, shard):
             # Each attempt has a new ID, so that no ID becomes the owner twice.
             process = generate_process_id()
             take_over = TakeOver(previous_owner=opened.owner)
@@ -115,6 +117,18 @@ class Client:
 
     def _request_session(self, request: Request, shard: int) -> SessionOpened:
         return self._driver.perform_request(Submission(request, shard)).session_opened
+
+    def _is_session_owner(self, opened: SessionOpened, process: int, shard: int) -> bool:
+        if opened.owner:
+            return opened.owner == process
+        # Either the session has no owner, or the node is of release 0.1, which fences no process
+        # and refuses `take_over`.
+        request = SessionRequest(session=opened.session, process=process, keep_alive=Empty())
+        try:
+            self._request_session(Request(session=request), shard)
+        except SessionFencedError:
+            return False
+        return True
 
     def _choose_shard(self) -> int:
         shards = [
