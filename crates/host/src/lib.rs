@@ -12,6 +12,7 @@ mod fragments;
 mod frame_pacer;
 mod host;
 mod map_cache;
+mod peer_timeout;
 mod peers;
 mod round_trips;
 mod routes;

@@ -18,6 +18,7 @@ use crate::{
     BuildFormats, TICK_INTERVAL, count_ticks,
     fragments::{FragmentPosition, seal_packets},
     frame_pacer::FramePacer,
+    peer_timeout::PeerTimeout,
     round_trips::RoundTripMeter,
     wire::{HEADER_BYTES, Header, LeaderInput, MAX_PACKET_BYTES, PacketVersions, PeerMessage},
 };
@@ -25,8 +26,6 @@ use crate::{
 /// A peer is probed after 300 to 450 ms of silence, which is longer than a kernel delays an
 /// acknowledgement.
 const PROBE_TICK_COUNT: u32 = 3;
-/// A peer is down after 600 to 750 ms of silence.
-const TIMEOUT_TICK_COUNT: u32 = 5;
 const IDLE_TICK_COUNT: u32 = count_ticks(Duration::from_secs(60));
 /// Leaves room for one more full append, so that ordinary packets are not fragmented.
 const TARGET_PACKET_BYTES: usize = MAX_PACKET_BYTES / 4;
@@ -69,6 +68,7 @@ struct Peer {
     is_reply_pending: bool,
     /// Ticks since the last packet from the peer, while it is monitored or a reply is pending.
     silent_tick_count: u32,
+    timeout: PeerTimeout,
     /// Ticks since the last packet in either direction.
     idle_tick_count: u32,
     received_sequence: u64,
@@ -83,7 +83,7 @@ struct Peer {
 
 impl Peer {
     fn is_timed_out(&self) -> bool {
-        self.silent_tick_count >= TIMEOUT_TICK_COUNT
+        self.silent_tick_count >= self.timeout.get_tick_count()
     }
 }
 
@@ -187,10 +187,13 @@ impl Peers {
     pub fn handle_header(&mut self, now: MonotonicTime, node: NodeId, header: &Header) {
         let peer = self.get_peer(node);
         let was_timed_out = peer.is_timed_out();
-        let has_restarted =
-            peer.last_boot_id.replace(header.boot_id).is_some_and(|id| id != header.boot_id);
+        let previous_boot_id = peer.last_boot_id.replace(header.boot_id);
+        let has_restarted = previous_boot_id.is_some_and(|id| id != header.boot_id);
         if has_restarted {
             peer.received_sequence = 0;
+            peer.timeout = PeerTimeout::default();
+        } else if peer.is_monitored && previous_boot_id.is_some() {
+            peer.timeout.record_silence(peer.silent_tick_count);
         }
         let has_gap = header.sequence.saturating_sub(peer.received_sequence) > 1;
         peer.received_sequence = peer.received_sequence.max(header.sequence);
@@ -221,7 +224,7 @@ impl Peers {
     /// Marks `node` as down without waiting for the rest of its timeout.
     pub fn expire_timeout(&mut self, node: NodeId) {
         let peer = self.get_peer(node);
-        peer.silent_tick_count = TIMEOUT_TICK_COUNT;
+        peer.silent_tick_count = peer.silent_tick_count.max(peer.timeout.get_tick_count());
         peer.is_reply_pending = false;
         self.set_liveness(node, Liveness::Down);
     }
@@ -240,10 +243,12 @@ impl Peers {
     fn advance_timers(&mut self, now: MonotonicTime, node: NodeId) {
         let peer = self.get_peer(node);
         peer.round_trips.handle_tick();
+        peer.timeout.handle_tick();
         if !peer.is_monitored && !peer.is_reply_pending {
             peer.idle_tick_count += 1;
             if peer.idle_tick_count == IDLE_TICK_COUNT {
                 peer.silent_tick_count = 0;
+                peer.timeout = PeerTimeout::default();
                 self.set_liveness(node, Liveness::Unknown);
                 self.events.push_back((node, PeerEvent::BecameIdle));
             }

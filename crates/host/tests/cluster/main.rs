@@ -11,6 +11,7 @@ mod failures;
 mod forced_recovery;
 mod founding;
 mod hold_budget;
+mod long_steps;
 mod membership;
 mod repair;
 mod replica_count;

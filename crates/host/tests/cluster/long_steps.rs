@@ -1,0 +1,204 @@
+//! Deliveries that block a thread for longer than the failure detector's timeout. Durations are in
+//! simulated time.
+
+use std::{
+    cell::RefCell,
+    collections::{BTreeMap, BTreeSet},
+    rc::Rc,
+    sync::Arc,
+    time::Duration,
+};
+
+use bytes::Bytes;
+use vatwork_engine::{CompileMode, ModuleCache, WasmtimeEngine};
+use vatwork_sim::cluster::{Cluster, ClusterConfig, Delay, Timing};
+use vatwork_types::{
+    NodeId, ShardId,
+    abi::{Manifest, ModuleHash},
+    engine::{
+        Engine, Execution, ExecutionLimits, ExecutionStatus, GuestModule, ModuleStatus,
+        SyscallHandler,
+    },
+};
+
+use crate::{client::Counter, setup::start_cluster};
+
+const LEADER: NodeId = NodeId(2);
+const SHARD: ShardId = ShardId(2);
+const FAILOVER_LIMIT: Duration = Duration::from_millis(1000);
+const POLL_INTERVAL: Duration = Duration::from_millis(5);
+const TURN_DURATION: Duration = Duration::from_micros(100);
+
+#[derive(Default)]
+struct LongSteps {
+    /// Whether a delivery begins with a long step.
+    is_enabled: bool,
+    running_nodes: BTreeSet<NodeId>,
+}
+
+struct Observed<T> {
+    inner: T,
+    node: NodeId,
+    steps: Rc<RefCell<LongSteps>>,
+}
+
+impl<T> Observed<T> {
+    fn wrap_value<U>(&self, inner: U) -> Observed<U> {
+        Observed { inner, node: self.node, steps: self.steps.clone() }
+    }
+}
+
+impl Engine for Observed<WasmtimeEngine> {
+    fn prepare_module(&self, module: ModuleHash, wasm: Bytes) {
+        self.inner.prepare_module(module, wasm);
+    }
+
+    fn get_module_status(&self, module: ModuleHash) -> ModuleStatus {
+        match self.inner.get_module_status(module) {
+            ModuleStatus::Ready(inner) => ModuleStatus::Ready(Rc::new(self.wrap_value(inner))),
+            status => status,
+        }
+    }
+}
+
+impl GuestModule for Observed<Rc<dyn GuestModule>> {
+    fn get_manifest(&self) -> &Arc<Manifest> {
+        self.inner.get_manifest()
+    }
+
+    fn begin_execution(&self, delivery: Vec<u8>, limits: ExecutionLimits) -> Box<dyn Execution> {
+        let mut steps = self.steps.borrow_mut();
+        if steps.is_enabled {
+            steps.running_nodes.insert(self.node);
+        }
+        Box::new(self.wrap_value(self.inner.begin_execution(delivery, limits)))
+    }
+}
+
+/// Yields until the test has frozen and resumed its node.
+impl Execution for Observed<Box<dyn Execution>> {
+    fn resume(&mut self, syscalls: &mut dyn SyscallHandler) -> ExecutionStatus {
+        match self.steps.borrow().running_nodes.contains(&self.node) {
+            true => ExecutionStatus::Yielded,
+            false => self.inner.resume(syscalls),
+        }
+    }
+}
+
+/// Sends one call, which another shard saves. Each leader that runs it is frozen for `step_duration`:
+/// the whole node if `worker_count` is 1, and otherwise its worker threads.
+fn run_long_delivery(node_count: u32, worker_count: usize, step_duration: Duration) {
+    let steps = Rc::<RefCell<LongSteps>>::default();
+    let (shared_steps, mut node_ids) = (steps.clone(), (1..).map(NodeId));
+    let mut cluster = Cluster::new(ClusterConfig {
+        seed: std::env::var("VATWORK_TEST_SEED").map_or(1, |seed| seed.parse().unwrap()),
+        node_count,
+        shard_count: node_count,
+        replica_count: node_count,
+        // Simulated time must pass while a delivery yields.
+        timing: Timing { turn: Delay::new(TURN_DURATION, TURN_DURATION), ..Timing::default() },
+        configure_host: Box::new(move |config| config.worker_count = worker_count),
+        create_engine: Box::new(move || {
+            let inner = WasmtimeEngine::new(ModuleCache::new(CompileMode::Blocking));
+            Rc::new(Observed { inner, node: node_ids.next().unwrap(), steps: shared_steps.clone() })
+        }),
+    });
+    cluster.wait_until_healthy();
+    let mut counter = Counter::deploy(&mut cluster, NodeId(1), ShardId(1), SHARD);
+    counter.verify_increments(&mut cluster);
+
+    steps.borrow_mut().is_enabled = true;
+    let (start_time, request_id) = (cluster.time, counter.submit_increment(&mut cluster));
+    let (mut resume_times, mut attempt_count) = (BTreeMap::new(), 0);
+    while !cluster.has_response(request_id) || !resume_times.is_empty() {
+        let elapsed = cluster.time.duration_since(start_time);
+        // A timeout is at its maximum after 7 false suspicions.
+        assert!(
+            elapsed < step_duration * (7 * node_count + 1),
+            "no result after attempt_count={attempt_count}"
+        );
+        cluster.run_for(POLL_INTERVAL);
+        steps.borrow_mut().running_nodes.retain(|&node| {
+            let resume_time = *resume_times.entry(node).or_insert(cluster.time + step_duration);
+            let is_frozen = cluster.time < resume_time;
+            let process = cluster.processes.get_mut(&node).unwrap();
+            process.is_paused = is_frozen && worker_count == 1;
+            process.are_workers_blocked = is_frozen;
+            if !is_frozen {
+                resume_times.remove(&node);
+                attempt_count += 1;
+            }
+            is_frozen
+        });
+    }
+    let elapsed = cluster.time.duration_since(start_time);
+    println!("step_duration={step_duration:?} attempt_count={attempt_count} elapsed={elapsed:?}");
+    assert!(attempt_count > 1, "the first leader was not deposed");
+    steps.borrow_mut().is_enabled = false;
+    counter.verify_increments(&mut cluster);
+}
+
+#[test]
+fn a_delivery_that_freezes_every_leader_commits() {
+    for (node_count, step_seconds) in [(3, 1), (3, 3), (3, 10), (3, 20), (5, 3), (5, 10)] {
+        run_long_delivery(node_count, 1, Duration::from_secs(step_seconds));
+    }
+}
+
+#[test]
+fn a_delivery_that_blocks_the_worker_thread_of_every_leader_commits() {
+    run_long_delivery(3, 2, Duration::from_secs(6));
+}
+
+fn pause_leader_repeatedly(cluster: &mut Cluster, pause_count: u32) {
+    for is_paused in (0..pause_count).flat_map(|_| [true, false]) {
+        cluster.processes.get_mut(&LEADER).unwrap().is_paused = is_paused;
+        cluster.run_for(Duration::from_secs(3));
+    }
+}
+
+/// Cuts the power of `node` once it leads its own shard, and checks how soon a call is served.
+#[track_caller]
+fn assert_fast_failover(cluster: &mut Cluster, node: NodeId) {
+    let shard = ShardId(node.0);
+    let mut counter = Counter::deploy(cluster, NodeId(1), shard, shard);
+    cluster.wait_until(|cluster| cluster.get_leader(shard) == Some(node));
+    cluster.crash_node(node);
+    let latency = counter.verify_increments(cluster).pop().unwrap();
+    assert!(latency < FAILOVER_LIMIT, "latency={latency:?}");
+}
+
+#[test]
+fn two_pauses_do_not_delay_a_failover() {
+    let mut cluster = start_cluster(3);
+    pause_leader_repeatedly(&mut cluster, 2);
+    assert_fast_failover(&mut cluster, LEADER);
+}
+
+#[test]
+fn pauses_of_one_node_do_not_delay_the_failover_of_another() {
+    let mut cluster = start_cluster(3);
+    pause_leader_repeatedly(&mut cluster, 6);
+    assert_fast_failover(&mut cluster, NodeId(3));
+}
+
+#[test]
+fn the_timeout_returns_to_its_base_after_a_minute() {
+    let mut cluster = start_cluster(3);
+    pause_leader_repeatedly(&mut cluster, 6);
+    cluster.run_for(Duration::from_secs(60));
+    assert_fast_failover(&mut cluster, LEADER);
+}
+
+#[test]
+fn restarts_reset_the_timeout_and_do_not_lengthen_it() {
+    let mut cluster = start_cluster(3);
+    pause_leader_repeatedly(&mut cluster, 6);
+    for _ in 0..4 {
+        cluster.crash_node(LEADER);
+        cluster.run_for(Duration::from_secs(2));
+        cluster.start_node(LEADER);
+        cluster.run_for(Duration::from_secs(1));
+    }
+    assert_fast_failover(&mut cluster, LEADER);
+}
