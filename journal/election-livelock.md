@@ -38,7 +38,9 @@ Simulated time until the call's result, over six seeds:
 | 5 | 10 s | 28 to 33 | 111 to 138 |
 
 We first expected a step of 20 s to commit within 180 s. But leadership rotates, so every replica's timeout grows in turn, and the test's limit is now
-derived from that: seven attempts for each replica. The audit's scenario was not repeated on real processes.
+derived from that: seven attempts for each replica.
+
+On three real nodes throttled to a quarter of their speed, the delivery had not committed in 40 s. It now did within 21 s, in one run of a debug build.
 
 ## What remains
 
