@@ -2,7 +2,7 @@
 
 Four audits asked whether what clients see under faults matches what the documents promise. Each was made by a model that
 wrote none of the code and fixed none of it. The project's checker was written with the product, so it was not accepted as
-the only evidence.
+the only evidence. A [fifth](#fifth-audit) covers release 0.2.
 
 | Audit | Runs | Commits | Machines | Messages/s |
 |---|---|---|---|---|
@@ -324,3 +324,44 @@ Another model that wrote none of the code read 8ce7ca3 and 2d8c3eb, and repeated
 | The same by HTTP, across six faults | 11,622 delivered once, and none of 12,671 refused. None of 46 with an unknown outcome was repeated. |
 | Rejections across 11 leader kills | 180,000 for 180,000 waiters |
 | Failures of the compiling node | Ten upgrades |
+
+## Fifth audit
+
+A model that wrote none of the code listed the promises of release 0.2 from the manual, and added scenarios for them to [the harness](../audit/README.md).
+All runs used development builds on one machine of 32 cores, mostly at a load average of 100 to 280. They say nothing about latency.
+
+| Commit | Scenarios | Operations | Faults | Violations |
+|---|---|---|---|---|
+| f2f2cc0 | The 13 earlier ones of `safety` | 183,558 | 241 | None |
+| f2f2cc0 | The 13 new ones of `safety` and `clients` | 73,552 | 151 | None, but finding 26 |
+| a0fd666 | `clients` | 11,702 | 35 | None |
+| a0fd666 | The new ones of `safety`, and `planted`, with seed 2 | 84,877 | 135 | None |
+| a0fd666 | `large-commit-on-slow-nodes` | | 1 | Finding 26 |
+| 11830eb | Both of large commits, `flapping`, `upgrade-crash` and five of `clients`, on an idle machine | 49,089 | 100 | None |
+| 11830eb | `release-upgrade`, now with Python sessions across the step | 6,359 | 7 | Finding 28 |
+
+| Promise | Scenario | Evidence at f2f2cc0 |
+|---|---|---|
+| A timer runs after every message saved before it was due | `deadlines`, and every scenario with the recorders' load | 2,710 messages were queued before a timer was due, and then met kills, pauses and upgrades. Release 0.1 fails for each of three timers. |
+| An added field survives a rollback | `added-fields` | Fields at the top of a record, nested, and in the root; a reference; a collection. Six rollbacks, with rewrites and `migrate` in both versions, and a fault during each step. |
+| Sequential HTTP requests keep their order | `http-order-failover` | Three nodes, two tokens, a session in each shard, with and without keys. Release 0.1 has 112 violations in 123 messages. |
+| A session's previous process is fenced | `zombie-process` | Ten processes were stopped with calls in flight, and continued after a takeover and another failover. Each got `SessionFencedError`, and its delivered calls were a prefix. |
+| `outcome_unknown` is true if the call took effect | `outcome-unknown` | 160 failed calls had taken effect, by HTTP, an HTTP session, Python and the command line. None claimed otherwise. No failure in that run was definite. |
+| A restore changes the generation, and its hook runs once and first | `restore-hook` | One archive restored twice, and a restored cluster's archive once, with crashes. Idle components ran the hook too. |
+| A large write set commits whole and once | `large-commits` | About 28 MB, or 120,000 rows. Eight of 12 faults came before the answer. |
+| `terminate --tree` ends all descendants and nothing else | `tree-termination` | 2,661 components in eight growing trees with orphans. Every command met a fault. |
+| The replica count changes under load | `replica-count-changes` | From 3 to 5, 2, 4, 1 and 3, each with a fault, and then an empty disk. |
+| Data of 0.1 opens whole | `release-upgrade` | 0.1 was killed under load just after an upgrade with 12,000 waiters, and 0.2 three times as it started. Keys, an HTTP session, references and timers held. |
+
+| | Severity | Finding | State |
+|---|---|---|---|
+| 26 | High | A delivery within the limits can livelock slow nodes. Writing 120,000 rows took 0.4 to 0.8 s of CPU and 1 to 3 s in all, in one step of the main thread (`--core-count 2`). The node lost all its leaderships, the control group's too, before the entry committed, and each new leader ran the message again. That lasted about 90 s in `large-commits`. On nodes throttled to a quarter of their speed it needs no other fault, and had not ended after 120 s. Nothing was lost. | A release build of 0.1 does the same. Since [longer timeouts after false suspicions](election-livelock.md), the throttled scenario ends in 22 s, with five leaders of the control group. That is one run. |
+| 27 | Low | The Python client of 0.2 cannot open a session in 0.1: it sends `take_over`, and reports a protocol violation. | Fixed by 11830eb, and rechecked. |
+| 28 | Medium | A session that the Python client of 0.2 opened in 0.1 is fenced once the nodes run 0.2, although no other process exists: both sessions, 1,644 calls. The probable cause is that the converted session has no owner, while the client sends its `process`. Nothing was lost or repeated. | Open. It needs clients that were updated before the nodes, against the changelog's order. |
+
+Two failures were the new scenarios' own, and were corrected before they were committed. A successor that started while all nodes were down got the documented
+`UnreachableError`, so its predecessor was never fenced; it now retries. A key whose first outcome came from 0.1 was repeated with the added field
+`outcome_unknown`; such a repeat is now compared on the first response's fields. The recorders are now connected by HTTP, because of finding 27.
+
+Not tried: declared migration steps and refused upgrades under faults, fencing and `outcome_unknown` in the Rust client, token rotation, the generation after
+`force-recover`, partitions in the new scenarios, and more than one machine.

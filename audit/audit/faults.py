@@ -63,6 +63,20 @@ async def fail_node(context: Context, node: int, kind: str, duration_s: float = 
         await kill_node(context, node, duration_s, {"kill": signal.SIGKILL, "terminate": signal.SIGTERM}[kind])
 
 
+async def throttle_nodes(context: Context) -> None:
+    """Until it is cancelled, lets each node run for 10 ms in every 40, which is far below any timeout."""
+    context.record_fault("all nodes run at a quarter of their speed")
+    processes = list(context.cluster.processes.values())
+    try:
+        for next_signal, duration_s in itertools.cycle([(signal.SIGSTOP, 0.03), (signal.SIGCONT, 0.01)]):
+            for process in processes:
+                process.send_signal(next_signal)
+            await asyncio.sleep(duration_s)
+    finally:
+        for process in processes:
+            process.send_signal(signal.SIGCONT)
+
+
 async def copy_disk(context: Context, node: int) -> Path:
     """Takes a crash-consistent copy of the node's directory, while its process is paused."""
     cluster = context.cluster

@@ -59,7 +59,6 @@ class Workload:
             await cluster.query_json("deploy", name, module, arguments, "--shard", shard)
             self.shards[name] = shard
         self._python_client = await asyncio.to_thread(Client, cluster.config_path)
-        # By HTTP, because the Python client cannot open a session in the previous release.
         session = (await self.http.send_expecting_success("sessions", {}))["session"]
         roots = {}
         for name in self.shards:
@@ -68,22 +67,18 @@ class Workload:
             path = f"sessions/{session}/references/{root['$ref']}/call/connect_peer"
             await self.http.send_expecting_success(path, {"name": name, "peer": roots[name]}, f"{root['$ref']}-{name}")
 
-    def start_clients(self, *, has_upgrades: bool = True, has_sessions: bool = True, has_python: bool = True) -> None:
+    def start_clients(self, *, has_upgrades: bool = True, has_sessions: bool = True) -> None:
         for name in self.shards:
             self._start_task(self._run_http_client(name, "keyed-a", interval_s=0.04))
             self._start_task(self._run_http_client(name, "keyed-b", interval_s=0.15))
         self._start_task(self._run_unkeyed_client())
         self._start_task(self._repeat_old_keys())
-        if has_sessions and has_python:
-            self.start_python_clients()
+        for index in range(2 if has_sessions else 0):
+            self._start_task(self._run_session_client(f"session-{index}"))
         if has_sessions:
             self._start_task(self._run_reference_client())
         if has_upgrades:
             self._start_task(self._run_upgrades())
-
-    def start_python_clients(self) -> None:
-        for index in range(2):
-            self._start_task(self._run_session_client(f"session-{index}"))
 
     def start_probes(self) -> None:
         """Times calls that cross each pair of shards."""

@@ -52,6 +52,33 @@ async def run_large_commits(context: Context) -> None:
     await context.finish_and_check()
 
 
+@register_scenario("stress", ["bulk_writer"])
+async def run_large_commit_on_slow_nodes(context: Context) -> None:
+    """On nodes at a quarter of their speed, one delivery writes 120,000 rows. It must commit."""
+    await context.set_up(3, shard_count=3)
+    cluster, http = context.cluster, context.workload.http
+    await cluster.query_json("deploy", "writer", context.module_directory / "bulk_writer.wasm", "--shard", 2)
+
+    async def write_rows(row_count: int, key: str) -> None:
+        arguments = {"row_count": row_count, "size_bytes": 16}
+        async with asyncio.timeout(RECOVERY_TIMEOUT_S):
+            await http.send_expecting_success("components/writer/call/write_rows", arguments, key)
+
+    await write_rows(120_000, "full-speed")
+    throttle = asyncio.create_task(faults.throttle_nodes(context))
+    try:
+        await write_rows(1000, "small")
+        await write_rows(120_000, "large")
+    except TimeoutError:
+        context.record_violation(f"liveness: a delivery within the limits did not commit in {RECOVERY_TIMEOUT_S} s")
+        return
+    finally:
+        throttle.cancel()
+        logs = "".join(cluster.get_log_path(node).read_text(errors="replace") for node in cluster.nodes)
+        context.record_measurement("control_leader_count", logs.count("became the leader shard=0"))
+    await check_rows(context, "writer", 120_000, 16, 3)
+
+
 @register_scenario("safety")
 async def run_replica_count_changes(context: Context) -> None:
     """The replica count of five nodes goes through 5, 2, 4, 1 and 3, with a leader's fault during each change."""
@@ -87,7 +114,7 @@ async def run_release_upgrade(context: Context) -> None:
     await context.set_up(3, faults.SMALL_STORE_FLAGS, shard_count=3)
     cluster, workload, generator = context.cluster, context.workload, context.generator
     workload.payload_bytes = 2000
-    workload.start_clients(has_python=False)
+    workload.start_clients()
     await asyncio.sleep(10)
     await park_promises(context, "recorder-1", 4000)
     await cluster.query_json("suspend", "recorder-3")
@@ -102,7 +129,6 @@ async def run_release_upgrade(context: Context) -> None:
         await faults.kill_cluster(context)
     await cluster.query_json("resume", "recorder-3")
     await context.require_recovery("the start of the new binary")
-    workload.start_python_clients()
     for kind in ("kill", "pause"):  # Modules from the previous SDK, and then the same source rebuilt.
         await asyncio.sleep(3)
         await faults.fail_leader(context, 1, kind)
