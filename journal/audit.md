@@ -357,7 +357,7 @@ All runs used development builds on one machine of 32 cores, mostly at a load av
 |---|---|---|---|
 | 26 | High | A delivery within the limits can livelock slow nodes. Writing 120,000 rows took 0.4 to 0.8 s of CPU and 1 to 3 s in all, in one step of the main thread (`--core-count 2`). The node lost all its leaderships, the control group's too, before the entry committed, and each new leader ran the message again. That lasted about 90 s in `large-commits`. On nodes throttled to a quarter of their speed it needs no other fault, and had not ended after 120 s. Nothing was lost. | A release build of 0.1 does the same. Since [longer timeouts after false suspicions](election-livelock.md), the throttled scenario ends in 22 s, with five leaders of the control group. That is one run. |
 | 27 | Low | The Python client of 0.2 cannot open a session in 0.1: it sends `take_over`, and reports a protocol violation. | Fixed by 11830eb, and rechecked. |
-| 28 | Medium | A session that the Python client of 0.2 opened in 0.1 is fenced once the nodes run 0.2, although no other process exists: both sessions, 1,644 calls. The probable cause is that the converted session has no owner, while the client sends its `process`. Nothing was lost or repeated. | Open. It needs clients that were updated before the nodes, against the changelog's order. |
+| 28 | Medium | A session that the Python client of 0.2 opened in 0.1 is fenced once the nodes run 0.2, although no other process exists: both sessions, 1,644 calls. The probable cause is that the converted session has no owner, while the client sends its `process`. Nothing was lost or repeated. | Fixed: a client that finds a 0.1 node sends no process ID in that session. |
 
 Two failures were the new scenarios' own, and were corrected before they were committed. A successor that started while all nodes were down got the documented
 `UnreachableError`, so its predecessor was never fenced; it now retries. A key whose first outcome came from 0.1 was repeated with the added field

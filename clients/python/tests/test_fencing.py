@@ -39,11 +39,11 @@ def test_no_takeover_is_sent_to_a_node_that_reports_no_owners(cluster, client, m
 
     def request_session_from_released_node(request, shard):
         assert not request.session.HasField("take_over")
-        opened = request_session(request, shard)
-        opened.ClearField("owner")
-        return opened
+        getattr(request, request.WhichOneof("body")).ClearField("process")
+        return request_session(request, shard)
 
     monkeypatch.setattr(client, "_request_session", request_session_from_released_node)
+    # Later requests reach the current node unchanged, as they would after its upgrade.
     counter = client.open_session().import_name(cluster.deploy_component("counter_v1"))
     assert counter.call("increment", amount=1) == 1
 

@@ -24,7 +24,11 @@ pub(crate) async fn take_over_session<F: Future<Output = Result<Response>>>(
         // and refuses `TakeOver`.
         match send_request(create_request(opened.process, SessionOperation::KeepAlive)).await {
             Err(Error::Refused(RequestError::SessionFenced { .. })) => {}
-            result => return result.map(|_| opened),
+            result => {
+                // The session stays without an owner after that node's upgrade.
+                opened.process = ProcessId::default();
+                return result.map(|_| opened);
+            }
         }
     }
     while opened.owner != opened.process {
@@ -72,7 +76,8 @@ mod tests {
             assert_eq!(operation, SessionOperation::KeepAlive);
             Ok(create_response(ProcessId(0)))
         });
-        assert_eq!(opened.await.id, SESSION);
+        let opened = opened.await;
+        assert_eq!((opened.id, opened.process), (SESSION, ProcessId::default()));
     }
 
     #[tokio::test]

@@ -84,7 +84,11 @@ class Client:
             process=process,
         )
         opened = self._request_session(Request(open_session=operation), shard)
-        while takes_over and not self._is_session_owner(opened, process, shard):
+        if takes_over and not opened.owner and not self._is_fenced(opened, process, shard):
+            # The node is of release 0.1, which refuses `take_over`. The session stays without an
+            # owner after that node's upgrade, so no process ID may be sent.
+            process = 0
+        while takes_over and opened.owner != process:
             # Each attempt has a new ID, so that no ID becomes the owner twice.
             process = generate_process_id()
             take_over = TakeOver(previous_owner=opened.owner)
@@ -118,17 +122,13 @@ class Client:
     def _request_session(self, request: Request, shard: int) -> SessionOpened:
         return self._driver.perform_request(Submission(request, shard)).session_opened
 
-    def _is_session_owner(self, opened: SessionOpened, process: int, shard: int) -> bool:
-        if opened.owner:
-            return opened.owner == process
-        # Either the session has no owner, or the node is of release 0.1, which fences no process
-        # and refuses `take_over`.
+    def _is_fenced(self, opened: SessionOpened, process: int, shard: int) -> bool:
         request = SessionRequest(session=opened.session, process=process, keep_alive=Empty())
         try:
             self._request_session(Request(session=request), shard)
         except SessionFencedError:
-            return False
-        return True
+            return True
+        return False
 
     def _choose_shard(self) -> int:
         shards = [
