@@ -18,6 +18,6 @@ Its figures belong to the commit that it names. [Performance](../docs/performanc
 | Clients | [client resending](client-resending.md), [client coalescing](client-coalescing.md), [session placement](session-placement.md), [session fencing](session-fencing.md), [idempotency keys](idempotency-keys.md), [HTTP API](http-api.md), [sequential requests](sequential-requests.md), [interface costs](interface-costs.md) |
 | Operations | [backup](backup.md), [recount](recount.md), [audit log](audit-log.md), [operator tools](operator-tools.md), [dashboard](dashboard.md) |
 | Benchmark method | [load generator](load-generator.md), [settlement workload](settlement-workload.md), [history checker](history-checker.md), [roofline](roofline.md) |
-| Benchmark results | [baseline](baseline.md), [headline runs](headline-runs.md), [Restate comparison](restate-comparison.md), [scaling out](scaling-out.md), [headroom](headroom.md), [hot nodes](hot-nodes.md), [thousand machines](thousand-machines.md) |
+| Benchmark results | [baseline](baseline.md), [headline runs](headline-runs.md), [cost of safety](cost-of-safety.md), [Restate comparison](restate-comparison.md), [scaling out](scaling-out.md), [headroom](headroom.md), [hot nodes](hot-nodes.md), [thousand machines](thousand-machines.md) |
 | Testing | [simulation](simulation.md), [fuzzing](fuzzing.md), [planted bugs](planted-bugs.md), [local clusters](local-clusters.md) |
 | Reviews | [audit](audit.md), [node review](node-review.md), [speed change review](speed-change-review.md), [code structure](code-structure.md) |

@@ -1,0 +1,33 @@
+# What the safety changes of 0.2 cost
+
+Record layouts, strict arguments, session quotas, spawn trees, connection budgets, the scrub and the log's end marker each claimed a cost of 1 to 4%.
+Nobody had measured their sum.
+
+## Instructions
+
+Callgrind on the kernel's benchmarks, relative to `b6abed9`, before and after `a0fd666`: calls 1.057 and 1.027, the retry storm 1.051 and 1.019, spawns 1.58 and 1.38.
+
+## Three nodes on one idle 32-core machine
+
+Plain builds, in alternation with `b6abed9`. Each cell has three runs, and the checker passed in all. `settlement` is at scale 1 with a dedicated hub, and `call` has 8,192 calls in flight.
+
+| | `b6abed9` | `15fbec2` | `b6abed9` again | `7d7a235` |
+|---|---|---|---|---|
+| Bystanders' worst p99 in the hub upgrade, ms | 14; 14; 16 | **27; 24; 33** | 15; 16; 21 | **50; 22; 51** |
+| Trades' | 68; 61; 87 | **78; 111; 118** | 65; 70; 76 | **103; 126; 175** |
+| Storm, s | 6.4; 6.5; 7.3 | 5.3; 6.3; 7.0 | 7.1; 6.8; 6.5 | 7.6; 6.7; 5.9 |
+| Hub pause, ms | 2.3; 0.8; 0.8 | 2.7; 1.4; 1.9 | 1.4; 1.4; 1.3 | 1.8; 1.8; 3.5 |
+| Largest node, MB | 387; 345; 349 | 394; 369; 391 | 357; 371; 345 | 389; 370; 390 |
+| `call`, thousands a second | 297; 338; 323 | 233; 299; 248 | 259; 280; 311 | 276; 323; 275 |
+| `call` at 25,000/s, p99 in ms | 3.1; 3.0; 3.2 | 3.1; 3.3; 3.5 | | |
+| Keyed HTTP calls, thousands a second | 36; 41; 38 | 39; 39; 38 | | |
+
+Throughput recovered with `a0fd666`. **The worst second of the hub upgrade did not: it is worse in all six pairs.**
+
+At scale 0.5, the difference was within the noise: 18, 17 and 15 ms, against 13, 25 and one outlier of 658. Turning off the scrub and the end marker
+changed nothing there (17, 16 and 16), so that experiment was too small to test them.
+
+## Real power loss
+
+Five two-core machines ran 0.1 under `call` at 2,000/s, lost power together, and started as 0.2 (`faaaec4`, a development build). Four more losses of all machines, two of one machine and
+a partition followed. All 300,287 calls were answered, the checker and `recount` passed, no node reported damage, and the longest wait was 1.8 s.
