@@ -27,6 +27,10 @@ Throughput recovered with `a0fd666`. **The worst second of the hub upgrade did n
 At scale 0.5, the difference was within the noise: 18, 17 and 15 ms, against 13, 25 and one outlier of 658. Turning off the scrub and the end marker
 changed nothing there (17, 16 and 16), so that experiment was too small to test them.
 
+At scale 1, on a machine whose host was busy, the figure was 23, 50 and 33 ms without the scrub, and 41 and 48 without the marker. That clears neither, because the same runs'
+quiet seconds varied as much. In one local run with a threshold of 12 ms, the worst second coincided with log syncs of 20 to 60 ms on all three nodes, and with no slow step of a thread;
+a compiler was using the same disk. **The cause is not known.** The next step is to log slow syncs in alternating runs on an idle machine.
+
 ## Real power loss
 
 Five two-core machines ran 0.1 under `call` at 2,000/s, lost power together, and started as 0.2 (`faaaec4`, a development build). Four more losses of all machines, two of one machine and
