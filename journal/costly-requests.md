@@ -37,3 +37,9 @@ The first four share one debt for each token on each node, checked where the req
 On three local development nodes, a caller's median was 2.5 ms while a viewer kept 4,000 requests for the cluster map in flight, against 2.2 and 2.4 ms without (10 s each, one run).
 
 A client token can still take more than its share of a busy shard by opening many sessions, since sessions take turns.
+
+## Open: the wait for a whole hold fails some simulations
+
+Of seeds 1,000 to 13,999 at `7d7a235`, four fail with "no progress": 4979, 5053, 11235 and 13626. In the three that we traced, the unanswered request is a backup's `Prepare`, and in two
+of them other shards answered theirs after 12 and 16 s. So the probable cause is the wait for a token's debt, which can outlast the simulator's timeout for any request. Nothing else was violated.
+The remedy belongs in the product: for example, a refusal with a retry hint in place of a request that is held for up to 50 s.
