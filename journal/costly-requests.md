@@ -41,5 +41,5 @@ A client token can still take more than its share of a busy shard by opening man
 ## Open: the wait for a whole hold fails some simulations
 
 Of seeds 1,000 to 13,999 at `7d7a235`, four fail with "no progress": 4979, 5053, 11235 and 13626. In the three that we traced, the unanswered request is a backup's `Prepare`, and in two
-of them other shards answered theirs after 12 and 16 s. So the probable cause is the wait for a token's debt, which can outlast the simulator's timeout for any request. Nothing else was violated.
+of them other shards answered theirs after 12 and 16 s. So the probable cause is the wait for a token's debt, repeated over several attempts until the simulator's 180 s for settling have passed. We did not confirm that the backup would finish. Nothing else was violated.
 The node does not hold that request: it refuses it with a retry hint, and the client resends until the debt has fallen, for up to 50 s. The remedy is a shorter worst-case wait.
