@@ -4,10 +4,11 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
 use rcgen::{
-    BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
-    KeyUsagePurpose, SignatureAlgorithm,
+    BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, GeneralSubtree, IsCa,
+    Issuer, KeyPair, KeyUsagePurpose, NameConstraints, SignatureAlgorithm,
 };
 use vatwork_node::{ClusterId, Member, format_node_tls_name};
+use vatwork_types::NodeId;
 
 /// In a large cluster a node makes hundreds of handshakes, and P-384 takes over ten times the CPU.
 static KEY_ALGORITHM: &SignatureAlgorithm = &rcgen::PKCS_ECDSA_P256_SHA256;
@@ -26,11 +27,22 @@ pub(crate) struct Identity {
 }
 
 impl CertificateAuthority {
-    /// Generates the key and self-signed certificate of a new authority.
-    pub(crate) fn generate_identity(cluster_id: ClusterId) -> Result<Identity> {
+    pub(crate) fn generate(cluster_id: ClusterId) -> Result<Self> {
         let key = KeyPair::generate_for(KEY_ALGORITHM)?;
-        let certificate = build_authority_parameters(cluster_id).self_signed(&key)?.pem();
-        Ok(Identity { certificate, private_key: key.serialize_pem() })
+        Ok(Self { parameters: build_authority_parameters(cluster_id), key })
+    }
+
+    /// Returns the key, and a self-signed certificate whose name constraints exclude
+    /// `revoked_nodes`. Whoever trusts it refuses every certificate that names one of them.
+    pub(crate) fn export_identity(&self, revoked_nodes: &[NodeId]) -> Result<Identity> {
+        let names = revoked_nodes.iter().map(|&node| format_node_tls_name(node));
+        let mut parameters = self.parameters.clone();
+        parameters.name_constraints = (!revoked_nodes.is_empty()).then(|| NameConstraints {
+            permitted_subtrees: Vec::new(),
+            excluded_subtrees: names.map(GeneralSubtree::DnsName).collect(),
+        });
+        let certificate = parameters.self_signed(&self.key)?.pem();
+        Ok(Identity { certificate, private_key: self.key.serialize_pem() })
     }
 
     pub(crate) fn from_private_key(cluster_id: ClusterId, private_key: &str) -> Result<Self> {

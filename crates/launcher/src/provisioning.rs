@@ -6,6 +6,7 @@
 //! ca-key.pem     the newest one's private key, needed only to issue certificates
 //! client.toml    endpoints and the first operator token
 //! last-node-id   the highest ID that was issued to an added node
+//! revoked-N      marks node N as removed: `ca.pem` excludes it, and its directory is ignored
 //! node-N/        all that node N needs: node.toml, cluster.toml, ca.pem, node.pem, node-key.pem
 //! ```
 //!
@@ -40,6 +41,7 @@ pub(crate) const NODE_CERTIFICATE_FILE: &str = "node.pem";
 pub(crate) const NODE_KEY_FILE: &str = "node-key.pem";
 const LAST_NODE_FILE: &str = "last-node-id";
 const NODE_DIRECTORY_PREFIX: &str = "node-";
+pub(crate) const REVOCATION_FILE_PREFIX: &str = "revoked-";
 
 /// The added nodes that a node lists, to find the cluster when its founders are gone or empty.
 const MAX_SEED_COUNT: usize = 4;
@@ -105,11 +107,21 @@ impl ClusterDirectory {
         Ok(NodeConfig::load(Some(&self.get_node_config_path(node)), NodeSettings::default())?)
     }
 
-    /// The nodes that have a directory, in ascending order.
+    /// The nodes that have a directory and are not revoked, in ascending order.
     pub fn list_nodes(&self) -> Vec<NodeId> {
-        let parse_node = |entry: fs::DirEntry| {
-            entry.file_name().to_str()?.strip_prefix(NODE_DIRECTORY_PREFIX)?.parse().ok()
-        };
+        let mut nodes = self.list_numbered_entries(NODE_DIRECTORY_PREFIX);
+        let revoked_nodes = self.list_revoked_nodes();
+        nodes.retain(|node| !revoked_nodes.contains(node));
+        nodes
+    }
+
+    pub(crate) fn list_revoked_nodes(&self) -> Vec<NodeId> {
+        self.list_numbered_entries(REVOCATION_FILE_PREFIX)
+    }
+
+    fn list_numbered_entries(&self, prefix: &str) -> Vec<NodeId> {
+        let parse_node =
+            |entry: fs::DirEntry| entry.file_name().to_str()?.strip_prefix(prefix)?.parse().ok();
         let entries = fs::read_dir(&self.0).into_iter().flatten().flatten();
         let mut nodes: Vec<NodeId> = entries.filter_map(parse_node).map(NodeId).collect();
         nodes.sort();
@@ -119,7 +131,7 @@ impl ClusterDirectory {
     /// An ID that was never issued. That of a removed node stays refused, even if its directory
     /// has been deleted.
     pub fn get_next_node_id(&self) -> Result<NodeId> {
-        let mut nodes = self.list_nodes();
+        let mut nodes = [self.list_nodes(), self.list_revoked_nodes()].concat();
         let path = self.0.join(LAST_NODE_FILE);
         if path.exists() {
             let id = read_text_file(&path)?.trim().parse();
@@ -142,7 +154,7 @@ impl ClusterDirectory {
         let operator_token =
             InitialToken { id: token.id.0.to_be_bytes(), secret_hash: token.record.secret_hash };
         let cluster = build_cluster_file(shape, nodes, operator_token)?;
-        let authority = CertificateAuthority::generate_identity(cluster.cluster_id)?;
+        let authority = CertificateAuthority::generate(cluster.cluster_id)?.export_identity(&[])?;
         let members = cluster.nodes.iter().take(MAX_CLIENT_ENDPOINT_COUNT);
         let client_config = ClientConfig {
             endpoints: members.map(|member| member.client_address.to_string()).collect(),

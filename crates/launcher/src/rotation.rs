@@ -4,14 +4,16 @@
 
 use std::{fs::File, io::Write, path::Path, time::Duration};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use vatwork_node::verify_node_certificate;
+use vatwork_types::NodeId;
 
 use crate::{
     ClusterDirectory,
     certificates::CertificateAuthority,
     provisioning::{
-        CA_CERTIFICATE_FILE, CA_KEY_FILE, NODE_CERTIFICATE_FILE, NODE_KEY_FILE, read_text_file,
+        CA_CERTIFICATE_FILE, CA_KEY_FILE, NODE_CERTIFICATE_FILE, NODE_KEY_FILE,
+        REVOCATION_FILE_PREFIX, read_text_file,
     },
 };
 
@@ -21,8 +23,8 @@ impl ClusterDirectory {
     /// Creates an authority that is trusted beside the earlier ones, and issues all later
     /// certificates. It comes first in `ca.pem`.
     pub fn add_authority(&self) -> Result<()> {
-        let authority =
-            CertificateAuthority::generate_identity(self.load_cluster_file()?.cluster_id)?;
+        let authority = CertificateAuthority::generate(self.load_cluster_file()?.cluster_id)?
+            .export_identity(&self.list_revoked_nodes())?;
         self.set_trusted_authorities(&(authority.certificate + &self.read_authorities()?))?;
         replace_file(self.get_path(), CA_KEY_FILE, &authority.private_key)
     }
@@ -56,6 +58,45 @@ impl ClusterDirectory {
             })?;
         }
         self.set_trusted_authorities(&format!("{newest}\n"))
+    }
+
+    /// Reissues `ca.pem` so that it excludes the removed `node`, and drops that node's endpoint from
+    /// `client.toml`. The other nodes keep their certificates.
+    pub fn revoke_node(&self, node: NodeId) -> Result<()> {
+        ensure!(
+            (1..self.get_next_node_id()?.0).contains(&node.0),
+            "directory={:?} has issued no certificate to node={node}",
+            self.get_path()
+        );
+        let authority = self.load_authority(&self.load_cluster_file()?)?;
+        ensure!(
+            self.read_authorities()?.matches(PEM_END_LINE).count() == 1,
+            "{CA_CERTIFICATE_FILE} has several authorities, so run `remove-old-authorities` first"
+        );
+        let mut revoked_nodes = self.list_revoked_nodes();
+        if !revoked_nodes.contains(&node) {
+            revoked_nodes.push(node);
+        }
+        let certificate = authority.export_identity(&revoked_nodes)?.certificate;
+        let mut endpoints = Vec::new();
+        for other_node in self.list_nodes().into_iter().filter(|&other_node| other_node != node) {
+            let path = self.get_node_directory(other_node).join(NODE_CERTIFICATE_FILE);
+            verify_node_certificate(other_node, &read_text_file(&path)?, &certificate)
+                .with_context(|| format!("{CA_KEY_FILE} has not issued file={path:?}"))?;
+            endpoints.push(self.load_node_config(other_node)?.client_address.to_string());
+        }
+        replace_file(self.get_path(), &format!("{REVOCATION_FILE_PREFIX}{node}"), "")?;
+        self.set_trusted_authorities(&certificate)?;
+        let Ok(revoked_config) = self.load_node_config(node) else { return Ok(()) };
+        let revoked_endpoint = revoked_config.client_address.to_string();
+        self.update_client_config(|config| {
+            if !endpoints.contains(&revoked_endpoint) {
+                config.endpoints.retain(|endpoint| *endpoint != revoked_endpoint);
+            }
+            if config.endpoints.is_empty() {
+                config.endpoints = endpoints;
+            }
+        })
     }
 
     fn set_trusted_authorities(&self, certificates: &str) -> Result<()> {

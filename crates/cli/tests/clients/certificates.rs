@@ -3,10 +3,11 @@
 use std::time::{Duration, UNIX_EPOCH};
 
 use serde_json::json;
+use vatwork_types::NodeId;
 
 use crate::{
     http::HttpClient,
-    support::{TestCluster, assert_contains},
+    support::{TestCluster, assert_contains, wait_until},
 };
 
 /// After each restart, a call must succeed through gRPC, and through HTTP at the restarted node.
@@ -53,4 +54,35 @@ fn authority_is_replaced_while_the_cluster_serves() {
     assert!(expected_expiry.contains(&installation["certificate_expiry_unix_s"].as_u64().unwrap()));
     assert_eq!(installation["version"], env!("CARGO_PKG_VERSION"));
     assert_contains(&cluster.run("cluster status"), "The certificate of node 3 expires at");
+}
+
+#[test]
+fn clients_refuse_a_removed_node_also_after_the_authority_is_replaced() {
+    let cluster = TestCluster::start(4);
+    cluster.run("deploy counter counter_v1.wasm");
+    let removed_address = cluster.nodes.get_client_address(NodeId(4)).unwrap();
+    let format_step = |step| format!("cluster certificates {step} {}", cluster.get_path("cluster"));
+    cluster.assert_failure(&format!("{} 5", format_step("revoke")), "node=5");
+    cluster.run("cluster drain 4");
+    cluster.nodes.kill_node(NodeId(4)).unwrap();
+    cluster.run("cluster remove 4");
+    assert!(!cluster.load_config().endpoints.contains(&removed_address));
+
+    // Without a peer to notify it, the removed node keeps listening with its old certificate.
+    cluster.nodes.stop().unwrap();
+    cluster.nodes.start_node(NodeId(4)).unwrap();
+    wait_until(|| std::net::TcpStream::connect(&removed_address).is_ok());
+    for step in ["revoke", "add-authority"] {
+        cluster.run(&(format_step(step) + if step == "revoke" { " 4" } else { "" }));
+        let (mut config, path) = (cluster.load_config(), cluster.get_path("stale.toml"));
+        config.endpoints = vec![removed_address.clone()];
+        config.save(path.as_ref()).unwrap();
+        cluster.assert_failure(&format!("list --config {path}"), "invalid peer certificate");
+    }
+    cluster.nodes.kill_node(NodeId(4)).unwrap();
+
+    cluster.nodes.start_all_nodes().unwrap();
+    cluster.run(&format_step("renew"));
+    restart_nodes_in_turn(&cluster);
+    assert_eq!(cluster.nodes.add_node().unwrap(), NodeId(5));
 }

@@ -297,7 +297,9 @@ fn certificate_of_a_removed_node_opens_no_link_and_fetches_no_machine_code() {
     cluster.kill_node(node).unwrap();
     let mut open_link = connect_as_peer(&directory, node, None);
     open_link.flush().unwrap();
-    workspace.expect_success("cluster remove 4");
+    // A configuration outside the directory leaves `ca.pem` as it is, so only the nodes' check applies.
+    fs::copy(directory.get_client_config_path(), workspace.0.path().join("copy.toml")).unwrap();
+    workspace.expect_success("cluster remove 4 --config copy.toml");
     expect_closed(open_link);
 
     cluster.terminate_node(NodeId(1)).unwrap();

@@ -2,16 +2,20 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, anyhow, bail};
 use serde_json::json;
 use vatwork_client::{Operator, SHARD_PROPAGATION_TIMEOUT, generate_key};
+use vatwork_launcher::ClusterDirectory;
 use vatwork_types::{
     NodeId, ShardId,
     control::{ControlRequest, ControlResponse},
     status::NodeStatus,
 };
 
-use super::status::{describe_missing_replicas, fetch_node_status};
+use super::{
+    certificates::REVOCATION_STEPS,
+    status::{describe_missing_replicas, fetch_node_status},
+};
 use crate::{
     connection::ConnectionOptions,
     output::{OutputOptions, format_list},
@@ -162,8 +166,25 @@ pub fn run_undrain(target: NodeArguments) -> Result<()> {
     target.run_request(request, "active")
 }
 
+/// Also revokes the node's certificate, if the client's configuration is in the cluster's directory.
 pub fn run_remove(target: NodeArguments) -> Result<()> {
-    target.run_request(ControlRequest::RemoveNode { node: NodeId(target.node) }, "removed")
+    let node = NodeId(target.node);
+    target.run_request(ControlRequest::RemoveNode { node }, "removed")?;
+    let config_path = std::path::absolute(target.connection.config.unwrap_or_default())?;
+    let directory = ClusterDirectory::new(config_path.parent().unwrap_or(&config_path));
+    let revocation =
+        match directory.get_client_config_path() == config_path && directory.is_initialized() {
+            true => directory.revoke_node(node),
+            false => Err(anyhow!("--config is not the client.toml of the cluster's directory")),
+        };
+    match revocation {
+        Ok(()) => eprintln!("{REVOCATION_STEPS}"),
+        Err(error) => eprintln!(
+            "Warning: clients still trust its certificate: {error:#}. Run `vatwork cluster \
+             certificates revoke DIRECTORY {node}`."
+        ),
+    }
+    Ok(())
 }
 
 pub fn run_vouch(NodeArguments { node, output, connection }: NodeArguments) -> Result<()> {

@@ -4,6 +4,10 @@ use std::{path::PathBuf, time::Duration};
 
 use anyhow::Result;
 use vatwork_launcher::ClusterDirectory;
+use vatwork_types::NodeId;
+
+pub const REVOCATION_STEPS: &str = "The new ca.pem and client.toml refuse that node. Give ca.pem to \
+    every client, and copy it to each node's machine before its next start.";
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -19,6 +23,13 @@ pub enum Command {
     AddAuthority(DirectoryOption),
     /// Trust only the newest authority, which revokes every certificate of the others
     RemoveOldAuthorities(DirectoryOption),
+    /// Reissue ca.pem so that it refuses the certificate of a removed node
+    Revoke {
+        #[command(flatten)]
+        directory: DirectoryOption,
+        /// The removed node's ID
+        node: u32,
+    },
 }
 
 #[derive(clap::Args)]
@@ -44,6 +55,10 @@ pub fn run(command: Command) -> Result<()> {
             ClusterDirectory::new(directory.path).remove_old_authorities()?;
             print_node_steps("ca.pem");
             println!("Give every client the new ca.pem too.");
+        }
+        Command::Revoke { directory, node } => {
+            ClusterDirectory::new(directory.path).revoke_node(NodeId(node))?;
+            println!("{REVOCATION_STEPS}");
         }
     }
     Ok(())
