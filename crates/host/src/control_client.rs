@@ -1,8 +1,11 @@
 //! The host's own requests to the control group, which it repeats until they are answered.
 
-use std::{collections::BTreeMap, time::Duration};
+mod stored_actions;
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use vatwork_storage::LogStore;
 use vatwork_types::{
     ClientId, MonotonicTime, NodeId, Now, ShardId, TokenId,
     abi::ModuleHash,
@@ -10,6 +13,8 @@ use vatwork_types::{
     module_chunks::{get_next_chunk_index, is_last_chunk},
     request::{Principal, ReplyAddress, Request, RequestBody, RequestError, Response},
 };
+
+use self::stored_actions::StoredActions;
 
 /// The connection ID in the reply address of these requests. No client connection has it.
 pub const HOST_CONNECTION_ID: u64 = u64::MAX;
@@ -44,12 +49,18 @@ pub struct ControlClient {
     node: NodeId,
     last_request_id: u64,
     requests: BTreeMap<u64, PendingRequest>,
+    stored_actions: StoredActions,
 }
 
 impl ControlClient {
     /// Request IDs depend on `boot_id`, so a response to an earlier process matches no request.
-    pub fn new(node: NodeId, boot_id: u64) -> Self {
-        Self { node, last_request_id: boot_id.rotate_left(32), requests: BTreeMap::new() }
+    pub fn new(node: NodeId, boot_id: u64, log: Arc<dyn LogStore>) -> Self {
+        let (last_request_id, stored_actions) = (boot_id.rotate_left(32), StoredActions::open(log));
+        let mut client = Self { node, last_request_id, requests: BTreeMap::new(), stored_actions };
+        for (token, batch) in client.stored_actions.list_actions() {
+            client.send_actions(None, token, batch);
+        }
+        client
     }
 
     pub fn fetch_module(&mut self, shard: ShardId, module: ModuleHash) {
@@ -66,20 +77,23 @@ impl ControlClient {
     }
 
     pub fn record_admin_actions(&mut self, shard: ShardId, token: TokenId, batch: ActionBatch) {
+        self.send_actions(Some(shard), token, batch);
+    }
+
+    fn send_actions(&mut self, shard: Option<ShardId>, token: TokenId, batch: ActionBatch) {
         let principal = Principal { token, ..HOST_PRINCIPAL };
-        self.add_request(ControlRequest::RecordActions(batch), principal, Some(shard));
+        self.add_request(ControlRequest::RecordActions(batch), principal, shard);
     }
 
     pub fn cancel_requests(&mut self, shard: ShardId) {
         self.requests.retain(|_, pending| pending.shard != Some(shard));
     }
 
-    pub fn record_action(&mut self, now: Now, principal: Principal, action: String) {
+    /// Call this before `action` takes effect. The record survives a restart of this node.
+    pub fn record_action(&mut self, now: Now, token: TokenId, action: String) {
         let batch = ActionBatch::from_repeatable_action(action, now.unix_us);
-        let request = ControlRequest::RecordActions(batch);
-        let mut requests = self.requests.values();
-        if !requests.any(|pending| pending.request == request && pending.principal == principal) {
-            self.add_request(request, principal, None);
+        if self.stored_actions.insert_action((token, batch.clone())) {
+            self.send_actions(None, token, batch);
         }
     }
 
@@ -119,7 +133,14 @@ impl ControlClient {
         {
             return Some(ControlResult::FirstBootId(boot_id));
         }
-        let shard = pending.shard?;
+        let Some(shard) = pending.shard else {
+            if let (ControlRequest::RecordActions(batch), Response::Done) =
+                (pending.request, response)
+            {
+                self.stored_actions.remove_action(&(pending.principal.token, batch));
+            }
+            return None;
+        };
         let module = match pending.request {
             ControlRequest::GetModule { module, .. } => module,
             ControlRequest::RecordActions(batch) => {

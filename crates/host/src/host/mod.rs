@@ -115,6 +115,7 @@ impl Host {
         let fork_guard = fork::ForkGuard::open(stores.log.clone())?;
         let map_cache = MapCache::open(&config, stores.log.clone())?;
         let stored_shards = check_stored_replicas(&config, &stores, now)?;
+        let control_client = ControlClient::new(config.node, config.boot_id, stores.log.clone());
         let worker = Worker::new(&config, stores, engine);
         let mut host = Self {
             workers: WorkerPool::new(
@@ -131,7 +132,7 @@ impl Host {
             map_search: Some(sole_voters::MapSearch::new(&config, map_cache.get_map())),
             map_cache,
             cluster_version,
-            control_client: ControlClient::new(config.node, config.boot_id),
+            control_client,
             rate_meter: RateMeter::default(),
             request_rates: Default::default(),
             starvation: StarvationMeter::new(config.read_thread_cpu_time),

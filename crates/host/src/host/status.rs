@@ -5,7 +5,7 @@ mod readiness;
 use std::{collections::BTreeSet, time::Duration};
 
 use vatwork_types::{
-    MonotonicTime, NodeId, Now, ShardId,
+    MonotonicTime, NodeId, Now, ShardId, TokenId,
     control::{ControlRequest, ControlResponse},
     request::{Request, RequestBody, RequestError, Response},
     status::{NodeCounters, NodeStatus},
@@ -124,34 +124,31 @@ impl Host {
         self.send_response(now, request.reply_to, response);
     }
 
-    /// The audit record is written once the control group is available.
     fn override_recovery(&mut self, now: Now, request: &Request) -> Response {
-        let (action, response) = if let RequestBody::Control(ControlRequest::ForceSoleVoter {
-            shard,
-            ..
-        }) = request.body
-        {
-            if !self.workers.get_summary().replicas.iter().any(|replica| replica.shard == shard) {
+        let (replicas, token) = (self.workers.get_summary().replicas, request.principal.token);
+        if let RequestBody::Control(ControlRequest::ForceSoleVoter { shard, .. }) = request.body {
+            if !replicas.iter().any(|replica| replica.shard == shard) {
                 let message = format!("node={} has no replica of shard={shard}", self.config.node);
                 return Response::Refused(RequestError::NotFound { message });
             }
+            self.record_override(now, token, &format!("force the sole voter of shard={shard}"));
             self.workers.send_command(now, shard, Command::ForceSoleVoter(shard));
-            (format!("force the sole voter of shard={shard}"), Response::Done)
-        } else {
-            let replicas = self.workers.get_summary().replicas.into_iter();
-            let shards = replicas
-                .chain(self.summarize_witness_wait())
-                .filter(|replica| replica.waiting_for.is_some())
-                .map(|replica| replica.shard)
-                .collect();
-            self.workers.broadcast_command(now, || Command::VouchForDisk);
-            self.vouch_for_founding(now);
-            ("vouch for the disk".to_owned(), ControlResponse::VouchedShards(shards).into())
-        };
+            return Response::Done;
+        }
+        let shards = (replicas.into_iter().chain(self.summarize_witness_wait()))
+            .filter(|replica| replica.waiting_for.is_some())
+            .map(|replica| replica.shard)
+            .collect();
+        self.record_override(now, token, "vouch for the disk");
+        self.workers.broadcast_command(now, || Command::VouchForDisk);
+        self.vouch_for_founding(now);
+        ControlResponse::VouchedShards(shards).into()
+    }
+
+    fn record_override(&mut self, now: Now, token: TokenId, action: &str) {
         let action =
             format!("{action} on node={} boot_id={}", self.config.node, self.config.boot_id);
-        tracing::warn!(token = %request.principal.token, action, "an operator overrode recovery");
-        self.control_client.record_action(now, request.principal, action);
-        response
+        tracing::warn!(%token, action, "an operator overrode recovery");
+        self.control_client.record_action(now, token, action);
     }
 }

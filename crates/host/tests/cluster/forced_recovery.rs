@@ -6,7 +6,7 @@ use vatwork_sim::cluster::{Cluster, OPERATOR};
 use vatwork_types::{
     NodeId, ShardId,
     backup::{BackupRequest, RestoreStep},
-    control::ControlRequest,
+    control::{ControlRequest, ControlResponse},
     request::{RequestBody, RequestError, Response},
     session::SessionOperation,
     status::ShardHealth,
@@ -143,4 +143,37 @@ fn answers_reach_a_forced_shard_whose_preferred_leader_is_down() {
     }
     assert!(cluster.get_map().down_nodes.is_empty());
     cluster.wait_until_healthy();
+}
+
+#[test]
+fn overrides_reach_the_audit_log_once_although_their_node_loses_power_first() {
+    let (mut cluster, node, shard) = (start_cluster(6), NodeId(6), ShardId(2));
+    let boot_id = cluster.get_statuses()[&node].boot_id;
+    cluster.isolate_node(node);
+    (4..6).for_each(|node| cluster.crash_node(NodeId(node)));
+    cluster.run_for(Duration::from_secs(5));
+    cluster.commit_log.lock().accept_data_loss(shard);
+    cluster.execute_control(node, ControlRequest::VouchForDisk { node, boot_id }).unwrap();
+    cluster.execute_control(node, ControlRequest::ForceSoleVoter { node, boot_id, shard }).unwrap();
+    cluster.run_for(Duration::from_millis(10));
+    for _ in 0..2 {
+        cluster.crash_node(node);
+        cluster.network.blocked_links.clear();
+        cluster.start_node(node);
+        cluster.run_for(Duration::from_secs(10));
+    }
+    let request = ControlRequest::ListAuditRecords { after: None, limit: 100 };
+    let Ok(Some(ControlResponse::AuditRecords(records))) =
+        cluster.execute_control(NodeId(1), request)
+    else {
+        panic!("the audit log was not listed");
+    };
+    for action in ["vouch for the disk", "force the sole voter of shard=2"] {
+        let matches = records.iter().filter(|record| record.action.starts_with(action));
+        assert_eq!(
+            Vec::from_iter(matches.map(|record| record.token)),
+            [OPERATOR.token],
+            "{action}"
+        );
+    }
 }
