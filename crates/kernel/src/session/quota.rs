@@ -25,6 +25,9 @@ const OUTCOME_LIMIT_FACTOR: u64 = 2;
 /// The same for the refusals of its numbered commands.
 const REFUSAL_LIMIT_FACTOR: u64 = 3;
 
+/// However full the disks are, they lower no client's quota below this.
+const MIN_DISK_QUOTA_BYTES: u64 = 16 << 30;
+
 /// In bytes.
 #[derive(Clone, Copy, Default)]
 pub struct SessionUsage {
@@ -47,8 +50,14 @@ impl Kernel {
         check_limit("client_session_count", account.session_count + 1, limit)
     }
 
+    /// Like a component, a client can fill a part of the space that remains, so its keys limit its
+    /// call rate only where the disks would.
+    fn get_client_quota(&self) -> u64 {
+        self.config.client_quota_bytes.min(self.get_majority_disk_quota().max(MIN_DISK_QUOTA_BYTES))
+    }
+
     fn check_client_quota(&self, client_bytes: u64) -> Result<(), String> {
-        match self.config.client_quota_bytes {
+        match self.get_client_quota() {
             quota_bytes if client_bytes > quota_bytes => Err(format!(
                 "the token's sessions in shard={} store client_bytes={client_bytes}, which exceeds \
                  client_quota_bytes={quota_bytes}; see `vatwork session list`",
@@ -74,12 +83,11 @@ impl Kernel {
     /// Decides about a new command that can make the session grow.
     pub(super) fn judge_command(&mut self, session: HolderId, id: &CommandId) -> QuotaVerdict {
         let client = self.get_session_details(session).client;
-        if self.get_account(client).byte_count <= self.config.client_quota_bytes {
+        if self.get_account(client).byte_count <= self.get_client_quota() {
             return QuotaVerdict::Admit;
         }
         let client_bytes = self.update_account(session).client_total;
-        let can_store_refusal =
-            client_bytes / REFUSAL_LIMIT_FACTOR <= self.config.client_quota_bytes;
+        let can_store_refusal = client_bytes / REFUSAL_LIMIT_FACTOR <= self.get_client_quota();
         match self.check_client_quota(client_bytes) {
             Ok(()) => QuotaVerdict::Admit,
             Err(_) if matches!(id, CommandId::Sequence(_)) && !can_store_refusal => {
@@ -102,9 +110,7 @@ impl Kernel {
         }
         let usage = self.update_account(session);
         match self.is_call(subscription) {
-            true if usage.client_total / OUTCOME_LIMIT_FACTOR <= self.config.client_quota_bytes => {
-                Ok(())
-            }
+            true if usage.client_total / OUTCOME_LIMIT_FACTOR <= self.get_client_quota() => Ok(()),
             _ => self.check_client_quota(usage.client_total).and(self.check_session_quota(session)),
         }
     }

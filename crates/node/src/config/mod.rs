@@ -101,8 +101,8 @@ define_settings! {
     gateway_thread_count: u8 = (core_count.get() / 2).min(MAX_DEFAULT_WORKER_COUNT) as u8,
     /// Most state and queued messages of one component, in MiB [default: 16384]
     storage_quota_mib: NonZeroU32 = const { NonZeroU32::new(16_384).unwrap() },
-    /// Most that the sessions of one client store in one shard, in MiB [default: 16384]
-    client_quota_mib: NonZeroU32 = const { NonZeroU32::new(16_384).unwrap() },
+    /// Most that the sessions of one client store in one shard, in MiB [default: by disk space]
+    client_quota_mib: NonZeroU32 = const { NonZeroU32::MAX },
     /// Most live descendants of one component in a shard [default: 65536]
     max_descendant_count: NonZeroU32 = const { NonZeroU32::new(65_536).unwrap() },
     /// Decoded rows of all shards that the node leads, in MiB [default: 32]
