@@ -40,17 +40,26 @@ pub(super) async fn invoke_method<const IS_ONE_WAY: bool>(
     let size = (REQUEST_OVERHEAD_BYTES + arguments.body.len()) as u32;
     let invocation =
         Invocation { client, is_one_way: IS_ONE_WAY, key: context.idempotency_key.clone(), size };
-    let mut may_be_saved = false;
+    // The component whose ended session may have saved the command, and the error that says so.
+    let mut unknown_outcome = None;
     if let Some(target) = targets.find_cached_target(&name) {
         let result = invocation.submit(&target, true, method.clone(), arguments.clone()).await;
         if !result.as_ref().is_err_and(|error| invocation.can_repeat_after(error)) {
             return invocation.render_result(result?).await;
         }
-        may_be_saved = result.is_err_and(|error| error.is_outcome_unknown());
+        let error = result.err().filter(Error::is_outcome_unknown);
+        unknown_outcome = error.map(|error| (target.component, error));
         targets.evict_target(&name, &target);
     }
+    let may_be_saved = unknown_outcome.is_some();
     let submission = async {
         let target = Box::pin(targets.resolve_target(client, &name)).await?;
+        // The key makes a repetition safe only on the same component.
+        if let Some((_, error)) =
+            unknown_outcome.filter(|(component, _)| *component != target.component)
+        {
+            return Err(error.into());
+        }
         ApiResult::Ok(invocation.submit(&target, false, method, arguments).await?)
     };
     let submission = submission.await.map_err(|error| match may_be_saved {

@@ -45,7 +45,7 @@ struct Tables {
 }
 
 pub(super) struct Target {
-    component: ComponentId,
+    pub component: ComponentId,
     /// The root in a session of this node, whose results are discarded once they are returned.
     pub root: Reference,
     _session: Arc<SessionCell>,

@@ -1,5 +1,7 @@
 //! Admits and performs a session's commands, each exactly once.
 
+mod fingerprint;
+
 use vatwork_abi::{
     LocalName, NameKind, Value,
     limits::{MAX_KEY_BYTES, MAX_SLOT_COUNT},
@@ -11,6 +13,7 @@ use vatwork_types::{
     session::{Command, CommandId, RequestOptions},
 };
 
+use self::fingerprint::{compute_fingerprint, is_same_command};
 use super::{
     OVERLOADED, RequestContext, create_invalid_error, quota::QuotaVerdict,
     results::create_stale_target_error,
@@ -22,7 +25,6 @@ use crate::{
         HolderId, Identity, Message, PromiseId, Resolver, ResolverRole, RetryChain, Sender,
     },
     storage::{
-        encode,
         rows::{CommandResult, CommandState, Subscriber},
         schema::{PromiseKey, ResultKey},
     },
@@ -74,11 +76,6 @@ impl Action {
     }
 }
 
-/// It detects a client's mistake. A constructed collision only returns that session's own result.
-fn compute_fingerprint(command: &Command) -> [u8; 8] {
-    xxhash_rust::xxh3::xxh3_64(&encode(command)).to_le_bytes()
-}
-
 impl Kernel {
     pub(super) fn submit_command(
         &mut self,
@@ -90,11 +87,15 @@ impl Kernel {
         command: Command,
     ) -> Result<(), RequestError> {
         let is_stale = options.is_target_cached && self.has_ended_target(session, &command);
-        // A key belongs to one component, so even a stored one must not answer for its successor.
+        let fingerprint = compute_fingerprint(&id, &command, trace);
+        // A key belongs to one component, so a stored one must not answer a new request, which is
+        // for the successor. A resend must get its answer, or it would run on the successor too.
         if is_stale && matches!(id, CommandId::Key(_)) {
-            return Err(create_stale_target_error());
+            let result = self.store.get(ResultKey(session, id.clone()));
+            if result.is_none_or(|result| result.fingerprint != fingerprint) {
+                return Err(create_stale_target_error());
+            }
         }
-        let fingerprint = compute_fingerprint(&command);
         if self.is_resend(reply_to, session, &id, fingerprint)? {
             return self.repeat_result(reply_to, session, id);
         }
@@ -151,7 +152,7 @@ impl Kernel {
             }
         }
         match (self.store.get(ResultKey(session, id.clone())), id) {
-            (Some(result), _) if result.fingerprint == fingerprint => Ok(true),
+            (Some(result), _) if is_same_command(id, result.fingerprint, fingerprint) => Ok(true),
             (Some(_), CommandId::Sequence(sequence)) => {
                 self.sessions.get_activity(session).writers.record_conflict(source);
                 let message = format!("sequence={sequence} was used for a different command");

@@ -113,6 +113,9 @@ fn message_to_a_cached_target_that_has_terminated_is_refused_for_good() {
     let mut operations = [None, Some("new"), Some("old")]
         .map(|key| process.create_submission(key, send.clone()))
         .to_vec();
+    // The request that stored the key had another trace ID.
+    let SessionOperation::Submit { trace, .. } = &mut operations[2] else { unreachable!() };
+    *trace = TraceId(2);
     operations.push(SessionOperation::Import(Capability::Root(component)));
     for operation in operations.iter().chain(&operations) {
         let response = process.run_operation(&mut client, operation.clone());
@@ -123,4 +126,19 @@ fn message_to_a_cached_target_that_has_terminated_is_refused_for_good() {
         client.restart_leader(1);
     }
     assert_eq!(client.list_dead_letters(service.root), []);
+}
+
+/// A refusal would make the gateway submit the call to the name's next component as well.
+#[test]
+fn resend_of_a_saved_keyed_call_gets_its_outcome_after_its_cached_target_has_terminated() {
+    let mut client = Client::new(1);
+    let (service, component) = spawn_component(&mut client, 1);
+    let (mut process, root) = open_sequential_session(&mut client, 1, 2, component);
+    process.options.is_target_cached = true;
+    let submission = process.create_submission(Some("key"), create_call(root, "add", 5));
+    assert_eq!(process.run_operation(&mut client, submission.clone()), create_total(5));
+    let arguments = TerminateArguments { reason: "test".into() };
+    client.call_method::<()>(service.admin, TERMINATE, arguments);
+    client.restart_leader(1);
+    assert_eq!(process.run_operation(&mut client, submission), create_total(5));
 }
