@@ -9,7 +9,7 @@ use vatwork_replication::OpenError;
 use vatwork_storage::rocks::StateOptions;
 
 use crate::{
-    ClusterFile, NodeConfig,
+    ClusterFile, NodeConfig, SeedList,
     clock::{Clock, read_slice_clock, read_thread_cpu_time},
     store::{Store, StorePart},
     threads::{
@@ -21,6 +21,7 @@ use crate::{
 pub(crate) fn start_host(
     config: &NodeConfig,
     cluster: &ClusterFile,
+    learned_seeds: &SeedList,
     formats: BuildFormats,
     code_cache: Arc<CodeCache>,
     clock: Clock,
@@ -36,7 +37,9 @@ pub(crate) fn start_host(
             config.get_node(),
             get_state_options(config),
         )?;
-        let host_config = HostConfig { formats, ..build_host_config(config, cluster, &store) };
+        let seeds = learned_seeds.0.clone().into_iter().chain(config.seeds.0.clone()).collect();
+        let host_config =
+            HostConfig { formats, seeds, ..build_host_config(config, cluster, &store) };
         let events = events.clone();
         let stores = store.create_handles(move || events.send(Event::LogSynced));
         match Host::new(host_config.clone(), stores, engine.clone(), clock.read_time()) {
@@ -100,7 +103,6 @@ fn build_host_config(config: &NodeConfig, cluster: &ClusterFile, store: &Store) 
     replication.max_retained_bytes = u64::from(config.log_retention_mib.get()) << 20;
     replication.spare_append_delay = Duration::from_millis(config.spare_append_delay_ms.into());
     replication.snapshot_bytes_per_second = u64::from(config.snapshot_mib_per_s.get()) << 20;
-    host_config.seeds = config.seeds.0.clone();
     host_config.has_lost_store = store.replaces_lost_store();
     host_config.control.replacement_timeout =
         Duration::from_secs(config.replacement_timeout_s.get().into());

@@ -5,6 +5,7 @@ mod code_exchange;
 mod config;
 mod host_setup;
 mod idle_memory;
+mod learned_seeds;
 mod monitoring;
 mod peer;
 mod process;

@@ -18,6 +18,7 @@ use crate::{
     code_exchange::{CodeClient, CodeServer},
     host_setup::start_host,
     idle_memory::IdleDetector,
+    learned_seeds::LearnedSeeds,
     monitoring::{
         endpoints::build_monitoring_routes, logging::install_logger, slow_steps::SlowStepLog,
     },
@@ -92,8 +93,16 @@ async fn serve_node(
     let (code_directory, core_count) = (config.data_dir.join("code"), config.core_count.into());
     let code_cache = Arc::new(CodeCache::new(code_directory, code_client.clone(), core_count));
     let code_server = CodeServer::new(code_cache.clone(), code_client.clone());
-    let (host, workers, store) =
-        start_host(config, cluster, formats, code_cache.clone(), clock, &sender)?;
+    let learned_seeds = LearnedSeeds::load(config, cluster)?;
+    let (host, workers, store) = start_host(
+        config,
+        cluster,
+        learned_seeds.get_seeds(),
+        formats,
+        code_cache.clone(),
+        clock,
+        &sender,
+    )?;
     let (scrub_rate, events_sender) =
         (u64::from(config.scrub_mib_per_s.get()) << 20, sender.clone());
     let set_repair = Box::new(move |shards| events_sender.send(Event::StoreDamage(shards)));
@@ -123,6 +132,7 @@ async fn serve_node(
         idle_detector: IdleDetector::default(),
         clock,
         installation,
+        learned_seeds,
     };
     let ca_certificate = std::fs::read_to_string(&config.ca_certificate_file)?;
     let dashboard =

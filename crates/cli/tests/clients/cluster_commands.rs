@@ -71,6 +71,29 @@ fn single_node_warns_until_added_nodes_hold_its_replicas() {
 }
 
 #[test]
+fn sole_founder_on_a_store_from_before_the_growth_waits_without_configured_seeds() {
+    let (cluster, founder) = (TestCluster::start(1), NodeId(1));
+    cluster.run("deploy counter counter_v1.wasm");
+    let config_path = cluster.nodes.get_node_directory(founder).join("node.toml");
+    let (old_config, old_disk) =
+        (fs::read(&config_path).unwrap(), cluster.nodes.save_disk(founder).unwrap());
+    (0..2).for_each(|_| _ = cluster.nodes.add_node().unwrap());
+    wait_until(|| {
+        cluster.run_json("cluster status")["warnings"] == json!([])
+            && read_status(&cluster).contains("healthy: 3 of 3")
+    });
+    cluster.run(r#"call counter increment {"amount":3}"#);
+
+    cluster.nodes.stop().unwrap();
+    cluster.nodes.roll_back_disk(&old_disk).unwrap();
+    fs::write(config_path, old_config).unwrap();
+    cluster.nodes.start_node(founder).unwrap();
+    cluster.assert_failure("call counter get --timeout 4", "no answer");
+    cluster.nodes.start_all_nodes().unwrap();
+    assert_eq!(cluster.run("call counter get"), "3");
+}
+
+#[test]
 fn vouching_for_a_disk_ends_the_wait_for_a_lost_node() {
     let cluster = TestCluster::start(3);
     cluster.run("deploy counter counter_v1.wasm");

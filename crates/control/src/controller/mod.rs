@@ -36,6 +36,9 @@ const PLANNING_INTERVAL: Duration = Duration::from_millis(100);
 /// report would appear to be the only busy one.
 const RATE_COLLECTION_DURATION: Duration = Duration::from_secs(30);
 const MAX_CHANGES_PER_STEP: usize = 4;
+/// Added to the map's version when a cluster gains its second node. However many maps the first node
+/// issues if it later runs alone on older files, the real cluster's is then newer.
+const GROWTH_VERSION_STEP: u64 = 1 << 32;
 
 pub struct Controller {
     config: ControlConfig,
@@ -351,7 +354,8 @@ impl LeaderStateMachine for Controller {
         self.advance_uploads();
         let number = self.sealed_batch_number + 1;
         if mem::take(&mut self.is_map_dirty) && self.map != *self.sealed_map {
-            self.map.version += 1;
+            let has_grown = self.sealed_map.nodes.len() == 1 && self.map.nodes.len() > 1;
+            self.map.version += if has_grown { GROWTH_VERSION_STEP } else { 1 };
             schema::store_map_delta(
                 &mut self.state,
                 &MapDelta::from_maps(&self.sealed_map, &self.map),

@@ -4,7 +4,12 @@ use std::{mem, time::Duration};
 
 use vatwork_host::{Host, StartError};
 use vatwork_sim::cluster::Cluster;
-use vatwork_types::{NodeId, ShardId, control::ControlRequest, status::ReplicaRole};
+use vatwork_types::{
+    NodeId, ShardId, TokenId,
+    cluster_map::{Grant, TokenRecord},
+    control::ControlRequest,
+    status::ReplicaRole,
+};
 
 use crate::{client::Counter, setup::start_cluster};
 
@@ -149,6 +154,15 @@ fn founder_that_has_run_alone_on_old_files_stops_when_the_real_cluster_reaches_i
         cluster.start_node(FOUNDER);
         cluster.commit_log = commit_log;
         cluster.run_for(Duration::from_secs(5));
+        // The fork issues more maps than the real cluster has.
+        for index in 100..200 {
+            let (label, grant) = (format!("token-{index}"), Grant::Viewer);
+            let record = TokenRecord { label, secret_hash: [index; 32], grant };
+            let (token, client) = (TokenId(index.into()), Default::default());
+            cluster
+                .execute_control(FOUNDER, ControlRequest::PutToken { token, record, client })
+                .unwrap();
+        }
         let forked_map_version = cluster.get_statuses()[&FOUNDER].map_version;
 
         cluster.network.blocked_links.clear();

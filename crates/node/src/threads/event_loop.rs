@@ -21,6 +21,7 @@ use crate::{
     clock::Clock,
     code_exchange::CodeClient,
     idle_memory::IdleDetector,
+    learned_seeds::LearnedSeeds,
     monitoring::{
         process_status::collect_process_status,
         slow_steps::{SlowStepLog, StepTimes},
@@ -51,6 +52,7 @@ pub(crate) struct EventLoop {
     pub idle_detector: IdleDetector,
     pub clock: Clock,
     pub installation: Installation,
+    pub learned_seeds: LearnedSeeds,
 }
 
 impl EventLoop {
@@ -177,6 +179,7 @@ impl EventLoop {
         } = outputs;
         outdated_build.map_or(Ok(()), Err)?;
         if let Some(cluster_map) = cluster_map {
+            self.learned_seeds.record_map(&cluster_map);
             self.code_client.set_cluster_map(cluster_map.clone());
             self.gateway.set_cluster_map(cluster_map);
         }
