@@ -9,7 +9,8 @@
 //! | `channels` | Exactly-once transfer between shards. |
 //! | `promises` | Settlement, continuations and cycle detection. |
 //! | `time` | Timers, and the elapsed time that they are measured in. |
-//! | `delivery` | Routing, inboxes, scheduling and dead letters. |
+//! | `scheduler`, `tuning` | Sharing the shard's time and log between all of its work. |
+//! | `delivery` | Routing, inboxes and dead letters. |
 //! | `transaction` | The syscalls of one delivery, and their atomic commit. |
 //! | `flow_control` | When requests are admitted or refused, and senders are paused. |
 //! | `quota` | Charging components for what they queue, and limiting them to the space on disk. |
@@ -38,11 +39,13 @@ mod promises;
 mod quota;
 mod references;
 mod replacement;
+mod scheduler;
 mod session;
 mod storage;
 mod time;
 mod transaction;
 mod trees;
+mod tuning;
 
 pub use audit::{AuditReport, AuditScratch, SortedTable, Sorter, audit_shards, audit_with_scratch};
 pub use backup::{CutChecker, CutError, ShardLoader, expire_sessions, parse_command_write};

@@ -6,6 +6,7 @@ pub mod cluster_map;
 pub mod control;
 mod disk_space;
 pub mod engine;
+pub mod fair_queue;
 pub mod format;
 pub mod hashing;
 mod ids;

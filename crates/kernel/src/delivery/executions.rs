@@ -5,8 +5,9 @@ use rustc_hash::FxHashMap;
 
 use crate::{
     Kernel,
-    delivery::{ActiveDelivery, scheduler::FairQueue},
+    delivery::ActiveDelivery,
     identity::HolderId,
+    scheduler::FairTree,
     storage::{rows::Lane, schema::LaneKey},
     transaction::Changes,
     trees::Owners,
@@ -16,7 +17,7 @@ use crate::{
 pub struct Executions {
     pub yielded: FxHashMap<HolderId, ActiveDelivery>,
     /// The components whose deliveries were discarded, and the lanes of those.
-    discarded: FairQueue,
+    discarded: FairTree<HolderId>,
     discarded_lanes: FxHashMap<HolderId, (Lane, Owners)>,
     /// Slots held until each component's next turn.
     reserved: FxHashMap<HolderId, Lane>,
@@ -32,7 +33,7 @@ impl Kernel {
 
     pub(crate) fn park_delivery(&mut self, component: HolderId, delivery: ActiveDelivery) {
         if self.has_free_execution_slot() {
-            self.scheduler.update_holds(component, |holds| holds.is_executing = true);
+            self.scheduler.set_executing(component, true);
             self.executions.yielded.insert(component, delivery);
         } else {
             self.scheduler.block_lane(component, delivery.lane);
@@ -44,7 +45,8 @@ impl Kernel {
 
     pub(crate) fn unpark_delivery(&mut self, component: HolderId) -> Option<ActiveDelivery> {
         let delivery = self.executions.yielded.remove(&component)?;
-        self.scheduler.update_holds(component, |holds| holds.is_executing = false);
+        self.scheduler.set_executing(component, false);
+        self.wake_garbage_task();
         Some(delivery)
     }
 

@@ -3,9 +3,9 @@
 
 use crate::{
     Kernel,
-    delivery::scheduler::LaneClass,
     identity::{HolderId, Message},
     quota::get_message_charge,
+    scheduler::LaneClass,
     storage::{
         Store,
         rows::{Event, Lane, LaneBounds, push_index},

@@ -4,7 +4,6 @@ pub mod dead_letters;
 pub mod executions;
 mod inbox;
 pub mod routing;
-pub mod scheduler;
 
 use std::{rc::Rc, task::Poll};
 
@@ -16,6 +15,7 @@ use crate::{
     delivery::dead_letters::{describe_reason, truncate_text},
     identity::{HolderId, Identity},
     lifecycle::upgrade::StartPlan,
+    scheduler::WorkClass,
     storage::{
         encode,
         rows::{Event, Lane, Status},
@@ -26,9 +26,6 @@ use crate::{
 
 const DELIVERY_COST_NS: u64 = 3000;
 const FUEL_PER_NS: u64 = 2;
-/// A deferred segment is applied only if this much of the slice remains for its deliveries.
-const DEFERRED_SEGMENT_BUDGET_NS: u64 = 800_000;
-const SHORT_QUEUE_LENGTH: u64 = 4;
 pub const SETTLEMENT_BUDGET_NS: u64 = 200_000;
 
 /// What a delivery's result is used for.
@@ -49,59 +46,25 @@ pub struct ActiveDelivery {
 }
 
 impl Kernel {
-    pub(crate) fn run_deliveries(&mut self, budget_ns: u64) {
-        let start_ns = self.read_clock_ns();
-        let mut elapsed_ns = 0;
-        let mut turns = 0..self.config.max_slice_event_count;
-        self.ingress.begin_slice();
-        while elapsed_ns < budget_ns
-            && turns.next().is_some()
-            && self.unmeasured_pause.is_none()
-            && let Some(component) = self.select_component(start_ns, elapsed_ns, budget_ns)
-        {
-            let reserved_lane = self.claim_execution_slot(component);
-            if let Some(delivery) = self.unpark_delivery(component) {
-                self.resume_delivery(component, delivery);
-                // The slice ends, so that postponed garbage is freed before the next delivery.
-                return self.reserve_execution_slots();
-            }
+    /// Begins or resumes one delivery of `component`, if it has any of `class` that can run.
+    pub(crate) fn run_next_delivery(&mut self, component: HolderId, class: WorkClass) {
+        if !self.scheduler.is_delivery_ready(component, class) {
+            return;
+        }
+        let reserved_lane = self.claim_execution_slot(component);
+        if let Some(delivery) = self.unpark_delivery(component) {
+            self.scheduler.select_lane(component, class, Some(delivery.lane));
+            self.resume_delivery(component, delivery);
+            self.release_postponed_garbage(component);
+        } else {
             self.store.add_cost(DELIVERY_COST_NS);
-            match reserved_lane.unwrap_or_else(|| self.scheduler.select_lane(component)) {
+            match self.scheduler.select_lane(component, class, reserved_lane) {
                 Lane::Admin => self.run_admin_request(component),
                 lane => self.dispatch_event(component, lane),
             }
-            self.reserve_execution_slots();
-            self.run_settlements(SETTLEMENT_BUDGET_NS);
-            let previous_ns = std::mem::replace(&mut elapsed_ns, self.read_clock_ns() - start_ns);
-            self.sweeper.record_delivery_cost(elapsed_ns - previous_ns);
         }
-    }
-
-    /// `None` ends the slice, whose deliveries have taken `elapsed_ns` so far.
-    fn select_component(
-        &mut self,
-        start_ns: u64,
-        elapsed_ns: u64,
-        budget_ns: u64,
-    ) -> Option<HolderId> {
-        // Admission ends before the slice does, so that what it admitted is delivered in the same batch.
-        self.admit_requests(start_ns + budget_ns / 8 * 7);
-        if !self.scheduler.has_foreground_work() {
-            if self.is_thread_backlogged {
-                // One delivery in each slice keeps background work from starving.
-                return (elapsed_ns == 0).then(|| self.scheduler.select_component())?;
-            }
-            // Long deliveries and migrations stay runnable, so they are not waited for.
-            let is_nearly_idle = self.scheduler.get_total_queue_length() < SHORT_QUEUE_LENGTH
-                || self.scheduler.count_background_components() <= self.executions.yielded.len();
-            if self.deferred.get_item_count() > 0
-                && elapsed_ns + DEFERRED_SEGMENT_BUDGET_NS < budget_ns
-                && is_nearly_idle
-            {
-                self.apply_deferred_segment(0);
-            }
-        }
-        self.scheduler.select_component()
+        self.reserve_execution_slots();
+        self.run_settlements(SETTLEMENT_BUDGET_NS);
     }
 
     fn dispatch_event(&mut self, component: HolderId, lane: Lane) {

@@ -1,6 +1,7 @@
 //! The kernel's state and entry points.
 
 mod slices;
+mod tasks;
 
 use std::{collections::VecDeque, rc::Rc};
 
@@ -18,7 +19,7 @@ use vatwork_types::{
 use crate::{
     KernelConfig,
     channels::{Channels, deferral::DeferredSegments},
-    delivery::{executions::Executions, scheduler::Scheduler},
+    delivery::executions::Executions,
     flow_control::{
         backpressure::Backpressure,
         congestion::CongestionMarks,
@@ -32,6 +33,7 @@ use crate::{
     },
     names::NameAllocator,
     quota::disk_limits::DiskLimits,
+    scheduler::{GarbageQueue, Scheduler, Task, TaskKind, WorkClass},
     session::Sessions,
     storage::{
         CacheAccount, Store,
@@ -39,11 +41,9 @@ use crate::{
     },
     time::{alarms::Alarms, service_clock::ServiceClock},
     trees::Trees,
+    tuning::STEP_TIME_NS,
 };
 
-/// The time for one slice's deliveries, and for each other kind of work in it.
-const DELIVERY_BUDGET_NS: u64 = 1_500_000;
-const TASK_BUDGET_NS: u64 = 400_000;
 const MAX_EARLY_FRAME_COUNT: usize = 16_384;
 
 /// The leader logic of one shard. It is driven as a [`vatwork_types::state_machine::LeaderStateMachine`].
@@ -74,12 +74,11 @@ pub struct Kernel {
     pub(crate) sessions: Sessions,
     pub(crate) sweeper: Sweeper,
     pub(crate) trees: Trees,
-    /// The lengths of the two task queues.
-    pub(crate) garbage_count: u64,
+    pub(crate) garbage: GarbageQueue,
     pub(crate) settlement_count: u64,
     /// The previous slice of this kernel, or of any on its thread, left foreground work waiting.
     is_foreground_backlogged: bool,
-    pub(crate) is_thread_backlogged: bool,
+    is_thread_backlogged: bool,
     pub(crate) statistics: ShardStatistics,
     /// A component that was just upgraded, and when its pause began. The next clock reading ends it.
     pub(crate) unmeasured_pause: Option<(HolderId, MonotonicTime)>,
@@ -132,7 +131,7 @@ impl Kernel {
         let mut kernel = Self {
             forced_recovery: is_forced.then(|| ForcedRecovery::new(seed)),
             clock: ServiceClock::new(header.service_time_us, now.monotonic),
-            garbage_count: header.garbage.end - header.garbage.start,
+            garbage: GarbageQueue::new(header.garbage.end - header.garbage.start),
             settlement_count: header.settlements.end - header.settlements.start,
             cache_account: CacheAccount::new(config.cache_usage.clone()),
             shard,
@@ -182,10 +181,14 @@ impl Kernel {
         self.load_lanes();
         self.load_channels();
         self.load_sweeps();
+        self.wake_garbage_task();
         self.load_terminated_trees();
         self.load_module_uses();
         self.report_admin_records();
         self.restore_hook_scan = RestoreHookScan::new(self.generation);
+        if let Some(time) = self.restore_hook_scan.get_deadline() {
+            self.wake_task_at(Task::for_shard(TaskKind::RestoreHookScan, WorkClass::Sweep), time);
+        }
     }
 
     /// Ends every session, and continues with names that no lost commit can have issued.
@@ -273,7 +276,7 @@ impl Kernel {
             epoch: self.names.get_epoch(),
             queued_event_count: self.scheduler.get_total_queue_length(),
             outbox_row_count: self.channels.outbox_item_count,
-            pending_sweep_count: self.sweeper.get_job_count() + self.garbage_count,
+            pending_sweep_count: self.sweeper.get_job_count() + self.garbage.len(),
             storage_quota_bytes: self.get_shard_quota(),
             ..self.statistics.clone()
         }
@@ -282,14 +285,6 @@ impl Kernel {
     /// Releases `response` with the next batch.
     pub fn send_response(&mut self, reply_to: ReplyAddress, response: Response) {
         self.outputs.push(Some(Output::Response { reply_to, response }));
-    }
-
-    /// The clock of slice budgets. Only differences between readings have a meaning.
-    pub(crate) fn read_clock_ns(&self) -> u64 {
-        self.config.slice_clock.map_or_else(
-            || self.store.get_cost_ns(),
-            |read_clock| read_clock() + self.store.get_copied_bytes(),
-        )
     }
 
     fn set_time(&mut self, now: Now) {
@@ -318,7 +313,7 @@ impl Kernel {
         self.names.get_epoch() != 0
     }
 
-    fn is_serving(&self) -> bool {
+    pub(crate) fn is_serving(&self) -> bool {
         self.has_epoch() && self.early_frames.is_empty()
     }
 
@@ -327,7 +322,7 @@ impl Kernel {
         if self.store.get_unapplied_bytes() / 2 <= self.config.max_unapplied_bytes {
             self.receive_frame(source, payload);
             if !self.is_replication_congested() {
-                self.run_settlements(TASK_BUDGET_NS);
+                self.run_settlements(2 * STEP_TIME_NS);
             }
         }
     }

@@ -6,18 +6,17 @@ use vatwork_types::{
     state_machine::{Batch, LeaderStateMachine},
 };
 
-use super::{DELIVERY_BUDGET_NS, Kernel, TASK_BUDGET_NS};
+use super::Kernel;
 use crate::{
-    forced_recovery::ForcedRecovery, names::NameAllocator, storage::schema::ConfirmedEpochKey,
+    forced_recovery::ForcedRecovery,
+    names::NameAllocator,
+    scheduler::WorkClass,
+    storage::schema::ConfirmedEpochKey,
+    tuning::{MIN_STEP_COST_NS, STEP_TIME_NS},
 };
 
-/// A shard that is sending rejections serves all of their retries, so its rate decides the recovery
-/// time. Unless foreground work is backlogged, it and the sweeper get longer slices, which amortize
-/// the packets of a turn. See `journal/row-pipeline.md`.
-const RETRY_DELIVERY_BUDGET_NS: u64 = 3_500_000;
-/// The same for a waiters' shard that has deferred segments.
-const STORM_DELIVERY_BUDGET_NS: u64 = 2_500_000;
-const SWEEP_BUDGET_NS: u64 = 800_000;
+const FOREGROUND_BUDGET_NS: u64 = 1_500_000;
+const BACKGROUND_BUDGET_NS: u64 = 3_000_000;
 /// Writes that no output depends on are committed at once above this size.
 const MAX_LAZY_BYTES: usize = 64 << 10;
 
@@ -28,36 +27,43 @@ impl Kernel {
             let query_time = self.forced_recovery.as_ref().and_then(ForcedRecovery::get_deadline);
             return self.commit_deadline.or(query_time);
         }
-        if self.scheduler.has_runnable_components()
-            || self.garbage_count + self.settlement_count + self.deferred.get_item_count() > 0
-            || !self.early_frames.is_empty()
-            || self.trees.has_work()
-            || !self.ingress.is_empty()
-            || self.has_unreviewed_sessions()
-        {
-            return Some(self.now.monotonic);
+        let now = self.now.monotonic;
+        if !self.ingress.is_empty() || self.garbage.has_new_items() {
+            return Some(now);
         }
-        let deadlines = [
-            self.commit_deadline,
-            self.channels.get_deadline(),
-            self.modules.get_deadline(),
-            self.restore_hook_scan.get_deadline(),
-            self.scheduler.get_wake_deadline(),
-            self.sweeper.get_deadline(),
-            self.get_alarm_deadline(),
-        ];
-        deadlines.into_iter().flatten().min()
+        let deadlines = self.list_polled_tasks().map(|(_, deadline)| deadline);
+        deadlines.chain(self.commit_deadline).chain(self.scheduler.get_deadline(now)).min()
     }
 
-    fn serve_early_frames(&mut self) {
-        let end_ns = self.read_clock_ns() + DELIVERY_BUDGET_NS;
-        while self.read_clock_ns() < end_ns
-            && let Some((source, payload)) = self.early_frames.pop_front()
-        {
-            self.serve_frame(source, &payload);
-            if self.early_frames.is_empty() {
-                self.early_frames.shrink_to_fit();
+    /// Runs steps until each class has either no work or no budget left.
+    fn run_steps(&mut self, mut foreground_ns: u64, mut background_ns: u64) {
+        let mut totals = self.read_usage();
+        let admission_end_ns = totals.time_ns + foreground_ns / 8 * 7;
+        let max_turn_count =
+            self.scheduler.get_turn_count().saturating_add(self.config.max_slice_event_count);
+        while self.scheduler.get_turn_count() < max_turn_count && self.unmeasured_pause.is_none() {
+            let classes = match (foreground_ns > 0, background_ns > 0) {
+                (true, true) => &WorkClass::ALL[..],
+                (true, false) => &[WorkClass::Foreground],
+                (false, true) => &WorkClass::BACKGROUND,
+                (false, false) => return,
+            };
+            if foreground_ns > 0 {
+                self.admit_requests(admission_end_ns);
             }
+            let Some(step) = self.scheduler.begin_step(classes, totals) else { return };
+            let task = step.task;
+            let state = self.run_task_step(task);
+            self.free_new_garbage();
+            let start = std::mem::replace(&mut totals, self.read_usage());
+            let usage = totals - start;
+            self.scheduler.end_step(step, state, usage);
+            self.record_step_usage(task, usage);
+            let budget_ns = match task.class {
+                WorkClass::Foreground => &mut foreground_ns,
+                _ => &mut background_ns,
+            };
+            *budget_ns = budget_ns.saturating_sub(usage.get_cost_ns().max(MIN_STEP_COST_NS));
         }
     }
 
@@ -90,35 +96,23 @@ impl LeaderStateMachine for Kernel {
             self.propose_epoch();
         }
         self.overload.begin_slice(now.monotonic);
-        self.serve_early_frames();
-        self.run_channel_tick();
-        self.poll_modules();
-        self.scheduler.wake_due_components(now.monotonic);
-        self.scan_restore_hooks();
+        self.ingress.begin_slice();
         self.run_clock_checkpoint();
-        // Those frames may hold messages that were sent in time while the shard had no leader.
-        if self.early_frames.is_empty() {
-            self.fire_alarms(TASK_BUDGET_NS);
+        self.free_new_garbage();
+        for (task, deadline) in self.list_polled_tasks() {
+            if deadline <= now.monotonic {
+                self.wake_task(task);
+            }
         }
-        self.review_sessions();
+        self.scheduler.begin_slice(now.monotonic);
         let is_backlogged = self.is_foreground_backlogged || self.is_thread_backlogged;
-        self.run_sweeper(if is_backlogged { TASK_BUDGET_NS } else { SWEEP_BUDGET_NS });
-        self.scan_terminated_trees(TASK_BUDGET_NS);
-        self.apply_overdue_segments();
-        self.run_settlements(TASK_BUDGET_NS);
-        let is_storm = !is_backlogged && self.deferred.get_item_count() > 0;
-        self.run_deliveries(match is_storm {
-            true if self.sweeper.is_rejecting() => RETRY_DELIVERY_BUDGET_NS,
-            true => STORM_DELIVERY_BUDGET_NS,
-            false => DELIVERY_BUDGET_NS,
-        });
+        let background_ns = if is_backlogged { STEP_TIME_NS } else { BACKGROUND_BUDGET_NS };
+        self.run_steps(FOREGROUND_BUDGET_NS, background_ns);
         self.is_foreground_backlogged =
-            self.scheduler.has_foreground_work() || !self.ingress.is_empty();
-        if self.ingress.is_empty() && !self.scheduler.has_runnable_components() {
+            self.scheduler.has_work(&[WorkClass::Foreground]) || !self.ingress.is_empty();
+        if !self.is_foreground_backlogged {
             self.overload.handle_idle_shard();
         }
-        let is_behind = self.is_garbage_backlogged();
-        self.collect_garbage(if is_behind { DELIVERY_BUDGET_NS } else { TASK_BUDGET_NS });
         self.evict_rows();
     }
 
@@ -130,6 +124,7 @@ impl LeaderStateMachine for Kernel {
 
     fn take_batch(&mut self, now: Now) -> Option<Batch> {
         self.set_time(now);
+        self.free_new_garbage();
         if !self.should_seal_batch() {
             return None;
         }

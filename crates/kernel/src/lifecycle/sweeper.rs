@@ -20,8 +20,8 @@ use super::{
 use crate::{
     Kernel,
     channels::AcknowledgementStatus,
-    delivery::scheduler::FairQueue,
     identity::HolderId,
+    scheduler::FairTree,
     storage::{
         Key, KeyRange,
         rows::{Object, Referent, Sweep, SweepPhase},
@@ -49,7 +49,7 @@ pub struct Sweeper {
     holders: BTreeMap<HolderId, HolderJobs>,
     job_count: u64,
     /// Each holder with jobs either takes turns, or waits for an acknowledgement.
-    active_holders: FairQueue,
+    active_holders: FairTree<HolderId>,
     waiting_holders: BTreeSet<HolderId>,
     pub(super) windows: FxHashMap<HolderId, RejectionWindow>,
     pub(super) recent_upgrades: RecentUpgrades,
@@ -262,10 +262,7 @@ impl Kernel {
     fn get_sweep_rate(&mut self, SweepKey(holder, phase, _): &SweepKey) -> u64 {
         if *phase == SweepPhase::Resolvers {
             self.get_rejection_rate(*holder)
-        } else if self.is_garbage_backlogged()
-            || self.is_foreground_backlogged()
-            || self.is_thread_backlogged
-        {
+        } else if self.is_garbage_backlogged() {
             self.config.min_cleanup_rate
         } else {
             self.config.max_cleanup_rate

@@ -1,5 +1,5 @@
-//! Frees unreferenced rows through a durable queue, so that a cascade of any size runs in bounded
-//! steps. A step that runs in the batch that queued it causes no write.
+//! Frees unreferenced rows. What that releases is queued again, so a cascade of any size runs in
+//! bounded steps.
 
 use vatwork_abi::{Incarnation, LocalName, Reason};
 
@@ -9,50 +9,18 @@ use crate::{
     names::has_ended,
     storage::{
         KeyRange,
-        rows::{Collection, Garbage, RecordRole, Referent, pop_reusable_index, push_index},
-        schema::{ElementKey, EntryKey, GarbageKey, ResultKey},
+        rows::{Collection, Garbage, RecordRole, Referent},
+        schema::{ElementKey, EntryKey, ResultKey},
     },
 };
 
 const STEP_COST_NS: u64 = 500;
 const PAGE_ROW_COUNT: usize = 64;
-/// Above this queue length, freeing gets more time and the sweeper less.
-const BACKLOG_LENGTH: u64 = 4096;
 
 impl Kernel {
-    pub(crate) fn is_garbage_backlogged(&self) -> bool {
-        self.garbage_count > BACKLOG_LENGTH
-    }
-
-    pub(crate) fn queue_garbage(&mut self, garbage: Garbage) {
-        let index = push_index(&mut self.store.get_header_mut().garbage);
-        self.store.insert(GarbageKey(index), garbage);
-        self.garbage_count += 1;
-    }
-
-    pub(crate) fn collect_garbage(&mut self, budget_ns: u64) {
-        let end_ns = self.read_clock_ns() + budget_ns;
-        let mut postponed_count = 0;
-        while self.garbage_count > postponed_count && self.read_clock_ns() < end_ns {
-            let index = pop_reusable_index(&mut self.store.get_header_mut().garbage);
-            let garbage = index.and_then(|index| self.store.remove(GarbageKey(index)));
-            self.garbage_count -= 1;
-            self.store.add_cost(STEP_COST_NS);
-            match garbage.expect("garbage queue is dense") {
-                // A transaction in progress may have validated this name.
-                garbage @ Garbage::Entry(holder, _)
-                    if self.executions.yielded.contains_key(&holder) =>
-                {
-                    self.queue_garbage(garbage);
-                    postponed_count += 1;
-                }
-                garbage => self.free_garbage(garbage),
-            }
-        }
-    }
-
     /// Rows of an ended holder or incarnation are left to the sweeper.
-    fn free_garbage(&mut self, garbage: Garbage) {
+    pub(crate) fn free_garbage(&mut self, garbage: Garbage) {
+        self.store.add_cost(STEP_COST_NS);
         match garbage {
             Garbage::Probe(promise, probe) => self.deliver_probe(promise, probe),
             Garbage::CycleSearch(search) => self.run_cycle_search(search),

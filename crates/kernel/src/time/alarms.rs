@@ -10,6 +10,7 @@ use crate::{
     Kernel,
     identity::HolderId,
     names::DURABLE,
+    scheduler::TaskState,
     storage::{
         Key, KeyRange, Store,
         rows::{Alarm, AlarmHandle},
@@ -133,9 +134,9 @@ impl Kernel {
         Some(self.clock.to_monotonic(time_us).clamp(now, now + MAX_SLEEP))
     }
 
-    pub(crate) fn fire_alarms(&mut self, budget_ns: u64) {
-        let end_ns = self.read_clock_ns() + budget_ns;
-        while self.read_clock_ns() < end_ns
+    pub(crate) fn run_alarm_step(&mut self) -> TaskState {
+        // Early frames may hold messages that were sent in time while the shard had no leader.
+        while self.is_serving()
             && let Some(id @ (_, holder, name)) = self.pop_due_alarm()
         {
             match self.store.remove(create_key(id)).expect("loaded alarm has a row") {
@@ -143,7 +144,11 @@ impl Kernel {
                 Alarm::CheckIdleSession => self.check_idle_session(holder),
                 Alarm::ExpireResult(command) => self.discard_result(holder, command),
             }
+            if !self.has_step_budget() {
+                return TaskState::Ready;
+            }
         }
+        TaskState::Idle
     }
 
     fn pop_due_alarm(&mut self) -> Option<AlarmId> {

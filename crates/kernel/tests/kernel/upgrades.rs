@@ -153,7 +153,7 @@ fn old_version_serves_until_the_new_module_is_ready_and_a_slow_start_is_measured
     let component = client.spawn_service(1);
     let module = client.engine.register_module(create_service_manifest(1), |guest, event| {
         if let Event::Start { .. } = event {
-            (0..10).try_for_each(|_| guest.yield_thread())?;
+            (0..29).try_for_each(|_| guest.yield_thread())?;
         }
         Ok(Completion::Return(to_value(99)))
     });

@@ -1,0 +1,117 @@
+//! Decides when unreferenced rows are freed, and who is charged for that.
+//!
+//! The step that makes garbage frees it too, and is charged for that. What exceeds its budget goes
+//! into a durable queue, which a task of the shard serves.
+
+use std::collections::VecDeque;
+
+use super::{Task, TaskKind, TaskState, WorkClass};
+use crate::{
+    Kernel,
+    identity::HolderId,
+    storage::{
+        rows::{Garbage, pop_reusable_index, push_index},
+        schema::GarbageKey,
+    },
+    tuning::STEP_TIME_NS,
+};
+
+const POSTPONEMENT_COST_NS: u64 = 500;
+/// Above this length, the durable queue is foreground work, so that it cannot keep growing.
+const BACKLOG_LENGTH: u64 = 4096;
+
+pub struct GarbageQueue {
+    /// Empty whenever a batch is sealed.
+    new_items: VecDeque<Garbage>,
+    stored_count: u64,
+}
+
+impl GarbageQueue {
+    pub fn new(stored_count: u64) -> Self {
+        Self { new_items: VecDeque::new(), stored_count }
+    }
+
+    pub fn len(&self) -> u64 {
+        self.stored_count + self.new_items.len() as u64
+    }
+
+    pub fn has_new_items(&self) -> bool {
+        !self.new_items.is_empty()
+    }
+}
+
+impl Kernel {
+    pub(crate) fn is_garbage_backlogged(&self) -> bool {
+        self.garbage.stored_count > BACKLOG_LENGTH
+    }
+
+    pub(crate) fn queue_garbage(&mut self, garbage: Garbage) {
+        self.garbage.new_items.push_back(garbage);
+    }
+
+    pub(crate) fn wake_garbage_task(&mut self) {
+        if self.garbage.stored_count > 0 {
+            let is_backlogged = self.is_garbage_backlogged();
+            let class = if is_backlogged { WorkClass::Foreground } else { WorkClass::Garbage };
+            self.wake_task(Task::for_shard(TaskKind::Garbage, class));
+        }
+    }
+
+    /// Frees the garbage of the latest step or input, and stores the rest. The budget is in estimated
+    /// cost, which saves a reading of the clock.
+    pub(crate) fn free_new_garbage(&mut self) {
+        let (end_ns, stored_count) =
+            (self.store.get_cost_ns() + STEP_TIME_NS, self.garbage.stored_count);
+        while let Some(garbage) = self.garbage.new_items.pop_front() {
+            match self.store.get_cost_ns() < end_ns && !self.is_garbage_postponed(&garbage) {
+                true => self.free_garbage(garbage),
+                false => self.store_garbage(garbage),
+            }
+        }
+        if self.garbage.stored_count > stored_count {
+            self.garbage.new_items.shrink_to_fit();
+            self.wake_garbage_task();
+        }
+    }
+
+    pub(crate) fn run_garbage_step(&mut self) -> TaskState {
+        let mut postponed_count = 0;
+        while self.garbage.stored_count > postponed_count {
+            let index = pop_reusable_index(&mut self.store.get_header_mut().garbage);
+            let garbage = index.and_then(|index| self.store.remove(GarbageKey(index)));
+            let garbage = garbage.expect("garbage queue is dense");
+            self.garbage.stored_count -= 1;
+            if self.is_garbage_postponed(&garbage) {
+                self.store.add_cost(POSTPONEMENT_COST_NS);
+                self.store_garbage(garbage);
+                postponed_count += 1;
+            } else {
+                self.free_garbage(garbage);
+            }
+            if !self.has_step_budget() {
+                self.wake_garbage_task();
+                break;
+            }
+        }
+        TaskState::Idle
+    }
+
+    /// Frees entries between two long deliveries of `component`, so that they cannot wait for ever.
+    pub(crate) fn release_postponed_garbage(&mut self, component: HolderId) {
+        if self.garbage.stored_count > 0 && !self.executions.yielded.contains_key(&component) {
+            self.scheduler.renew_step_budget(self.read_usage());
+            self.run_garbage_step();
+        }
+    }
+
+    /// A transaction in progress may have validated the name of an entry.
+    fn is_garbage_postponed(&self, garbage: &Garbage) -> bool {
+        matches!(garbage, Garbage::Entry(holder, _) if self.executions.yielded.contains_key(holder))
+    }
+
+    fn store_garbage(&mut self, garbage: Garbage) {
+        let index = push_index(&mut self.store.get_header_mut().garbage);
+        self.store.insert(GarbageKey(index), garbage);
+        self.garbage.stored_count += 1;
+    }
+}

@@ -1,0 +1,107 @@
+//! The units of work that the scheduler knows.
+
+use vatwork_types::MonotonicTime;
+
+use crate::{identity::HolderId, tuning::BYTE_COST_NS};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum WorkClass {
+    /// What a caller waits for. Every other class is background work.
+    Foreground,
+    /// The rejections of an upgrade, the calls that they cause, and migrations.
+    Retry,
+    /// Clean-up after an ended incarnation, component or session.
+    Sweep,
+    /// Freeing unreferenced rows.
+    Garbage,
+}
+
+impl WorkClass {
+    pub const ALL: [Self; 4] = [Self::Foreground, Self::Retry, Self::Sweep, Self::Garbage];
+    pub const BACKGROUND: [Self; 3] = [Self::Retry, Self::Sweep, Self::Garbage];
+}
+
+/// Each has a step function in `kernel/tasks.rs`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum TaskKind {
+    Alarms,
+    ChannelTick,
+    DeferredSegments,
+    /// The owner's lanes of the task's class. The inbox wakes this task.
+    Deliveries,
+    EarlyFrames,
+    Garbage,
+    Modules,
+    RestoreHookScan,
+    SessionReview,
+    Settlements,
+    Sweep,
+    TreeScan,
+}
+
+/// A task has no state of its own. Its step finds its work by the kind and the owner.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Task {
+    pub kind: TaskKind,
+    /// Who is charged, together with its ancestors.
+    pub owner: HolderId,
+    pub class: WorkClass,
+}
+
+impl Task {
+    pub const fn new(kind: TaskKind, owner: HolderId, class: WorkClass) -> Self {
+        Self { kind, owner, class }
+    }
+
+    /// A task that the shard itself owns.
+    pub const fn for_shard(kind: TaskKind, class: WorkClass) -> Self {
+        Self::new(kind, HolderId::KERNEL, class)
+    }
+}
+
+/// When a task wants its next step. A wake during the step also makes it runnable.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum TaskState {
+    Ready,
+    /// Once its class has no other runnable task, or else in the next slice. For a task that
+    /// creates work for the others, and should do so no faster than they finish it.
+    AfterOthers,
+    IdleUntil(MonotonicTime),
+    /// It is finished or blocked, and will be woken when it has work.
+    Idle,
+}
+
+impl TaskState {
+    pub fn from_readiness(is_ready: bool) -> Self {
+        if is_ready { Self::Ready } else { Self::Idle }
+    }
+
+    pub fn from_deadline(deadline: Option<MonotonicTime>) -> Self {
+        deadline.map_or(Self::Idle, Self::IdleUntil)
+    }
+}
+
+/// The resources that a step has used, or a reading of their totals.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ResourceUsage {
+    pub time_ns: u64,
+    /// What it wrote to rows and channels.
+    pub byte_count: u64,
+}
+
+impl ResourceUsage {
+    pub fn get_cost_ns(self) -> u64 {
+        self.time_ns + self.byte_count * BYTE_COST_NS
+    }
+}
+
+impl std::ops::Sub for ResourceUsage {
+    type Output = Self;
+
+    fn sub(self, start: Self) -> Self {
+        Self {
+            time_ns: self.time_ns - start.time_ns,
+            byte_count: self.byte_count - start.byte_count,
+        }
+    }
+}

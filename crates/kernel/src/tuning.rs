@@ -1,0 +1,19 @@
+//! The values that tune scheduling and flow control. See `docs/scheduling.md`.
+//!
+//! None of them affects a guarantee. Times are measured on a node, and estimated in a simulation.
+
+/// A task's step ends once it has run for this long, or has written this many bytes.
+pub const STEP_TIME_NS: u64 = 200_000;
+pub const STEP_BYTES: u64 = 64 << 10;
+/// The least that a step takes from its slice, so that a slice ends even if its clock stands still.
+pub const MIN_STEP_COST_NS: u64 = 500;
+
+/// The time that a written byte is charged as. Every replica also receives, logs and stores it.
+pub const BYTE_COST_NS: u64 = 3;
+
+/// While several classes have work, each one's share of the time is the inverse of its factor here.
+/// The order is that of [`WorkClass`](crate::scheduler::WorkClass).
+pub const CLASS_COST_FACTORS: [u64; 4] = [1, 4, 12, 12];
+
+// Both limits of a step give it about the same cost.
+const _: () = assert!((STEP_BYTES * BYTE_COST_NS).abs_diff(STEP_TIME_NS) < STEP_TIME_NS / 2);
