@@ -1,0 +1,73 @@
+//! Compares the handles of two collections, and their keys.
+
+use vatwork_abi::{
+    Durability, SchemaOwner,
+    layout::{CollectionType, StructType},
+};
+
+use super::{Cause, Comparison, Context, Result, Segment, Usage};
+
+impl<'a> Comparison<'a> {
+    pub(super) fn compare_collections(
+        &mut self,
+        old: &'a CollectionType,
+        new: &'a CollectionType,
+    ) -> Result {
+        if old.key.is_some() != new.key.is_some()
+            || old.entry_schema.is_some() != new.entry_schema.is_some()
+        {
+            return self.add_type_change(false);
+        }
+        if old.durability != new.durability {
+            let text = format!(
+                "changes from a {:?} collection to a {:?} one, but a collection keeps the durability \
+                 that it was created with",
+                old.durability, new.durability
+            );
+            return self.add_break(Segment::None, Cause::Collection, text);
+        }
+        if old.durability == Durability::Transient {
+            return Ok(());
+        }
+        if let Some((old_name, new_name)) = old.entry_schema.as_ref().zip(new.entry_schema.as_ref())
+        {
+            self.budget.add_text(old_name)?;
+            if old_name != new_name {
+                let is_readable =
+                    self.new.find_schema(&SchemaOwner::Entry(old_name.clone())).is_some();
+                let cause = if is_readable { Cause::Structure } else { Cause::Collection };
+                let text =
+                    format!("changes the name of its value type from {old_name:?} to {new_name:?}");
+                self.add_break(Segment::None, cause, text)?;
+            }
+        }
+        let Some((old, new)) = old.key.zip(new.key) else { return Ok(()) };
+        self.queue_visit(
+            Segment::Text("[key]"),
+            old,
+            new,
+            Context { usage: Usage::Key, is_distinct: true },
+        )
+    }
+
+    pub(super) fn compare_key_structs(
+        &mut self,
+        old: &'a StructType,
+        new: &'a StructType,
+    ) -> Result {
+        let [old_names, new_names] = [old, new]
+            .map(|key| key.fields.iter().map(|field| field.name.as_str()).collect::<Vec<_>>());
+        old_names.iter().chain(&new_names).try_for_each(|name| self.budget.add_text(name))?;
+        if old_names != new_names {
+            let text = format!(
+                "changes its fields from ({}) to ({}), but a key is stored by position",
+                old_names.join(", "),
+                new_names.join(", ")
+            );
+            return self.add_break(Segment::None, Cause::Structure, text);
+        }
+        old.fields.iter().zip(&new.fields).try_for_each(|(old, new)| {
+            self.queue_visit(Segment::Field(&old.name), old.value, new.value, self.get_context())
+        })
+    }
+}

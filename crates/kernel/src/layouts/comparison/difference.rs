@@ -1,0 +1,66 @@
+//! The result of a comparison.
+
+use vatwork_abi::layout::TypeIndex;
+
+/// A struct or an enum, and the index of one of its fields or variants.
+pub type MemberId = (TypeIndex, usize);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Effect {
+    Compatible,
+    /// A stored record lacks this field of the new type.
+    AddedField(MemberId),
+    /// This field of the new type reads a stored one through an alias.
+    RenamedField(MemberId),
+    /// The new module can write keys that the old type does not have.
+    AddedKeyVariant,
+    /// The new type lacks this stored field, and the kernel keeps it.
+    PreservedField(MemberId),
+    DiscardedField(MemberId),
+    /// The new module ignores this field of an outcome, which another component may still send.
+    IgnoredField,
+    /// Other components would not read what the new module sends.
+    BreaksCallers,
+    /// The new module would read the arguments of old callers with another meaning.
+    ReinterpretsArguments,
+    /// A value would be lost, changed or unreadable.
+    Breaks(Cause),
+}
+
+impl Effect {
+    pub fn is_breaking(self) -> bool {
+        matches!(self, Self::Breaks(_) | Self::BreaksCallers | Self::ReinterpretsArguments)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Cause {
+    Structure,
+    /// A record that does not use this member of the old type is unaffected.
+    Member(MemberId),
+    /// A collection's keys, durability or entry schema.
+    Collection,
+    /// A variant of a key, which a `type_name` may show under another name.
+    KeyVariant,
+    /// The version of a nested type, which a `type_name` does not show.
+    NestedVersion,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Difference {
+    pub effect: Effect,
+    /// From the compared type, as in `orders[].price`. It is empty for that type itself.
+    pub path: String,
+    /// The predicate of a sentence about `path`.
+    pub text: String,
+}
+
+impl Difference {
+    /// `whole` names the compared type, and `member` is what its parts are called.
+    pub fn describe(&self, whole: &str, member: &str) -> String {
+        match self.path.as_str() {
+            "" => format!("{whole} {}", self.text),
+            path => format!("{member} {path:?} {}", self.text),
+        }
+    }
+}
