@@ -13,6 +13,7 @@ mod linking;
 mod machine_code;
 mod memory_image;
 mod module_cache;
+pub mod toolchain;
 
 pub use engine::WasmtimeEngine;
 pub use linking::{InvalidModule, describe_module};

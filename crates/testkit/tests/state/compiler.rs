@@ -4,14 +4,14 @@ use std::{
     env, fs,
     io::Write,
     path::{Path, PathBuf},
-    process::{Command, Stdio},
+    process::Stdio,
     sync::LazyLock,
 };
 
+use vatwork_engine::toolchain::{WASM_TARGET, create_guest_command};
 use vatwork_types::hash_module;
 
 const TESTKIT_DIRECTORY: &str = env!("CARGO_MANIFEST_DIR");
-const WASM_TARGET: &str = "wasm32-unknown-unknown";
 /// Names a checkout of the release whose SDK built the modules in `released/`.
 const RELEASE_VARIABLE: &str = "VATWORK_RELEASED_CHECKOUT";
 
@@ -38,6 +38,7 @@ impl Sdk {
             .map(|entry| format!("--remap-path-prefix={}=", entry.unwrap().path().display()))
             .collect();
         let output = create_guest_command("cargo")
+            .unwrap()
             .env("CARGO_ENCODED_RUSTFLAGS", flags.join("\x1f"))
             .args(["build", "--offline", "--locked", "--release", "--package=vatwork-sdk"])
             .args(["--target", WASM_TARGET, "--target-dir"])
@@ -58,6 +59,7 @@ impl Sdk {
         let output_directory = tempfile::tempdir_in(&self.target_directory).unwrap();
         let library_directory = self.target_directory.join(WASM_TARGET).join("release");
         let mut rustc = create_guest_command("rustc")
+            .unwrap()
             .args(["-", "--edition=2024", "--crate-type=cdylib", "--crate-name=module"])
             .args(["--target", WASM_TARGET, "-Cpanic=abort", "-Cstrip=symbols", "-Awarnings"])
             .args(["-Ccodegen-units=1", "-Cdebug-assertions=no", "-Clink-arg=-zstack-size=1048576"])
@@ -96,21 +98,4 @@ pub fn load_released_module(name: &str, source: &str) -> Vec<u8> {
         fs::write(&path, wasm.unwrap_or_else(|diagnostics| panic!("{diagnostics}"))).unwrap();
     }
     fs::read(path).unwrap()
-}
-
-/// Selects the toolchain as `scripts/build-components` does.
-fn create_guest_command(program: &str) -> Command {
-    static TOOLCHAIN_DIRECTORY: LazyLock<Option<PathBuf>> = LazyLock::new(|| {
-        let arguments = ["--print=target-libdir", "--target", WASM_TARGET];
-        let output = Command::new("rustc").args(arguments).output().unwrap();
-        let has_target = Path::new(str::from_utf8(&output.stdout).unwrap().trim_end()).is_dir();
-        let cache_directory = env::var_os("XDG_CACHE_HOME").map(PathBuf::from);
-        let cache_directory = cache_directory.or_else(|| Some(env::home_dir()?.join(".cache")));
-        (!has_target).then(|| cache_directory.unwrap().join("vatwork/guest-toolchain/bin"))
-    });
-    let search_path = env::var_os("PATH").unwrap_or_default();
-    let directories = TOOLCHAIN_DIRECTORY.iter().cloned().chain(env::split_paths(&search_path));
-    let mut command = Command::new(program);
-    command.env("PATH", env::join_paths(directories).unwrap());
-    command
 }

@@ -3,20 +3,19 @@
 use std::{
     env,
     ffi::OsString,
-    iter,
-    path::{Path, PathBuf},
+    path::PathBuf,
     process::{Command, Stdio},
 };
 
 use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 use serde_json::json;
+use vatwork_engine::toolchain::{WASM_TARGET, create_guest_command};
 use vatwork_types::hash_module;
 
 use super::{sdk::restore_sdk, write_file};
 use crate::{input, output::OutputOptions};
 
-const WASM_TARGET: &str = "wasm32-unknown-unknown";
 /// Without `overflow-checks`, `balance -= amount` would commit a wrapped value instead of trapping.
 /// The SDK's codecs are exempt, because checking them costs 3 to 4% of a delivery's fuel.
 const PROFILE_SETTINGS: [&str; 7] = [
@@ -30,8 +29,6 @@ const PROFILE_SETTINGS: [&str; 7] = [
 ];
 /// A guest's stack is part of its initial memory, which is limited to 6 MiB.
 const STACK_FLAG: &str = "-Clink-arg=-zstack-size=65536";
-/// Below the user's cache directory. `scripts/setup` installs it where it does not use rustup.
-const GUEST_TOOLCHAIN_DIRECTORY: &str = "vatwork/guest-toolchain/bin";
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -115,7 +112,7 @@ fn compile_module(package: &PackageOptions) -> Result<PathBuf> {
     struct ArtifactMessage {
         filenames: Vec<PathBuf>,
     }
-    let mut cargo = create_guest_cargo()?;
+    let mut cargo = create_guest_command("cargo")?;
     cargo.args(["rustc", "--lib", "--profile=guest", "--target", WASM_TARGET]);
     cargo.args(PROFILE_SETTINGS.map(|setting| format!("--config=profile.guest.{setting}")));
     cargo.args(package.iter_cargo_flags());
@@ -127,27 +124,6 @@ fn compile_module(package: &PackageOptions) -> Result<PathBuf> {
     paths.find(|path| path.extension().is_some_and(|extension| extension == "wasm")).context(
         "the package produced no Wasm module: set crate-type = [\"cdylib\"] under [lib] in Cargo.toml",
     )
-}
-
-/// Returns a `cargo` whose toolchain has the Wasm target.
-fn create_guest_cargo() -> Result<Command> {
-    let mut cargo = Command::new("cargo");
-    let arguments = ["--print=target-libdir", "--target", WASM_TARGET];
-    if Path::new(&run_tool(Command::new("rustc").args(arguments))?).is_dir() {
-        return Ok(cargo);
-    }
-    let cache_directory = env::var_os("XDG_CACHE_HOME").map(PathBuf::from);
-    let toolchain = cache_directory
-        .or_else(|| Some(env::home_dir()?.join(".cache")))
-        .map(|directory| directory.join(GUEST_TOOLCHAIN_DIRECTORY))
-        .filter(|directory| directory.is_dir())
-        .with_context(|| {
-            format!("Rust's Wasm target is not installed: run `rustup target add {WASM_TARGET}`")
-        })?;
-    let search_path = env::var_os("PATH").unwrap_or_default();
-    cargo
-        .env("PATH", env::join_paths(iter::once(toolchain).chain(env::split_paths(&search_path)))?);
-    Ok(cargo)
 }
 
 /// Returns the standard output of `command`, and lets its diagnostics through.
