@@ -65,7 +65,7 @@ impl FiberExecution {
                 message: "the guest returned without calling write_output".to_owned(),
             },
             (Err(error), _) if error.downcast_ref() == Some(&Trap::OutOfFuel) => {
-                ExecutionStatus::Trapped { message: describe_fuel_limit(self.limits.total_fuel) }
+                ExecutionStatus::Trapped { message: self.limits.describe_fuel_limit() }
             }
             // A guest's own stack has no other guard than the lower bound of its memory.
             (Err(error), _) if error.downcast_ref() == Some(&Trap::MemoryOutOfBounds) => {
@@ -77,16 +77,12 @@ impl FiberExecution {
     }
 }
 
-fn describe_fuel_limit(total_fuel: u64) -> String {
-    format!("out of fuel: the limit is total_fuel={total_fuel}")
-}
-
 /// Charges fuel for the syscalls of one slice.
 struct MeteredHandler<'a> {
     handler: &'a mut dyn SyscallHandler,
     used_fuel: &'a mut u64,
     slice_end_fuel: u64,
-    total_fuel: u64,
+    limits: &'a ExecutionLimits,
 }
 
 impl SyscallHandler for MeteredHandler<'_> {
@@ -95,8 +91,8 @@ impl SyscallHandler for MeteredHandler<'_> {
         *self.used_fuel += SYSCALL_FUEL + (request.len() + response.len()) as u64;
         match flow {
             SyscallFlow::Trap { .. } => flow,
-            _ if *self.used_fuel > self.total_fuel => {
-                SyscallFlow::Trap { message: describe_fuel_limit(self.total_fuel) }
+            _ if *self.used_fuel > self.limits.total_fuel => {
+                SyscallFlow::Trap { message: self.limits.describe_fuel_limit() }
             }
             _ if *self.used_fuel >= self.slice_end_fuel => SyscallFlow::Yield,
             _ => flow,
@@ -110,7 +106,7 @@ impl Execution for FiberExecution {
             handler: syscalls,
             slice_end_fuel: self.syscall_fuel.saturating_add(self.limits.slice_fuel),
             used_fuel: &mut self.syscall_fuel,
-            total_fuel: self.limits.total_fuel,
+            limits: &self.limits,
         };
         let poll = SYSCALL_HANDLER.set(&mut handler, || poll_once(self.call.as_mut()));
         let Poll::Ready((mut instance, result)) = poll else { return ExecutionStatus::Yielded };

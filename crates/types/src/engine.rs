@@ -85,6 +85,13 @@ pub struct ExecutionLimits {
     pub memory_bytes: usize,
 }
 
+impl ExecutionLimits {
+    /// The message of the trap that ends a delivery at `total_fuel`.
+    pub fn describe_fuel_limit(&self) -> String {
+        format!("out of fuel: the limit is total_fuel={}", self.total_fuel)
+    }
+}
+
 impl Default for ExecutionLimits {
     fn default() -> Self {
         Self { total_fuel: 1_000_000_000, slice_fuel: 1_000_000, memory_bytes: 32 << 20 }

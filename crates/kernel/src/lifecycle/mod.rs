@@ -9,6 +9,7 @@ mod progress;
 pub mod rejections;
 pub mod restore_hooks;
 pub mod spawn;
+mod start_budget;
 pub mod sweeper;
 mod termination;
 pub mod upgrade;

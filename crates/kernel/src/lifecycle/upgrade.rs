@@ -16,7 +16,8 @@ use vatwork_types::{MonotonicTime, engine::GuestModule, inspect::UpgradeRecord};
 use super::{
     admin::{create_index_slot, decode_arguments, encode_result, get_slot_indexes},
     compatibility::Verdict,
-    upgrade_check::AcceptedModule,
+    start_budget::limit_start,
+    upgrade_check::{AcceptedModule, find_root_record},
 };
 use crate::{
     Kernel,
@@ -104,7 +105,15 @@ impl Kernel {
         let event = event.map_err(|message| ServiceError::InvalidModule { message })?;
         let (is_dry_run, pause_start) = (options.dry_run, self.now.monotonic);
         let plan = Box::new(StartPlan { module: hash, verdict, is_dry_run, pause_start });
-        self.start_delivery(module, transaction, event, Lane::Admin, Purpose::Start(plan));
+        // A spawn pauses no old version, so it has the limits of any delivery.
+        let module = match transaction.get_version().incarnation {
+            1 => module.clone(),
+            _ => {
+                let root = find_root_record(&mut self.store, component);
+                limit_start(module.clone(), root.map_or(0, |root| root.value.body.len()))
+            }
+        };
+        self.start_delivery(&module, transaction, event, Lane::Admin, Purpose::Start(plan));
         Ok(())
     }
 

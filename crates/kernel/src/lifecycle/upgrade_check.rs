@@ -8,7 +8,7 @@ use std::{
 };
 
 use vatwork_abi::{
-    Manifest, ModuleHash, SchemaOwner,
+    Manifest, ModuleHash, Record, SchemaOwner,
     services::{ServiceError, UpgradeOptions},
 };
 
@@ -23,6 +23,7 @@ use crate::{
     },
     names::{MAX_INCARNATION, get_root_name},
     storage::{
+        Store,
         rows::{LiveCounts, Referent, Usage},
         schema::{EntryKey, HistoryKey, LayoutsKey, ManifestKey, StampsKey},
     },
@@ -42,6 +43,13 @@ pub(super) fn extend_schemas(known: &[SchemaOwner], manifest: &Manifest) -> Rc<[
     let known_set = BTreeSet::from_iter(known);
     let owners = manifest.iter_schemas().map(|(owner, _)| owner);
     known.iter().cloned().chain(owners.filter(|owner| !known_set.contains(owner))).collect()
+}
+
+pub(super) fn find_root_record(store: &mut Store, component: HolderId) -> Option<&Record> {
+    match &store.get(EntryKey(component, get_root_name(component)))?.referent {
+        Referent::Object(object) => object.record.as_ref(),
+        _ => None,
+    }
 }
 
 impl Kernel {
@@ -123,14 +131,7 @@ impl Kernel {
             Some(stamps) => stamps,
             None => Rc::new(infer_stamps(schemas, &counts, &history, budget)?),
         };
-        let root = match self
-            .store
-            .get(EntryKey(component, get_root_name(component)))
-            .map(|entry| &entry.referent)
-        {
-            Some(Referent::Object(object)) => object.record.as_ref(),
-            _ => None,
-        };
+        let root = find_root_record(&mut self.store, component);
         let (verdict, stamps) = check_upgrade(&RecordCheck {
             running: &modules[&running],
             new: &new,

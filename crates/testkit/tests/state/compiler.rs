@@ -55,6 +55,12 @@ impl Sdk {
         self.run_rustc(source, &["-Copt-level=0"])
     }
 
+    /// For tests whose result depends on fuel.
+    pub fn compile_optimized_module(&self, source: &str) -> Vec<u8> {
+        self.run_rustc(source, &["-Copt-level=3", "-Clto"])
+            .unwrap_or_else(|error| panic!("{error}"))
+    }
+
     fn run_rustc(&self, source: &str, flags: &[&str]) -> Result<Vec<u8>, String> {
         let output_directory = tempfile::tempdir_in(&self.target_directory).unwrap();
         let library_directory = self.target_directory.join(WASM_TARGET).join("release");

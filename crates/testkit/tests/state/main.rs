@@ -5,3 +5,4 @@ mod arguments;
 mod compiler;
 mod history;
 mod scenarios;
+mod slow_starts;
