@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use vatwork_types::engine::ExecutionLimits;
 
-use crate::CacheUsage;
+use crate::{CacheUsage, references::bodies::BodySharing};
 
 #[derive(Clone, Debug)]
 pub struct KernelConfig {
@@ -39,6 +39,7 @@ pub struct KernelConfig {
     /// Most sessions of one client in the shard.
     pub max_client_session_count: u64,
     pub max_idle_timeout_s: u32,
+    pub body_sharing: BodySharing,
 
     /// How long writes that no output depends on wait for a commit to share.
     pub lazy_commit_delay: Duration,
@@ -102,6 +103,7 @@ impl Default for KernelConfig {
             client_quota_bytes: 16 << 30,
             max_client_session_count: 65_536,
             max_idle_timeout_s: 90 * 24 * 60 * 60,
+            body_sharing: BodySharing::default(),
             lazy_commit_delay: Duration::from_millis(50),
             lazy_frame_delay: Duration::from_millis(100),
             retransmit_timeout: Duration::from_millis(400),

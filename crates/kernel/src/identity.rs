@@ -6,7 +6,10 @@ use serde::{Deserialize, Serialize};
 use vatwork_abi::{Incarnation, LocalName, NameKind, Outcome, Rejection, Value};
 use vatwork_types::{ComponentId, Epoch, SessionId, ShardId, TraceId};
 
-use crate::names::get_root_name;
+use crate::{
+    names::get_root_name,
+    references::bodies::{BodyId, find_body},
+};
 
 /// The owner of a reference table, relative to its shard: a component or a session.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -165,7 +168,12 @@ pub enum Identity {
     Proof(ComponentId),
     Admin(ComponentId),
     Spawner,
+    /// The last slot of a value whose body is [shared](crate::references::bodies).
+    Body(BodyId),
 }
+
+// Stored charges include the size of each slot.
+const _: () = assert!(size_of::<Identity>() == 64);
 
 impl Identity {
     pub fn from_root(owner: ComponentId) -> Self {
@@ -179,6 +187,7 @@ impl Identity {
             Self::Resolver(_) | Self::StaleResolver => NameKind::Resolver,
             Self::Component(_) => NameKind::Component,
             Self::Proof(_) => NameKind::Proof,
+            Self::Body(body) => unreachable!("{body} is inlined before slots get names"),
         }
     }
 
@@ -275,10 +284,14 @@ impl Message {
     }
 
     /// Returns a copy for the dead letters of `shard` that holds no count and counts toward no quota.
+    /// Arguments whose body is not inlined become null.
     pub fn remove_references(self, shard: ShardId) -> Box<Self> {
         let sender = Sender { shard, holder: HolderId { is_session: true, ..HolderId::KERNEL } };
         let target = Identity::from_root(HolderId::KERNEL.to_component(shard));
-        let arguments = map_value(self.arguments, |_| Identity::StaleResolver);
+        let arguments = match find_body(&self.arguments) {
+            Some(_) => Value::null(),
+            None => map_value(self.arguments, |_| Identity::StaleResolver),
+        };
         Box::new(Self::new(sender, target, self.method, arguments, self.trace))
     }
 

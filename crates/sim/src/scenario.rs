@@ -190,7 +190,13 @@ fn generate_timing(random: &mut impl Rng) -> Timing {
 fn generate_kernel_config(random: &mut impl Rng) -> KernelConfig {
     let defaults = KernelConfig::default();
     let sweep_rate = choose_value(random, [500, 100_000]);
+    let mut body_sharing = defaults.body_sharing;
+    if random.random() {
+        (body_sharing.min_body_bytes, body_sharing.chunk_bytes) =
+            choose_value(random, [(1, 512), (32, 4096)]);
+    }
     KernelConfig {
+        body_sharing,
         slice_clock: random.random::<bool>().then_some(read_slice_clock),
         max_slice_event_count: choose_value(random, [1, 4, usize::MAX, usize::MAX]),
         max_yielded_execution_count: choose_value(random, [1, 8]),

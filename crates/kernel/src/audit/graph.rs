@@ -13,7 +13,7 @@ use vatwork_types::ShardId;
 use super::Sorter;
 use crate::{
     identity::{Identity, ObjectId, PromiseId, Sender},
-    references::{is_counted, table::is_name_counted},
+    references::{bodies::BodyId, is_counted, table::is_name_counted},
     storage::{KeyPart, encode_into},
 };
 
@@ -26,6 +26,9 @@ pub enum Node {
     Entry(Sender, LocalName),
     RemoteObject(ShardId, ObjectId),
     Promise(ShardId, PromiseId),
+    /// The `use_count` and the `segment_count` of a body.
+    Body(ShardId, BodyId),
+    SentBody(ShardId, BodyId),
 }
 
 impl fmt::Display for Node {
@@ -36,6 +39,10 @@ impl fmt::Display for Node {
                 write!(formatter, "{name} of {owner} in shard={shard}")
             }
             Self::Promise(shard, promise) => write!(formatter, "{promise} in shard={shard}"),
+            Self::Body(shard, body) => write!(formatter, "{body} in shard={shard}"),
+            Self::SentBody(shard, body) => {
+                write!(formatter, "{body} in the outboxes of shard={shard}")
+            }
         }
     }
 }
@@ -47,6 +54,8 @@ impl KeyPart for Node {
             Self::Entry(holder, name) => (0u64, holder, name).write_to(output),
             Self::RemoteObject(shard, object) => (1u64, shard, object).write_to(output),
             Self::Promise(shard, promise) => (2u64, shard, promise).write_to(output),
+            Self::Body(shard, body) => (3u64, shard, body).write_to(output),
+            Self::SentBody(shard, body) => (4u64, shard, body).write_to(output),
         }
     }
 
@@ -54,7 +63,9 @@ impl KeyPart for Node {
         match u64::read_from(input) {
             0 => Self::Entry(Sender::read_from(input), LocalName::read_from(input)),
             1 => Self::RemoteObject(ShardId::read_from(input), ObjectId::read_from(input)),
-            _ => Self::Promise(ShardId::read_from(input), PromiseId::read_from(input)),
+            2 => Self::Promise(ShardId::read_from(input), PromiseId::read_from(input)),
+            3 => Self::Body(ShardId::read_from(input), BodyId::read_from(input)),
+            _ => Self::SentBody(ShardId::read_from(input), BodyId::read_from(input)),
         }
     }
 }
@@ -116,6 +127,7 @@ impl ReferenceGraph {
             }
             Identity::Object(object) if is_counted(&identity) => Node::RemoteObject(shard, object),
             Identity::Promise(promise) => Node::Promise(shard, promise),
+            Identity::Body(body) => Node::Body(shard, body),
             _ => return,
         };
         self.add_edge(source, target);
@@ -137,7 +149,7 @@ impl ReferenceGraph {
         });
     }
 
-    fn add_edge(&mut self, source: Option<Node>, target: Node) {
+    pub fn add_edge(&mut self, source: Option<Node>, target: Node) {
         let mut element = std::mem::take(&mut self.target_buffer);
         element.clear();
         target.write_to(&mut element);

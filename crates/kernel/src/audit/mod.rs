@@ -1,5 +1,6 @@
 //! Recomputes every count from the stored rows of all shards, and compares it with the stored one.
 
+mod bodies;
 mod charges;
 mod counts;
 mod graph;
@@ -16,7 +17,7 @@ use crate::{identity::PromiseId, storage::schema::get_table_name};
 use graph::{Fact, Node, ReferenceGraph};
 use reachability::AdjacencyTable;
 use recount::ShardAuditor;
-pub(crate) use recount::{Readers, visit_rows};
+pub(crate) use recount::{Readers, read_row, visit_rows};
 pub use scratch::{AuditScratch, SortedTable, Sorter};
 use vatwork_types::{ShardId, state::StateReader};
 
@@ -80,6 +81,7 @@ pub fn audit_with_scratch(
     let mut mismatches = Findings::new(max_listed_count);
     let graph = build_graph(&readers, sorter, &mut mismatches);
     mismatches.extend(charges::find_charge_mismatches(&readers));
+    bodies::check_bodies(&readers, &mut mismatches);
     let (mut adjacency, mut cycles) = (AdjacencyTable::new(table), Findings::new(max_listed_count));
     counts::check_counts(graph, &mut adjacency, &mut mismatches);
     adjacency.find_unreachable_originals(&mut cycles);

@@ -17,6 +17,7 @@ use crate::{
     channels::frame::{Item, decode_items},
     identity::{HolderId, Identity, Message, PromiseId, Sender, iter_outcome_slots},
     names::{DURABLE, get_lifetime, has_ended, is_root},
+    references::bodies::StoredBody,
     storage::{Key, KeyRange, decode, encode, rows::*, schema::*},
 };
 
@@ -28,6 +29,10 @@ pub fn visit_rows<K: Key>(reader: &dyn StateReader, mut visit: impl FnMut(K, K::
         visit(K::from_bytes(key), decode(value));
         ControlFlow::Continue(())
     });
+}
+
+pub fn read_row<K: Key>(reader: &dyn StateReader, key: K) -> Option<K::Row> {
+    reader.get(&key.to_bytes()).map(|value| decode(&value))
 }
 
 pub struct ShardAuditor<'a> {
@@ -71,6 +76,7 @@ impl<'a> ShardAuditor<'a> {
         self.visit_table(Self::count_element);
         self.check_imports();
         self.visit_table(Self::count_remote_object);
+        self.visit_table(Self::count_body);
         self.visit_table(Self::count_promise);
         self.visit_table(|auditor, key: SubscriberKey, row| auditor.count_subscriber(key.0, row));
         self.visit_table(|auditor, _: PipelinedKey, message| auditor.count_message(&message));
@@ -87,7 +93,7 @@ impl<'a> ShardAuditor<'a> {
     }
 
     fn read_row<K: Key>(&self, shard: ShardId, key: K) -> Option<K::Row> {
-        self.readers.get(&shard)?.get(&key.to_bytes()).map(|value| decode(&value))
+        read_row(*self.readers.get(&shard)?, key)
     }
 
     fn get_sender(&self, holder: HolderId) -> Sender {
@@ -291,6 +297,17 @@ impl<'a> ShardAuditor<'a> {
         self.graph.add_identity_edge(Some(node), row.parent, Identity::Object(object));
     }
 
+    /// Either count can be 0 while the other one, or a peer, keeps the row.
+    fn count_body(&mut self, BodyKey(body): BodyKey, row: StoredBody) {
+        let counts = [
+            (Node::Body(self.shard, body), row.use_count),
+            (Node::SentBody(self.shard, body), row.segment_count),
+        ];
+        for (node, count) in counts.into_iter().filter(|(_, count)| *count > 0) {
+            self.graph.add_fact(node, Fact::StoredCount(count));
+        }
+    }
+
     fn count_promise(&mut self, PromiseKey(promise): PromiseKey, row: Promise) {
         let (node, identity) = (Node::Promise(self.shard, promise), Identity::Promise(promise));
         self.graph.add_fact(node, Fact::StoredCount(row.reference_count));
@@ -335,6 +352,7 @@ impl<'a> ShardAuditor<'a> {
 
     fn count_result(&mut self, ResultKey(session, _): ResultKey, result: CommandResult) {
         self.count_names(None, session, result.iter_names());
+        result.iter_bodies().for_each(|body| self.add_root(Identity::Body(body)));
         if let CommandState::Pending(subscription) = result.state {
             self.add_root(Identity::Promise(subscription.promise));
         }
@@ -360,7 +378,12 @@ impl<'a> ShardAuditor<'a> {
     }
 
     fn count_segment(&mut self, SegmentKey(peer, sequence): SegmentKey, segment: Segment) {
-        segment.summary.targets.into_iter().for_each(|target| self.add_root(target));
+        for target in segment.summary.targets {
+            match target {
+                Identity::Body(body) => self.graph.add_edge(None, Node::SentBody(self.shard, body)),
+                _ => self.add_root(target),
+            }
+        }
         let channel = self.read_row(peer, ChannelKey(self.shard)).unwrap_or_default();
         if sequence < channel.next_inbound_sequence {
             return;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use vatwork_abi::Outcome;
+use vatwork_abi::{Outcome, Value};
 
 use crate::{
     identity::{HolderId, Identity, Message, PromiseId, iter_outcome_slots},
@@ -12,6 +12,7 @@ use crate::{
         cycles::{Probe, WaitEdge},
         value_cycles::CycleSearch,
     },
+    references::bodies::{BodyId, BodySlot, iter_outcome_values, transfer::Chunk},
     storage::encode,
     trees::{Ancestry, termination::TreeSignal},
 };
@@ -37,6 +38,10 @@ pub enum Item {
     CycleSearch(Box<CycleSearch>),
     /// A message to the `Spawner` from a component, with the ancestry of the new one.
     Spawn(Box<Message>, Box<Ancestry>),
+    /// Part of a body that later items contain.
+    Chunk(Chunk),
+    /// No later item contains the body, unless its chunks are sent again.
+    ReleaseBody(BodyId),
 }
 
 impl Item {
@@ -49,10 +54,25 @@ impl Item {
 
     /// Whether the item waits for a frame to share.
     pub fn is_lazy(&self) -> bool {
-        matches!(self, Self::Decrement(_) | Self::Wait(..) | Self::Probe(..) | Self::CycleSearch(_))
+        matches!(
+            self,
+            Self::Decrement(_)
+                | Self::Wait(..)
+                | Self::Probe(..)
+                | Self::CycleSearch(_)
+                | Self::ReleaseBody(_)
+        )
     }
 
-    /// The identities that the sending shard keeps counting on the receiver's behalf.
+    /// Its arguments, result or application errors.
+    pub fn iter_values(&self) -> impl Iterator<Item = &Value<Identity>> {
+        let outcome = if let Self::Settle(_, outcome) = self { Some(outcome) } else { None };
+        let arguments = self.get_message().map(|message| &message.arguments);
+        arguments.into_iter().chain(outcome.into_iter().flat_map(iter_outcome_values))
+    }
+
+    /// The identities that the sending shard keeps counting on the receiver's behalf. Bodies are
+    /// not among them: see [`Self::iter_bodies`].
     pub fn iter_slots(&self) -> impl Iterator<Item = &Identity> {
         let (arguments, outcome) = match self {
             Self::Message(message) | Self::Spawn(message, _) => {
@@ -61,7 +81,8 @@ impl Item {
             Self::Settle(_, outcome) => (&[][..], Some(outcome)),
             _ => (&[][..], None),
         };
-        arguments.iter().chain(outcome.into_iter().flat_map(iter_outcome_slots))
+        let slots = arguments.iter().chain(outcome.into_iter().flat_map(iter_outcome_slots));
+        slots.filter(|slot| slot.as_body().is_none())
     }
 }
 

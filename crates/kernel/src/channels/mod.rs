@@ -22,7 +22,7 @@ use crate::{
     },
     identity::{HolderId, Identity, Message},
     quota::get_message_charge,
-    references::is_counted,
+    references::{bodies::transfer::TransferTimeouts, is_counted},
     storage::{
         encode_into,
         rows::{Channel, Segment, SegmentSummary, push_index},
@@ -49,6 +49,8 @@ struct OpenSegment {
     payload: Vec<u8>,
     summary: SegmentSummary,
     deferrable_item_count: u64,
+    /// What a frame adds to `payload`.
+    chunk_bytes: usize,
 }
 
 /// The volatile state of the channel with one peer.
@@ -83,6 +85,7 @@ pub struct Channels {
     next_tick: Option<MonotonicTime>,
     refusals: validation::PendingRefusals,
     pub outbox_item_count: u64,
+    pub transfer_timeouts: TransferTimeouts,
 }
 
 impl Channels {
@@ -95,7 +98,7 @@ impl Channels {
     }
 
     pub fn get_deadline(&self) -> Option<MonotonicTime> {
-        self.next_tick
+        self.next_tick.into_iter().chain(self.transfer_timeouts.get_deadline()).min()
     }
 
     /// Each peer that owes an acknowledgement, with a number that changes when its channel advances.
@@ -131,6 +134,7 @@ impl Channels {
 
 impl Kernel {
     pub(crate) fn load_channels(&mut self) {
+        self.load_body_transfers();
         for ChannelKey(peer) in self.store.load_table() {
             let item_count = self.get_channel_mut(peer).outbox_item_count;
             self.channels.outbox_item_count += item_count;
@@ -151,7 +155,16 @@ impl Kernel {
 
     /// The counts of the item's slots stay in this shard until `peer` returns decrements, and that
     /// of a message's target until `peer` acknowledges it.
-    pub(crate) fn send_item(&mut self, peer: ShardId, item: Item) {
+    pub(crate) fn send_item(&mut self, peer: ShardId, mut item: Item) {
+        self.share_item(&mut item);
+        while let Some(chunk) = self.take_missing_chunk(peer, &item) {
+            self.append_item(peer, chunk);
+        }
+        self.append_item(peer, item);
+    }
+
+    /// The peer must have the bodies of `item`, or get them earlier in the channel.
+    pub(crate) fn append_item(&mut self, peer: ShardId, item: Item) {
         if let Some(message) = item.get_message() {
             self.record_item_sender(peer, message.sender.holder);
         }
@@ -165,8 +178,10 @@ impl Kernel {
         if let Some(message) = item.get_message() {
             summary.targets.extend(Some(message.target).filter(is_counted));
         }
+        summary.targets.extend(item.iter_held_bodies().map(Identity::Body));
+        segment.chunk_bytes += item.get_chunk_bytes();
         segment.deferrable_item_count += u64::from(is_deferrable(&item));
-        let is_full = segment.payload.len() >= MAX_SEGMENT_BYTES
+        let is_full = segment.payload.len() + segment.chunk_bytes >= MAX_SEGMENT_BYTES
             || segment.deferrable_item_count >= MAX_DEFERRABLE_SEGMENT_LENGTH
             || summary.item_count >= MAX_SEGMENT_ITEM_COUNT;
         if is_full && let Some(segment) = self.channels.open_segments.remove(&peer) {
@@ -177,6 +192,7 @@ impl Kernel {
         } else {
             self.schedule_lazy_frame(peer);
         }
+        self.move_bodies_to_segment(&item);
     }
 
     /// Like [`Self::send_item`], and charges the sender while `message` waits in a long outbox.
@@ -239,6 +255,7 @@ impl Kernel {
 
     /// Releases lazy frames and retransmits after a timeout.
     pub(crate) fn run_channel_tick(&mut self) {
+        self.expire_body_transfers();
         let (channels, now) = (&mut self.channels, self.now.monotonic);
         if channels.next_tick.take_if(|time| *time <= now).is_none() {
             return;
@@ -288,10 +305,10 @@ impl Kernel {
                 self.channels.urgent_peers.insert(peer);
                 break;
             }
-            let segment = self.store.get(SegmentKey(peer, sequence)).expect("outbox is dense");
-            link.in_transit.push_back(segment.payload.len() + SEGMENT_OVERHEAD_BYTES);
-            link.in_transit_bytes += segment.payload.len() + SEGMENT_OVERHEAD_BYTES;
-            segments.push(segment.payload.clone());
+            let payload = self.store.load_segment_payload(SegmentKey(peer, sequence));
+            link.in_transit.push_back(payload.len() + SEGMENT_OVERHEAD_BYTES);
+            link.in_transit_bytes += payload.len() + SEGMENT_OVERHEAD_BYTES;
+            segments.push(payload);
         }
         let has_deferred_segments = self.deferred.get_segment_count(peer) > 0;
         let signals = Signals { has_deferred_segments, ..std::mem::take(&mut link.signals) };
@@ -319,7 +336,7 @@ impl Kernel {
         for sequence in outbox.start..acknowledged_end {
             let segment = self.store.remove(SegmentKey(peer, sequence)).expect("outbox is dense");
             item_count += segment.summary.item_count;
-            self.release_identities(&segment.summary.targets);
+            self.release_segment_targets(&segment.summary.targets);
             segment.summary.charges.into_iter().for_each(|charge| self.remove_charge(charge));
             let link = self.channels.get_link_mut(peer);
             link.in_transit_bytes -= link.in_transit.pop_front().unwrap_or(0);

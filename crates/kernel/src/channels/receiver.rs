@@ -91,11 +91,17 @@ impl Kernel {
         }
         self.adopt_slots(peer, &item);
         match item {
-            Item::Message(message) => {
+            Item::Message(mut message) => {
                 self.retain_identity(&message.target);
+                self.inline_service_arguments(&mut message);
                 self.receive_message(message);
             }
-            Item::Spawn(request, ancestry) => self.begin_spawn(request, Some(*ancestry)),
+            Item::Spawn(mut request, ancestry) => {
+                self.inline_service_arguments(&mut request);
+                self.begin_spawn(request, Some(*ancestry));
+            }
+            Item::Chunk(chunk) => self.receive_chunk(peer, chunk),
+            Item::ReleaseBody(body) => self.receive_body_release(peer, body),
             Item::Settle(promise, outcome) => self.settle_promise(promise, outcome),
             Item::Subscribe(promise) => self.handle_subscribe(peer, promise),
             Item::Decrement(identity) => {

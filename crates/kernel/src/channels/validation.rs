@@ -48,6 +48,7 @@ fn require_condition(holds: bool, describe_error: impl FnOnce() -> String) -> Re
 
 impl Kernel {
     pub(super) fn validate_item(&mut self, peer: ShardId, item: &Item) -> Result<(), String> {
+        self.validate_bodies(peer, item)?;
         item.iter_slots().try_for_each(|slot| self.validate_identity(*slot))?;
         match item {
             Item::Message(message) => self.validate_received_message(message),
@@ -71,7 +72,7 @@ impl Kernel {
                 })
             }
             Item::Charge(component, delta_bytes) => self.validate_charge(*component, *delta_bytes),
-            Item::CycleSearch(_) => Ok(()),
+            Item::CycleSearch(_) | Item::Chunk(_) | Item::ReleaseBody(_) => Ok(()),
             Item::Wait(promise, _) | Item::Probe(promise, _) => self.validate_resolvable(*promise),
         }
     }
@@ -106,6 +107,7 @@ impl Kernel {
                     None => self.is_lost_component(component),
                 }
             }
+            Identity::Body(_) => false,
             _ => true,
         };
         require_condition(is_valid, || format!("{identity:?} does not exist"))
@@ -163,11 +165,15 @@ impl Kernel {
 
     /// Skips `item`. Its sender gets back the counts of its slots, and any answer that it awaits.
     pub(super) fn refuse_item(&mut self, peer: ShardId, item: Item, cause: String) {
+        let has_valid_bodies = self.validate_bodies(peer, &item).is_ok();
         for slot in item.iter_slots().filter(|slot| is_counted(slot)) {
             self.send_item(peer, Item::Decrement(*slot));
         }
         match item {
-            Item::Message(message) | Item::Spawn(message, _) => {
+            Item::Message(mut message) | Item::Spawn(mut message, _) => {
+                if has_valid_bodies {
+                    self.store.inline_body(&mut message.arguments);
+                }
                 self.refuse_message(*message, &cause)
             }
             Item::Subscribe(promise) if promise.shard == self.shard => {
@@ -205,7 +211,9 @@ impl Kernel {
 }
 
 fn validate_outcome(outcome: &Outcome<Identity>) -> Result<(), String> {
-    if iter_outcome_slots(outcome).any(|slot| slot.get_name_kind() == NameKind::Resolver) {
+    if iter_outcome_slots(outcome)
+        .any(|slot| matches!(slot, Identity::Resolver(_) | Identity::StaleResolver))
+    {
         return Err("an outcome holds a resolver".to_owned());
     }
     let rejection = match outcome {

@@ -80,7 +80,7 @@ impl Backpressure {
 
 /// How much of its sender's quota `message` takes.
 pub fn get_message_weight(message: &Message) -> u32 {
-    1 + (message.arguments.estimate_size() / QUOTA_UNIT_BYTES) as u32
+    1 + (crate::quota::get_value_bytes(&message.arguments) as usize / QUOTA_UNIT_BYTES) as u32
 }
 
 impl Kernel {

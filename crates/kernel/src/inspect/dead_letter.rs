@@ -24,10 +24,11 @@ impl Kernel {
         })?;
         let summary = letter.summary.clone();
         let (sender, arguments) = match &letter.event {
-            Event::Message(message) => (
-                Some(message.sender.to_string()),
-                Some(format_slots(&message.arguments, format_identity)),
-            ),
+            Event::Message(message) => {
+                let (sender, mut arguments) = (message.sender, message.arguments.clone());
+                self.store.inline_body(&mut arguments);
+                (Some(sender.to_string()), Some(format_slots(&arguments, format_identity)))
+            }
             &Event::Notification { watcher, .. } => {
                 let row = self.store.get(WatcherKey(holder, watcher));
                 (None, row.map(|row| format_slots(&row.context.value, ToString::to_string)))
@@ -52,5 +53,6 @@ fn format_identity(identity: &Identity) -> String {
         Identity::Proof(component) => format!("proof of {component}"),
         Identity::Admin(component) => format!("admin:{component}"),
         Identity::Spawner => "spawner".into(),
+        Identity::Body(body) => body.to_string(),
     }
 }

@@ -22,7 +22,7 @@ use crate::{
         iter_outcome_slots,
     },
     quota::{get_follower_charge, get_message_charge},
-    references::is_counted,
+    references::{bodies::iter_outcome_bodies, is_counted},
     storage::{
         rows::{Garbage, Promise, Status, Subscriber, Subscription, adjust_count, push_index},
         schema::{PipelinedKey, PromiseKey, SubscriberKey},
@@ -120,10 +120,17 @@ impl Kernel {
         let (charge, contains_promise) = (row.get_charge(self.shard), row.contains_promise());
         let was_subscribed = std::mem::take(&mut row.is_subscribed);
         // Notifying a follower settles another promise, so it goes through the queue, not the stack.
+        // So does a response with a large body, of which one frame could cause hundreds.
         let is_simple = self.settlement_count == 0
             && row.messages.is_empty()
             && row.subscribers.end <= 1
-            && !matches!(row.first_subscriber, Some(Subscriber::Follower(_)));
+            && match row.first_subscriber {
+                Some(Subscriber::Follower(_)) => false,
+                Some(Subscriber::Command(..)) => {
+                    row.outcome.iter().flat_map(iter_outcome_bodies).next().is_none()
+                }
+                _ => true,
+            };
         if let Some(charge) = charge {
             self.add_charge(charge);
         }
@@ -207,8 +214,9 @@ impl Kernel {
 
     /// Returns the outcome of a settled promise, without counts of its own.
     pub(crate) fn copy_outcome(&mut self, promise: PromiseId) -> Outcome<Identity> {
+        self.share_stored_outcome(promise);
         let outcome = self.store.get_promise(promise).outcome.clone().expect("promise is settled");
-        self.store.count_copy(get_outcome_bytes(&outcome));
+        self.store.count_copy(get_copy_bytes(&outcome));
         outcome
     }
 
@@ -278,8 +286,15 @@ fn find_forwarding_target(
     }
 }
 
-/// The approximate memory that a copy of `outcome` takes.
+/// The approximate memory of `outcome` with its bodies inlined.
 pub fn get_outcome_bytes(outcome: &Outcome<Identity>) -> usize {
+    iter_outcome_bodies(outcome).fold(get_copy_bytes(outcome), |total_bytes, body| {
+        total_bytes + body.byte_count as usize - size_of::<Identity>()
+    })
+}
+
+/// The approximate memory that a copy of `outcome` takes.
+fn get_copy_bytes(outcome: &Outcome<Identity>) -> usize {
     let get_reason_bytes = |reason: &Reason<Identity>| match reason {
         Reason::Failed { error } => error.estimate_size(),
         Reason::Trapped { message } | Reason::InvalidArguments { message } => message.len(),

@@ -7,6 +7,7 @@
 
 pub mod disk_limits;
 
+use serde::Serialize;
 use vatwork_abi::{Outcome, Value};
 use vatwork_types::session::CommandId;
 
@@ -15,6 +16,7 @@ use crate::{
     channels::frame::Item,
     identity::{HolderId, Identity, Message, Resolver, Sender, iter_outcome_slots},
     promises::get_outcome_bytes,
+    references::bodies::{BodySlot, iter_outcome_bodies, measure_value},
     storage::{
         rows::{CommandResult, CommandState, Event, StoredDeadLetter, adjust_count},
         schema::ChargeKey,
@@ -38,8 +40,10 @@ const MIN_SESSION_CHARGE_BYTES: u64 = 4096;
 /// Who is charged for a row, and how many bytes.
 pub type Charge = (Sender, u64);
 
-pub fn get_value_bytes<N>(value: &Value<N>) -> u64 {
-    value.body.len() as u64 + ROW_BYTES * value.slots.len() as u64
+/// Each use of a shared body is charged in full, so no charge depends on what others hold.
+pub fn get_value_bytes<N: BodySlot>(value: &Value<N>) -> u64 {
+    let (body_bytes, slot_count) = measure_value(value);
+    body_bytes as u64 + ROW_BYTES * slot_count as u64
 }
 
 pub fn get_message_charge(message: &Message) -> Charge {
@@ -67,8 +71,9 @@ pub fn get_outcome_charge(creator: Sender, outcome: &Outcome<Identity>) -> Charg
 }
 
 /// The encoded size of a session's copy of an outcome.
-pub fn get_outcome_size(outcome: &Outcome) -> u64 {
-    postcard::experimental::serialized_size(outcome).unwrap_or(0) as u64
+pub fn get_outcome_size<N: BodySlot + Serialize>(outcome: &Outcome<N>) -> u64 {
+    let body_bytes: u64 = iter_outcome_bodies(outcome).map(|body| u64::from(body.byte_count)).sum();
+    body_bytes + postcard::experimental::serialized_size(outcome).unwrap_or(0) as u64
 }
 
 /// What a result costs beyond [`RESULT_BYTES`]. Its alarm or its subscriber repeats its key.
@@ -76,6 +81,7 @@ pub fn get_excess_result_bytes(id: &CommandId, result: &CommandResult) -> u64 {
     let key_bytes = if let CommandId::Key(key) = id { 2 * key.len() as u64 } else { 0 };
     let outcome_bytes = match &result.state {
         CommandState::Settled(outcome) => get_outcome_size(outcome),
+        CommandState::SettledWithBodies(outcome) => get_outcome_size(outcome),
         _ => 0,
     };
     (key_bytes + outcome_bytes).saturating_sub(RESULT_BYTES)

@@ -5,6 +5,7 @@
 //! decrement when its own count reaches 0; if it already counts the identity, it returns the
 //! decrement at once. Only decrements travel, so nothing can race with an increment.
 
+pub mod bodies;
 mod garbage;
 pub mod table;
 
@@ -30,7 +31,7 @@ const MIN_PREFETCHED_SLOT_COUNT: usize = 32;
 pub fn is_counted(identity: &Identity) -> bool {
     match identity {
         Identity::Object(object) => !is_root(object.name),
-        Identity::Promise(_) => true,
+        Identity::Promise(_) | Identity::Body(_) => true,
         _ => false,
     }
 }
@@ -73,6 +74,7 @@ impl Kernel {
             }
             Identity::Object(object) => self.adjust_remote_object(object, delta),
             Identity::Promise(promise) => self.adjust_promise(promise, delta),
+            Identity::Body(body) => self.adjust_body(body, delta),
             _ => {}
         }
     }
@@ -135,6 +137,7 @@ impl Kernel {
             self.store.prefetch_absence(&Vec::from_iter(keys));
         }
         item.iter_slots().for_each(|slot| self.adopt_identity(source, slot));
+        item.iter_bodies().for_each(|body| self.adjust_body(body, 1));
     }
 
     fn adopt_identity(&mut self, source: ShardId, identity: &Identity) {

@@ -7,9 +7,10 @@ use vatwork_types::{ComponentId, ShardId, state::StateReader};
 
 use super::survey::Survey;
 use crate::{
-    audit::visit_rows,
+    audit::{read_row, visit_rows},
     channels::frame::{Item, decode_items},
     identity::{HolderId, Message},
+    references::bodies::inline_body,
     storage::{
         rows::{Event, ShardHeader, ShardOrigin, Status},
         schema::*,
@@ -61,6 +62,9 @@ impl Losses {
         if losses.report.has_stale_replica {
             losses.read_queues(shard, stale_replica, survey);
             losses.describe_stale_replica(shard, stale_replica, survey);
+        }
+        for (message, _) in &mut losses.messages[unacknowledged_count..] {
+            inline_body(&mut message.arguments, |key| read_row(stale_replica, key));
         }
         // Only these differ between attempts, so overlapping attempts give the others the same keys.
         losses.messages.rotate_left(unacknowledged_count);

@@ -14,12 +14,13 @@ use vatwork_types::{
 use super::{
     create_loss_rejection,
     losses::Losses,
-    survey::{Holding, Survey},
+    survey::{Holding, SentBody, Survey},
 };
 use crate::{
     channels::{MAX_SEGMENT_ITEM_COUNT, frame::Item},
     identity::{HolderId, Identity, PromiseId, Sender},
     promises::value_cycles::CycleSearch,
+    references::bodies::StoredBody,
     storage::{Key, MAX_PAGE_BYTES, encode, rows::*, schema::*},
 };
 
@@ -50,6 +51,21 @@ impl Replacements {
         }
         for (component, balance_bytes) in survey.charge_balances {
             replacements.balance_charges(component, balance_bytes);
+        }
+        for (source, survivor, body) in survey.received_bodies {
+            replacements
+                .outboxes
+                .entry((source, survivor))
+                .or_default()
+                .push(Item::ReleaseBody(body));
+        }
+        for ((shard, body), SentBody { sources, chunks }) in survey.sent_bodies {
+            let stored_chunk_count = chunks.len() as u32;
+            let row = StoredBody { sources, stored_chunk_count, ..StoredBody::default() };
+            replacements.put_row(shard, BodyKey(body), row);
+            for (index, chunk) in (0..).zip(chunks) {
+                replacements.put_row(shard, BodyChunkKey(body, index), chunk);
+            }
         }
         let mut holdings = survey.holdings.into_iter().peekable();
         while let Some(&((identity, _), _)) = holdings.peek() {

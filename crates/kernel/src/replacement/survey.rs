@@ -2,14 +2,18 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use bytes::Bytes;
 use vatwork_types::{ShardId, state::StateReader};
 
 use crate::{
-    audit::{Readers, visit_rows},
+    audit::{Readers, read_row, visit_rows},
     channels::frame::{Item, decode_items},
     identity::{Identity, Message, ObjectId, PromiseId, Sender},
     quota::get_reported_bytes,
-    references::is_counted,
+    references::{
+        bodies::{BodyId, inline_body},
+        is_counted,
+    },
     storage::{rows::Channel, schema::*},
 };
 
@@ -39,6 +43,16 @@ pub struct Survey {
     pub search_origins: Vec<(ShardId, PromiseId)>,
     /// The messages that each lost shard has not acknowledged.
     pub unacknowledged_messages: BTreeMap<ShardId, Vec<Message>>,
+    /// By lost shard and survivor, the bodies that the survivor keeps until it is told to release them.
+    pub received_bodies: Vec<(ShardId, ShardId, BodyId)>,
+    /// By lost shard, the bodies whose chunks the survivors will not send again.
+    pub sent_bodies: BTreeMap<(ShardId, BodyId), SentBody>,
+}
+
+#[derive(Default)]
+pub struct SentBody {
+    pub sources: BTreeSet<ShardId>,
+    pub chunks: Vec<Bytes>,
 }
 
 impl Survey {
@@ -54,6 +68,7 @@ impl Survey {
             visit_rows(reader, |_: ConfirmedEpochKey, row| survey.epochs.extend([(shard, row)]));
             survey.read_counts(shard, reader);
             survey.read_charges(shard, reader);
+            survey.read_transfers(shard, reader, lost_shards);
         }
         survey.subscriptions.retain(|(promise, _)| lost_shards.contains(&promise.shard));
         for (&shard, &reader) in readers {
@@ -62,7 +77,7 @@ impl Survey {
                     survey.channels.get(&(peer, shard)).map_or(0, |row| row.next_inbound_sequence);
                 for item in decode_items(&segment.payload).expect("stored segment is well-formed") {
                     if lost_shards.contains(&peer) {
-                        survey.add_undeliverable_item(peer, item);
+                        survey.add_undeliverable_item(peer, item, reader);
                     } else if sequence >= cursor {
                         survey.add_item_in_transit(shard, peer, &item);
                     }
@@ -123,6 +138,29 @@ impl Survey {
         });
     }
 
+    fn read_transfers(
+        &mut self,
+        shard: ShardId,
+        reader: &dyn StateReader,
+        lost_shards: &BTreeSet<ShardId>,
+    ) {
+        visit_rows(reader, |BodyKey(body), row| {
+            let sources = row.sources.intersection(lost_shards);
+            self.received_bodies.extend(sources.map(|source| (*source, shard, body)));
+        });
+        visit_rows(reader, |BodyTransferKey(body, peer), chunk_count| {
+            if lost_shards.contains(&peer) {
+                let SentBody { sources, chunks } =
+                    self.sent_bodies.entry((peer, body)).or_default();
+                sources.insert(shard);
+                let indexes = chunks.len() as u32..chunk_count;
+                chunks.extend(indexes.map(|index| {
+                    read_row(reader, BodyChunkKey(body, index)).expect("sent body is complete")
+                }));
+            }
+        });
+    }
+
     fn add_item_in_transit(&mut self, source: ShardId, destination: ShardId, item: &Item) {
         for slot in item.iter_slots().filter(|slot| is_counted(slot)) {
             self.add_balance(*slot, source, -1);
@@ -137,8 +175,16 @@ impl Survey {
     }
 
     /// The lost shard may or may not have received `item`, so its replacement skips it.
-    fn add_undeliverable_item(&mut self, lost_shard: ShardId, item: Item) {
-        let (Item::Message(message) | Item::Spawn(message, _)) = item else { return };
+    fn add_undeliverable_item(
+        &mut self,
+        lost_shard: ShardId,
+        item: Item,
+        reader: &dyn StateReader,
+    ) {
+        let (Item::Message(mut message) | Item::Spawn(mut message, _)) = item else { return };
+        if message.reply.is_none() {
+            inline_body(&mut message.arguments, |key| read_row(reader, key));
+        }
         self.orphaned_promises.extend(message.iter_resolvers().map(|resolver| resolver.promise));
         self.unacknowledged_messages.entry(lost_shard).or_default().push(*message);
     }

@@ -15,6 +15,7 @@ use crate::{
     identity::{HolderId, Identity, PromiseId, map_outcome},
     promises::get_outcome_bytes,
     quota::get_outcome_size,
+    references::bodies::{ResultSlot, iter_outcome_bodies},
     storage::{
         KeyRange,
         rows::{Alarm, CommandResult, CommandState, Garbage, Subscription},
@@ -134,6 +135,10 @@ impl Kernel {
             CommandState::Shed => Some(Response::Refused(LOAD_SHED)),
             CommandState::StaleTarget => Some(Response::Refused(create_stale_target_error())),
             CommandState::Settled(outcome) => Some(Response::Settled(outcome.clone())),
+            CommandState::SettledWithBodies(outcome) => {
+                let outcome = outcome.clone();
+                Some(self.create_inlined_response(outcome))
+            }
             CommandState::Invalid(message) => {
                 Some(Response::Refused(create_invalid_error(message.clone())))
             }
@@ -158,6 +163,12 @@ impl Kernel {
         Ok(())
     }
 
+    fn create_inlined_response(&mut self, mut outcome: Outcome<ResultSlot>) -> Response {
+        self.store.inline_outcome(&mut outcome);
+        self.store.count_response(get_outcome_size(&outcome) as usize);
+        Response::Settled(map_outcome(outcome, |slot| *slot.as_name().expect("it is inlined")))
+    }
+
     /// The promise that a pending command subscribed to has settled.
     pub(crate) fn settle_command(&mut self, session: HolderId, id: CommandId, promise: PromiseId) {
         if self.store.get(SessionKey(session)).is_none() {
@@ -178,22 +189,23 @@ impl Kernel {
             {
                 self.outputs[index] = None;
             }
-            let response = state.clone().map_or_else(
-                |message| Response::Refused(create_invalid_error(message)),
-                Response::Settled,
-            );
+            let response = match &state {
+                CommandState::Settled(outcome) => Response::Settled(outcome.clone()),
+                CommandState::SettledWithBodies(outcome) => {
+                    self.create_inlined_response(outcome.clone())
+                }
+                CommandState::Invalid(message) => {
+                    Response::Refused(create_invalid_error(message.clone()))
+                }
+                state => unreachable!("an outcome became state={state:?}"),
+            };
             self.answer_pending_reply(pending, response);
         }
-        let state = state.map_or_else(CommandState::Invalid, CommandState::Settled);
         self.store_result(session, id, CommandResult { state, ..result });
     }
 
-    /// Copies a settled promise's outcome into the session. Fails if it is a watch above a quota.
-    fn translate_outcome(
-        &mut self,
-        session: HolderId,
-        subscription: Subscription,
-    ) -> Result<Outcome, String> {
+    /// Copies a settled promise's outcome into the session. A watch above a quota is invalid.
+    fn translate_outcome(&mut self, session: HolderId, subscription: Subscription) -> CommandState {
         let outcome = self.store.get_promise(subscription.promise).outcome.as_ref();
         let outcome_bytes = outcome.map_or(0, get_outcome_bytes) as u64;
         let outcome = match self.check_outcome_quota(session, outcome_bytes, subscription) {
@@ -202,9 +214,20 @@ impl Kernel {
                 let causes = vec![create_failure(&message).reason];
                 Err(Rejection { causes, ..Reason::ResolverDropped.into() })
             }
-            Err(message) => return Err(message),
+            Err(message) => return CommandState::Invalid(message),
         };
-        Ok(map_outcome(outcome, |slot| self.hold_result_slot(session, slot)))
+        if iter_outcome_bodies(&outcome).next().is_none() {
+            return CommandState::Settled(map_outcome(outcome, |slot| {
+                self.hold_result_slot(session, slot)
+            }));
+        }
+        CommandState::SettledWithBodies(map_outcome(outcome, |slot| match slot {
+            Identity::Body(body) => {
+                self.adjust_body(body, 1);
+                ResultSlot::Body(body)
+            }
+            _ => ResultSlot::Name(self.hold_result_slot(session, slot)),
+        }))
     }
 
     /// Whether the command that has `subscription` created its promise, and so is not a watch.
@@ -261,6 +284,7 @@ impl Kernel {
             self.charge_result(session, &id, &result, -1);
         }
         self.adjust_names(session, result.iter_names(), -1);
+        result.iter_bodies().for_each(|body| self.adjust_body(body, -1));
         if let Some(alarm) = result.alarm {
             self.cancel_alarm(session, alarm);
             self.adjust_keyed_uses(session, &result, -1);

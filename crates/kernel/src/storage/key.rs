@@ -11,6 +11,7 @@ use super::{
 use crate::{
     identity::{HolderId, Identity, ObjectId, PromiseId, Sender},
     names::{compose_name, get_lifetime, get_serial},
+    references::bodies::BodyId,
 };
 
 /// A field of a key. Decoding panics on malformed input, because only the kernel writes keys.
@@ -158,7 +159,7 @@ macro_rules! encode_as_postcard {
     )+};
 }
 
-encode_as_postcard!(bool, NameKind, Lane, Sender, SweepPhase, TokenId, ClientId, String);
+encode_as_postcard!(bool, NameKind, Lane, Sender, SweepPhase, TokenId, ClientId, String, BodyId);
 
 fn read_postcard<T: serde::de::DeserializeOwned>(input: &mut &[u8]) -> T {
     let part;

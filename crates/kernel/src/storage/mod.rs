@@ -15,7 +15,7 @@ mod pins;
 pub mod rows;
 pub mod schema;
 
-use std::{fmt::Debug, hash::Hash, ops::ControlFlow};
+use std::{collections::VecDeque, fmt::Debug, hash::Hash, ops::ControlFlow};
 
 use budget::compute_table_limit;
 pub use budget::{CacheAccount, CacheUsage};
@@ -31,6 +31,7 @@ use vatwork_types::state::{Overlay, RowVisitor, StateReader, WriteSet};
 use crate::{
     KernelConfig,
     identity::{HolderId, PromiseId},
+    references::bodies::BodySharing,
 };
 
 const SEEK_COST_NS: u64 = 10_000;
@@ -80,9 +81,14 @@ pub struct Store {
     backend: Backend,
     pub empty_ranges: empty_ranges::EmptyRanges,
     pub key_filters: KeyFilters,
+    pub body_sharing: BodySharing,
     /// The total of [`Self::count_copy`], now and when every change was last encoded.
     copied_bytes: u64,
     encoded_copied_bytes: u64,
+    /// The total of [`Self::count_response`] now, at the last applied batch, and at each later one.
+    response_bytes: u64,
+    released_response_bytes: u64,
+    sealed_response_bytes: VecDeque<(u64, u64)>,
 }
 
 impl Store {
@@ -92,8 +98,12 @@ impl Store {
             caches: Caches::default(),
             backend: Backend::new(Overlay::new(reader)),
             key_filters: KeyFilters::default(),
+            body_sharing: BodySharing::default(),
             copied_bytes: 0,
             encoded_copied_bytes: 0,
+            response_bytes: 0,
+            released_response_bytes: 0,
+            sealed_response_bytes: VecDeque::new(),
         }
     }
 
@@ -263,6 +273,17 @@ impl Store {
         self.add_cost(byte_count as u64);
     }
 
+    /// Counts a copy that is in no row, and that waits in memory until its batch is applied.
+    pub fn count_response(&mut self, byte_count: usize) {
+        self.count_copy(byte_count);
+        self.encoded_copied_bytes += byte_count as u64;
+        self.response_bytes += byte_count as u64;
+    }
+
+    pub fn get_pending_response_bytes(&self) -> usize {
+        (self.response_bytes - self.released_response_bytes) as usize
+    }
+
     pub fn get_copied_bytes(&self) -> u64 {
         self.copied_bytes
     }
@@ -298,15 +319,24 @@ impl Store {
     pub fn get_unapplied_bytes(&self) -> usize {
         self.backend.overlay.get_unapplied_bytes()
             + (self.copied_bytes - self.encoded_copied_bytes) as usize
+            + self.get_pending_response_bytes()
     }
 
     pub fn seal_batch(&mut self, batch_number: u64) -> WriteSet {
         self.flush_changes();
+        if self.get_pending_response_bytes() > 0 {
+            self.sealed_response_bytes.push_back((batch_number, self.response_bytes));
+        }
         self.backend.overlay.seal_batch(batch_number)
     }
 
     pub fn handle_applied(&mut self, batch_number: u64) {
         self.backend.overlay.handle_applied(batch_number);
+        while let Some((_, response_bytes)) =
+            self.sealed_response_bytes.pop_front_if(|(number, _)| *number <= batch_number)
+        {
+            self.released_response_bytes = response_bytes;
+        }
     }
 
     /// A kernel creates the header when it starts.

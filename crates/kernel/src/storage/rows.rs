@@ -14,13 +14,16 @@ use vatwork_types::{
 use super::KeyRange;
 pub use super::counts::{LiveCounts, RecordRole, Usage, adjust_count};
 use crate::{
-    identity::{HolderId, Identity, Message, PromiseId, Resolver, RetryChain, Sender},
+    identity::{
+        HolderId, Identity, Message, PromiseId, Resolver, RetryChain, Sender, iter_outcome_slots,
+    },
     lifecycle::rejections::RejectionCursor,
     promises::{
         cycles::{Probe, WaitState},
         value_cycles::{CycleSearch, CycleState},
     },
     quota::{Charge, get_outcome_charge},
+    references::bodies::{BodyId, ResultSlot, iter_outcome_bodies},
 };
 
 /// The indexes in a queue. `next()` pops one, and [`push_index`] appends one.
@@ -358,7 +361,7 @@ pub struct Segment {
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct SegmentSummary {
     pub item_count: u64,
-    /// The counted targets of its messages, held until the acknowledgement.
+    /// The counted targets of its messages, and the bodies of its items, held until the acknowledgement.
     pub targets: Vec<Identity>,
     /// Who sent its messages and resolutions, which a termination proof must not overtake.
     pub senders: Vec<HolderId>,
@@ -439,6 +442,8 @@ pub enum CommandState {
     Shed,
     /// Refused because of `RequestOptions::is_target_cached`.
     StaleTarget,
+    /// Like `Settled`, with a count of at least one shared body.
+    SettledWithBodies(Outcome<ResultSlot>),
 }
 
 impl CommandResult {
@@ -448,7 +453,22 @@ impl CommandResult {
             CommandState::Settled(outcome) => Some(outcome),
             _ => None,
         };
-        outcome.into_iter().flat_map(crate::identity::iter_outcome_slots).chain(&self.promise_name)
+        let slots = self.get_shared_outcome().into_iter().flat_map(iter_outcome_slots);
+        let names = outcome.into_iter().flat_map(iter_outcome_slots);
+        names.chain(slots.filter_map(ResultSlot::as_name)).chain(&self.promise_name)
+    }
+
+    /// The bodies that this row counts.
+    pub fn iter_bodies(&self) -> impl Iterator<Item = BodyId> {
+        self.get_shared_outcome().into_iter().flat_map(iter_outcome_bodies)
+    }
+
+    fn get_shared_outcome(&self) -> Option<&Outcome<ResultSlot>> {
+        if let CommandState::SettledWithBodies(outcome) = &self.state {
+            Some(outcome)
+        } else {
+            None
+        }
     }
 }
 

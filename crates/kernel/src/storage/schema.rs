@@ -29,6 +29,7 @@ use super::{
 use crate::{
     identity::{HolderId, Identity, Message, ObjectId, PromiseId, Sender},
     layouts::{description::ModuleLayouts, stamps::Stamps},
+    references::bodies::{BodyId, StoredBody},
 };
 
 pub const SCHEMA_VERSION: u8 = FormatVersion::CURRENT.0;
@@ -227,4 +228,10 @@ define_tables! {
     /// Every tree that was terminated as a whole, whether or not it had members here.
     46 Lazy terminated_trees: TerminatedTreeKey(tree: ComponentId)
         => crate::trees::termination::TerminatedTree;
+
+    /// The large bodies of messages, outcomes and results. They belong to no single holder.
+    56 Lazy bodies: BodyKey(body: BodyId) => StoredBody;
+    57 Lazy body_chunks: BodyChunkKey(body: BodyId, index: u32) => Bytes;
+    /// How many chunks of a body a peer has been sent, until it is told to release them.
+    58 Resident body_transfers: BodyTransferKey(body: BodyId, peer: ShardId) => u32;
 }

@@ -47,11 +47,16 @@ impl Kernel {
             changes.effects.iter().filter(|effect| matches!(effect, Effect::Watch { .. }));
         self.enforce_notification_quota(component, watches.count() as u32);
         let settlement_limit = self.store.get_cost_ns() + SETTLEMENT_BUDGET_NS;
+        let bodies = Vec::from_iter(changes.bodies.keys().copied());
+        for (body, bytes) in std::mem::take(&mut changes.bodies) {
+            self.store.insert_body(body, bytes);
+        }
         for effect in changes.effects.drain(..) {
             // Messages that an earlier effect's resolution released precede this effect's.
             self.run_settlements(settlement_limit.saturating_sub(self.store.get_cost_ns()));
             self.apply_effect(component, trace, effect);
         }
+        bodies.into_iter().for_each(|body| self.adjust_body(body, -1));
         for (promise, _) in changes.promises.drain(..) {
             self.adjust_promise(promise, -1);
         }

@@ -81,10 +81,11 @@ impl Scope<'_> {
         for subscription in watcher.subscriptions {
             let promise = self.store.get_promise(subscription.promise);
             self.transaction.retry = self.transaction.retry.max(extend_retry_chain(promise));
-            let outcome = promise.outcome.clone().expect("watched promise is settled");
+            let mut outcome = promise.outcome.clone().expect("watched promise is settled");
             total_bytes += get_outcome_bytes(&outcome);
             check_limit("joined_outcome_bytes", total_bytes, max_bytes)
                 .map_err(|message| Reason::Trapped { message })?;
+            self.store.inline_outcome(&mut outcome);
             outcomes.push(map_outcome(outcome, |identity| self.import_identity(identity)));
         }
         let handler =

@@ -40,6 +40,7 @@ use crate::{
     layouts::{description::ModuleLayouts, stamps::Stamps},
     names::NameAllocator,
     promises::watchers::Trigger,
+    references::bodies::{BodyId, is_service, visit_outcome_values},
     storage::{
         Store, encode_into,
         rows::{Collection, HeldResolver, Object, SchemaIndex},
@@ -138,6 +139,8 @@ pub struct Changes {
     /// Cancelled timers, and the timer that this delivery consumes.
     ended_timers: BTreeSet<LocalName>,
     effects: Vec<Effect>,
+    /// The bytes of the shared values in `effects`.
+    bodies: BTreeMap<BodyId, Vec<u8>>,
     exit_reason: Option<String>,
 }
 
@@ -155,6 +158,7 @@ impl Changes {
             new_timers,
             ended_timers,
             effects,
+            bodies,
             exit_reason,
         } = &mut *self;
         macro_rules! clear_tables {
@@ -175,7 +179,7 @@ impl Changes {
             elements,
             effects
         );
-        (*new_timers, *ended_timers, *exit_reason) = Default::default();
+        (*new_timers, *ended_timers, *bodies, *exit_reason) = Default::default();
         Some(self)
     }
 }
@@ -331,8 +335,22 @@ impl<'a> Scope<'a> {
         }
     }
 
-    fn stage_effect(&mut self, effect: Effect) {
-        self.transaction.changes.effects.push(effect);
+    /// Large bodies are hashed here, where the guest can yield, and kept once.
+    fn stage_effect(&mut self, mut effect: Effect) {
+        let Transaction { component, changes, .. } = self.transaction;
+        let mut share_value = |value: &mut _| {
+            if let Some((body, bytes)) = self.store.take_body(component, value) {
+                changes.bodies.entry(body).or_insert(bytes);
+            }
+        };
+        match &mut effect {
+            Effect::Send(message) if !is_service(message.target) => {
+                share_value(&mut message.arguments);
+            }
+            Effect::Resolve(_, outcome) => visit_outcome_values(outcome, share_value),
+            _ => {}
+        }
+        changes.effects.push(effect);
     }
 }
 

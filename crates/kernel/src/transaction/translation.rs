@@ -9,15 +9,17 @@ use super::{NewImport, Scope, Staged, Trap, check_limit};
 use crate::{
     identity::{Identity, ObjectId, PromiseId, Resolver, map_value},
     names::{DURABLE, has_ended},
+    references::bodies::{BodySlot, measure_value},
     storage::{
         rows::{HeldResolver, Referent, SchemaIndex},
         schema::{EntryKey, ImportNameKey},
     },
 };
 
-pub fn check_value_size<N>(value: &Value<N>) -> Result<(), String> {
-    check_limit("body_bytes", value.body.len(), MAX_BODY_BYTES)?;
-    check_limit("slot_count", value.slots.len(), MAX_SLOT_COUNT)
+pub fn check_value_size<N: BodySlot>(value: &Value<N>) -> Result<(), String> {
+    let (body_bytes, slot_count) = measure_value(value);
+    check_limit("body_bytes", body_bytes, MAX_BODY_BYTES)?;
+    check_limit("slot_count", slot_count, MAX_SLOT_COUNT)
 }
 
 pub fn check_method_name(method: &str) -> Result<(), String> {
@@ -65,7 +67,8 @@ impl Scope<'_> {
         self.store.get(ImportNameKey(identity, self.holder)).copied()
     }
 
-    pub(super) fn import_value(&mut self, value: Value<Identity>) -> Value {
+    pub(super) fn import_value(&mut self, mut value: Value<Identity>) -> Value {
+        self.store.inline_body(&mut value);
         map_value(value, |identity| self.import_identity(identity))
     }
 

@@ -1,6 +1,9 @@
 //! With default settings, runaway components stop before a small disk is full.
 
-use std::time::Duration;
+use std::{
+    sync::atomic::{AtomicU64, Ordering},
+    time::Duration,
+};
 
 use vatwork_abi::{codec::Slot, services::*, *};
 use vatwork_kernel::KernelConfig;
@@ -42,8 +45,10 @@ fn run_until_growth_ends(cluster: &mut Cluster) -> u64 {
     free_bytes
 }
 
+/// Each payload differs, because equal bodies would be stored once.
 fn create_payload() -> String {
-    "x".repeat(50_000)
+    static PAYLOAD_COUNT: AtomicU64 = AtomicU64::new(0);
+    format!("{:x<50000}", PAYLOAD_COUNT.fetch_add(1, Ordering::Relaxed))
 }
 
 /// Spawns a component that issues `create_syscall(held)` in an endless chain of timers.

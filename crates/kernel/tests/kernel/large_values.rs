@@ -1,8 +1,11 @@
-//! A large value that the kernel copies many times must be spread over many batches.
+//! A large value is stored and sent once, however often it is used.
 
 use vatwork_abi::{codec::Slot, *};
 use vatwork_kernel::KernelConfig;
-use vatwork_types::request::{RequestError, Response};
+use vatwork_types::{
+    request::{RequestError, Response},
+    session::*,
+};
 
 use crate::support::*;
 
@@ -66,46 +69,68 @@ fn start_publisher(shard: u32) -> (Client, Slot) {
     (client, spawned.root)
 }
 
-/// Runs until every copy is written, and checks what each round commits.
-fn verify_bounded_batches(client: &mut Client) {
-    let start_bytes = client.traffic.write_bytes;
-    let mut previous_bytes = start_bytes;
-    client.run_until(|cluster| {
-        let round_bytes = cluster.traffic.write_bytes - previous_bytes;
-        assert!(round_bytes < 12 * VALUE_BYTES as u64, "round_bytes={round_bytes}");
-        previous_bytes = cluster.traffic.write_bytes;
-        previous_bytes - start_bytes > (COPY_COUNT * VALUE_BYTES) as u64
-    });
+/// Runs until the cluster is idle. Checks that each of `shard_count` shards wrote one value once,
+/// and that no round released many copies of it.
+fn verify_single_copy(client: &mut Client, shard_count: usize, start_bytes: u64) {
+    let count_copies = |cluster: &Cluster| {
+        cluster.responses.values().flatten().filter(|response| is_large(response)).count()
+    };
+    for _ in 0..1000 {
+        let previous_count = count_copies(client);
+        client.run_round();
+        let copy_count = count_copies(client) - previous_count;
+        assert!(copy_count < 12, "copy_count={copy_count}");
+    }
     client.run_until_idle();
+    let write_bytes = (client.traffic.write_bytes - start_bytes) as usize;
+    assert!(write_bytes < shard_count * VALUE_BYTES + 200_000, "write_bytes={write_bytes}");
     client.audit_state();
 }
 
+fn is_large(response: &Response) -> bool {
+    matches!(response, Response::Settled(Err(Rejection { reason: Reason::Failed { error }, .. }))
+        if error.body.len() > VALUE_BYTES)
+}
+
+fn count_bodies(client: &Client) -> u64 {
+    let row_counts = client.audit_state().table_row_counts;
+    assert_eq!(row_counts.contains_key("bodies"), row_counts.contains_key("body_chunks"));
+    row_counts.get("bodies").copied().unwrap_or(0)
+}
+
 #[test]
-fn large_outcome_reaches_many_followers_in_bounded_batches() {
+fn large_outcome_of_many_followers_is_stored_once_in_each_shard_until_its_last_use() {
     for shard in [1, 2] {
         let (mut client, publisher) = start_publisher(shard);
         let request_ids =
             [(); COPY_COUNT].map(|()| client.submit_command(create_call(publisher, "follow", ())));
         client.run_until_idle();
+        let start_bytes = client.traffic.write_bytes;
         client.submit_command(create_call(publisher, "reject", ()));
-        verify_bounded_batches(&mut client);
-        let expected = Reason::Failed { error: create_failure().error };
+        verify_single_copy(&mut client, shard as usize, start_bytes);
+        let expected = Response::Settled(Err(create_failure().into()));
         for request_id in request_ids {
-            let response = client.find_final_response(request_id);
-            assert!(
-                matches!(response, Some(Response::Settled(Err(rejection))) if rejection.reason == expected)
-            );
+            assert!(client.find_final_response(request_id) == Some(&expected));
         }
+        client.restart_leader(1);
+        let id = CommandId::Sequence(client.next_sequence - 2);
+        assert!(client.run_operation(SessionOperation::Fetch(id)) == expected);
+
+        // The publisher keeps the promise.
+        client.discard_all_results();
+        client.run_until_idle();
+        assert_eq!(count_bodies(&client), 1);
     }
 }
 
 #[test]
-fn calls_to_a_promise_with_a_large_rejection_fail_in_bounded_batches() {
+fn calls_to_a_promise_with_a_large_rejection_share_it() {
     for methods in [["reject", "call_promise"], ["call_promise", "reject"]] {
         let (mut client, publisher) = start_publisher(1);
+        let start_bytes = client.traffic.write_bytes;
         client.try_call(publisher, methods[0], ()).unwrap();
         client.submit_command(create_call(publisher, methods[1], ()));
-        verify_bounded_batches(&mut client);
+        verify_single_copy(&mut client, 1, start_bytes);
     }
 }
 

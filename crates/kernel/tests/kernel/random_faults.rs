@@ -34,7 +34,7 @@ impl Simulation {
     fn new(seed: u64) -> Self {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
         let sweep_rate = if random.random() { 500 } else { 100_000 };
-        let config = KernelConfig {
+        let mut config = KernelConfig {
             table_cache_bytes: if random.random() { 0 } else { 1 << 20 },
             max_slice_event_count: random.random_range(1..8),
             max_yielded_execution_count: random.random_range(1..3),
@@ -46,6 +46,9 @@ impl Simulation {
             max_cleanup_rate: sweep_rate,
             ..KernelConfig::default()
         };
+        if seed % 3 == 1 {
+            (config.body_sharing.min_body_bytes, config.body_sharing.chunk_bytes) = (1, 16);
+        }
         let mut client = Client::with_config(SHARD_COUNT, config);
         let observations = Rc::<RefCell<Observations>>::default();
         let modules = [1, 2, 2].map(|version| {
