@@ -1,6 +1,6 @@
 //! The settings of a run. Each field is a flag of `vatwork bench`.
 
-use std::{ops::RangeInclusive, path::PathBuf, time::Duration};
+use std::{ops::RangeInclusive, path::PathBuf, str::FromStr, time::Duration};
 
 use clap::{Args, Command, FromArgMatches, ValueEnum, value_parser};
 use serde::{Deserialize, Serialize};
@@ -44,14 +44,27 @@ pub enum RefusalPolicy {
     Drop,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, ValueEnum, Serialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum HubPlacement {
-    /// Spawn it like any other component
     #[default]
     Any,
-    /// Add a dedicated shard for it
     Dedicated,
+    /// An ordinary shard, so that runs can be compared with the hub on the same machine.
+    #[serde(untagged)]
+    Shard(u32),
+}
+
+impl FromStr for HubPlacement {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        match text {
+            "any" => Ok(Self::Any),
+            "dedicated" => Ok(Self::Dedicated),
+            _ => text.parse().map(Self::Shard).or(Err("expected any, dedicated or a shard number")),
+        }
+    }
 }
 
 /// The shape of the load. Every generator process uses the coordinator's.

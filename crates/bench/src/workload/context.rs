@@ -137,8 +137,10 @@ impl Context {
         placement: HubPlacement,
         name: &str,
     ) -> Result<Placement> {
-        if placement == HubPlacement::Any {
-            return Ok(Placement::Any);
+        match placement {
+            HubPlacement::Any => return Ok(Placement::Any),
+            HubPlacement::Shard(shard) => return Ok(Placement::Shard(shard)),
+            HubPlacement::Dedicated => {}
         }
         let shard = Operator::new(&self.client).add_shard(name, true).await?;
         self.client.refresh_topology().await?;

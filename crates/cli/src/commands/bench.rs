@@ -35,8 +35,8 @@ pub struct Arguments {
     options: Box<RunOptions>,
     #[command(flatten, next_help_heading = "Settlement workload")]
     settlement: SettlementOptions,
-    /// The shard of the hub of `settlement` or `fan-in`
-    #[arg(long, value_enum, default_value_t, help_heading = "Load")]
+    /// The shard of the hub of `settlement` or `fan-in`: `any`, a new `dedicated` one, or a number
+    #[arg(long, value_name = "SHARD", default_value = "any", help_heading = "Load")]
     hub_placement: HubPlacement,
     #[command(flatten, next_help_heading = "Fan-in workload")]
     fan_in: FanInOptions,
