@@ -30,6 +30,9 @@ pub struct HostConfig {
     pub pipeline_depth: usize,
     /// Reads the CPU time of the calling thread. Constant in a simulation, where turns take none.
     pub read_thread_cpu_time: fn() -> Duration,
+    /// Reads the CPU time that sending a small packet takes, on which the batching of frames
+    /// depends. With zero, frames are never delayed.
+    pub read_packet_cost: fn() -> Duration,
     pub formats: BuildFormats,
     pub kernel: KernelConfig,
     pub replication: ReplicationConfig,
@@ -53,6 +56,7 @@ impl HostConfig {
             worker_count: 1,
             pipeline_depth: 2,
             read_thread_cpu_time: || Duration::ZERO,
+            read_packet_cost: || Duration::ZERO,
             formats: BuildFormats::CURRENT,
             kernel: KernelConfig::default(),
             replication: ReplicationConfig::default(),

@@ -1,15 +1,17 @@
-//! Carries a payload of any size in packets of bounded size, so that no message is too large to
-//! send, and a peer that sends a large one is not silent meanwhile.
+//! Carries a payload of any size in small packets, between which other packets can pass. No message
+//! is therefore too large to send, and a peer that sends a large one is not silent meanwhile.
 //!
-//! The fragments of a payload have consecutive sequence numbers. Losing one loses the payload.
+//! A fragment starts with the ID of its payload: 8 bytes, little-endian. A gap in the sequence
+//! numbers discards every incomplete payload.
 
 use std::{borrow::Cow, collections::BTreeMap};
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use vatwork_types::NodeId;
+use vatwork_types::{NodeId, format::FormatVersion};
 
-use crate::wire::{HEADER_BYTES, Header, MAX_PACKET_BYTES, decode_header};
+use crate::wire::{HEADER_BYTES, Header};
+
+pub const FRAGMENT_BYTES: usize = 32 << 10;
 
 /// Which part of a payload a packet holds.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,45 +23,53 @@ pub enum FragmentPosition {
     Last,
 }
 
-/// Whether `packet` is of use only with the packet before it. A driver that drops packets for lack
-/// of memory must keep or drop the two together, or a large payload would never arrive.
-pub fn is_continuation(packet: &[u8]) -> bool {
-    use FragmentPosition::{Last, Middle};
-    decode_header(packet).is_ok_and(|(header, _)| matches!(header.fragment, Middle | Last))
+pub struct Fragmenter {
+    payload_id: u64,
+    /// The payload's format. The cluster version can rise before the last fragment.
+    version: FormatVersion,
+    payload: Vec<u8>,
+    offset: usize,
 }
 
-/// Emits the packets for `buffer`, which starts with space for a header, and advances
-/// `header.sequence` for each.
-pub fn seal_packets(header: &mut Header, buffer: Vec<u8>, mut emit_packet: impl FnMut(Bytes)) {
-    let mut seal_packet = |fragment, mut packet: Vec<u8>| {
-        (header.sequence, header.fragment) = (header.sequence + 1, fragment);
-        header.write_to(&mut packet);
-        emit_packet(packet.into());
-    };
-    if buffer.len() <= MAX_PACKET_BYTES {
-        return seal_packet(FragmentPosition::Whole, buffer);
+impl Fragmenter {
+    pub fn new(payload_id: u64, version: FormatVersion, payload: Vec<u8>) -> Self {
+        Self { payload_id, version, payload, offset: 0 }
     }
-    let chunks = buffer[HEADER_BYTES..].chunks(MAX_PACKET_BYTES - HEADER_BYTES);
-    let last_index = chunks.len() - 1;
-    for (index, chunk) in chunks.enumerate() {
-        let fragment = match index {
-            0 => FragmentPosition::First,
-            _ if index < last_index => FragmentPosition::Middle,
-            _ => FragmentPosition::Last,
+
+    pub fn is_done(&self) -> bool {
+        self.offset == self.payload.len()
+    }
+
+    pub fn get_payload_size(&self) -> usize {
+        self.payload.len()
+    }
+
+    /// Returns the next packet, with space for `header`, in which it describes that packet.
+    pub fn take_fragment(&mut self, header: &mut Header) -> Vec<u8> {
+        let start = self.offset;
+        self.offset = self.payload.len().min(start + FRAGMENT_BYTES);
+        header.versions.version = self.version;
+        header.fragment = match (start == 0, self.is_done()) {
+            (true, true) => FragmentPosition::Whole,
+            (true, false) => FragmentPosition::First,
+            (false, false) => FragmentPosition::Middle,
+            (false, true) => FragmentPosition::Last,
         };
-        seal_packet(fragment, [&[0; HEADER_BYTES], chunk].concat());
+        let id = self.payload_id.to_le_bytes();
+        let prefix = if header.fragment == FragmentPosition::Whole { &[][..] } else { &id };
+        [&[0; HEADER_BYTES], prefix, &self.payload[start..self.offset]].concat()
     }
 }
 
-struct PartialPayload {
+struct PartialPayloads {
     boot_id: u64,
     last_sequence: u64,
-    bytes: Vec<u8>,
+    payloads: BTreeMap<u64, Vec<u8>>,
 }
 
-/// Holds at most one incomplete payload of each peer.
+/// Holds the incomplete payloads of each peer that has any.
 #[derive(Default)]
-pub struct Reassembler(BTreeMap<NodeId, PartialPayload>);
+pub struct Reassembler(BTreeMap<NodeId, PartialPayloads>);
 
 impl Reassembler {
     /// Returns the payload that this packet of `peer` completes, or no bytes.
@@ -70,7 +80,7 @@ impl Reassembler {
         bytes: &'a [u8],
     ) -> Cow<'a, [u8]> {
         let &Header { boot_id, sequence, fragment, .. } = header;
-        // A duplicate, or a packet of a replaced connection. If it discarded the partial payload,
+        // A duplicate, or a packet of a replaced connection. If it discarded the partial payloads,
         // no gap in the sequence numbers would report that loss.
         let is_outdated = self
             .0
@@ -82,37 +92,60 @@ impl Reassembler {
         let previous = self.0.remove(&peer).filter(|partial| {
             partial.boot_id == boot_id && sequence.checked_sub(1) == Some(partial.last_sequence)
         });
-        let mut payload = match (fragment, previous) {
-            (FragmentPosition::Whole, _) => return bytes.into(),
-            (FragmentPosition::First, _) => Vec::new(),
-            (_, Some(partial)) => partial.bytes,
-            (_, None) => return Cow::default(),
+        let mut payloads = previous.map(|partial| partial.payloads).unwrap_or_default();
+        let payload = match fragment {
+            FragmentPosition::Whole => bytes.into(),
+            _ => add_fragment(&mut payloads, fragment, bytes).unwrap_or_default().into(),
         };
-        payload.extend_from_slice(bytes);
-        if fragment == FragmentPosition::Last {
-            return payload.into();
+        if !payloads.is_empty() {
+            self.0.insert(peer, PartialPayloads { boot_id, last_sequence: sequence, payloads });
         }
-        self.0.insert(peer, PartialPayload { boot_id, last_sequence: sequence, bytes: payload });
-        Cow::default()
+        payload
     }
+}
+
+fn add_fragment(
+    payloads: &mut BTreeMap<u64, Vec<u8>>,
+    position: FragmentPosition,
+    bytes: &[u8],
+) -> Option<Vec<u8>> {
+    let (id, chunk) = bytes.split_first_chunk()?;
+    let id = u64::from_le_bytes(*id);
+    if position == FragmentPosition::First {
+        payloads.insert(id, Vec::new());
+    }
+    payloads.get_mut(&id)?.extend_from_slice(chunk);
+    if position == FragmentPosition::Last { payloads.remove(&id) } else { None }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::wire::decode_header;
 
-    const CHUNK_BYTES: usize = MAX_PACKET_BYTES - HEADER_BYTES;
-
-    fn create_packets(header: &mut Header, byte_count: usize) -> (Vec<u8>, Vec<Bytes>) {
-        let payload = Vec::from_iter((0..byte_count).map(|offset| (offset % 251) as u8));
+    /// Interleaves the fragments of one payload for each of `byte_counts`.
+    fn create_packets(header: &mut Header, byte_counts: &[usize]) -> (Vec<u8>, Vec<Vec<u8>>) {
+        let create_payload = |&count| Vec::from_iter((0..count).map(|i| ((i + count) % 251) as u8));
+        let payloads = Vec::from_iter(byte_counts.iter().map(create_payload));
+        let mut fragmenters = Vec::from_iter(
+            (header.sequence..)
+                .zip(&payloads)
+                .map(|(id, payload)| Fragmenter::new(id, FormatVersion::CURRENT, payload.clone())),
+        );
         let mut packets = Vec::new();
-        seal_packets(header, [&[0; HEADER_BYTES], &payload[..]].concat(), |packet| {
-            packets.push(packet)
-        });
-        (payload, packets)
+        while !fragmenters.is_empty() {
+            for fragmenter in &mut fragmenters {
+                let mut packet = fragmenter.take_fragment(header);
+                header.sequence += 1;
+                header.write_to(&mut packet);
+                packets.push(packet);
+            }
+            fragmenters.retain(|fragmenter| !fragmenter.is_done());
+        }
+        (payloads.concat(), packets)
     }
 
-    fn receive_packets(reassembler: &mut Reassembler, packets: &[Bytes]) -> Vec<u8> {
+    fn receive_packets(reassembler: &mut Reassembler, packets: &[Vec<u8>]) -> Vec<u8> {
         let payloads = packets.iter().map(|packet| {
             let (header, bytes) = decode_header(packet).unwrap();
             reassembler.add_packet(NodeId(1), &header, bytes)
@@ -121,27 +154,24 @@ mod tests {
     }
 
     #[test]
-    fn payload_of_any_size_arrives_in_bounded_packets() {
+    fn interleaved_payloads_of_any_size_arrive_in_bounded_packets() {
         let (header, reassembler) = (&mut Header::default(), &mut Reassembler::default());
-        for byte_count in [1, CHUNK_BYTES, CHUNK_BYTES + 1, 3 * CHUNK_BYTES] {
-            let (payload, packets) = create_packets(header, byte_count);
-            assert_eq!(packets.len(), byte_count.div_ceil(CHUNK_BYTES));
-            for (index, packet) in packets.iter().enumerate() {
-                assert!(packet.len() <= MAX_PACKET_BYTES);
-                assert_eq!(is_continuation(packet), index > 0);
-            }
-            assert!(receive_packets(reassembler, &packets) == payload);
-        }
+        let byte_counts = [1, FRAGMENT_BYTES, FRAGMENT_BYTES + 1, 3 * FRAGMENT_BYTES];
+        let (payloads, packets) = create_packets(header, &byte_counts);
+        assert_eq!(packets.len(), 1 + 1 + 2 + 3);
+        assert!(receive_packets(reassembler, &packets) == payloads);
+        assert!(reassembler.0.is_empty());
     }
 
     #[test]
-    fn lost_fragment_loses_only_its_own_payload() {
+    fn lost_fragment_loses_no_later_payload() {
         for lost_index in 0..3 {
             let (header, reassembler) = (&mut Header::default(), &mut Reassembler::default());
-            let (_, mut packets) = create_packets(header, 3 * CHUNK_BYTES);
+            let (_, mut packets) = create_packets(header, &[3 * FRAGMENT_BYTES]);
             packets.remove(lost_index);
-            let (payload, later_packets) = create_packets(header, 2 * CHUNK_BYTES);
+            let (payload, later_packets) = create_packets(header, &[2 * FRAGMENT_BYTES]);
             assert!(receive_packets(reassembler, &[packets, later_packets].concat()) == payload);
+            assert!(reassembler.0.is_empty());
         }
     }
 
@@ -149,9 +179,9 @@ mod tests {
     #[test]
     fn outdated_packet_between_fragments_loses_no_payload() {
         let (header, reassembler) = (&mut Header::default(), &mut Reassembler::default());
-        let (small_payload, small_packets) = create_packets(header, 1);
-        let (_, old_packets) = create_packets(header, 2 * CHUNK_BYTES);
-        let (payload, packets) = create_packets(header, 2 * CHUNK_BYTES);
+        let (small_payload, small_packets) = create_packets(header, &[1]);
+        let (_, old_packets) = create_packets(header, &[2 * FRAGMENT_BYTES]);
+        let (payload, packets) = create_packets(header, &[2 * FRAGMENT_BYTES]);
         assert!(receive_packets(reassembler, &packets[..1]).is_empty());
         assert!(receive_packets(reassembler, &[&old_packets, &packets[..1]].concat()).is_empty());
         assert_eq!(receive_packets(reassembler, &small_packets), small_payload);
@@ -161,7 +191,7 @@ mod tests {
     #[test]
     fn fragments_of_two_processes_are_not_joined() {
         let [first, second] = [1, 2].map(|boot_id| {
-            create_packets(&mut Header { boot_id, ..Header::default() }, 2 * CHUNK_BYTES).1
+            create_packets(&mut Header { boot_id, ..Header::default() }, &[2 * FRAGMENT_BYTES]).1
         });
         let packets = [first[0].clone(), second[1].clone()];
         assert!(receive_packets(&mut Reassembler::default(), &packets).is_empty());

@@ -4,18 +4,20 @@
 //! A driver passes inputs to [`Host`], calls [`Host::run_turn`] and performs the [`Outputs`]. The
 //! same inputs always give the same outputs, so a simulator can drive the production code.
 
+mod batching;
 mod config;
 mod control_client;
 mod delivery_rates;
 mod formats;
 mod fragments;
-mod frame_pacer;
 mod host;
 mod map_cache;
+mod outbox;
 mod peer_timeout;
 mod peers;
 mod round_trips;
 mod routes;
+mod send_window;
 mod starvation;
 mod wire;
 mod worker;
@@ -25,7 +27,6 @@ use std::time::Duration;
 
 pub use config::{HostConfig, StartError, Stores};
 pub use formats::{BuildFormats, OutdatedBuild};
-pub use fragments::is_continuation;
 pub use host::{Host, Outputs};
 pub use vatwork_control::{
     BootstrapConfig, BootstrapError, ControlConfig, get_default_shard_count,

@@ -5,7 +5,6 @@
 //! the cluster. Every packet counts as a heartbeat.
 
 use std::{
-    borrow::Cow,
     collections::{BTreeMap, BTreeSet, VecDeque},
     mem,
     time::Duration,
@@ -15,21 +14,19 @@ use bytes::Bytes;
 use vatwork_types::{DiskSpace, MonotonicTime, NodeId, format::FormatVersion};
 
 use crate::{
-    BuildFormats, TICK_INTERVAL, count_ticks,
-    fragments::{FragmentPosition, seal_packets},
-    frame_pacer::FramePacer,
+    BuildFormats, TICK_INTERVAL,
+    batching::{BatchingIntervals, PacketBudget},
+    count_ticks,
+    outbox::Outbox,
     peer_timeout::PeerTimeout,
     round_trips::RoundTripMeter,
-    wire::{HEADER_BYTES, Header, LeaderInput, MAX_PACKET_BYTES, PacketVersions, PeerMessage},
+    wire::{Header, PacketVersions, PeerMessage},
 };
 
 /// A peer is probed after 300 to 450 ms of silence, which is longer than a kernel delays an
 /// acknowledgement.
 const PROBE_TICK_COUNT: u32 = 3;
 const IDLE_TICK_COUNT: u32 = count_ticks(Duration::from_secs(60));
-/// Leaves room for one more full append, so that ordinary packets are not fragmented.
-const TARGET_PACKET_BYTES: usize = MAX_PACKET_BYTES / 4;
-const INITIAL_PACKET_CAPACITY: usize = 1024;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Liveness {
@@ -50,7 +47,7 @@ pub enum PeerEvent {
     Restarted,
     /// The connection can be closed.
     BecameIdle,
-    /// Packets from the peer were lost.
+    /// Messages from the peer, or for it, were lost.
     PacketsLost,
     StarvationChanged {
         percent: u8,
@@ -72,13 +69,12 @@ struct Peer {
     /// Ticks since the last packet in either direction.
     idle_tick_count: u32,
     received_sequence: u64,
-    sent_sequence: u64,
     last_send_time: MonotonicTime,
     requests_reply: bool,
-    /// Packets of this turn, with space for their headers.
-    packets: Vec<Vec<u8>>,
-    /// Whether `packets` holds anything but frames.
-    is_urgent: bool,
+    outbox: Outbox,
+    requested_intervals: BatchingIntervals,
+    /// When the next packet is due. It may be in the past.
+    send_time: Option<MonotonicTime>,
 }
 
 impl Peer {
@@ -90,22 +86,20 @@ impl Peer {
 #[derive(Default)]
 pub struct Peers {
     peers: BTreeMap<NodeId, Peer>,
-    /// The peers whose `packets` is not empty.
-    pending_peers: Vec<NodeId>,
+    /// The `send_time` of each peer that has one.
+    send_queue: BTreeSet<(MonotonicTime, NodeId)>,
     events: VecDeque<(NodeId, PeerEvent)>,
     /// Every packet reports these two.
     pub own_disk_space: DiskSpace,
     pub own_starvation_percent: u8,
-    pacer: FramePacer,
+    packet_budget: PacketBudget,
+    /// As of the last turn.
+    own_intervals: BatchingIntervals,
 }
 
 impl Peers {
     pub fn get_liveness(&self, node: NodeId) -> Liveness {
         self.peers.get(&node).map_or(Liveness::Unknown, |peer| peer.liveness)
-    }
-
-    pub fn is_saturated(&self) -> bool {
-        self.pacer.is_saturated()
     }
 
     pub fn is_up(&self, node: NodeId) -> bool {
@@ -166,14 +160,11 @@ impl Peers {
 
     /// Ensures that `node` gets a packet in this turn.
     pub fn send_heartbeat(&mut self, node: NodeId) {
-        self.get_open_packet(node, true);
+        self.update_outbox(node, Outbox::request_packet);
     }
 
     pub fn send_message(&mut self, node: NodeId, message: &PeerMessage) {
-        let is_frame =
-            matches!(message, PeerMessage::Input { input: LeaderInput::Frame { .. }, .. });
-        postcard::to_io(message, self.get_open_packet(node, !is_frame))
-            .expect("peer messages are serializable");
+        self.update_outbox(node, |outbox| outbox.push_message(message));
     }
 
     /// Sends `message` to every peer that is up.
@@ -199,6 +190,7 @@ impl Peers {
         peer.received_sequence = peer.received_sequence.max(header.sequence);
         peer.disk_space = header.disk_space;
         peer.round_trips.handle_timestamps(now, header.timestamps);
+        peer.requested_intervals = header.batching_intervals;
         peer.is_reply_pending = false;
         peer.silent_tick_count = 0;
         peer.idle_tick_count = 0;
@@ -207,18 +199,26 @@ impl Peers {
         if mem::replace(&mut peer.starvation_percent, percent) != percent {
             self.events.push_back((node, PeerEvent::StarvationChanged { percent }));
         }
+        self.packet_budget.count_packet(now, header.class);
+        self.update_outbox(node, |outbox| {
+            outbox.handle_acknowledgement(now, header.acknowledged_sequence)
+        });
         if has_restarted {
             self.events.push_back((node, PeerEvent::Restarted));
         }
         if has_gap {
-            self.events.push_back((node, PeerEvent::PacketsLost));
-            self.send_message(node, &PeerMessage::PacketsLost);
+            self.report_loss(node);
         }
         if header.requests_reply || header.is_receiver_timed_out || was_timed_out {
             self.send_heartbeat(node);
         }
         let up = Liveness::Up { boot_id: header.boot_id };
         self.set_liveness(node, if header.is_receiver_timed_out { Liveness::Down } else { up });
+    }
+
+    fn report_loss(&mut self, node: NodeId) {
+        self.events.push_back((node, PeerEvent::PacketsLost));
+        self.send_message(node, &PeerMessage::PacketsLost);
     }
 
     /// Marks `node` as down without waiting for the rest of its timeout.
@@ -229,14 +229,28 @@ impl Peers {
         self.set_liveness(node, Liveness::Down);
     }
 
-    pub fn handle_tick(&mut self, now: MonotonicTime) {
-        self.pacer.handle_tick();
+    pub fn handle_tick(&mut self, now: MonotonicTime, packet_cost: Duration) {
+        self.packet_budget.set_packet_cost(packet_cost);
         let active_peers = self
             .peers
             .iter()
             .filter(|(_, peer)| peer.idle_tick_count < IDLE_TICK_COUNT || peer.is_reply_pending);
         for node in active_peers.map(|(&node, _)| node).collect::<Vec<_>>() {
+            self.advance_outbox_timers(node);
             self.advance_timers(now, node);
+        }
+    }
+
+    fn advance_outbox_timers(&mut self, node: NodeId) {
+        let outbox = &mut self.get_peer(node).outbox;
+        outbox.handle_tick();
+        let (has_backlog, has_loss) = (outbox.has_backlog(), outbox.take_loss());
+        // Otherwise the loss of a whole window, or of its acknowledgement, would stall the backlog.
+        if has_backlog {
+            self.send_probe(node);
+        }
+        if has_loss {
+            self.report_loss(node);
         }
     }
 
@@ -279,67 +293,54 @@ impl Peers {
         map_version: u64,
         (formats, version): (&BuildFormats, FormatVersion),
     ) -> Vec<(NodeId, Bytes)> {
-        let mut packets = Vec::with_capacity(self.pending_peers.len());
-        self.pending_peers.retain(|&node| {
+        let mut packets = Vec::new();
+        self.own_intervals = self.packet_budget.get_intervals(now);
+        while let Some(&(_, node)) = self.send_queue.first().filter(|(time, _)| *time <= now) {
+            self.send_queue.pop_first();
             let peer = self.peers.get_mut(&node).expect("peers are never removed");
-            if !peer.is_urgent
-                && now < self.pacer.get_send_time(peer.last_send_time, peer.packets[0].len())
-            {
-                return true;
-            }
-            let mut header = Header {
+            let header = Header {
                 versions: PacketVersions { version, newest_version: formats.newest_version },
                 boot_id,
-                sequence: peer.sent_sequence,
+                acknowledged_sequence: peer.received_sequence,
                 map_version,
                 disk_space: self.own_disk_space,
                 timestamps: peer.round_trips.create_timestamps(now),
                 starvation_percent: self.own_starvation_percent,
+                batching_intervals: self.own_intervals,
                 requests_reply: mem::take(&mut peer.requests_reply),
                 is_receiver_timed_out: peer.is_timed_out(),
-                fragment: FragmentPosition::Whole,
+                ..Header::default()
             };
-            for mut buffer in peer.packets.drain(..) {
-                if let Cow::Owned(payload) =
-                    formats.convert_to_peer(version, &buffer[HEADER_BYTES..])
-                {
-                    buffer.splice(HEADER_BYTES.., payload);
-                }
-                seal_packets(&mut header, buffer, |packet| packets.push((node, packet)));
-            }
-            peer.sent_sequence = header.sequence;
-            peer.last_send_time = now;
-            peer.idle_tick_count = 0;
-            peer.is_urgent = false;
-            self.pacer.count_packet(peer.is_monitored);
-            false
-        });
+            self.packet_budget.count_packet(now, peer.outbox.get_class().unwrap_or_default());
+            let emit_packet = &mut |packet| packets.push((node, packet));
+            peer.outbox.seal_packets(now, header, formats, emit_packet);
+            (peer.send_time, peer.last_send_time, peer.idle_tick_count) = (None, now, 0);
+        }
         packets
     }
 
     /// When the first packet that [`Self::take_packets`] has held back is due.
     pub fn get_next_deadline(&self) -> Option<MonotonicTime> {
-        let peers = self.pending_peers.iter().map(|node| &self.peers[node]);
-        peers.map(|peer| self.pacer.get_send_time(peer.last_send_time, peer.packets[0].len())).min()
+        self.send_queue.first().map(|&(send_time, _)| send_time)
     }
 
     fn get_peer(&mut self, node: NodeId) -> &mut Peer {
         self.peers.entry(node).or_default()
     }
 
-    fn get_open_packet(&mut self, node: NodeId, is_urgent: bool) -> &mut Vec<u8> {
+    /// Calls `update`, and advances the peer's `send_time` if the outbox has become more urgent.
+    fn update_outbox(&mut self, node: NodeId, update: impl FnOnce(&mut Outbox)) {
         let peer = self.peers.entry(node).or_default();
-        peer.is_urgent |= is_urgent;
-        let packets = &mut peer.packets;
-        if packets.is_empty() {
-            self.pending_peers.push(node);
+        update(&mut peer.outbox);
+        let Some(class) = peer.outbox.get_class() else { return };
+        let interval = self.own_intervals.compute_link_interval(peer.requested_intervals, class);
+        let send_time = peer.last_send_time + interval;
+        if peer.send_time.is_none_or(|previous_time| send_time < previous_time) {
+            if let Some(previous_time) = peer.send_time.replace(send_time) {
+                self.send_queue.remove(&(previous_time, node));
+            }
+            self.send_queue.insert((send_time, node));
         }
-        if packets.last().is_none_or(|packet| packet.len() >= TARGET_PACKET_BYTES) {
-            let mut packet = Vec::with_capacity(INITIAL_PACKET_CAPACITY);
-            packet.resize(HEADER_BYTES, 0);
-            packets.push(packet);
-        }
-        packets.last_mut().expect("a packet is open")
     }
 
     fn set_liveness(&mut self, node: NodeId, liveness: Liveness) {

@@ -15,11 +15,15 @@ use vatwork_types::{
     request::{ReplyAddress, Request, RequestBody, Response},
 };
 
-use crate::{fragments::FragmentPosition, round_trips::Timestamps};
+use crate::{
+    batching::{BatchingIntervals, PacketClass},
+    fragments::FragmentPosition,
+    round_trips::Timestamps,
+};
 
 /// No packet is larger. Messages that do not fit are [fragmented](crate::fragments).
 pub const MAX_PACKET_BYTES: usize = 1 << 20;
-pub const HEADER_BYTES: usize = 44;
+pub const HEADER_BYTES: usize = 55;
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum PacketError {
@@ -54,12 +58,18 @@ pub struct Header {
     /// Counts from 1 the packets from this process to the receiving node. A gap reveals a loss.
     #[serde(with = "postcard::fixint::le")]
     pub sequence: u64,
+    /// The highest `sequence` that the sender has received from the receiver.
+    #[serde(with = "postcard::fixint::le")]
+    pub acknowledged_sequence: u64,
     #[serde(with = "postcard::fixint::le")]
     pub map_version: u64,
     pub disk_space: DiskSpace,
     pub timestamps: Timestamps,
     /// The sender's peak share of lost time. See [`crate::starvation`].
     pub starvation_percent: u8,
+    /// What the sender asks of its peers. See [`crate::batching`].
+    pub batching_intervals: BatchingIntervals,
+    pub class: PacketClass,
     /// The receiver must send a packet at once.
     pub requests_reply: bool,
     /// The sender's timeout for the receiver has expired. This reveals a one-way partition.
@@ -127,6 +137,51 @@ pub enum PeerMessage {
     Removed,
 }
 
+/// Messages that must keep their order on a link. Different streams can overtake each other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Stream {
+    Log(ShardId),
+    Frames { source: ShardId, destination: ShardId },
+    Requests(ShardId),
+    Responses { node: NodeId, connection_id: u64 },
+    Map,
+}
+
+impl PeerMessage {
+    /// `None` for a small message that never waits for another.
+    pub fn get_stream(&self) -> Option<Stream> {
+        match *self {
+            Self::Replication(ref message) => {
+                message.is_log_data().then(|| Stream::Log(message.get_shard()))
+            }
+            Self::Input { shard, input: LeaderInput::Frame { source, .. }, .. } => {
+                Some(Stream::Frames { source, destination: shard })
+            }
+            Self::Input { shard, input: LeaderInput::Request(_), .. } => {
+                Some(Stream::Requests(shard))
+            }
+            Self::NodeRequest(ref request) => Some(Stream::Requests(request.body.get_shard())),
+            Self::Response { reply_to: ReplyAddress { node, connection_id, .. }, .. } => {
+                Some(Stream::Responses { node, connection_id })
+            }
+            Self::MapDeltas(_) | Self::Map(_) => Some(Stream::Map),
+            _ => None,
+        }
+    }
+
+    pub fn get_packet_class(&self) -> PacketClass {
+        match self {
+            Self::Input { input: LeaderInput::Frame { is_background, .. }, .. } => {
+                match is_background {
+                    true => PacketClass::BackgroundFrames,
+                    false => PacketClass::ForegroundFrames,
+                }
+            }
+            _ => PacketClass::Immediate,
+        }
+    }
+}
+
 /// What is routed to a group's leader.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum LeaderInput {
@@ -135,6 +190,7 @@ pub enum LeaderInput {
         source: ShardId,
         payload: Bytes,
         expects_reply: bool,
+        is_background: bool,
         /// The cuts that `source` had captured when it released the frame.
         cuts: Vec<CutId>,
     },

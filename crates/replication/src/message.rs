@@ -28,6 +28,16 @@ impl Message {
         self.shard
     }
 
+    /// Whether the message belongs to the transfer of the log or of a snapshot. Reordering those
+    /// is safe, but causes retransmissions. All other messages are small.
+    pub fn is_log_data(&self) -> bool {
+        matches!(
+            self.body,
+            Body::Raft(RaftMessage { body: RaftBody::Append { .. } | RaftBody::TimeoutNow, .. })
+                | Body::SnapshotChunk(_)
+        )
+    }
+
     /// The approximate encoded size in bytes.
     pub fn estimate_size(&self) -> usize {
         let payload_size = match &self.body {

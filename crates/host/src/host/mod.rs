@@ -275,14 +275,9 @@ impl Host {
         self.next_tick_time = now.monotonic + TICK_INTERVAL;
         self.starvation.handle_tick(now.monotonic, self.peers.get_round_trip_time());
         self.routes.handle_tick(&mut self.peers);
-        let was_saturated = self.peers.is_saturated();
-        self.peers.handle_tick(now.monotonic);
+        self.peers.handle_tick(now.monotonic, (self.config.read_packet_cost)());
         self.handle_peer_events(now);
         self.broadcast_changed_disk_spaces(now);
-        let is_saturated = self.peers.is_saturated();
-        if is_saturated != was_saturated {
-            self.workers.broadcast_command(now, || Command::SetSaturated(is_saturated));
-        }
         self.workers.broadcast_command(now, || Command::Tick);
         self.handle_membership_tick(now);
         self.has_been_ready = self.has_been_ready || self.is_ready();

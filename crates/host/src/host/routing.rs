@@ -182,10 +182,17 @@ impl Host {
         match output {
             Output::Response { reply_to, response } => self.send_response(now, reply_to, response),
             Output::Frame { destination, payload, expects_reply } => {
+                let is_background = !expects_reply;
                 self.route_input(
                     now,
                     destination,
-                    LeaderInput::Frame { source, payload, expects_reply, cuts: cuts.to_vec() },
+                    LeaderInput::Frame {
+                        source,
+                        payload,
+                        expects_reply,
+                        is_background,
+                        cuts: cuts.to_vec(),
+                    },
                 );
             }
             Output::RecordActions(token, batch) => {

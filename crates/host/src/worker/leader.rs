@@ -109,10 +109,6 @@ impl Leader {
         }
     }
 
-    pub fn set_pipeline_depth(&mut self, pipeline_depth: usize) {
-        self.pipeline_depth = pipeline_depth;
-    }
-
     pub fn get_machine(&self) -> &Machine {
         &self.machine
     }

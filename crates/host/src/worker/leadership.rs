@@ -24,7 +24,7 @@ impl Worker {
                 self.create_migrator(shard)
                     .unwrap_or_else(|| self.create_machine(now, shard, term)),
                 self.create_translation(shard),
-                self.get_pipeline_depth(),
+                self.config.pipeline_depth,
                 Cuts::new(shard, self.state.clone()),
             );
             leader.release_maps(&mut self.events);

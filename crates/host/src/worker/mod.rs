@@ -10,7 +10,6 @@ mod leadership;
 mod migration;
 mod module_observer;
 mod protocol;
-mod saturation;
 mod stalls;
 mod summary;
 
@@ -76,7 +75,6 @@ pub struct Worker {
     migrations: Migrations,
     stalls: StallDetector,
     is_shutting_down: bool,
-    is_saturated: bool,
     events: Vec<Event>,
     /// The last summary that the host was sent.
     sent_summary: WorkerSummary,
@@ -117,7 +115,6 @@ impl Worker {
             migrations: Migrations::new(config.formats.oldest_version),
             stalls: StallDetector::default(),
             is_shutting_down: false,
-            is_saturated: false,
             events: Vec::new(),
             sent_summary: WorkerSummary::default(),
             is_summary_stale: false,
@@ -214,7 +211,6 @@ impl Worker {
                 iter_kernels(&mut self.leaders).for_each(Kernel::release_caches);
                 self.engine.release_idle_instances();
             }
-            Command::SetSaturated(is_saturated) => self.set_saturated(is_saturated),
             Command::BeginShutdown => {
                 self.is_shutting_down = true;
                 self.transfer_leaderships(now);

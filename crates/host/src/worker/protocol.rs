@@ -72,8 +72,6 @@ pub enum Command {
     YieldLeaderships {
         max_successor_percent: u8,
     },
-    /// See [`crate::frame_pacer`].
-    SetSaturated(bool),
     BeginShutdown,
     ReleaseCaches,
     Tick,

@@ -1,6 +1,7 @@
 //! Whole clusters in memory and in simulated time, with the production kernel and engine.
 
 mod backup;
+mod bulk_data;
 mod client;
 mod cluster_version;
 mod cuts;
@@ -8,6 +9,7 @@ mod disk_spaces;
 mod efficiency;
 mod failback;
 mod failures;
+mod fan_in;
 mod forced_recovery;
 mod founding;
 mod hold_budget;

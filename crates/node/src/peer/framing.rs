@@ -15,7 +15,7 @@ use tokio::{
 };
 use vatwork_host::MAX_PACKET_BYTES;
 
-use super::authenticator::refuse_peer;
+use super::{authenticator::refuse_peer, packet_cost::CostSample};
 
 const MAX_PACKETS_PER_WRITE: usize = 64;
 /// Counted for each packet, so that small packets are bounded too.
@@ -49,11 +49,10 @@ impl ByteBudget {
     }
 }
 
-/// Bounds an outgoing queue to its limit plus one payload, whose fragments are admitted together.
+/// Bounds an outgoing queue to its limit plus one packet.
 pub(super) struct OutgoingBudget {
     queued_bytes: Arc<AtomicUsize>,
     limit_bytes: usize,
-    is_previous_admitted: bool,
 }
 
 /// A packet that counts against an [`OutgoingBudget`] until it is dropped.
@@ -70,19 +69,12 @@ impl Drop for OutgoingPacket {
 
 impl OutgoingBudget {
     pub(super) fn new(limit_bytes: usize) -> Self {
-        Self { queued_bytes: Arc::default(), limit_bytes, is_previous_admitted: false }
+        Self { queued_bytes: Arc::default(), limit_bytes }
     }
 
     /// `None` if the packet is to be dropped.
-    pub(super) fn try_admit_packet(
-        &mut self,
-        bytes: Bytes,
-        is_continuation: bool,
-    ) -> Option<OutgoingPacket> {
-        if !is_continuation {
-            self.is_previous_admitted = self.queued_bytes.load(Relaxed) < self.limit_bytes;
-        }
-        self.is_previous_admitted.then(|| {
+    pub(super) fn try_admit_packet(&mut self, bytes: Bytes) -> Option<OutgoingPacket> {
+        (self.queued_bytes.load(Relaxed) < self.limit_bytes).then(|| {
             self.queued_bytes.fetch_add(bytes.len() + PACKET_OVERHEAD_BYTES, Relaxed);
             OutgoingPacket { bytes, queued_bytes: self.queued_bytes.clone() }
         })
@@ -119,7 +111,9 @@ pub(super) async fn write_packets(
 ) -> io::Result<()> {
     let mut packets = Vec::new();
     while queue.recv_many(&mut packets, MAX_PACKETS_PER_WRITE).await > 0 {
+        let sample = CostSample::start(packets.iter().map(|packet| packet.bytes.len()).sum());
         write_batch(&mut writer, &packets).await?;
+        sample.into_iter().for_each(CostSample::finish);
         packets.clear();
     }
     Ok(())
@@ -155,7 +149,7 @@ mod tests {
         let expected = [0, 1, 70_000, 3, 0].map(|length| Bytes::from(vec![length as u8; length]));
         let (sender, mut queue) = tokio::sync::mpsc::unbounded_channel();
         for packet in &expected {
-            sender.send(outgoing_budget.try_admit_packet(packet.clone(), false).unwrap()).unwrap();
+            sender.send(outgoing_budget.try_admit_packet(packet.clone()).unwrap()).unwrap();
         }
         drop(sender);
         let (writer, reader) = tokio::io::duplex(3);
@@ -174,20 +168,9 @@ mod tests {
     #[test]
     fn exhausted_budget_refuses_packets_until_one_is_dropped() {
         let mut budget = OutgoingBudget::new(1000);
-        let large_packet = budget.try_admit_packet(vec![0; 5000].into(), false).unwrap();
-        assert!(budget.try_admit_packet(Bytes::new(), false).is_none());
+        let large_packet = budget.try_admit_packet(vec![0; 5000].into()).unwrap();
+        assert!(budget.try_admit_packet(Bytes::new()).is_none());
         drop(large_packet);
-        assert!(budget.try_admit_packet(Bytes::new(), false).is_some());
-    }
-
-    #[test]
-    fn fragments_of_a_payload_above_the_limit_are_admitted_or_refused_together() {
-        let mut budget = OutgoingBudget::new(1000);
-        let mut admit_packet =
-            |is_continuation| budget.try_admit_packet(vec![0; 600].into(), is_continuation);
-        let packets = [false, false, true, true].map(|flag| admit_packet(flag).unwrap());
-        assert!(admit_packet(false).is_none());
-        drop(packets);
-        assert!(admit_packet(true).is_none());
+        assert!(budget.try_admit_packet(Bytes::new()).is_some());
     }
 }

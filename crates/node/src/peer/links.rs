@@ -24,7 +24,7 @@ use crate::{
     threads::event::{Event, EventSender},
 };
 
-/// Per peer. Packets beyond it are dropped.
+/// Per peer. Packets beyond it are dropped. The host's send window normally keeps far below it.
 const OUTGOING_LIMIT_BYTES: usize = 32 << 20;
 /// For all peers together. Beyond it, sockets are not read.
 const INCOMING_LIMIT_BYTES: u32 = 16 << 20;
@@ -109,10 +109,10 @@ impl PeerLinks {
         if !self.links.contains_key(&peer) {
             self.dial_peer(peer, address);
         }
-        let is_continuation = vatwork_host::is_continuation(&packet);
-        let queued = self.links.get_mut(&peer).and_then(|link| {
-            link.queue.send(link.budget.try_admit_packet(packet, is_continuation)?).ok()
-        });
+        let queued = self
+            .links
+            .get_mut(&peer)
+            .and_then(|link| link.queue.send(link.budget.try_admit_packet(packet)?).ok());
         self.dropped_packet_count += u64::from(queued.is_none());
     }
 

@@ -36,6 +36,8 @@ pub struct Network {
     pub packet_faults: PacketFaults,
     /// Added to every packet of a sender.
     pub send_delays: BTreeMap<NodeId, Duration>,
+    /// The bandwidth of each link, whose queue is unbounded. `None` is unlimited.
+    pub link_bytes_per_second: Option<u64>,
     /// By arrival time, then in send order.
     packets: BTreeMap<(MonotonicTime, u64), Packet>,
     packet_count: u64,
@@ -64,7 +66,10 @@ impl Network {
         if !is_reordered {
             let last_time =
                 self.last_arrival_times.entry((packet.sender, packet.receiver)).or_default();
-            let ordered_time = arrival_time.max(*last_time);
+            let byte_count = packet.payload.len() as u64;
+            let transfer_us =
+                self.link_bytes_per_second.map_or(0, |rate| byte_count * 1_000_000 / rate);
+            let ordered_time = arrival_time.max(*last_time) + Duration::from_micros(transfer_us);
             *last_time = ordered_time;
             self.insert_packet(packet, ordered_time);
         }
