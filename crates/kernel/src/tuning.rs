@@ -11,9 +11,15 @@ pub const MIN_STEP_COST_NS: u64 = 500;
 /// The time that a written byte is charged as. Every replica also receives, logs and stores it.
 pub const BYTE_COST_NS: u64 = 3;
 
+/// A spawn tree's tasks wait while it has written this much that is not yet applied. That much
+/// precedes another owner's commit, and the tree writes at most that much in each round trip.
+pub const WRITE_WINDOW_BYTES: u64 = 512 << 10;
+
 /// While several classes have work, each one's share of the time is the inverse of its factor here.
 /// The order is that of [`WorkClass`](crate::scheduler::WorkClass).
 pub const CLASS_COST_FACTORS: [u64; 4] = [1, 4, 12, 12];
 
 // Both limits of a step give it about the same cost.
 const _: () = assert!((STEP_BYTES * BYTE_COST_NS).abs_diff(STEP_TIME_NS) < STEP_TIME_NS / 2);
+// A window holds several steps, so that they overlap with their commits.
+const _: () = assert!(WRITE_WINDOW_BYTES >= 4 * STEP_BYTES);

@@ -164,6 +164,7 @@ impl Kernel {
             _ => [self.get_storage_quota(component), self.config.storage_quota_bytes],
         };
         let mut scope = self.open_scope(&mut delivery.transaction);
+        let mut output_bytes = 0;
         let (result, fuel_used) = match delivery.execution.resume(&mut scope) {
             ExecutionStatus::Yielded => {
                 self.store.add_cost(self.config.execution_limits.slice_fuel / FUEL_PER_NS);
@@ -171,6 +172,7 @@ impl Kernel {
             }
             ExecutionStatus::Trapped { message } => (Err(message), 0),
             ExecutionStatus::Finished { output, fuel_used } => {
+                output_bytes = output.len();
                 (scope.stage_completion(&output, &delivery.purpose), fuel_used)
             }
         };
@@ -187,7 +189,10 @@ impl Kernel {
         let ActiveDelivery { transaction, lane, purpose, .. } = delivery;
         let trap_policy = transaction.get_version().manifest.on_trap;
         let result = match result {
-            Ok(None) => Ok(transaction),
+            Ok(None) => {
+                self.store.count_copy(transaction.get_staged_bytes() + output_bytes);
+                Ok(transaction)
+            }
             Ok(Some(rejection)) => Err(rejection),
             Err(message) => Err(Reason::Trapped { message: truncate_text(message) }.into()),
         };

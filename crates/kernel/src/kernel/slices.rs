@@ -57,7 +57,7 @@ impl Kernel {
             self.free_new_garbage();
             let start = std::mem::replace(&mut totals, self.read_usage());
             let usage = totals - start;
-            self.scheduler.end_step(step, state, usage);
+            self.is_commit_due |= self.scheduler.end_step(step, state, usage, self.batch_number);
             self.record_step_usage(task, usage);
             let budget_ns = match task.class {
                 WorkClass::Foreground => &mut foreground_ns,
@@ -76,6 +76,7 @@ impl Kernel {
         let unsealed_bytes = self.store.flush_changes();
         if unsealed_bytes == 0 && !self.channels.has_open_segments() {
             (self.is_commit_due, self.commit_deadline) = (false, None);
+            self.scheduler.release_batches(self.batch_number..=self.batch_number);
             return false;
         }
         let now = self.now.monotonic;
@@ -142,6 +143,7 @@ impl LeaderStateMachine for Kernel {
     fn handle_applied(&mut self, now: Now, batch_number: u64) {
         self.set_time(now);
         self.store.handle_applied(batch_number);
+        self.scheduler.release_batches(0..=batch_number);
         if self.copied_results.0 <= batch_number {
             self.copied_results = (0, 0);
         }

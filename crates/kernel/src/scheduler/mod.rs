@@ -10,8 +10,9 @@ mod garbage_queue;
 mod inboxes;
 mod run_queue;
 mod task;
+mod write_windows;
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, ops::RangeInclusive};
 
 pub use fair_tree::FairTree;
 pub use garbage_queue::GarbageQueue;
@@ -21,6 +22,7 @@ use run_queue::RunQueue;
 use rustc_hash::FxHashMap;
 pub use task::{ResourceUsage, Task, TaskKind, TaskState, WorkClass};
 use vatwork_types::MonotonicTime;
+use write_windows::WriteWindows;
 
 use crate::{
     identity::HolderId,
@@ -38,6 +40,7 @@ pub struct Step {
 #[derive(Default)]
 pub struct Scheduler {
     run_queue: RunQueue,
+    write_windows: WriteWindows,
     /// Only non-empty inboxes.
     inboxes: FxHashMap<HolderId, Box<Inbox>>,
     /// The latest inbox that became empty, which the next one reuses.
@@ -92,7 +95,9 @@ impl Scheduler {
 
     /// Selects a task of `classes`. `totals` is the kernel's usage so far.
     pub fn begin_step(&mut self, classes: &[WorkClass], totals: ResourceUsage) -> Option<Step> {
-        let (task, owners) = self.run_queue.pop_task(classes)?;
+        let mut tasks = std::iter::from_fn(|| self.run_queue.pop_task(classes));
+        let (task, owners) =
+            tasks.find(|(task, owners)| !self.write_windows.hold_task(*task, owners))?;
         self.step_start = totals;
         Some(Step { task, owners })
     }
@@ -106,12 +111,14 @@ impl Scheduler {
         usage.time_ns < STEP_TIME_NS && usage.byte_count < STEP_BYTES
     }
 
+    /// Returns whether the batch `batch_number` must be committed, because a task waits for that.
     pub fn end_step(
         &mut self,
         Step { task, owners }: Step,
         state: TaskState,
         usage: ResourceUsage,
-    ) {
+        batch_number: u64,
+    ) -> bool {
         match state {
             TaskState::Ready => self.run_queue.wake_task(task, || owners.clone()),
             TaskState::AfterOthers => self.run_queue.postpone_task(task, owners.clone()),
@@ -122,6 +129,14 @@ impl Scheduler {
         let cost_ns = usage.get_cost_ns().max(1);
         self.end_delivery_step(task, cost_ns);
         self.run_queue.charge_step(task, &owners, cost_ns);
+        self.write_windows.add_bytes((task, &owners), usage.byte_count, batch_number)
+    }
+
+    /// The writes of these batches are applied, or were never made.
+    pub fn release_batches(&mut self, batch_numbers: RangeInclusive<u64>) {
+        for (task, owners) in self.write_windows.release_batches(batch_numbers) {
+            self.run_queue.wake_task(task, || owners);
+        }
     }
 
     /// See [`RunQueue::find_oldest_wait`].

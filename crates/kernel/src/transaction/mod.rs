@@ -232,6 +232,10 @@ impl Transaction {
         self.component.into()
     }
 
+    pub fn get_staged_bytes(&self) -> usize {
+        self.staged_bytes
+    }
+
     pub fn get_version(&self) -> &Version {
         &self.version
     }

@@ -5,6 +5,7 @@ mod channels;
 mod clients;
 mod deadlines;
 mod disk_limits;
+mod fair_shares;
 mod forced_recovery;
 mod garbage_collection;
 mod ingress;

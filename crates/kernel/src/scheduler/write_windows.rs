@@ -1,0 +1,121 @@
+//! Bounds what one owner has in the log ahead of the next commit of any other.
+//!
+//! Fair shares of time do not: an owner that is alone on the thread writes faster than replicas
+//! store. So the tasks of a spawn tree are set aside while its unapplied bytes fill its window.
+
+use std::collections::{BTreeMap, VecDeque, hash_map::Entry};
+
+use rustc_hash::FxHashMap;
+use vatwork_types::ComponentId;
+
+use super::Task;
+use crate::{identity::HolderId, trees::Owners, tuning::WRITE_WINDOW_BYTES};
+
+/// The root of a spawn tree, or a session. Roots of different shards can have the same value, by a
+/// coincidence of their random epochs, and then share a window.
+type Root = HolderId;
+
+struct Charge {
+    batch_number: u64,
+    root: Root,
+    byte_count: u64,
+}
+
+#[derive(Default)]
+pub struct WriteWindows {
+    /// The sums of `charges`.
+    unapplied_bytes: FxHashMap<Root, u64>,
+    charges: VecDeque<Charge>,
+    /// Each root whose window is full, with those of its tasks that have been set aside.
+    full_windows: BTreeMap<Root, BTreeMap<Task, Owners>>,
+}
+
+fn get_root(task: Task, owners: &[ComponentId]) -> Root {
+    owners.first().map_or(task.owner, |root| (*root).into())
+}
+
+impl WriteWindows {
+    /// Returns whether the window is full. The shard's own tasks serve all owners, and have none.
+    pub fn add_bytes(
+        &mut self,
+        (task, owners): (Task, &[ComponentId]),
+        byte_count: u64,
+        batch_number: u64,
+    ) -> bool {
+        let root = get_root(task, owners);
+        if byte_count == 0 || root == HolderId::KERNEL {
+            return false;
+        }
+        match self.charges.back_mut() {
+            Some(last) if (last.batch_number, last.root) == (batch_number, root) => {
+                last.byte_count += byte_count;
+            }
+            _ => self.charges.push_back(Charge { batch_number, root, byte_count }),
+        }
+        let total_bytes = self.unapplied_bytes.entry(root).or_default();
+        *total_bytes += byte_count;
+        let is_full = *total_bytes >= WRITE_WINDOW_BYTES;
+        if is_full {
+            self.full_windows.entry(root).or_default();
+        }
+        is_full
+    }
+
+    /// Returns whether it has set `task` aside.
+    pub fn hold_task(&mut self, task: Task, owners: &Owners) -> bool {
+        let tasks = self.full_windows.get_mut(&get_root(task, owners));
+        tasks.map(|tasks| tasks.insert(task, owners.clone())).is_some()
+    }
+
+    /// Ends the charges of the batches in `batch_numbers`, which must be the first or the last ones.
+    /// Returns the tasks that can run again.
+    pub fn release_batches(
+        &mut self,
+        batch_numbers: std::ops::RangeInclusive<u64>,
+    ) -> impl Iterator<Item = (Task, Owners)> {
+        let is_released = |charge: &mut Charge| batch_numbers.contains(&charge.batch_number);
+        while let Some(Charge { root, byte_count, .. }) =
+            self.charges.pop_front_if(is_released).or_else(|| self.charges.pop_back_if(is_released))
+        {
+            if let Entry::Occupied(mut total) = self.unapplied_bytes.entry(root) {
+                *total.get_mut() -= byte_count;
+                if *total.get() == 0 {
+                    total.remove();
+                }
+            }
+        }
+        let has_room = |root: &Root, _: &mut _| {
+            self.unapplied_bytes.get(root).is_none_or(|bytes| *bytes < WRITE_WINDOW_BYTES)
+        };
+        self.full_windows.extract_if(.., has_room).flat_map(|(_, tasks)| tasks)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use vatwork_types::ShardId;
+
+    use super::*;
+    use crate::scheduler::{TaskKind, WorkClass};
+
+    fn create_task(counter: u64) -> Task {
+        let owner = HolderId { counter, ..HolderId::KERNEL };
+        Task::new(TaskKind::Deliveries, owner, WorkClass::Foreground)
+    }
+
+    #[test]
+    fn full_window_holds_its_tree_until_enough_is_applied_and_no_other() {
+        let (mut windows, owners) = (WriteWindows::default(), Owners::default());
+        let [root, child, bystander] = [1, 2, 3].map(create_task);
+        let ancestors = [root.owner.to_component(ShardId(1))];
+        assert!(!windows.add_bytes((root, &[]), 1, 1));
+        assert!(!windows.add_bytes((child, &ancestors), WRITE_WINDOW_BYTES / 2, 2));
+        assert!(windows.add_bytes((child, &ancestors), WRITE_WINDOW_BYTES / 2, 3));
+        assert!(windows.hold_task(root, &owners));
+        assert!(!windows.hold_task(bystander, &owners));
+
+        assert_eq!(windows.release_batches(0..=1).count(), 0);
+        assert_eq!(Vec::from_iter(windows.release_batches(3..=3).map(|(task, _)| task)), [root]);
+        assert!(!windows.hold_task(root, &owners));
+    }
+}

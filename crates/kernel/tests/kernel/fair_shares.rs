@@ -1,0 +1,107 @@
+//! Owners share a shard by the time and the bytes that they use, not by their numbers of deliveries.
+
+use std::time::Duration;
+
+use vatwork_abi::{codec::Slot, *};
+
+use crate::support::*;
+
+/// `write` replaces its root's record by that many bytes, and `loop` calls itself for ever, after
+/// yielding that many times. `flood` sends 2,000 `spin` messages, each of which yields once if told to.
+fn run_load(guest: &mut Guest, event: Event) -> GuestResult {
+    let write_root = |guest: &mut Guest, length| {
+        let record = to_record("x".repeat(length));
+        guest.run_syscall(Syscall::WriteObject { object: guest.root, record })
+    };
+    let send_message = |guest: &mut Guest, target, method: &str, arguments| {
+        let reply = ReplyMode::OneWay;
+        guest.run_syscall(Syscall::Send { target, method: method.into(), arguments, reply })
+    };
+    let Event::Message { method, arguments, .. } = event else {
+        return write_root(guest, 0).map(|_| Completion::Return(Value::null()));
+    };
+    match method.as_str() {
+        "write" => drop(write_root(guest, from_value(&arguments))?),
+        "flood" => {
+            let (Slot(target), yield_count): (_, u64) = from_value(&arguments);
+            for _ in 0..2000 {
+                send_message(guest, target, "spin", to_value(yield_count))?;
+            }
+        }
+        _ => {
+            (0..from_value::<u64>(&arguments)).try_for_each(|_| guest.yield_thread())?;
+            if method == "loop" {
+                send_message(guest, guest.root, "loop", arguments)?;
+            }
+        }
+    }
+    Ok(Completion::Return(Value::null()))
+}
+
+fn spawn_loads<const COUNT: usize>() -> (Client, [Slot; COUNT]) {
+    let mut client = Client::new(1);
+    let manifest = create_manifest(&["write", "flood", "loop", "spin"], &[], 1);
+    let module = client.engine.register_module(manifest, run_load);
+    let roots = [(); COUNT]
+        .map(|()| from_value::<services::Spawned>(&client.try_spawn(1, module, ()).unwrap()).root);
+    (client, roots)
+}
+
+fn count_messages(client: &mut Client, duration: Duration) -> u64 {
+    let initial_count = client.get_statistics(1).message_count;
+    client.run_for(duration);
+    client.get_statistics(1).message_count - initial_count
+}
+
+#[test]
+fn component_with_expensive_deliveries_leaves_half_of_the_time_to_a_cheap_one() {
+    let (mut client, [cheap, expensive]) = spawn_loads();
+    let duration = Duration::from_millis(20);
+    client.call_method::<()>(cheap, "loop", 0);
+    let quiet_count = count_messages(&mut client, duration);
+    client.call_method::<()>(expensive, "loop", 1);
+    let share = count_messages(&mut client, duration) as f64 / quiet_count as f64;
+    assert!((0.4..0.65).contains(&share), "share={share}");
+}
+
+#[test]
+fn sender_of_expensive_messages_leaves_half_of_an_inbox_to_another() {
+    let (mut client, [target, cheap, expensive]) = spawn_loads();
+    client.call_method::<()>(expensive, "flood", (target, 1));
+    client.call_method::<()>(cheap, "flood", (target, 0));
+    // In alternation, the cheap messages would take as long as the 2,000 others: over 600 rounds.
+    let round_count =
+        client.run_until(|cluster| cluster.get_statistics(1).queued_event_count < 2000);
+    assert!(round_count < 60, "round_count={round_count}");
+}
+
+#[test]
+fn writer_waits_for_its_commits_while_a_bystander_is_served() {
+    const VALUE_BYTES: usize = 100_000;
+    let (mut client, [writer, bystander]) = spawn_loads();
+    let request_ids =
+        [(); 400].map(|()| client.submit_command(create_call(writer, "write", VALUE_BYTES)));
+    let initial_count = client.get_statistics(1).message_count;
+    (0..400).for_each(|_| client.run_slice(1));
+    let write_count = client.get_statistics(1).message_count - initial_count;
+    assert!(write_count as usize * VALUE_BYTES < 1 << 20, "write_count={write_count}");
+
+    client.submit_command(create_call(bystander, "write", 1));
+    client.run_slice(1);
+    assert_eq!(client.get_statistics(1).message_count, initial_count + write_count + 1);
+    client.run_until_idle();
+    assert!(request_ids.iter().all(|request_id| client.find_final_response(*request_id).is_some()));
+}
+
+#[test]
+fn call_is_served_in_the_next_round_beside_more_looping_components_than_fit_in_one() {
+    let (mut client, [bystander, loops @ ..]) = spawn_loads::<9>();
+    loops.into_iter().for_each(|root| client.call_method::<()>(root, "loop", 20));
+    for _ in 0..10 {
+        let request_id = client.submit_command(create_call(bystander, "write", 1));
+        assert_eq!(
+            client.run_until(|cluster| cluster.find_final_response(request_id).is_some()),
+            1
+        );
+    }
+}
