@@ -47,11 +47,13 @@ pub struct KernelConfig {
     pub lazy_frame_delay: Duration,
     /// When unacknowledged channel data is sent again. Must exceed twice `lazy_frame_delay`.
     pub retransmit_timeout: Duration,
+    /// What one sender can have queued for one target. A channel's windows are parts of it.
+    pub flow_credit_bytes: u64,
 
     /// Client commands are refused while their target has this many queued events.
     pub max_component_queue_length: u64,
     /// Client commands to a busy component are refused while the shard has this many queued
-    /// events, and commands to another shard while its channel has this many unacknowledged items.
+    /// events.
     pub max_shard_queue_length: u64,
     /// A message that would wait for more turns than this slows the clients upstream of its sender.
     pub congestion_turn_count: u64,
@@ -107,6 +109,7 @@ impl Default for KernelConfig {
             lazy_commit_delay: Duration::from_millis(50),
             lazy_frame_delay: Duration::from_millis(100),
             retransmit_timeout: Duration::from_millis(400),
+            flow_credit_bytes: 1 << 20,
             max_component_queue_length: 16_384,
             max_shard_queue_length: 65_536,
             congestion_turn_count: 4096,

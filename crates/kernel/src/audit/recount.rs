@@ -85,6 +85,7 @@ impl<'a> ShardAuditor<'a> {
         self.visit_table(|auditor, _: EventKey, event| auditor.count_event(event));
         self.visit_table(|auditor, _: DeadLetterKey, letter| auditor.count_event(letter.event));
         self.visit_table(Self::count_segment);
+        self.visit_table(Self::count_queued_item);
         self.visit_table(Self::check_usage);
     }
 
@@ -389,20 +390,26 @@ impl<'a> ShardAuditor<'a> {
             return;
         }
         for item in decode_items(&segment.payload).expect("stored segment is well-formed") {
-            item.iter_slots().for_each(|identity| self.add_root(*identity));
-            match item {
-                Item::Message(message) | Item::Spawn(message, _) => {
-                    message
-                        .reply
-                        .into_iter()
-                        .for_each(|reply| self.graph.add_resolver(reply.promise));
-                }
-                Item::Settle(promise, _) if promise.shard == peer => {
-                    self.graph.add_resolver(promise)
-                }
-                Item::Decrement(identity) => self.graph.add_identity_edge(None, peer, identity),
-                _ => {}
+            self.count_item(peer, item);
+        }
+    }
+
+    fn count_queued_item(&mut self, FlowItemKey(_, peer, ..): FlowItemKey, item: Item) {
+        let target = item.get_message().map(|message| message.target);
+        item.iter_bodies().map(Identity::Body).chain(target).for_each(|held| self.add_root(held));
+        self.count_item(peer, item);
+    }
+
+    /// `peer` has yet to apply `item`.
+    fn count_item(&mut self, peer: ShardId, item: Item) {
+        item.iter_slots().for_each(|identity| self.add_root(*identity));
+        match item {
+            Item::Message(message) | Item::Spawn(message, _) => {
+                message.reply.into_iter().for_each(|reply| self.graph.add_resolver(reply.promise));
             }
+            Item::Settle(promise, _) if promise.shard == peer => self.graph.add_resolver(promise),
+            Item::Decrement(identity) => self.graph.add_identity_edge(None, peer, identity),
+            _ => {}
         }
     }
 

@@ -6,11 +6,10 @@
 
 use vatwork_types::ShardId;
 
-use super::{SEGMENT_OVERHEAD_BYTES, WINDOW_BYTES};
 use crate::{
     Kernel,
     channels::frame::{Frame, Item, decode_items},
-    identity::Sender,
+    identity::{HolderId, Sender},
     storage::rows::Garbage,
 };
 
@@ -23,15 +22,13 @@ impl Kernel {
         {
             return;
         }
+        self.channels.set_producer(HolderId::KERNEL);
         self.receive_acknowledgement(peer, frame.next_inbound_sequence);
         if frame.signals.has_deferred_segments {
-            self.channels.get_link_mut(peer).progress_count += 1;
+            self.channels.get_link_mut(peer).record_progress();
         }
         if frame.signals.has_gap {
             self.channels.restart_transmission(peer);
-        }
-        if frame.signals.needs_prompt_ack {
-            self.channels.urgent_peers.insert(peer);
         }
         for (sender, weight) in frame.signals.marked_senders {
             self.add_congestion_mark(sender, weight);
@@ -51,6 +48,17 @@ impl Kernel {
         for (sequence, payload) in (frame.first_sequence..u64::MAX).zip(frame.segments) {
             self.receive_segment(peer, frame.sender_epoch, sequence, payload);
         }
+        if frame.signals.needs_prompt_ack {
+            self.acknowledge_promptly(peer);
+        }
+    }
+
+    fn acknowledge_promptly(&mut self, peer: ShardId) {
+        self.channels.urgent_peers.insert(peer);
+        if self.deferred.get_segment_count(peer) > 0 {
+            let end = self.get_expected_sequence(peer);
+            self.channels.get_link_mut(peer).await_inbound_end(end);
+        }
     }
 
     fn get_expected_sequence(&mut self, peer: ShardId) -> u64 {
@@ -59,15 +67,7 @@ impl Kernel {
 
     fn receive_segment(&mut self, peer: ShardId, epoch: u32, sequence: u64, payload: &[u8]) {
         let expected = self.get_expected_sequence(peer);
-        let link = self.channels.get_link_mut(peer);
-        if sequence > expected {
-            if link.reported_gap.replace(expected) != Some(expected) {
-                self.channels.get_signals_mut(peer).has_gap = true;
-            }
-            return;
-        }
-        link.unacknowledged_bytes += payload.len() + SEGMENT_OVERHEAD_BYTES;
-        if sequence < expected || link.unacknowledged_bytes >= WINDOW_BYTES / 4 {
+        if self.channels.get_link_mut(peer).receive_segment(sequence, expected, payload.len()) {
             self.channels.urgent_peers.insert(peer);
         }
         if sequence == expected
@@ -80,8 +80,13 @@ impl Kernel {
     }
 
     pub(crate) fn apply_segment(&mut self, peer: ShardId, items: Vec<Item>) {
-        self.get_channel_mut(peer).next_inbound_sequence += 1;
-        self.schedule_lazy_frame(peer);
+        let channel = self.get_channel_mut(peer);
+        channel.next_inbound_sequence += 1;
+        let applied_end = channel.next_inbound_sequence;
+        match self.channels.get_link_mut(peer).take_awaited_inbound_end(applied_end) {
+            true => self.channels.schedule_urgent_frame(peer),
+            false => self.channels.schedule_lazy_frame(peer, self.now.monotonic),
+        }
         items.into_iter().for_each(|item| self.receive_item(peer, item));
     }
 

@@ -5,7 +5,7 @@ use vatwork_types::ShardId;
 
 use crate::{
     Kernel,
-    flow_control::backpressure::get_message_weight,
+    channels::frame::Item,
     identity::{HolderId, Identity, Message},
     storage::{
         rows::{Event, Lane},
@@ -56,10 +56,11 @@ impl Kernel {
     }
 
     fn send_remote_message(&mut self, shard: ShardId, message: Box<Message>) {
-        if self.is_channel_congested(shard) {
-            self.throttle_sender(message.sender, get_message_weight(&message));
+        let is_spawn = message.target == Identity::Spawner;
+        match is_spawn.then(|| self.derive_ancestry(message.sender)).flatten() {
+            Some(ancestry) => self.send_item(shard, Item::Spawn(message, Box::new(ancestry))),
+            None => self.send_item(shard, Item::Message(message)),
         }
-        self.send_message_item(shard, message);
     }
 
     /// Queues a message whose target is in this shard.

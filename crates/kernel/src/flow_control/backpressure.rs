@@ -10,6 +10,7 @@ use vatwork_types::{ComponentId, MonotonicTime};
 
 use crate::{
     Kernel,
+    channels::flows::{Destination, Flow, ITEM_BYTES},
     flow_control::pruning::Pruner,
     identity::{HolderId, Identity, Message, RetryChain, Sender},
     storage::rows::Lane,
@@ -89,7 +90,7 @@ impl Kernel {
     }
 
     /// Whether a client's message to `target` is to be refused. Administration never is.
-    pub(crate) fn is_target_overloaded(&mut self, target: Identity) -> bool {
+    pub(crate) fn is_target_overloaded(&mut self, session: HolderId, target: Identity) -> bool {
         let component_limit = self.config.max_component_queue_length;
         match target {
             Identity::Object(_) | Identity::Promise(_) if self.is_disk_exhausted() => true,
@@ -101,7 +102,12 @@ impl Kernel {
                     || (is_shard_full && length >= SHORT_QUEUE_LENGTH)
                     || self.congestion_marks.take_refusal(object.owner.into(), self.now.monotonic)
             }
-            Identity::Object(object) => self.is_channel_congested(object.owner.shard),
+            Identity::Object(object) => {
+                let (peer, destination) =
+                    (object.owner.shard, Destination::Component(object.owner.into()));
+                let backlog = self.get_flow_backlog(Flow { sender: session, peer, destination });
+                backlog.is_some_and(|(byte_count, _)| byte_count > component_limit * ITEM_BYTES)
+            }
             Identity::Promise(promise) => {
                 let messages = &self.store.get_promise(promise).messages;
                 messages.end - messages.start >= component_limit

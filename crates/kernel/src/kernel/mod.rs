@@ -134,6 +134,7 @@ impl Kernel {
             garbage: GarbageQueue::new(header.garbage.end - header.garbage.start),
             settlement_count: header.settlements.end - header.settlements.start,
             cache_account: CacheAccount::new(config.cache_usage.clone()),
+            channels: Channels::new(config.lazy_frame_delay),
             shard,
             config,
             engine,
@@ -144,7 +145,6 @@ impl Kernel {
             names: NameAllocator::default(),
             alarms: Alarms::default(),
             backpressure: Backpressure::default(),
-            channels: Channels::default(),
             congestion_marks: CongestionMarks::default(),
             deferred: DeferredSegments::default(),
             directory: ShardDirectory::new(seed),
@@ -275,7 +275,7 @@ impl Kernel {
         ShardStatistics {
             epoch: self.names.get_epoch(),
             queued_event_count: self.scheduler.get_total_queue_length(),
-            outbox_row_count: self.channels.outbox_item_count,
+            outbox_row_count: self.channels.count_unacknowledged_items(),
             pending_sweep_count: self.sweeper.get_job_count() + self.garbage.len(),
             storage_quota_bytes: self.get_shard_quota(),
             ..self.statistics.clone()

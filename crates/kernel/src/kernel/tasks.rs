@@ -34,6 +34,7 @@ impl Kernel {
     }
 
     pub(super) fn run_task_step(&mut self, task: Task) -> TaskState {
+        self.channels.set_producer(task.owner);
         match task.kind {
             TaskKind::Alarms => self.run_alarm_step(),
             TaskKind::ChannelTick => {
@@ -46,6 +47,7 @@ impl Kernel {
                 TaskState::Idle
             }
             TaskKind::EarlyFrames => self.run_early_frame_step(),
+            TaskKind::FlowQueues => self.run_flow_step(),
             TaskKind::Garbage => self.run_garbage_step(),
             TaskKind::Modules => {
                 self.poll_modules();

@@ -18,6 +18,9 @@ use crate::{
     },
 };
 
+/// The end of a channel that some of the component's items have yet to enter.
+const UNKNOWN_END: u64 = u64::MAX;
+
 impl Kernel {
     pub(crate) fn terminate_component(&mut self, component: HolderId, reason: String) {
         self.set_status(component, Status::Terminated { reason, has_proof: false });
@@ -37,8 +40,13 @@ impl Kernel {
         component: HolderId,
         job: &mut Sweep,
     ) -> AcknowledgementStatus {
-        if job.unacknowledged.is_empty() {
-            job.unacknowledged = self.get_outbox_ends();
+        if let Some(peer) = self.find_backlogged_peer(component) {
+            job.unacknowledged = vec![(peer, UNKNOWN_END)];
+            return AcknowledgementStatus::Awaited;
+        }
+        if job.unacknowledged.first().is_none_or(|(_, end)| *end == UNKNOWN_END) {
+            self.store_open_segments();
+            job.unacknowledged = self.channels.list_unacknowledged_ends();
         }
         let mut status = AcknowledgementStatus::Complete;
         job.unacknowledged.retain_mut(|(peer, end)| {

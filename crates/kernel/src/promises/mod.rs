@@ -108,7 +108,7 @@ impl Kernel {
         let promise = resolver.promise;
         match promise.shard == self.shard {
             true => self.settle_promise(promise, outcome),
-            false => self.send_item(promise.shard, Item::Settle(promise, outcome)),
+            false => self.send_result(resolver, outcome),
         }
     }
 

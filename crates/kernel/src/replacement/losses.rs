@@ -120,6 +120,11 @@ impl Losses {
         visit_rows(reader, |PipelinedKey(..), message| {
             self.add_message(*message, "waiting for its target promise");
         });
+        visit_rows(reader, |FlowItemKey(..), item| {
+            if let Item::Message(message) | Item::Spawn(message, _) = item {
+                self.add_message(*message, "in its sender's flow queue");
+            }
+        });
         visit_rows(reader, |SegmentKey(peer, sequence), segment| {
             let other_end = survey.channels.get(&(peer, shard));
             if other_end.is_some_and(|channel| sequence < channel.next_inbound_sequence) {

@@ -121,6 +121,12 @@ impl Survey {
             self.search_origins.extend(row.may_need_cycle_search().then_some((shard, promise)));
             self.subscriptions.extend(row.is_subscribed.then_some((promise, shard)));
         });
+        // A queued decrement will be sent, even to a replacement. Other items have only local counts.
+        visit_rows(reader, |FlowItemKey(_, peer, ..), item| {
+            if let Item::Decrement(identity) = item {
+                self.add_balance(identity, peer, -1);
+            }
+        });
     }
 
     fn add_charge_balance(&mut self, component: Sender, delta_bytes: i64) {

@@ -30,6 +30,7 @@ pub enum TaskKind {
     /// The owner's lanes of the task's class. The inbox wakes this task.
     Deliveries,
     EarlyFrames,
+    FlowQueues,
     Garbage,
     Modules,
     RestoreHookScan,

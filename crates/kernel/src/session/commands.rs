@@ -225,7 +225,7 @@ impl Kernel {
         // The queue of another shard's component is known only through that shard's throttling.
         let is_remote =
             matches!(message.target, Identity::Object(object) if object.owner.shard != self.shard);
-        self.is_target_overloaded(message.target)
+        self.is_target_overloaded(session, message.target)
             || (self.is_message_overdue(message, is_overdue)
                 && self.get_session(session).sheds_load)
             || (is_remote && self.backpressure.check_pause(session, self.now.monotonic).is_some())

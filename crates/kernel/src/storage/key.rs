@@ -9,6 +9,7 @@ use super::{
     rows::{Lane, SweepPhase},
 };
 use crate::{
+    channels::flows::Destination,
     identity::{HolderId, Identity, ObjectId, PromiseId, Sender},
     names::{compose_name, get_lifetime, get_serial},
     references::bodies::BodyId,
@@ -159,7 +160,18 @@ macro_rules! encode_as_postcard {
     )+};
 }
 
-encode_as_postcard!(bool, NameKind, Lane, Sender, SweepPhase, TokenId, ClientId, String, BodyId);
+encode_as_postcard!(
+    bool,
+    Destination,
+    NameKind,
+    Lane,
+    Sender,
+    SweepPhase,
+    TokenId,
+    ClientId,
+    String,
+    BodyId
+);
 
 fn read_postcard<T: serde::de::DeserializeOwned>(input: &mut &[u8]) -> T {
     let part;

@@ -365,8 +365,15 @@ pub struct SegmentSummary {
     pub targets: Vec<Identity>,
     /// Who sent its messages and resolutions, which a termination proof must not overtake.
     pub senders: Vec<HolderId>,
-    /// For the messages that joined a long outbox. Removed at the acknowledgement.
+    /// Removed at the acknowledgement. Only format version 1 charged for segments.
     pub charges: Vec<Charge>,
+}
+
+/// The items of a flow that wait for room in their channel.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct FlowQueue {
+    pub items: QueueBounds,
+    pub byte_count: u64,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

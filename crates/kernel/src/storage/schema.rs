@@ -27,6 +27,7 @@ use super::{
     rows::*,
 };
 use crate::{
+    channels::{flows::Destination, frame::Item},
     identity::{HolderId, Identity, Message, ObjectId, PromiseId, Sender},
     layouts::{description::ModuleLayouts, stamps::Stamps},
     references::bodies::{BodyId, StoredBody},
@@ -228,6 +229,14 @@ define_tables! {
     /// Every tree that was terminated as a whole, whether or not it had members here.
     46 Lazy terminated_trees: TerminatedTreeKey(tree: ComponentId)
         => crate::trees::termination::TerminatedTree;
+
+    /// The non-empty flow queues.
+    52 Resident flows: FlowKey(sender: HolderId, peer: ShardId, destination: Destination)
+        => FlowQueue;
+    /// Unlike an item in a segment, each has the local counts of its target and slots.
+    53 Lazy flow_items: FlowItemKey(
+        sender: HolderId, peer: ShardId, destination: Destination, index: u64
+    ) => Item;
 
     /// The large bodies of messages, outcomes and results. They belong to no single holder.
     56 Lazy bodies: BodyKey(body: BodyId) => StoredBody;

@@ -184,7 +184,6 @@ impl Kernel {
             }
             Effect::Resolve(resolver, outcome) => {
                 self.retain_identities(iter_outcome_slots(&outcome));
-                self.record_item_sender(resolver.promise.shard, component);
                 self.resolve_promise(resolver, outcome);
             }
             Effect::Follow(resolver, promise) => {

@@ -40,6 +40,7 @@ impl Simulation {
             max_yielded_execution_count: random.random_range(1..3),
             lazy_commit_delay: Duration::from_millis(if random.random() { 0 } else { 50 }),
             sender_queue_quota: 4,
+            flow_credit_bytes: [1 << 20, 1000, 4000, 1][seed as usize % 4],
             min_rejection_rate: sweep_rate,
             max_rejection_rate: sweep_rate,
             min_cleanup_rate: sweep_rate,

@@ -119,7 +119,7 @@ impl Kernel {
     pub(crate) fn load_body_transfers(&mut self) {
         self.store.body_sharing = self.config.body_sharing;
         for BodyTransferKey(body, peer) in self.store.load_table() {
-            self.channels.transfer_timeouts.restart_timeout(body, peer, self.now.monotonic);
+            self.channels.get_transfer_timeouts().restart_timeout(body, peer, self.now.monotonic);
         }
     }
 
@@ -149,7 +149,7 @@ impl Kernel {
             } else if index == 0 {
                 continue;
             }
-            self.channels.transfer_timeouts.restart_timeout(body, peer, self.now.monotonic);
+            self.channels.get_transfer_timeouts().restart_timeout(body, peer, self.now.monotonic);
         }
         chunk
     }
@@ -175,27 +175,27 @@ impl Kernel {
     }
 
     pub(super) fn end_body_transfers(&mut self, body: BodyId) {
-        while let Some(peer) = self.channels.transfer_timeouts.find_peer(body) {
+        while let Some(peer) = self.channels.get_transfer_timeouts().find_peer(body) {
             self.end_transfer(body, peer);
         }
     }
 
     fn end_transfer(&mut self, body: BodyId, peer: ShardId) {
-        self.channels.transfer_timeouts.remove_timeout(body, peer);
+        self.channels.get_transfer_timeouts().remove_timeout(body, peer);
         self.store.delete(BodyTransferKey(body, peer));
-        self.append_item(peer, Item::ReleaseBody(body));
+        self.send_item(peer, Item::ReleaseBody(body));
     }
 
     /// An unfinished transfer goes on, because an item waits for it.
     pub(crate) fn expire_body_transfers(&mut self) {
         let now = self.now.monotonic;
         for _ in 0..MAX_EXPIRED_COUNT_PER_STEP {
-            let Some((body, peer)) = self.channels.transfer_timeouts.find_expired(now) else {
+            let Some((body, peer)) = self.channels.get_transfer_timeouts().find_expired(now) else {
                 return;
             };
             match self.store.get(BodyTransferKey(body, peer)) == Some(&body.get_chunk_count()) {
                 true => self.end_transfer(body, peer),
-                false => self.channels.transfer_timeouts.restart_timeout(body, peer, now),
+                false => self.channels.get_transfer_timeouts().restart_timeout(body, peer, now),
             }
         }
     }

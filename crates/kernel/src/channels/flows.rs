@@ -1,0 +1,297 @@
+//! Shares a channel between flows, and keeps it short.
+//!
+//! An item enters the channel at once if its flow has room in a [window](super::window) and no
+//! backlog. Otherwise it waits in the flow's durable queue, where it keeps its local counts. That is
+//! equivalent to being sent later, so only the order within a flow matters. A queue waits for
+//! acknowledgements alone, never for a component, so it cannot deadlock. See `journal/flows.md`.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use vatwork_abi::{Outcome, Reason, Rejection};
+use vatwork_types::ShardId;
+
+use super::{frame::Item, link::WindowKind, window::Share};
+use crate::{
+    Kernel,
+    identity::{HolderId, Identity, Message, Resolver, Sender},
+    promises::get_outcome_bytes,
+    quota::{get_message_charge, get_value_bytes},
+    scheduler::{Task, TaskKind, TaskState, WorkClass},
+    storage::{
+        rows::push_index,
+        schema::{FlowItemKey, FlowKey},
+    },
+};
+
+/// What an item counts as beyond its value, for the work that it causes whatever its size.
+pub const ITEM_BYTES: u64 = 128;
+/// A flow queue's turn ends with the item that reaches this size.
+const TURN_BYTES: u64 = 16 << 10;
+
+/// The items of one sender for one destination. They arrive in order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Flow {
+    pub sender: HolderId,
+    pub peer: ShardId,
+    pub destination: Destination,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Destination {
+    /// Messages to a component's objects and to its `Admin`.
+    Component(HolderId),
+    Spawner,
+    /// Outcomes for the records of the promises that a holder created.
+    Results(HolderId),
+    /// Outcomes for proxies.
+    Subscribers,
+    /// Rejections for an upgrade or a termination, whoever created the promises.
+    Rejections,
+    Decrements,
+}
+
+impl Flow {
+    /// The flow of a `message` that is routed to `peer`.
+    pub fn from_message(peer: ShardId, message: &Message) -> Self {
+        let target = message.target.get_component();
+        let destination =
+            target.map_or(Destination::Spawner, |target| Destination::Component(target.into()));
+        Self { sender: message.sender.holder, peer, destination }
+    }
+
+    /// The flow in which `sender` settles the promise of `resolver`.
+    pub fn from_result(sender: HolderId, resolver: Resolver, outcome: &Outcome<Identity>) -> Self {
+        let destination = match outcome {
+            Err(Rejection {
+                reason: Reason::Upgraded { .. } | Reason::Terminated { .. }, ..
+            }) => Destination::Rejections,
+            _ => Destination::Results(resolver.creator),
+        };
+        Self { sender, peer: resolver.promise.shard, destination }
+    }
+
+    fn to_key(self) -> FlowKey {
+        FlowKey(self.sender, self.peer, self.destination)
+    }
+
+    fn to_item_key(self, index: u64) -> FlowItemKey {
+        FlowItemKey(self.sender, self.peer, self.destination, index)
+    }
+
+    fn get_window_kind(self) -> WindowKind {
+        match self.destination {
+            Destination::Rejections | Destination::Decrements => WindowKind::Background,
+            _ => WindowKind::Foreground,
+        }
+    }
+}
+
+pub fn get_message_bytes(message: &Message) -> u64 {
+    ITEM_BYTES + get_value_bytes(&message.arguments)
+}
+
+pub fn get_result_bytes(outcome: &Outcome<Identity>) -> u64 {
+    ITEM_BYTES + get_outcome_bytes(outcome) as u64
+}
+
+/// Includes shared bodies, whether or not the peer has them.
+fn get_item_bytes(item: &Item) -> u64 {
+    match item {
+        Item::Settle(_, outcome) => get_result_bytes(outcome),
+        Item::Chunk(_) => ITEM_BYTES + item.get_chunk_bytes() as u64,
+        _ => item.get_message().map_or(ITEM_BYTES, get_message_bytes),
+    }
+}
+
+impl Kernel {
+    pub(super) fn load_flows(&mut self) {
+        for key @ FlowKey(sender, peer, destination) in self.store.load_table() {
+            let items = self.store.get(key).expect("flow was just loaded").items.clone();
+            self.add_to_backlog(Flow { sender, peer, destination }, items.end - items.start);
+        }
+    }
+
+    /// Takes over the counts of the item. Those of its slots stay in this shard until `peer` returns
+    /// decrements, and that of a message's target until `peer` acknowledges it.
+    pub(crate) fn send_item(&mut self, peer: ShardId, item: Item) {
+        let sender = self.channels.producer;
+        let flow = match &item {
+            Item::Message(message) | Item::Spawn(message, _) => Flow::from_message(peer, message),
+            Item::Settle(..) => Flow { sender, peer, destination: Destination::Subscribers },
+            Item::Decrement(_) => Flow { sender, peer, destination: Destination::Decrements },
+            // These are small, and their number is proportional to work that is scheduled.
+            _ => return self.append_item(peer, &item, None),
+        };
+        self.send_flow_item(flow, item);
+    }
+
+    /// Like [`Self::send_item`], for an outcome whose promise has its record in another shard.
+    pub(crate) fn send_result(&mut self, resolver: Resolver, outcome: Outcome<Identity>) {
+        let flow = Flow::from_result(self.channels.producer, resolver, &outcome);
+        self.send_flow_item(flow, Item::Settle(resolver.promise, outcome));
+    }
+
+    fn send_flow_item(&mut self, flow: Flow, mut item: Item) {
+        self.share_item(&mut item);
+        let is_retry = item.get_message().is_some_and(|message| message.retry.incarnation > 0);
+        let kind = if is_retry { WindowKind::Background } else { flow.get_window_kind() };
+        let Some(share) = self.find_room(flow, kind, get_item_bytes(&item)) else {
+            return self.queue_item(flow, item);
+        };
+        while let Some(chunk) = self.take_missing_chunk(flow.peer, &item) {
+            self.append_flow_item(flow, &chunk, kind, share);
+        }
+        self.append_flow_item(flow, &item, kind, share);
+    }
+
+    /// Returns `None` if `byte_count` more bytes have to wait, and otherwise the share that they use.
+    fn find_room(
+        &mut self,
+        flow: Flow,
+        kind: WindowKind,
+        byte_count: u64,
+    ) -> Option<Option<Share>> {
+        if self.channels.backlogs.has_flow(&flow) {
+            return None;
+        }
+        let capacity_bytes = kind.get_capacity_bytes(self.config.flow_credit_bytes);
+        let window = self.channels.get_link_mut(flow.peer).get_window(kind);
+        if window.is_uncongested(capacity_bytes, byte_count) {
+            return Some(None);
+        }
+        let sender = Sender { shard: self.shard, holder: flow.sender };
+        let root = self.store.get_owners(flow.sender).first().map_or(sender, |&root| root.into());
+        let share = Share { flow: (flow.sender, flow.destination), root };
+        window.has_room(capacity_bytes, share, byte_count).then_some(Some(share))
+    }
+
+    /// Whether a producer that can wait should add a small item to `flow`. If not, an acknowledgement
+    /// from the peer will follow, after which it should ask again.
+    #[expect(dead_code, reason = "for the producers that can wait")]
+    pub(crate) fn has_channel_room(&mut self, flow: Flow) -> bool {
+        let has_room = flow.peer == self.shard
+            || self.find_room(flow, flow.get_window_kind(), ITEM_BYTES).is_some()
+            || self.channels.is_idle(flow.peer);
+        if !has_room {
+            self.channels.request_prompt_ack(flow.peer);
+        }
+        has_room
+    }
+
+    /// The bytes in the queue of `flow`, and how long they have waited.
+    pub(crate) fn get_flow_backlog(&mut self, flow: Flow) -> Option<(u64, Duration)> {
+        let age = self.channels.backlogs.get_age(&flow, self.now.monotonic)?;
+        Some((self.store.get(flow.to_key())?.byte_count, age))
+    }
+
+    /// Returns the bytes that `item` takes in the window.
+    fn append_flow_item(
+        &mut self,
+        flow: Flow,
+        item: &Item,
+        kind: WindowKind,
+        share: Option<Share>,
+    ) -> u64 {
+        let body_bytes: u64 = item.iter_bodies().map(|body| u64::from(body.byte_count)).sum();
+        let byte_count = get_item_bytes(item).saturating_sub(body_bytes);
+        let capacity = (kind, kind.get_capacity_bytes(self.config.flow_credit_bytes));
+        self.channels.get_link_mut(flow.peer).reserve_bytes(capacity, share, byte_count);
+        // Outcomes for proxies only have to enter the channel ahead of a proof for the same shard.
+        let precedes_proof =
+            !matches!(flow.destination, Destination::Subscribers | Destination::Decrements);
+        self.append_item(flow.peer, item, precedes_proof.then_some(flow.sender));
+        byte_count
+    }
+
+    fn queue_item(&mut self, flow: Flow, item: Item) {
+        let queue = self.store.get_slot(flow.to_key()).get_or_insert_default();
+        let index = push_index(&mut queue.items);
+        queue.byte_count += get_item_bytes(&item);
+        if let Some(message) = item.get_message() {
+            self.add_charge(get_message_charge(message));
+        }
+        self.store.insert(flow.to_item_key(index), item);
+        self.add_to_backlog(flow, 1);
+    }
+
+    fn add_to_backlog(&mut self, flow: Flow, item_count: u64) {
+        let get_owners = || self.store.get_owners(flow.sender);
+        self.channels.backlogs.add_items(flow, item_count, self.now.monotonic, get_owners);
+        self.schedule_flow_turn(flow.peer);
+    }
+
+    fn has_room_for_queued_items(&mut self, peer: ShardId) -> bool {
+        let window = self.channels.get_link_mut(peer).get_window(WindowKind::Queued);
+        window.get_used_bytes()
+            < WindowKind::Queued.get_capacity_bytes(self.config.flow_credit_bytes)
+    }
+
+    pub(super) fn schedule_flow_turn(&mut self, peer: ShardId) {
+        if self.channels.backlogs.has_peer(peer)
+            && self.has_room_for_queued_items(peer)
+            && !self.channels.ready_peers.contains(&peer)
+        {
+            self.channels.ready_peers.push_back(peer);
+            self.wake_task(Task::for_shard(TaskKind::FlowQueues, WorkClass::Foreground));
+        }
+    }
+
+    /// Moves queued items into the channels that have room for them.
+    pub(crate) fn run_flow_step(&mut self) -> TaskState {
+        while let Some(peer) = self.channels.ready_peers.pop_front() {
+            let flow = self.channels.backlogs.select_flow(peer).expect("ready peer has a backlog");
+            let mut moved_bytes = 0;
+            while moved_bytes < TURN_BYTES
+                && self.channels.backlogs.has_flow(&flow)
+                && self.has_room_for_queued_items(peer)
+            {
+                moved_bytes += self.move_queued_item(flow);
+            }
+            self.schedule_flow_turn(peer);
+            if !self.has_step_budget() {
+                break;
+            }
+        }
+        TaskState::from_readiness(!self.channels.ready_peers.is_empty())
+    }
+
+    /// Sends the head of the queue, or a chunk that it needs. Returns the bytes that this took.
+    fn move_queued_item(&mut self, flow: Flow) -> u64 {
+        let index = self.store.get(flow.to_key()).expect("a backlog has a row").items.start;
+        let head =
+            self.store.get_slot(flow.to_item_key(index)).take().expect("flow queue is dense");
+        let chunk = self.take_missing_chunk(flow.peer, &head);
+        let byte_count =
+            self.append_flow_item(flow, chunk.as_ref().unwrap_or(&head), WindowKind::Queued, None);
+        self.store.count_copy(byte_count as usize);
+        self.channels.backlogs.charge_sender(flow, byte_count);
+        match chunk {
+            Some(_) => *self.store.get_slot(flow.to_item_key(index)) = Some(head),
+            None => self.remove_queue_head(flow, &head),
+        }
+        byte_count
+    }
+
+    fn remove_queue_head(&mut self, flow: Flow, head: &Item) {
+        let queue = self.store.get_mut(flow.to_key()).expect("a backlog has a row");
+        queue.byte_count = queue.byte_count.saturating_sub(get_item_bytes(head));
+        let index = queue.items.next().expect("stored flow queue is not empty");
+        let is_empty = queue.items.is_empty();
+        self.store.delete(flow.to_item_key(index));
+        if is_empty {
+            self.store.delete(flow.to_key());
+        }
+        self.channels.backlogs.remove_item(flow);
+        if let Some(message) = head.get_message() {
+            self.remove_charge(get_message_charge(message));
+        }
+    }
+
+    /// Finds a peer for which `sender` has queued items that its termination proof must follow. An
+    /// acknowledgement from that peer follows the last of them.
+    pub(crate) fn find_backlogged_peer(&self, sender: HolderId) -> Option<ShardId> {
+        let mut flows = self.channels.backlogs.iter_sender_flows(sender);
+        Some(flows.find(|flow| flow.destination != Destination::Decrements)?.peer)
+    }
+}
