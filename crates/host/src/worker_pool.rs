@@ -129,6 +129,10 @@ impl WorkerPool {
         summary
     }
 
+    pub fn get_inline_worker(&self) -> &Worker {
+        &self.inline_worker
+    }
+
     pub fn run_inline_turn(&mut self, read_clock: impl Fn() -> Now) -> Vec<WorkerOutput> {
         self.inline_worker.run_turn(read_clock)
     }

@@ -13,6 +13,9 @@ use serde::{Serialize, de::DeserializeOwned};
 use vatwork_abi::{codec::*, *};
 use vatwork_types::{engine::*, hash_module};
 
+/// What every execution uses.
+const BASE_FUEL: u64 = 20_000;
+
 pub enum Interrupt {
     Trap(String),
     Yield,
@@ -26,6 +29,10 @@ pub struct Guest<'a> {
     pub incarnation: Incarnation,
     /// Numbers the executions of all engines that share a registry, from 1.
     pub execution_id: u32,
+    /// Whether the kernel has asked for a yield, which a guest can ignore.
+    pub is_yield_requested: bool,
+    limits: ExecutionLimits,
+    fuel_used: u64,
     handler: &'a mut dyn SyscallHandler,
     results: &'a mut Vec<SyscallResult>,
     position: usize,
@@ -41,10 +48,10 @@ impl Guest<'_> {
         if !self.is_replaying() {
             let mut response = Vec::with_capacity(256);
             let request = postcard::to_extend(&syscall, Vec::with_capacity(256)).unwrap();
-            if let SyscallFlow::Trap { message } =
-                self.handler.handle_syscall(&request, &mut response)
-            {
-                return Err(Interrupt::Trap(message));
+            match self.handler.handle_syscall(&request, &mut response) {
+                SyscallFlow::Continue => {}
+                SyscallFlow::Yield => self.is_yield_requested = true,
+                SyscallFlow::Trap { message } => return Err(Interrupt::Trap(message)),
             }
             self.results.push(postcard::from_bytes(&response).unwrap());
         }
@@ -62,6 +69,20 @@ impl Guest<'_> {
     pub fn write_root(&mut self, data: impl Serialize) -> GuestResult<()> {
         self.run_syscall(Syscall::WriteObject { object: self.root, record: to_record(data) })
             .map(drop)
+    }
+
+    /// Yields after each `slice_fuel` and traps at `total_fuel`, as the sandbox does.
+    pub fn consume_fuel(&mut self, fuel: u64) -> GuestResult<()> {
+        let ExecutionLimits { total_fuel, slice_fuel, .. } = self.limits;
+        let fuel_used = self.fuel_used.saturating_add(fuel);
+        for _ in self.fuel_used / slice_fuel..fuel_used.min(total_fuel) / slice_fuel {
+            self.yield_thread()?;
+        }
+        self.fuel_used = fuel_used;
+        match fuel_used > total_fuel {
+            true => Err(Interrupt::Trap(format!("exceeded total_fuel={total_fuel}"))),
+            false => Ok(()),
+        }
     }
 
     pub fn yield_thread(&mut self) -> GuestResult<()> {
@@ -86,12 +107,13 @@ impl GuestModule for NativeModule {
         &self.manifest
     }
 
-    fn begin_execution(&self, delivery: Vec<u8>, _: ExecutionLimits) -> Box<dyn Execution> {
+    fn begin_execution(&self, delivery: Vec<u8>, limits: ExecutionLimits) -> Box<dyn Execution> {
         self.execution_count.update(|count| count + 1);
         Box::new(NativeExecution {
             id: self.execution_count.get(),
             program: self.program.clone(),
             delivery,
+            limits,
             results: Vec::new(),
         })
     }
@@ -101,6 +123,7 @@ struct NativeExecution {
     id: u32,
     program: Rc<Program>,
     delivery: Vec<u8>,
+    limits: ExecutionLimits,
     results: Vec<SyscallResult>,
 }
 
@@ -112,6 +135,9 @@ impl Execution for NativeExecution {
             root,
             incarnation,
             execution_id: self.id,
+            is_yield_requested: false,
+            limits: self.limits,
+            fuel_used: BASE_FUEL,
             handler,
             results: &mut self.results,
             position: 0,
@@ -119,7 +145,7 @@ impl Execution for NativeExecution {
         match (self.program)(&mut guest, event) {
             Ok(completion) => ExecutionStatus::Finished {
                 output: postcard::to_stdvec(&completion).unwrap(),
-                fuel_used: 20_000,
+                fuel_used: guest.fuel_used,
             },
             Err(Interrupt::Trap(message)) => ExecutionStatus::Trapped { message },
             Err(Interrupt::Yield) => ExecutionStatus::Yielded,

@@ -3,6 +3,7 @@
 //! | Module | Job |
 //! |---|---|
 //! | [`cluster`] | Production hosts on in-memory links and disks. Scripted tests use it too. |
+//! | [`isolation`] | Separate runs, without faults, of a hostile component beside bystanders. |
 //! | `scenario`, `faults` | What one seed does to that cluster. |
 //! | `program`, `workload` | Random components and clients. |
 //! | `backup`, `rollout` | An operator's protocols of several steps. |
@@ -15,6 +16,7 @@ mod coverage;
 mod data_loss;
 mod faults;
 mod invariants;
+pub mod isolation;
 mod model;
 mod operator;
 mod program;

@@ -10,9 +10,13 @@ use std::{
     time::{Duration, Instant},
 };
 
-use clap::Parser;
+use clap::{Parser, ValueEnum};
 use parking_lot::Mutex;
-use vatwork_sim::{Coverage, RunReport, run_seed};
+use vatwork_sim::{
+    Coverage, RunReport,
+    isolation::{Offence, run_offence},
+    run_seed,
+};
 
 #[global_allocator]
 static ALLOCATOR: vatwork_allocator::CachingAllocator = vatwork_allocator::CachingAllocator;
@@ -38,6 +42,12 @@ struct Options {
     /// Print every fault, request, commit and log event of the first seed.
     #[arg(long)]
     trace: bool,
+    /// Check isolation instead: run these offences, or all, beside bystanders.
+    #[arg(long, value_name = "OFFENCE", num_args = 0.., value_delimiter = ',', conflicts_with_all = ["trace", "max_failures"])]
+    isolation: Option<Vec<Offence>>,
+    /// Multiply the work of each offence.
+    #[arg(long, default_value = "1", requires = "isolation")]
+    scale: NonZero<u64>,
 }
 
 fn parse_seeds(text: &str) -> Result<Range<u64>, ParseIntError> {
@@ -94,8 +104,36 @@ fn run_seeds(seeds: &Mutex<Range<u64>>, totals: &Mutex<Totals>, max_failures: us
     }
 }
 
+/// Prints a line for each run, and for a single run one for each bystander too.
+fn run_offences(offences: &[Offence], seeds: Range<u64>, scale: u64, thread_count: usize) -> bool {
+    let offences = if offences.is_empty() { Offence::value_variants() } else { offences };
+    let is_single = offences.len() == 1 && seeds.end.checked_sub(seeds.start) == Some(1);
+    let runs = offences.iter().flat_map(|&offence| seeds.clone().map(move |seed| (offence, seed)));
+    let (runs, has_passed) = (Mutex::new(runs), Mutex::new(true));
+    let take_run = || runs.lock().next();
+    run_on_threads(thread_count, || {
+        while let Some((offence, seed)) = take_run() {
+            let report = run_offence(offence, seed, scale);
+            let text = if is_single { format!("{report:#}") } else { report.to_string() };
+            let name = offence.to_possible_value().expect("no offence is skipped");
+            println!("{} seed={seed} {text}", name.get_name());
+            *has_passed.lock() &= report.list_violations().is_empty();
+        }
+    });
+    has_passed.into_inner()
+}
+
+fn run_on_threads(thread_count: usize, run_thread: impl Fn() + Sync) {
+    thread::scope(|scope| (0..thread_count).for_each(|_| _ = scope.spawn(&run_thread)));
+}
+
 fn main() -> ExitCode {
-    let Options { seeds, threads, max_failures, trace } = Options::parse();
+    let Options { seeds, threads, max_failures, trace, isolation, scale } = Options::parse();
+    let thread_count = threads.or(thread::available_parallelism().ok()).map_or(1, NonZero::get);
+    if let Some(offences) = isolation {
+        let has_passed = run_offences(&offences, seeds, scale.get(), thread_count);
+        return if has_passed { ExitCode::SUCCESS } else { ExitCode::FAILURE };
+    }
     let (start_time, mut totals) = (Instant::now(), Mutex::new(Totals::default()));
     if trace || seeds.end.checked_sub(seeds.start) == Some(1) {
         totals.get_mut().add_report(&run_seed(seeds.start, trace));
@@ -103,13 +141,8 @@ fn main() -> ExitCode {
         panic::set_hook(Box::new(|info| {
             PANIC_MESSAGE.set(info.payload_as_str().unwrap_or_default().replace('\n', " "));
         }));
-        let thread_count = threads.or(thread::available_parallelism().ok()).map_or(1, NonZero::get);
         let seeds = Mutex::new(seeds);
-        thread::scope(|scope| {
-            for _ in 0..thread_count {
-                scope.spawn(|| run_seeds(&seeds, &totals, max_failures.get()));
-            }
-        });
+        run_on_threads(thread_count, || run_seeds(&seeds, &totals, max_failures.get()));
     }
     let totals = totals.get_mut();
     totals.print_summary(start_time.elapsed());

@@ -29,6 +29,11 @@ pub struct Shutdown {
 }
 
 impl Host {
+    /// The estimated time that the kernels on the host's own thread have used. For simulations.
+    pub fn sum_estimated_work_ns(&self) -> u64 {
+        self.workers.get_inline_worker().sum_estimated_work_ns()
+    }
+
     /// Empties the kernels' row caches, for a node that has become idle.
     pub fn release_caches(&mut self, now: Now) {
         self.workers.broadcast_command(now, || Command::ReleaseCaches);

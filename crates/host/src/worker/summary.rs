@@ -26,6 +26,15 @@ impl Worker {
         }
     }
 
+    /// Falls when a leadership ends.
+    pub(crate) fn sum_estimated_work_ns(&self) -> u64 {
+        let get_work_ns = |leader: &Leader| match leader.get_machine() {
+            Machine::Kernel(kernel) => kernel.get_estimated_work_ns(),
+            _ => 0,
+        };
+        self.leaders.values().map(get_work_ns).sum()
+    }
+
     /// Sends the summary to the host if it has changed.
     pub(super) fn send_summary(&mut self) {
         let summary = self.get_summary();

@@ -34,6 +34,11 @@ use crate::{
 const MAX_PAGE_LENGTH: usize = 1024;
 
 impl Kernel {
+    /// The estimated time of all that this kernel has done, by which a simulation advances its clock.
+    pub fn get_estimated_work_ns(&self) -> u64 {
+        self.store.get_cost_ns()
+    }
+
     pub(crate) fn answer_query(&mut self, query: Query) -> Result<Report, RequestError> {
         Ok(match query {
             Query::Statistics => Report::Statistics(self.get_statistics()),

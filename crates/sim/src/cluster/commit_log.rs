@@ -16,7 +16,7 @@ use vatwork_types::{
     state::StateReader,
 };
 
-use super::bounded_reader::BoundedReader;
+use super::{bounded_reader::BoundedReader, resources::WorkMeter};
 
 #[derive(Default)]
 struct GroupHistory {
@@ -125,6 +125,7 @@ impl CommitLog {
 pub(super) struct CheckedState {
     pub inner: Arc<MemoryState>,
     pub commit_log: Arc<Mutex<CommitLog>>,
+    pub meter: Arc<WorkMeter>,
 }
 
 impl StateStore for CheckedState {
@@ -134,6 +135,7 @@ impl StateStore for CheckedState {
         if !completes_snapshot {
             self.commit_log.lock().record_entries(shard, previous_index, write_sets, applied);
         }
+        write_sets.iter().for_each(|write_set| self.meter.add_write_set(write_set));
         self.inner.apply_write_sets(shard, write_sets, applied);
     }
 

@@ -5,6 +5,7 @@ mod client;
 mod commit_log;
 mod network;
 mod process;
+mod resources;
 mod slice_clock;
 mod status;
 mod timing;
@@ -27,6 +28,7 @@ use vatwork_types::{
     MonotonicTime, NodeId, Now,
     cluster_map::{Grant, NodeDescriptor, TokenRecord},
     engine::Engine,
+    request::Response,
 };
 
 pub use self::{
@@ -38,7 +40,12 @@ pub use self::{
     status::CONDITION_TIMEOUT,
     timing::{Delay, Timing},
 };
-use self::{commit_log::CheckedState, network::Packet, process::Input};
+use self::{
+    commit_log::CheckedState,
+    network::Packet,
+    process::Input,
+    resources::{LinkQueues, MeteredLog, WorkMeter},
+};
 
 const SLOW_DISK_DELAY: Delay = Delay::new(Duration::from_millis(20), Duration::from_millis(500));
 /// A host that needs more steps at one instant is in a busy loop.
@@ -65,12 +72,16 @@ pub struct Cluster {
     pub slow_disks: BTreeSet<NodeId>,
     pub network: Network,
     pub client: Client,
+    /// The requests that have been refused, whether or not the client has resent them.
+    pub refused_request_ids: BTreeSet<u64>,
     pub commit_log: Arc<Mutex<CommitLog>>,
     pub random: ChaCha8Rng,
     config: ClusterConfig,
     /// Machines that are up but run no process, and therefore refuse connections.
     killed_nodes: BTreeSet<NodeId>,
     packet_hasher: FxHasher,
+    /// `None` while work takes no time.
+    link_queues: Option<LinkQueues>,
 }
 
 fn create_descriptor(node: NodeId) -> NodeDescriptor {
@@ -97,14 +108,21 @@ impl Cluster {
             slow_disks: BTreeSet::new(),
             network: Network::default(),
             client: Client::default(),
+            refused_request_ids: BTreeSet::new(),
             commit_log: Arc::default(),
             random: ChaCha8Rng::seed_from_u64(config.seed),
             config,
             killed_nodes: BTreeSet::new(),
             packet_hasher: FxHasher::default(),
+            link_queues: None,
         };
         (1..=cluster.config.node_count).for_each(|node| cluster.start_node(NodeId(node)));
         cluster
+    }
+
+    /// Makes threads, disks and links take time for their work. Call it first before any time passes.
+    pub fn limit_resources(&mut self, link_megabits_per_s: u64) {
+        self.link_queues = Some(LinkQueues::new(link_megabits_per_s));
     }
 
     /// Reads the clocks of the running `node`.
@@ -149,12 +167,14 @@ impl Cluster {
                 disk.state.clear_shard(shard);
             }
         }
-        let state = CheckedState { inner: disk.state.clone(), commit_log: self.commit_log.clone() };
-        let stores = Stores { log: disk.log.clone(), state: Arc::new(state) };
+        let (meter, commit_log) = (Arc::<WorkMeter>::default(), self.commit_log.clone());
+        let state = CheckedState { inner: disk.state.clone(), commit_log, meter: meter.clone() };
+        let log = MeteredLog { inner: disk.log.clone(), meter: meter.clone() };
+        let stores = Stores { log: Arc::new(log), state: Arc::new(state) };
         let drift = self.config.timing.max_clock_drift_percent;
         let clock = Clock::new(self.time, self.random.random_range(100 - drift..=100 + drift));
         let engine = (self.config.create_engine)();
-        self.processes.insert(node, Process::new(config, stores, engine, clock));
+        self.processes.insert(node, Process::new(config, stores, engine, clock, meter));
         self.killed_nodes.remove(&node);
     }
 
@@ -233,18 +253,27 @@ impl Cluster {
         }
         let process = self.processes.get_mut(&node).expect("the node is running");
         let outputs = process.run_turn(time, &self.disks[&node], &timing, random);
+        let is_limited = self.link_queues.is_some();
+        let time = if is_limited { process.extend_turn() } else { time };
         if !self.stalled_disks.contains(&node) {
-            process.start_disk_writes(time, &self.disks[&node], &timing, random);
+            process.start_disk_writes(time, &self.disks[&node], &timing, is_limited, random);
         }
         for (receiver, payload) in outputs.packets {
             (time, node, receiver, &payload).hash(&mut self.packet_hasher);
             if process.can_reach_peer(receiver) {
+                let queues = self.link_queues.as_mut();
+                let time = queues.map_or(time, |queues| {
+                    queues.transmit_packet(time, (node, receiver), &payload)
+                });
                 let packet = Packet { sender: node, receiver, payload };
                 let delay = timing.sample_link_delay(node, receiver, random);
                 self.network.send_packet(packet, time + delay, random);
             }
         }
         for (reply_to, response) in outputs.responses {
+            if let Response::Refused(_) = response {
+                self.refused_request_ids.insert(reply_to.request_id);
+            }
             self.client.handle_response(time, reply_to.request_id, response);
         }
         for (shard, _) in outputs.route_resets {

@@ -1,6 +1,6 @@
 //! One running node: its host, its worker threads, its clock and the I/O in progress on its disk.
 
-use std::{collections::BTreeSet, mem, rc::Rc, sync::Arc};
+use std::{collections::BTreeSet, mem, rc::Rc, sync::Arc, time::Duration};
 
 use rand::Rng;
 use vatwork_host::{Host, HostConfig, Outputs, Stores, Worker, WorkerInput};
@@ -10,7 +10,7 @@ use vatwork_types::{
     MonotonicTime, NodeId, Now, cluster_map::ClusterMap, engine::Engine, request::Request,
 };
 
-use super::{Timing, network::Packet};
+use super::{Timing, network::Packet, resources::WorkMeter};
 
 /// The wall-clock time at which every simulation starts.
 const START_UNIX_US: u64 = 1_800_000_000_000_000;
@@ -76,6 +76,7 @@ pub struct Process {
     /// The end of the sync in progress, and what it covers.
     sync: Option<(MonotonicTime, LogSequence)>,
     flush_end_time: Option<MonotonicTime>,
+    meter: Arc<WorkMeter>,
 }
 
 impl Process {
@@ -84,6 +85,7 @@ impl Process {
         stores: Stores,
         engine: Rc<dyn Engine>,
         clock: Clock,
+        meter: Arc<WorkMeter>,
     ) -> Self {
         let create_thread = |_| WorkerThread {
             worker: Worker::new(&config, stores.clone(), engine.clone()),
@@ -106,6 +108,7 @@ impl Process {
             threads,
             sync: None,
             flush_end_time: None,
+            meter,
         }
     }
 
@@ -130,18 +133,26 @@ impl Process {
         random: &mut impl Rng,
     ) -> Outputs {
         let now = self.clock.read_time(time);
+        let previous_work_ns = self.host.sum_estimated_work_ns();
         let has_synced = self.complete_disk_writes(time, disk);
         for input in self.inputs.drain(..) {
             match input {
                 Input::Packet(Packet { sender, payload, .. }) => {
                     self.connected_peers.insert(sender);
+                    self.meter.add_packet(&payload);
                     self.host.handle_packet(now, sender, payload).expect("packet is well-formed");
                 }
-                Input::Request(request) => self.host.handle_request(now, *request),
+                Input::Request(request) => {
+                    self.meter.add_request();
+                    self.host.handle_request(now, *request);
+                }
                 Input::ConnectionRefused(peer) => self.host.handle_connection_refused(now, peer),
             }
         }
         let mut outputs = self.host.run_turn(|| now);
+        self.meter
+            .add_thread_time(self.host.sum_estimated_work_ns().saturating_sub(previous_work_ns));
+        outputs.packets.iter().for_each(|(_, payload)| self.meter.add_packet(payload));
         self.map = outputs.cluster_map.take().or(self.map.take());
         self.deadline = self.clock.to_simulated_time(self.host.get_next_deadline());
         for (worker_index, inputs) in outputs.worker_inputs.drain(..) {
@@ -158,6 +169,13 @@ impl Process {
         self.turn_end_time = time + timing.turn.sample(random);
         self.deadline = self.deadline.max(self.turn_end_time);
         outputs
+    }
+
+    /// Makes the turn that has just run last for as long as its work, and returns its end.
+    pub(super) fn extend_turn(&mut self) -> MonotonicTime {
+        self.turn_end_time = self.turn_end_time + self.meter.take_thread_time();
+        self.deadline = self.deadline.max(self.turn_end_time);
+        self.turn_end_time
     }
 
     fn run_workers(&mut self, time: MonotonicTime) {
@@ -191,16 +209,19 @@ impl Process {
         time: MonotonicTime,
         disk: &Disk,
         timing: &Timing,
+        has_limited_bandwidth: bool,
         random: &mut impl Rng,
     ) {
         if self.sync.is_none() && disk.log.has_unsynced_batches() {
-            let end_time = time + timing.log_sync.sample(random);
+            let write_time =
+                if has_limited_bandwidth { self.meter.take_disk_time() } else { Duration::ZERO };
+            let end_time = time + write_time + timing.log_sync.sample(random);
             self.sync = Some((end_time, disk.log.get_submitted_sequence()));
         }
         if self.flush_end_time.is_none() && disk.state.is_flush_requested() {
             self.flush_end_time = Some(time + timing.state_flush.sample(random));
         }
         let end_times = [self.sync.map(|(end_time, _)| end_time), self.flush_end_time];
-        self.deadline = end_times.into_iter().flatten().fold(self.deadline, Ord::min);
+        self.deadline = end_times.into_iter().flatten().fold(self.deadline, Ord::min).max(time);
     }
 }

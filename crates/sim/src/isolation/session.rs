@@ -1,0 +1,74 @@
+//! A client session of a scenario. It sheds load, as the client libraries do by default.
+
+use vatwork_abi::{Value, codec::Slot};
+use vatwork_types::{
+    NodeId, SessionId, ShardId, TraceId,
+    request::{RequestBody, Response, ShardRequest},
+    session::{Capability, Command, CommandId, SessionOperation},
+};
+
+use crate::cluster::{Cluster, OPERATOR};
+
+pub struct Session {
+    id: SessionId,
+    /// The leader of the session's shard.
+    node: NodeId,
+    last_sequence: u64,
+}
+
+impl Session {
+    pub fn open(cluster: &mut Cluster, shard: ShardId, key: &str) -> Self {
+        let node = cluster.get_leader(shard).expect("the cluster is healthy");
+        let request = ShardRequest::OpenSession {
+            key: key.into(),
+            idle_timeout_s: 3600,
+            sheds_load: true,
+            process: Default::default(),
+        };
+        match cluster.execute_request(node, OPERATOR, RequestBody::Shard(shard, request)) {
+            Response::SessionOpened { session, .. } => Self { id: session, node, last_sequence: 0 },
+            response => panic!("cannot open a session: response={response:?}"),
+        }
+    }
+
+    /// Each `submit_` method returns the request ID.
+    fn submit_operation(&self, cluster: &mut Cluster, operation: SessionOperation) -> u64 {
+        let request =
+            ShardRequest::Session { session: self.id, options: Default::default(), operation };
+        cluster.submit_request(self.node, OPERATOR, RequestBody::Shard(self.id.shard, request))
+    }
+
+    pub fn submit_call(
+        &mut self,
+        cluster: &mut Cluster,
+        target: Slot,
+        method: &str,
+        arguments: Value,
+    ) -> u64 {
+        self.last_sequence += 1;
+        let command = Command::Call {
+            target: target.0,
+            method: method.into(),
+            arguments,
+            names_promise: false,
+        };
+        let id = CommandId::Sequence(self.last_sequence);
+        self.submit_operation(cluster, SessionOperation::Submit { id, trace: TraceId(0), command })
+    }
+
+    pub fn execute_operation(
+        &self,
+        cluster: &mut Cluster,
+        operation: SessionOperation,
+    ) -> Response {
+        let request_id = self.submit_operation(cluster, operation);
+        cluster.wait_for_response(request_id).0
+    }
+
+    pub fn import_capability(&self, cluster: &mut Cluster, capability: Capability) -> Slot {
+        match self.execute_operation(cluster, SessionOperation::Import(capability)) {
+            Response::Imported(name) => Slot(name),
+            response => panic!("cannot import capability={capability:?}: response={response:?}"),
+        }
+    }
+}

@@ -1,0 +1,34 @@
+//! A few seeds of each offence. `docs/simulation.md` says how to run more, and what is required.
+
+use vatwork_sim::isolation::{Offence, run_offence};
+
+const SEED_COUNT: u64 = 3;
+
+fn assert_isolation(offence: Offence) {
+    for seed in 0..SEED_COUNT {
+        let report = run_offence(offence, seed, 1);
+        assert!(report.list_violations().is_empty(), "offence={offence:?} seed={seed} {report:#}");
+    }
+}
+
+macro_rules! define_tests {
+    ($($name:ident: $offence:ident,)*) => {
+        $(#[test]
+        fn $name() {
+            assert_isolation(Offence::$offence);
+        })*
+    };
+}
+
+define_tests! {
+    expensive_deliveries_hold_no_bystander: ExpensiveDeliveries,
+    blob_writes_hold_no_bystander: BlobWrites,
+    shared_result_holds_no_bystander: SharedResult,
+    hub_upgrade_under_a_flood_completes_and_holds_no_bystander: HubUpgradeUnderFlood,
+    looping_start_holds_no_bystander: LoopingStart,
+}
+
+#[test]
+fn seed_reproduces_its_report() {
+    assert_eq!(run_offence(Offence::Broadcast, 7, 1), run_offence(Offence::Broadcast, 7, 1));
+}
