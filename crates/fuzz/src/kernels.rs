@@ -22,7 +22,7 @@ use vatwork_types::{
     request::{ReplyAddress, Response, ShardRequest},
     session::{Capability, Command, CommandId, SessionOperation},
     state::StateReader,
-    state_machine::{LeaderStateMachine, Output},
+    state_machine::{LeaderStateMachine, Output, SliceBudget},
 };
 
 use crate::forgery::ItemForger;
@@ -168,7 +168,7 @@ impl Kernels {
 
     fn commit_slice(&mut self, shard: ShardId) {
         let kernel = self.kernels.get_mut(&shard).unwrap();
-        kernel.run_slice(self.now);
+        kernel.run_slice(self.now, SliceBudget::TURN);
         let Some(batch) = kernel.take_batch(self.now) else { return };
         self.applied_count += 1;
         let applied = AppliedState { index: self.applied_count, metadata: Bytes::new() };

@@ -20,7 +20,7 @@ use vatwork_storage::{
 };
 use vatwork_types::{
     Now, ShardId,
-    state_machine::{Batch, LeaderStateMachine, Output},
+    state_machine::{Batch, LeaderStateMachine, Output, SliceBudget},
 };
 
 /// A node's defaults.
@@ -77,7 +77,7 @@ impl Node {
         let committed = std::mem::take(&mut self.uncommitted);
         for (shard, kernel) in &mut self.kernels {
             if kernel.get_next_deadline().is_some_and(|deadline| deadline <= now.monotonic) {
-                kernel.run_slice(now);
+                kernel.run_slice(now, SliceBudget::TURN);
             }
             self.uncommitted.extend(kernel.take_batch(now).map(|batch| (*shard, batch)));
         }

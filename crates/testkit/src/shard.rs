@@ -8,7 +8,7 @@ use vatwork_types::{
     Now, ShardId,
     engine::Engine,
     state::StateReader,
-    state_machine::{Batch, LeaderStateMachine, Output},
+    state_machine::{Batch, LeaderStateMachine, Output, SliceBudget},
 };
 
 /// What every leader of a cluster is created from.
@@ -48,7 +48,7 @@ impl Shard {
     pub fn run_slice(&mut self, now: Now) -> bool {
         let old_delivery_count = self.get_delivery_count();
         if self.is_due(now) {
-            self.kernel.run_slice(now);
+            self.kernel.run_slice(now, SliceBudget::TURN);
         }
         self.seal_batch(now) || self.is_due(now) || self.get_delivery_count() != old_delivery_count
     }

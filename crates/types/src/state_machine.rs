@@ -4,6 +4,8 @@
 //! entry, and drops it on losing leadership. The state machine runs ahead of commit; the host
 //! withholds its outputs. Followers only apply write sets.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use vatwork_abi::ModuleHash;
@@ -17,8 +19,9 @@ use crate::{
 /// The part of the leader logic that is the same for every group. Inputs arrive through each
 /// implementation's own `handle_*` methods.
 pub trait LeaderStateMachine {
-    /// Does a bounded slice of pending work, about a millisecond of CPU time at most.
-    fn run_slice(&mut self, now: Now);
+    /// Does pending work in steps of at most about a millisecond, until none is left or `budget` is
+    /// used. A state machine whose slices are short anyway ignores `budget` and reports no cost.
+    fn run_slice(&mut self, now: Now, budget: SliceBudget) -> SliceReport;
 
     /// When `run_slice` next has work. A time in the past means at once; `None` means idle.
     fn get_next_deadline(&self) -> Option<MonotonicTime>;
@@ -29,6 +32,28 @@ pub trait LeaderStateMachine {
 
     /// Every batch up to `batch_number` is committed and visible through the `StateReader`.
     fn handle_applied(&mut self, now: Now, batch_number: u64);
+}
+
+/// The cost after which a slice begins no further step of each kind.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct SliceBudget {
+    /// For work that a caller waits for.
+    pub foreground: Duration,
+    pub background: Duration,
+}
+
+impl SliceBudget {
+    /// What a worker divides between its shards before it reads its sockets again. A call waits for
+    /// up to four turns. The ratio is the share that each kind gets while both have work.
+    pub const TURN: Self =
+        Self { foreground: Duration::from_micros(1500), background: Duration::from_micros(500) };
+}
+
+/// What the steps of a slice cost: their time, and a charge for the bytes that they wrote.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct SliceReport {
+    pub foreground_cost: Duration,
+    pub background_cost: Duration,
 }
 
 /// One log entry, and the outputs that depend on it.

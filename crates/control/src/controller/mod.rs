@@ -22,7 +22,7 @@ use vatwork_types::{
     control::{ControlRequest, ControlResponse},
     request::{Principal, ReplyAddress, RequestError, Response},
     state::{Overlay, StateReader},
-    state_machine::{Batch, LeaderStateMachine, Output},
+    state_machine::{Batch, LeaderStateMachine, Output, SliceBudget, SliceReport},
 };
 
 use crate::{
@@ -325,10 +325,10 @@ impl Controller {
 }
 
 impl LeaderStateMachine for Controller {
-    fn run_slice(&mut self, now: Now) {
+    fn run_slice(&mut self, now: Now, _budget: SliceBudget) -> SliceReport {
         let now = now.monotonic;
         if self.get_next_deadline().is_none_or(|deadline| deadline > now) {
-            return;
+            return SliceReport::default();
         }
         for report in mem::take(&mut self.reports).into_values() {
             self.apply_report(now, report);
@@ -339,6 +339,7 @@ impl LeaderStateMachine for Controller {
         self.answer_shard_waiters();
         self.is_map_dirty = true;
         self.earliest_planning_time = now + PLANNING_INTERVAL;
+        SliceReport::default()
     }
 
     fn get_next_deadline(&self) -> Option<MonotonicTime> {

@@ -13,7 +13,7 @@ use vatwork_types::{
     module_chunks::MAX_CHUNK_COUNT,
     request::{Principal, ReplyAddress, Response},
     state::{Write, WriteSet},
-    state_machine::{LeaderStateMachine, Output},
+    state_machine::{LeaderStateMachine, Output, SliceBudget},
 };
 
 pub const OPERATOR: Principal =
@@ -128,7 +128,7 @@ impl Fixture {
         let end_time = self.now.monotonic + duration;
         while self.now.monotonic < end_time {
             self.now.monotonic = self.now.monotonic + STEP_DURATION;
-            self.controller.run_slice(self.now);
+            self.controller.run_slice(self.now, SliceBudget::TURN);
             self.commit_batch();
         }
     }

@@ -10,17 +10,17 @@ use vatwork_types::{
     MonotonicTime, Now, ShardId,
     format::{Migrator, RowTranslation},
     request::{ReplyAddress, Request, RequestBody, RequestError, Response},
-    state_machine::{LeaderStateMachine, Output},
+    state_machine::{LeaderStateMachine, Output, SliceBudget, SliceReport},
 };
 
-use super::{Event, cuts::Cuts};
+use super::{
+    Event,
+    cuts::Cuts,
+    open_batch::{OpenBatch, Pipeline},
+    shard_scheduler::SliceRunner,
+};
 use crate::wire::LeaderInput;
 
-/// This many full slices amortize an entry's packets and syncs, so they are proposed even beyond
-/// the pipeline depth.
-const FULL_BATCH_SLICE_COUNT: u32 = 2;
-/// With [`FULL_BATCH_SLICE_COUNT`], this bounds how far a state machine runs ahead of commit.
-const MAX_UNCOMMITTED_ENTRY_COUNT: usize = 32;
 /// Inputs are refused beyond this size, if no batch can be proposed.
 const MAX_UNSEALED_INPUT_BYTES: usize = 16 << 20;
 const OVERLOAD_RETRY_MS: u32 = 100;
@@ -67,6 +67,7 @@ struct UncommittedEntry {
     index: u64,
     /// The last batch that waits for the entry. Batches without an entry share the preceding one.
     batch_number: u64,
+    is_urgent: bool,
     outputs: Vec<Output>,
 }
 
@@ -81,8 +82,9 @@ pub struct Leader {
     uncommitted_entries: VecDeque<UncommittedEntry>,
     /// Whether the machine has been called since its last batch.
     may_have_batch: bool,
-    /// Slices since the last batch that ended with work remaining.
-    full_slice_count: u32,
+    batch: OpenBatch,
+    /// The batch was full at the end of a turn, and could not be proposed.
+    is_batch_blocked: bool,
     unsealed_input_bytes: usize,
 }
 
@@ -104,7 +106,8 @@ impl Leader {
             pipeline_depth,
             uncommitted_entries: VecDeque::new(),
             may_have_batch: true,
-            full_slice_count: 0,
+            batch: OpenBatch::default(),
+            is_batch_blocked: false,
             unsealed_input_bytes: 0,
         }
     }
@@ -139,6 +142,9 @@ impl Leader {
             return refuse_overload(input);
         }
         self.unsealed_input_bytes += input.estimate_size();
+        if !matches!(input, LeaderInput::Frame { is_background: true, .. }) {
+            self.batch.mark_urgent();
+        }
         if let LeaderInput::Frame { cuts, .. } = &input {
             cuts.iter().for_each(|&cut| self.cuts.capture_state(now.monotonic, cut));
         }
@@ -176,61 +182,15 @@ impl Leader {
         None
     }
 
-    /// When a slice is due, unless the machine is as far ahead of commit as it may be.
-    fn get_slice_deadline(&self) -> Option<MonotonicTime> {
-        if self.full_slice_count >= FULL_BATCH_SLICE_COUNT {
-            return None;
-        }
-        self.machine.as_dyn().get_next_deadline()
-    }
-
-    /// Whether the previous slice left foreground deliveries waiting.
-    pub fn has_foreground_work(&self) -> bool {
-        matches!(&self.machine, Machine::Kernel(kernel) if kernel.is_foreground_backlogged())
-    }
-
-    /// Whether foreground deliveries wait for this thread, and not for a commit.
-    /// A kernel that waits for replication does not compete for the thread, whatever its queues hold.
-    pub fn is_foreground_backlogged(&self, now: Now) -> bool {
-        self.has_foreground_work()
-            && self.get_slice_deadline().is_some_and(|deadline| deadline <= now.monotonic)
-    }
-
-    /// Delivers what has arrived for the next batch, with the minimum of background work.
-    pub fn run_foreground_slice(&mut self, now: Now) {
-        if self.unsealed_input_bytes > 0
-            && let Machine::Kernel(kernel) = &mut self.machine
-        {
-            kernel.set_thread_backlogged(true);
-            kernel.run_slice(now);
-        }
-    }
-
-    /// Runs a slice if one is due. Returns whether it was full: it ended with work remaining.
-    pub fn run_slice(&mut self, now: Now, is_thread_backlogged: bool) -> bool {
-        let is_due = |deadline| deadline <= now.monotonic;
-        if !self.get_slice_deadline().is_some_and(is_due) {
-            return false;
-        }
-        if let Machine::Kernel(kernel) = &mut self.machine {
-            kernel.set_thread_backlogged(is_thread_backlogged);
-        }
-        let machine = self.get_machine_mut().as_dyn_mut();
-        machine.run_slice(now);
-        let is_full = machine.get_next_deadline().is_some_and(is_due);
-        self.full_slice_count += u32::from(is_full);
-        is_full
-    }
-
     fn should_propose(&self, replicator: &Replicator) -> bool {
-        let is_full = self.full_slice_count >= FULL_BATCH_SLICE_COUNT;
-        let max_entry_count = if is_full {
-            MAX_UNCOMMITTED_ENTRY_COUNT
-        } else {
-            self.pipeline_depth.clamp(1, MAX_UNCOMMITTED_ENTRY_COUNT)
+        let urgent_entries = self.uncommitted_entries.iter().filter(|entry| entry.is_urgent);
+        let pipeline = Pipeline {
+            depth: self.pipeline_depth,
+            entry_count: self.uncommitted_entries.len(),
+            urgent_entry_count: urgent_entries.count(),
         };
         self.may_have_batch
-            && self.uncommitted_entries.len() < max_entry_count
+            && self.batch.fits_pipeline(pipeline)
             && !replicator.is_congested(self.shard)
     }
 
@@ -242,11 +202,14 @@ impl Leader {
         events: &mut Vec<Event>,
     ) -> Option<usize> {
         self.cuts.release_responses(now.monotonic, events);
-        if !self.should_propose(replicator) {
+        if !self.should_propose(replicator)
+            || self.batch.can_grow(now.monotonic, || self.get_slice_deadline())
+        {
+            self.is_batch_blocked = self.batch.is_full();
             return None;
         }
-        self.may_have_batch = false;
-        self.full_slice_count = 0;
+        (self.may_have_batch, self.is_batch_blocked) = (false, false);
+        let is_urgent = std::mem::take(&mut self.batch).is_urgent();
         self.unsealed_input_bytes = 0;
         let mut batch = self.machine.as_dyn_mut().take_batch(now)?;
         if !matches!(self.machine, Machine::Migrator(_)) {
@@ -259,8 +222,12 @@ impl Leader {
             // A refused proposal never commits, and so withholds every later output too.
             let index =
                 replicator.propose(self.shard, batch.write_set.into_bytes()).unwrap_or(u64::MAX);
-            let entry =
-                UncommittedEntry { index, batch_number: batch.number, outputs: batch.outputs };
+            let entry = UncommittedEntry {
+                index,
+                batch_number: batch.number,
+                is_urgent,
+                outputs: batch.outputs,
+            };
             self.uncommitted_entries.push_back(entry);
             return Some(entry_bytes);
         }
@@ -311,6 +278,22 @@ impl Leader {
             return Some(MonotonicTime::default());
         }
         self.get_slice_deadline().into_iter().chain(self.cuts.get_deadline()).min()
+    }
+}
+
+impl SliceRunner for Leader {
+    /// When a slice is due, unless the machine is as far ahead of commit as it may be.
+    fn get_slice_deadline(&self) -> Option<MonotonicTime> {
+        if self.is_batch_blocked {
+            return None;
+        }
+        self.machine.as_dyn().get_next_deadline()
+    }
+
+    fn run_slice(&mut self, now: Now, budget: SliceBudget) -> SliceReport {
+        let report = self.get_machine_mut().as_dyn_mut().run_slice(now, budget);
+        self.batch.add_slice(now.monotonic, report);
+        report
     }
 }
 

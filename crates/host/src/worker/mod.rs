@@ -9,14 +9,15 @@ mod leader;
 mod leadership;
 mod migration;
 mod module_observer;
+mod open_batch;
 mod protocol;
+mod shard_scheduler;
 mod stalls;
 mod summary;
 
 use std::{
     collections::BTreeMap,
     mem,
-    ops::Bound,
     rc::Rc,
     sync::{Arc, mpsc},
 };
@@ -33,6 +34,7 @@ use migration::Migrations;
 use module_observer::ModuleObserver;
 pub(crate) use protocol::{Command, Event, WorkerSummary};
 pub use protocol::{WorkerInput, WorkerOutput};
+use shard_scheduler::ShardScheduler;
 use stalls::StallDetector;
 use vatwork_kernel::{Kernel, visit_stored_modules};
 use vatwork_replication::{Event as ReplicationEvent, Replicator};
@@ -46,9 +48,6 @@ use vatwork_types::{
 };
 
 use crate::{HostConfig, Stores, control_client::ControlAnswer, wire::LeaderInput};
-
-/// Bounds a turn to a few milliseconds, however many busy shards the worker leads.
-const MAX_FULL_SLICES_PER_TURN: u32 = 2;
 
 pub struct Worker {
     index: usize,
@@ -67,10 +66,7 @@ pub struct Worker {
     former_leader_cuts: Vec<Cuts>,
     /// The term of each leadership whose state machine has not been created yet.
     pending_terms: BTreeMap<ShardId, u64>,
-    /// The next turn starts with the leader after this one.
-    last_scheduled_shard: ShardId,
-    /// The previous turn ended with a full slice of this shard's background work, and left its batch open.
-    background_shard: Option<ShardId>,
+    shard_scheduler: ShardScheduler,
     failback: Failback,
     migrations: Migrations,
     stalls: StallDetector,
@@ -109,8 +105,7 @@ impl Worker {
             former_leader_cuts: Vec::new(),
             disk_spaces: Arc::default(),
             pending_terms: BTreeMap::new(),
-            last_scheduled_shard: ShardId::default(),
-            background_shard: None,
+            shard_scheduler: ShardScheduler::default(),
             failback: Failback::default(),
             migrations: Migrations::new(config.formats.oldest_version),
             stalls: StallDetector::default(),
@@ -135,7 +130,7 @@ impl Worker {
     pub fn run_turn(&mut self, read_clock: impl Fn() -> Now) -> Vec<WorkerOutput> {
         self.run_replication_step(read_clock());
         // A kernel measures an upgrade's pause between the readings before and after its slice.
-        self.run_slices(read_clock());
+        self.shard_scheduler.run_slices(&mut self.leaders, &read_clock);
         let now = read_clock();
         if self.propose_batches(now) {
             self.run_replication_step(now);
@@ -321,43 +316,12 @@ impl Worker {
         self.replicator.set_peer_liveness(now.monotonic, peer, boot_id);
     }
 
-    /// Runs at most one slice of each leader, round-robin across turns.
-    ///
-    /// A full slice of background work ends a turn, and the next turn is short. It serves the calls
-    /// that arrived meanwhile, in the same log entry, and sends the results and acknowledgements that
-    /// became ready. See `journal/upgrade-tail-latency.md`.
-    fn run_slices(&mut self, now: Now) {
-        if self.background_shard.take().is_some() {
-            return self.leaders.values_mut().for_each(|leader| leader.run_foreground_slice(now));
-        }
-        let mut is_backlogged =
-            self.leaders.values().any(|leader| leader.is_foreground_backlogged(now));
-        let last_shard = self.last_scheduled_shard;
-        let mut full_slice_count = 0;
-        for range in [
-            (Bound::Excluded(last_shard), Bound::Unbounded),
-            (Bound::Unbounded, Bound::Included(last_shard)),
-        ] {
-            for (&shard, leader) in self.leaders.range_mut(range) {
-                let is_full = leader.run_slice(now, is_backlogged);
-                full_slice_count += u32::from(is_full);
-                is_backlogged |= is_full && leader.has_foreground_work();
-                self.background_shard = (is_full && !is_backlogged).then_some(shard);
-                if self.background_shard.is_some() || full_slice_count == MAX_FULL_SLICES_PER_TURN {
-                    self.last_scheduled_shard = shard;
-                    return;
-                }
-            }
-        }
-    }
-
     /// Returns whether any entry was proposed.
     fn propose_batches(&mut self, now: Now) -> bool {
         let previous_count = self.proposed_entry_count;
-        for (&shard, leader) in &mut self.leaders {
-            if self.background_shard != Some(shard)
-                && let Some(entry_bytes) =
-                    leader.propose_batch(now, &mut self.replicator, &mut self.events)
+        for leader in self.leaders.values_mut() {
+            if let Some(entry_bytes) =
+                leader.propose_batch(now, &mut self.replicator, &mut self.events)
             {
                 self.proposed_entry_count += 1;
                 self.proposed_bytes += entry_bytes as u64;

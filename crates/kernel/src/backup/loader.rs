@@ -8,7 +8,7 @@ use vatwork_types::{
     backup::{ArchiveId, BackupResponse, RestoreProgress, RestoreStep, Row, decode_chunk},
     request::{ReplyAddress, RequestError, Response},
     state::{Overlay, StateReader, Write, WriteSet},
-    state_machine::{Batch, LeaderStateMachine, Output},
+    state_machine::{Batch, LeaderStateMachine, Output, SliceBudget, SliceReport},
 };
 
 use crate::{
@@ -199,7 +199,9 @@ fn check_version(rows: &[Row<'_>]) -> Result<(), RequestError> {
 }
 
 impl LeaderStateMachine for ShardLoader {
-    fn run_slice(&mut self, _now: Now) {}
+    fn run_slice(&mut self, _now: Now, _budget: SliceBudget) -> SliceReport {
+        SliceReport::default()
+    }
 
     fn get_next_deadline(&self) -> Option<MonotonicTime> {
         None

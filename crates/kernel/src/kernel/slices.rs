@@ -1,22 +1,19 @@
 //! Divides the kernel's work into slices, and seals their effects into batches.
 
+use std::time::Duration;
+
 use vatwork_types::{
     MonotonicTime, Now,
     inspect::ShardStatistics,
-    state_machine::{Batch, LeaderStateMachine},
+    state_machine::{Batch, LeaderStateMachine, SliceBudget, SliceReport},
 };
 
 use super::Kernel;
 use crate::{
-    forced_recovery::ForcedRecovery,
-    names::NameAllocator,
-    scheduler::WorkClass,
-    storage::schema::ConfirmedEpochKey,
-    tuning::{MIN_STEP_COST_NS, STEP_TIME_NS},
+    forced_recovery::ForcedRecovery, names::NameAllocator, scheduler::WorkClass,
+    storage::schema::ConfirmedEpochKey, tuning::MIN_STEP_COST_NS,
 };
 
-const FOREGROUND_BUDGET_NS: u64 = 1_500_000;
-const BACKGROUND_BUDGET_NS: u64 = 3_000_000;
 /// Writes that no output depends on are committed at once above this size.
 const MAX_LAZY_BYTES: usize = 64 << 10;
 
@@ -36,22 +33,24 @@ impl Kernel {
     }
 
     /// Runs steps until each class has either no work or no budget left.
-    fn run_steps(&mut self, mut foreground_ns: u64, mut background_ns: u64) {
-        let mut totals = self.read_usage();
-        let admission_end_ns = totals.time_ns + foreground_ns / 8 * 7;
+    fn run_steps(&mut self, budget: SliceBudget) -> SliceReport {
+        let (mut totals, mut report) = (self.read_usage(), SliceReport::default());
+        let admission_end_ns = totals.time_ns + budget.foreground.as_nanos() as u64 / 8 * 7;
         let max_turn_count =
             self.scheduler.get_turn_count().saturating_add(self.config.max_slice_event_count);
         while self.scheduler.get_turn_count() < max_turn_count && self.unmeasured_pause.is_none() {
-            let classes = match (foreground_ns > 0, background_ns > 0) {
+            let has_foreground_budget = report.foreground_cost < budget.foreground;
+            let classes = match (has_foreground_budget, report.background_cost < budget.background)
+            {
                 (true, true) => &WorkClass::ALL[..],
                 (true, false) => &[WorkClass::Foreground],
                 (false, true) => &WorkClass::BACKGROUND,
-                (false, false) => return,
+                (false, false) => break,
             };
-            if foreground_ns > 0 {
+            if has_foreground_budget {
                 self.admit_requests(admission_end_ns);
             }
-            let Some(step) = self.scheduler.begin_step(classes, totals) else { return };
+            let Some(step) = self.scheduler.begin_step(classes, totals) else { break };
             let task = step.task;
             let state = self.run_task_step(task);
             self.free_new_garbage();
@@ -59,12 +58,13 @@ impl Kernel {
             let usage = totals - start;
             self.is_commit_due |= self.scheduler.end_step(step, state, usage, self.batch_number);
             self.record_step_usage(task, usage);
-            let budget_ns = match task.class {
-                WorkClass::Foreground => &mut foreground_ns,
-                _ => &mut background_ns,
-            };
-            *budget_ns = budget_ns.saturating_sub(usage.get_cost_ns().max(MIN_STEP_COST_NS));
+            let cost = Duration::from_nanos(usage.get_cost_ns().max(MIN_STEP_COST_NS));
+            match task.class {
+                WorkClass::Foreground => report.foreground_cost += cost,
+                _ => report.background_cost += cost,
+            }
         }
+        report
     }
 
     /// Nothing can observe a write before an output depends on it, so such writes wait for a while
@@ -86,12 +86,12 @@ impl Kernel {
 }
 
 impl LeaderStateMachine for Kernel {
-    fn run_slice(&mut self, now: Now) {
+    fn run_slice(&mut self, now: Now, budget: SliceBudget) -> SliceReport {
         self.set_time(now);
         self.is_commit_due |= self.commit_deadline.take_if(|time| *time <= now.monotonic).is_some();
         self.advance_forced_recovery();
         if !self.has_epoch() || self.is_replication_congested() {
-            return;
+            return SliceReport::default();
         }
         if self.names.needs_new_epoch() && self.epoch_batch_number.is_none() {
             self.propose_epoch();
@@ -106,15 +106,12 @@ impl LeaderStateMachine for Kernel {
             }
         }
         self.scheduler.begin_slice(now.monotonic);
-        let is_backlogged = self.is_foreground_backlogged || self.is_thread_backlogged;
-        let background_ns = if is_backlogged { STEP_TIME_NS } else { BACKGROUND_BUDGET_NS };
-        self.run_steps(FOREGROUND_BUDGET_NS, background_ns);
-        self.is_foreground_backlogged =
-            self.scheduler.has_work(&[WorkClass::Foreground]) || !self.ingress.is_empty();
-        if !self.is_foreground_backlogged {
+        let report = self.run_steps(budget);
+        if !self.scheduler.has_work(&[WorkClass::Foreground]) && self.ingress.is_empty() {
             self.overload.handle_idle_shard();
         }
         self.evict_rows();
+        report
     }
 
     fn get_next_deadline(&self) -> Option<MonotonicTime> {

@@ -4,7 +4,12 @@ use std::time::Duration;
 
 use vatwork_abi::{codec::Slot, services::*, *};
 use vatwork_kernel::Kernel;
-use vatwork_types::{ShardId, inspect::*, session::Command, state_machine::LeaderStateMachine};
+use vatwork_types::{
+    ShardId,
+    inspect::*,
+    session::Command,
+    state_machine::{LeaderStateMachine, SliceBudget},
+};
 
 use crate::support::*;
 
@@ -110,7 +115,7 @@ fn run_with_deposed_leader(client: &mut Client, deposed: &mut Kernel) {
         client.run_round();
         for (source, _, payload) in client.frames.iter().filter(|frame| frame.1 == 1) {
             deposed.handle_frame(client.now, ShardId(*source), payload.clone());
-            deposed.run_slice(client.now);
+            deposed.run_slice(client.now, SliceBudget::TURN);
         }
     }
 }

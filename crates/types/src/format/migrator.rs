@@ -11,7 +11,7 @@ use super::{FormatVersion, GroupFormat};
 use crate::{
     MonotonicTime, Now,
     state::{Overlay, StateReader, WriteSet},
-    state_machine::{Batch, LeaderStateMachine},
+    state_machine::{Batch, LeaderStateMachine, SliceBudget, SliceReport},
 };
 
 /// Outside every table. The row exists from a version's first converted row until its last.
@@ -135,10 +135,11 @@ impl Migrator {
 }
 
 impl LeaderStateMachine for Migrator {
-    fn run_slice(&mut self, _now: Now) {
+    fn run_slice(&mut self, _now: Now, _budget: SliceBudget) -> SliceReport {
         if self.version < self.target_version {
             self.run_step();
         }
+        SliceReport::default()
     }
 
     fn get_next_deadline(&self) -> Option<MonotonicTime> {
@@ -195,7 +196,7 @@ mod tests {
             while let Some(mut migrator) = Migrator::new(FORMAT, Box::new(store.clone()), V3) {
                 // The leader runs ahead, and loses its last entries.
                 let batches = (0..committed_count + 2).filter_map(|_| {
-                    migrator.run_slice(now);
+                    migrator.run_slice(now, SliceBudget::TURN);
                     migrator.take_batch(now)
                 });
                 for batch in Vec::from_iter(batches).into_iter().take(committed_count) {

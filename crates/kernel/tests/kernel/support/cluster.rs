@@ -77,6 +77,7 @@ impl StateReader for StateHandle {
 pub struct Shard {
     pub kernel: Kernel,
     pub state: Rc<ShardState>,
+    pub slice_budget: SliceBudget,
     uncommitted: VecDeque<Batch>,
 }
 
@@ -144,7 +145,8 @@ impl Cluster {
         let config = KernelConfig { forced_recovery_count, ..self.config.clone() };
         let mut kernel = Kernel::new(ShardId(shard), 0, config, reader, engine, 0, self.now);
         kernel.set_shards((1..=self.shard_count).map(|shard| (ShardId(shard), false)));
-        self.shards.insert(shard, Shard { kernel, state, uncommitted: VecDeque::new() });
+        let (slice_budget, uncommitted) = (SliceBudget::TURN, VecDeque::new());
+        self.shards.insert(shard, Shard { kernel, state, slice_budget, uncommitted });
     }
 
     /// Starts a new leader on a copy of the state, and returns the old one, which does not know.
@@ -171,9 +173,9 @@ impl Cluster {
 
     /// Runs one slice if one is due, and seals a batch.
     pub fn run_slice(&mut self, shard: u32) {
-        let (now, kernel) = (self.now, &mut self.get_shard(shard).kernel);
+        let (now, Shard { kernel, slice_budget, .. }) = (self.now, self.get_shard(shard));
         if kernel.get_next_deadline().is_some_and(|deadline| deadline <= now.monotonic) {
-            kernel.run_slice(now);
+            kernel.run_slice(now, *slice_budget);
         }
         self.seal_batch(shard);
     }

@@ -1,0 +1,164 @@
+//! Divides each turn of a worker between the shards that it leads.
+//!
+//! Foreground and background work each have a budget and a fair queue of their own. So a shard's
+//! calls never wait for its share of background work, and background work cannot starve.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use vatwork_types::{
+    MonotonicTime, Now, ShardId,
+    fair_queue::FairQueue,
+    state_machine::{SliceBudget, SliceReport},
+};
+
+/// A slice has a fixed cost of a few microseconds.
+const MIN_SLICE_BUDGET: Duration = Duration::from_micros(100);
+
+/// What the scheduler needs of a [`Leader`](super::leader::Leader).
+pub trait SliceRunner {
+    fn get_slice_deadline(&self) -> Option<MonotonicTime>;
+
+    /// Call it only if a slice is due.
+    fn run_slice(&mut self, now: Now, budget: SliceBudget) -> SliceReport;
+}
+
+#[derive(Default)]
+pub struct ShardScheduler {
+    foreground: FairQueue<ShardId>,
+    background: FairQueue<ShardId>,
+    /// What background steps have cost beyond their budgets while foreground work waited.
+    background_debt: Duration,
+}
+
+impl ShardScheduler {
+    pub fn run_slices(
+        &mut self,
+        leaders: &mut BTreeMap<ShardId, impl SliceRunner>,
+        read_clock: &impl Fn() -> Now,
+    ) {
+        let (turn, none) = (SliceBudget::TURN, SliceBudget::default());
+        let create_budget = |foreground| SliceBudget { foreground, ..none };
+        let cost =
+            share_budget(&mut self.foreground, leaders, read_clock, turn.foreground, create_budget);
+        if cost < turn.foreground {
+            self.background_debt = Duration::ZERO;
+        }
+        let budget = turn.background.saturating_sub(self.background_debt);
+        let create_budget = |background| SliceBudget { background, ..none };
+        let cost = share_budget(&mut self.background, leaders, read_clock, budget, create_budget);
+        self.background_debt = (self.background_debt + cost).saturating_sub(turn.background);
+    }
+}
+
+fn is_due(leader: &impl SliceRunner, now: Now) -> bool {
+    leader.get_slice_deadline().is_some_and(|deadline| deadline <= now.monotonic)
+}
+
+/// Gives the due leaders equal parts of `budget`, and others what one leaves. Returns their total cost.
+fn share_budget(
+    queue: &mut FairQueue<ShardId>,
+    leaders: &mut BTreeMap<ShardId, impl SliceRunner>,
+    read_clock: &impl Fn() -> Now,
+    budget: Duration,
+    create_budget: impl Fn(Duration) -> SliceBudget,
+) -> Duration {
+    let mut now = read_clock();
+    for (&shard, leader) in &*leaders {
+        match is_due(leader, now) {
+            true => queue.insert(shard),
+            false => queue.remove(shard),
+        };
+    }
+    let mut total_cost = Duration::ZERO;
+    while total_cost < budget
+        && let Some(shard) = queue.get_first()
+    {
+        let share = ((budget - total_cost) / queue.len() as u32).max(MIN_SLICE_BUDGET);
+        let report = leaders
+            .get_mut(&shard)
+            .filter(|leader| is_due(&**leader, now))
+            .map(|leader| leader.run_slice(now, create_budget(share)))
+            .unwrap_or_default();
+        let cost = report.foreground_cost + report.background_cost;
+        total_cost += cost;
+        // A slice that ends within its budget has no more work of this kind.
+        if cost < share {
+            queue.remove(shard);
+        }
+        queue.charge(shard, (cost.as_nanos() as u64).max(1));
+        now = read_clock();
+    }
+    total_cost
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Has endless work of each kind whose step cost is not zero.
+    #[derive(Default)]
+    struct BusyShard {
+        step_costs: [Duration; 2],
+        total_costs: [Duration; 2],
+        /// The foreground work of a shard that has no endless supply.
+        call_count: u32,
+    }
+
+    impl SliceRunner for BusyShard {
+        fn get_slice_deadline(&self) -> Option<MonotonicTime> {
+            Some(MonotonicTime(0))
+        }
+
+        fn run_slice(&mut self, _: Now, budget: SliceBudget) -> SliceReport {
+            if !budget.foreground.is_zero() {
+                self.call_count = 0;
+            }
+            let budgets = [budget.foreground, budget.background];
+            let [foreground_cost, background_cost] = [0, 1].map(|index| {
+                let (step_cost, mut cost) = (self.step_costs[index], Duration::ZERO);
+                while cost < budgets[index] && !step_cost.is_zero() {
+                    cost += step_cost;
+                }
+                self.total_costs[index] += cost;
+                cost
+            });
+            SliceReport { foreground_cost, background_cost }
+        }
+    }
+
+    fn create_shards(step_costs_us: &[[u64; 2]]) -> BTreeMap<ShardId, BusyShard> {
+        let create_shard = |costs: &[u64; 2]| BusyShard {
+            step_costs: costs.map(Duration::from_micros),
+            ..BusyShard::default()
+        };
+        (0..).map(ShardId).zip(step_costs_us.iter().map(create_shard)).collect()
+    }
+
+    fn read_clock() -> Now {
+        Now { monotonic: MonotonicTime(0), unix_us: 0 }
+    }
+
+    #[test]
+    fn busy_shards_get_equal_time_and_background_work_its_share_whatever_the_steps_cost() {
+        let mut shards = create_shards(&[[5, 0], [250, 0], [0, 10], [0, 4000]]);
+        let mut scheduler = ShardScheduler::default();
+        (0..2000).for_each(|_| scheduler.run_slices(&mut shards, &read_clock));
+        let SliceBudget { foreground, background } = SliceBudget::TURN;
+        for (shard, budget) in shards.values().zip([foreground, foreground, background, background])
+        {
+            let turn_count = shard.total_costs.iter().sum::<Duration>().div_duration_f64(budget);
+            assert!((980.0..1020.0).contains(&turn_count), "turn_count={turn_count}");
+        }
+    }
+
+    #[test]
+    fn call_is_served_in_the_next_turn_although_its_shard_and_others_are_busy() {
+        let mut shards = create_shards(&[[5, 5], [5, 5], [0, 5], [0, 5]]);
+        let mut scheduler = ShardScheduler::default();
+        for turn_index in 0..100 {
+            shards.get_mut(&ShardId(3)).unwrap().call_count += u32::from(turn_index % 5 == 0);
+            scheduler.run_slices(&mut shards, &read_clock);
+            assert_eq!(shards[&ShardId(3)].call_count, 0, "turn_index={turn_index}");
+        }
+    }
+}
