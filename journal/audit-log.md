@@ -18,6 +18,8 @@ A record for each cut or each shard's capture would let a backup token grow the 
 
 At the upgrade, a batch that the control group had stored and its shard had not yet deleted is recorded twice.
 
-A `vouch` or `force-recover` cannot wait for the control group, which may be the group that is down. Its record waits in the node's memory, and is only in that node's log if the process exits first.
+A `vouch` or `force-recover` cannot wait for the control group, which may be the group that is down. Its record at first waited in the node's memory, and was lost if the process exited.
+It is now a metadata value of the node's log, submitted before the override's own writes. The log keeps a prefix, so no stored effect survives without its record, and the response need not wait for a sync.
+Each start resends the records, and their keys make that harmless. A disk that is lost first still loses them.
 
-A review left both that gap and the token `unknown` open. Each needs a stored format to change: a record on the node's disk, and a token in each pipelined message.
+The token `unknown` remains. It needs a token in each pipelined message.

@@ -53,3 +53,22 @@ Stored sessions name only a token. A shard's leader learns the clients from the 
 stand-in for its client. The keys of a token that was revoked before the upgrade of a running cluster are lost, as are the restored keys for a token that was created before the restore.
 
 The review also suspected that a resend after the acknowledgement could be refused as stale and reported as "not found". It cannot: the client then sends only `Fetch`.
+
+## One request on two components
+
+A shard refused every keyed call whose [cached target](sequential-requests.md#names) had ended, stored key or not, so that a key reused for the successor would reach it. But if the acknowledgement
+of a saved call was lost, and the name moved before the node's own resend, that resend was refused too, and the node ran the call again on the successor.
+
+| Option; only the last was built | Verdict |
+|---|---|
+| Answer any stored key first | The earlier fault: a new request gets the predecessor's outcome. |
+| Answer it first only for a resend | The same fault, if a new request is resent. |
+| Verify the name before each keyed call | Two commits for each. |
+| Report an unknown outcome | The caller repeats the request, which then runs on the successor. |
+| Store the trace ID with each result | Exact, but a new field or row for every keyed call. |
+| Put 24 bits of the trace ID's hash into the 64-bit fingerprint | Built. A resend keeps its trace ID, and a new request has another. Stored fingerprints stay valid, since 40 bits are compared. |
+
+A new request is mistaken for a resend once in 16 million, and only if it has the same key and arguments and reaches a node with a stale name.
+If the keyed session ends during a request and the name has moved as well, the node reports an unknown outcome instead of trying the successor.
+
+A caller's own repetition after `deploy` still runs on the successor. Its bytes are those of a new request, and version 1 documented that a key belongs to one component.

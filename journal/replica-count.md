@@ -43,8 +43,24 @@ Without seeds and without a reachable peer, the files are those of a legitimate 
 | Found only within a day of the certificate's issue | Covers most replacements, but depends on the wall clock, and misses old images too. |
 | Detect the fork at the first contact | Built. A cluster's only node issues every map, so a peer with a newer one proves a fork. The node drops the packet, marks its store and stops. |
 
-Clients that reach the node meanwhile still get wrong answers, but the real groups never see its logs. The fork goes undetected if it has issued at least as many maps as the real cluster,
-or if the old image already lists other nodes.
+Clients that reach the node meanwhile still get wrong answers, but the real groups never see its logs.
+
+### What evidence can exist
+
+Take a run in which the single node is stopped and started again, and one in which it is imaged, the cluster grows, and the image starts out of its peers' reach. The node's
+files and inputs are the same in both, as are those of a client from before the growth. It must serve in the first, so it serves in the second. Only something written after
+the growth, to a place that the image does not replace, can tell them apart. So the remaining work was to write evidence wherever it can survive.
+
+| Old files | Evidence |
+|---|---|
+| A copy of the node's directory from `cluster init` | The seeds that `--add` writes there. |
+| An old `store/` on the same machine, whose operator never copied the new `node.toml` | There was none. The node now writes `learned-seeds` beside the store when its map first lists a peer. |
+| An image of the whole machine | None can exist until a peer makes contact. The manual says to delete such images. |
+
+That contact was no proof if the fork had issued at least as many maps as the real cluster, and the real nodes would then have adopted the fork's map. The map's version now rises by 2^32 when a cluster gains
+its second node. A fork that grows too, and a cluster that grew under version 1, still lack that proof.
+
+Having `--add` replace the founder's certificate, so that updated clients refuse the image, was only reasoned about: they would also refuse the running founder until its restart.
 
 ## Removed nodes
 
@@ -52,4 +68,12 @@ A removed node's ID could not join again, but its certificate still opened links
 revocation list for TLS. The certificate already proves the ID and the map already lists removed IDs, so the host refuses the ID instead, which also covers renewed
 certificates. The node used to learn of its removal from the map, and now gets a notice. `cluster init --add` reused the highest ID once its directory was deleted, and now records it.
 
-Clients, and a node with an empty disk, have no map and still accept that certificate. Only a new authority revokes it for them.
+Clients, and a node with an empty disk, have no map, and accepted that certificate until the whole authority was replaced, which takes three rolling restarts.
+
+| Option for them; only the last was built | Verdict |
+|---|---|
+| A revocation list, or removed IDs, in `client.toml` | Released clients refuse unknown fields, and `curl` and browsers would ignore it. |
+| Verify `node-N.vatwork` for each learned address | Does nothing for the configured endpoints, which get the token first. |
+| Reissue the authority's certificate with the same key, and a name constraint that excludes `node-N.vatwork` | Built. It is ordinary X.509, and no other certificate changes. |
+
+A client still needs the new `ca.pem`: nothing else can tell a client that talks only to the removed node.

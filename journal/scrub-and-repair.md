@@ -44,6 +44,9 @@ disk is wrong too: an only replica would serve with a known loss, and two such l
 entries from one side of the gap, and gets a durable mark. A marked replica follows the same rule, but answers as a lost one until it has caught up. That only adds
 waiting to what the model checks. The randomized test now marks and truncates a third of its old logs.
 
+Marking fewer shards was considered again. The lost frame may hold any shard's vote, so only a shard whose replica record was rewritten after the gap could go unmarked, and that takes an election.
+Knowing the frame's shards would need a second copy of that list in the next frame, which changes the log's format. The mark costs a catch-up and never an answer, so it stays.
+
 ## Damage that passed for a torn write
 
 The audit then truncated the newest segment of an only replica, which served 582 of 600 acknowledged entries. The code had called this

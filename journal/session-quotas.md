@@ -50,3 +50,8 @@ it starts and when the tokens change. A session that two tokens of a client have
 
 - A session that closes before another shard's first report of its large messages arrives is not charged for them. Only that target's queue limit bounds them.
 - Quotas apply in each shard, so a client's total is the quota times the number of shards.
+
+## The default was a rate limit
+
+A day of keys reached 16 GiB at 770 calls/s, where version 1 served 14,500 until its disk was full. A larger constant would let one client fill a small disk further, so the default now follows the
+disks as a component's quota does: twice the available space. It never falls below 16 GiB, because a shrinking quota drops outcomes, and a full disk must not do that to a small client.

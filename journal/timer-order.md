@@ -68,3 +68,21 @@ A component had a timer of 2.5 or 4 s and a longer backlog from the sender that 
 11 s after the deadline: from Python's `send` and `start_call` and from a component, each in the same and in another shard, from HTTP with and without sessions, and from the command line.
 
 A timer that was already queued in a store of version 1 stays among the notifications, and so has no such order.
+
+## What the promise covers
+
+The promise is about "every message that was saved for its component". Two kinds of event looked like exceptions.
+
+**An upgrade's rejections** are not messages, and nobody has been told that they are saved. A timeout that runs before one tells its component what the rejection would: the outcome is unknown.
+Waiting would also tie every timer of a waiter to the length of another component's storm.
+
+**A call that a session in another shard has acknowledged** is saved in the sense of exactly-once delivery, but not yet for its component. This gap is real, and lasts one commit unless a shard is unavailable.
+Under a partition either the timer or the acknowledgement must wait, and it cannot be the timer. These were reasoned about, and none is built:
+
+| Way to make the acknowledgement wait | Cost |
+|---|---|
+| Withhold `Accepted` | As above: one unavailable shard fills the session's window. |
+| `wait_for_ack` sends a probe with a receipt | Released programs call it in loops, and after closing the session. Each would pay a round trip, or fail. |
+| A new response that opens the window, and `Accepted` once the channel has acknowledged the call | Right, and cheap for calls that are answered soon. It changes the protocol, both clients and the meaning of `wait_for_ack` during an outage. |
+
+Until then, a caller who races a deadline has three exact means: `send`, a session in the target's shard, which HTTP and `SessionPool` use by default, or any `send` after the call.

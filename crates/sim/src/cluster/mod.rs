@@ -74,6 +74,8 @@ pub struct Cluster {
     pub client: Client,
     /// The requests that have been refused, whether or not the client has resent them.
     pub refused_request_ids: BTreeSet<u64>,
+    /// The longest turn so far, and its node. Turns take time after [`Self::limit_resources`].
+    pub longest_turn: (Duration, NodeId),
     pub commit_log: Arc<Mutex<CommitLog>>,
     pub random: ChaCha8Rng,
     config: ClusterConfig,
@@ -109,6 +111,7 @@ impl Cluster {
             network: Network::default(),
             client: Client::default(),
             refused_request_ids: BTreeSet::new(),
+            longest_turn: (Duration::ZERO, NodeId(1)),
             commit_log: Arc::default(),
             random: ChaCha8Rng::seed_from_u64(config.seed),
             config,
@@ -255,6 +258,7 @@ impl Cluster {
         let outputs = process.run_turn(time, &self.disks[&node], &timing, random);
         let is_limited = self.link_queues.is_some();
         let time = if is_limited { process.extend_turn() } else { time };
+        self.longest_turn = self.longest_turn.max((time.duration_since(self.time), node));
         if !self.stalled_disks.contains(&node) {
             process.start_disk_writes(time, &self.disks[&node], &timing, is_limited, random);
         }

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, fmt, time::Duration};
 
 use vatwork_abi::codec::Slot;
-use vatwork_types::{MonotonicTime, request::Response};
+use vatwork_types::{MonotonicTime, NodeId, request::Response};
 
 use super::guest::Script;
 
@@ -85,6 +85,8 @@ pub struct IsolationReport {
     /// How long the offence took, or the stage that it did not complete.
     pub duration: Result<Duration, String>,
     pub election_count: u64,
+    /// With its node, which leads the shard of that number. It tells a stalled thread from a queue.
+    pub longest_turn: (Duration, NodeId),
     pub bystanders: Vec<BystanderReport>,
 }
 
@@ -117,6 +119,8 @@ impl fmt::Display for IsolationReport {
         let max_latency = self.bystanders.iter().map(|report| report.max_latency).max();
         let (max_latency, limit) = (max_latency.unwrap_or_default(), self.get_latency_limit());
         write!(formatter, "{}max_latency={max_latency:.1?} limit={limit:.1?}", self.variation)?;
+        let (turn_duration, node) = self.longest_turn;
+        write!(formatter, " longest_turn={turn_duration:.1?} node={node}")?;
         if let Ok(duration) = self.duration {
             write!(formatter, " duration={duration:.0?}")?;
         }

@@ -306,6 +306,7 @@ impl Scenario {
         self.run_for(CLEANUP_DURATION);
         IsolationReport {
             election_count: self.sum_terms() - start_term_sum,
+            longest_turn: self.cluster.longest_turn,
             variation: self.variation,
             duration,
             bystanders: self.bystanders.into_reports(self.cluster.time),
