@@ -359,3 +359,49 @@ fn prefetched_snapshot_stops_at_damage_and_the_store_keeps_serving() {
     assert_eq!(Vec::from_iter(damaged_shards.try_iter()), [shard]);
     assert_eq!(state.create_reader(shard).get(&[0]), model.create_reader(shard).get(&[0]));
 }
+
+fn measure_table_bytes(directory: &Path) -> u64 {
+    let paths = fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
+    let tables = paths.filter(|path| path.extension().is_some_and(|extension| extension == "sst"));
+    tables.filter_map(|path| Some(fs::metadata(path).ok()?.len())).sum()
+}
+
+#[test]
+fn space_of_deleted_rows_returns_without_further_writes() {
+    const ROW_BYTES: usize = 64 << 10;
+    const ROW_COUNT: u16 = 600;
+    let directory = tempdir().unwrap();
+    let options = StateOptions { memtable_bytes: 256 << 20, ..STATE_OPTIONS };
+    let store = RocksState::open(directory.path(), OpenMode::Create, options).unwrap();
+    let (mut random, mut value) = (ChaCha8Rng::seed_from_u64(1), vec![0; ROW_BYTES]);
+    let create_key = |table: u8, index: u16| [&[table][..], &index.to_be_bytes()].concat();
+    let (mut insertions, mut deletions) = (WriteSet::default(), WriteSet::default());
+    for index in 0..ROW_COUNT {
+        for table in [1, 2, 3] {
+            random.fill(&mut value[..]);
+            insertions.push(Write::Put { key: &create_key(table, index), value: &value });
+        }
+        deletions.push(Write::Delete { key: &create_key(1, index) });
+    }
+    deletions.push(Write::DeleteRange { start: &[2], end: &[3] });
+    let wait_until = |condition: &dyn Fn() -> bool| {
+        let deadline = Instant::now() + TIMEOUT;
+        while !condition() {
+            assert!(
+                Instant::now() < deadline,
+                "table_bytes={}",
+                measure_table_bytes(directory.path())
+            );
+            thread::sleep(Duration::from_millis(20));
+        }
+    };
+    for (index, write_set) in (1..).zip([insertions, deletions]) {
+        let applied = AppliedState { index, metadata: Bytes::new() };
+        store.apply_write_sets(SHARDS[1], &[write_set.into_bytes()], &applied);
+        store.request_flush();
+        wait_until(&|| store.get_flushed_index(SHARDS[1]) == index);
+    }
+    let live_bytes = ROW_BYTES as u64 * u64::from(ROW_COUNT);
+    wait_until(&|| measure_table_bytes(directory.path()) < live_bytes + live_bytes / 4);
+    assert_eq!(store.create_reader(SHARDS[1]).get(&create_key(3, ROW_COUNT - 1)), Some(value));
+}

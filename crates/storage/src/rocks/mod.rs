@@ -3,6 +3,7 @@
 mod compaction_pacer;
 mod database;
 pub(crate) mod failure;
+mod garbage;
 mod salvage;
 mod space;
 mod state;

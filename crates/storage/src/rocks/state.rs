@@ -17,6 +17,7 @@ use std::{
 };
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use rocksdb::{
     BlockBasedIndexType, BlockBasedOptions, Cache, DB, DBCompressionType, DataBlockIndexType,
     Options, ReadOptions, ReadTier, Snapshot, WriteBatch, WriteOptions,
@@ -33,6 +34,7 @@ use super::{
         try_scan_rows,
     },
     failure::{exit_on_corruption, is_damage, unwrap_or_exit},
+    garbage::Deletions,
     space::SpaceReclaimer,
     tombstones::{create_bounded_options, find_scan_end},
 };
@@ -62,6 +64,7 @@ pub struct RocksState {
     damage_listener: OnceLock<DamageListener>,
     /// Even starting a flush can wait for earlier ones, so a separate thread does it.
     flusher: Option<(SyncSender<()>, JoinHandle<()>)>,
+    deletions: Arc<Mutex<Deletions>>,
     _reclaimer: SpaceReclaimer,
 }
 
@@ -76,9 +79,11 @@ impl RocksState {
         let database = Arc::new(open_database(directory, options.clone(), mode)?);
         let mut write_options = WriteOptions::default();
         write_options.disable_wal(true);
+        let deletions = Arc::<Mutex<Deletions>>::default();
         Ok(Self {
             flusher: Some(start_flusher(database.clone())),
-            _reclaimer: SpaceReclaimer::start(database.clone()),
+            _reclaimer: SpaceReclaimer::start(database.clone(), deletions.clone()),
+            deletions,
             database,
             options,
             cache,
@@ -136,6 +141,7 @@ impl RocksState {
         let byte_count: usize = write_sets.iter().map(|write_set| write_set.as_ref().len()).sum();
         let mut batch = WriteBatch::with_capacity_bytes(byte_count + byte_count / 4 + 128);
         let mut key_buffer = encode_key(shard, ROW_TAG, &[]);
+        let mut deletions = self.deletions.lock();
         let mut add_write = |write: Write<'_>| {
             key_buffer.truncate(PREFIX_BYTES);
             key_buffer.extend_from_slice(write.get_first_key());
@@ -143,9 +149,14 @@ impl RocksState {
                 Write::Put { value, .. } | Write::Insert { value, .. } => {
                     batch.put(&key_buffer, value)
                 }
-                Write::Delete { .. } => batch.delete(&key_buffer),
+                Write::Delete { .. } => {
+                    deletions.record_key(&key_buffer);
+                    batch.delete(&key_buffer);
+                }
                 Write::DeleteRange { start, end } if start < end => {
-                    batch.delete_range(&key_buffer, &encode_key(shard, ROW_TAG, end));
+                    let end = encode_key(shard, ROW_TAG, end);
+                    deletions.record_range(&self.database, &key_buffer, &end);
+                    batch.delete_range(&key_buffer, &end);
                 }
                 Write::DeleteRange { .. } => {}
             }
@@ -280,6 +291,7 @@ impl StateStore for RocksState {
     fn clear_shard(&self, shard: ShardId) {
         let mut batch = WriteBatch::default();
         let keys = get_shard_keys(shard);
+        self.deletions.lock().record_range(&self.database, &keys.start, &keys.end);
         batch.delete_range(keys.start, keys.end);
         self.write_batch(batch);
     }
