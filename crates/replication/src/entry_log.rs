@@ -1,6 +1,6 @@
 //! One replica's view of its entries in the shared log: the raft-rs `Storage`.
 
-use std::{collections::VecDeque, ops::Range, sync::Arc};
+use std::{cell::Cell, collections::VecDeque, ops::Range, sync::Arc};
 
 use raft::{
     GetEntriesContext, RaftState, StorageError,
@@ -25,6 +25,10 @@ const MAX_CHECKPOINT_INTERVAL_BYTES: u64 = 8 << 10;
 /// The least number of checkpoints in `max_log_bytes` or `max_unsynced_bytes` of entries.
 const MIN_CHECKPOINT_COUNT: u64 = 16;
 const LOAD_CHUNK_BYTES: usize = 1 << 20;
+/// What a leader reads from the store for its followers between two steps, unless one entry is larger.
+/// Each entry is a read of its own, and counts as at least `MIN_READ_BYTES`.
+const READ_BUDGET_BYTES: u64 = 128 << 10;
+const MIN_READ_BYTES: u64 = 1 << 10;
 
 /// The total size of all entries up to `index`, from an arbitrary origin.
 #[derive(Clone, Copy)]
@@ -51,6 +55,7 @@ pub(crate) struct EntryLog {
     cached_bytes: u64,
     memberships: Vec<Membership>,
     pub part_runs: PartRuns,
+    read_budget_bytes: Cell<u64>,
 }
 
 fn get_entry_size(entry: &LogEntry) -> u64 {
@@ -74,6 +79,7 @@ impl EntryLog {
             cached_bytes: 0,
             memberships: Vec::new(),
             part_runs: PartRuns::default(),
+            read_budget_bytes: Cell::new(READ_BUDGET_BYTES),
         }
     }
 
@@ -224,6 +230,28 @@ impl EntryLog {
         }
         entries
     }
+
+    /// Whether an append to a follower may have been postponed.
+    pub fn is_read_budget_exhausted(&self) -> bool {
+        self.read_budget_bytes.get() == 0
+    }
+
+    pub fn renew_read_budget(&mut self) {
+        self.read_budget_bytes.set(READ_BUDGET_BYTES);
+    }
+
+    /// Like [`Self::read_entries`]. Returns `None` if the entries are not cached and the budget is spent.
+    fn read_within_budget(&self, indexes: Range<u64>, max_bytes: u64) -> Option<Vec<LogEntry>> {
+        if indexes.start >= self.get_first_cached_index() {
+            return Some(self.read_entries(indexes, max_bytes));
+        }
+        let budget_bytes = Some(self.read_budget_bytes.get()).filter(|bytes| *bytes > 0)?;
+        let end = indexes.end.min(indexes.start + budget_bytes.div_ceil(MIN_READ_BYTES));
+        let entries = self.read_entries(indexes.start..end, max_bytes.min(budget_bytes));
+        let costs = entries.iter().map(|entry| get_entry_size(entry).max(MIN_READ_BYTES));
+        self.read_budget_bytes.set(budget_bytes.saturating_sub(costs.sum()));
+        Some(entries)
+    }
 }
 
 impl raft::Storage for EntryLog {
@@ -236,9 +264,15 @@ impl raft::Storage for EntryLog {
         low: u64,
         high: u64,
         max_size: impl Into<Option<u64>>,
-        _context: GetEntriesContext,
+        context: GetEntriesContext,
     ) -> raft::Result<Vec<Entry>> {
-        let entries = self.read_entries(low..high, max_size.into().unwrap_or(u64::MAX));
+        let max_bytes = max_size.into().unwrap_or(u64::MAX);
+        // Only an append to a follower can wait.
+        let entries = match context.can_async() {
+            true => self.read_within_budget(low..high, max_bytes),
+            false => Some(self.read_entries(low..high, max_bytes)),
+        };
+        let entries = entries.ok_or(StorageError::LogTemporarilyUnavailable)?;
         Ok((low..).zip(entries).map(convert_to_raft_entry).collect())
     }
 

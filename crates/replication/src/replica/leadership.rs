@@ -147,7 +147,8 @@ impl Replica {
             || self.get_unsynced_bytes() > config.max_unsynced_bytes
     }
 
-    /// Sends each follower the entries that it has not been sent, as far as its window allows.
+    /// Sends each follower the entries that it has not been sent, as far as its window and the budget
+    /// for reads allow.
     pub(super) fn replicate_new_entries(&mut self) {
         let indexes = self.raft.raft_log.first_index()..=self.raft.raft_log.last_index();
         for &follower in self.leadership.followers.keys() {
@@ -155,8 +156,24 @@ impl Replica {
                 && !progress.is_paused()
                 && indexes.contains(&progress.next_idx)
             {
+                let next_index = progress.next_idx;
                 self.raft.send_append(follower.to_raft_id());
+                if self.get_progress(follower).next_idx == next_index {
+                    break;
+                }
             }
+        }
+    }
+
+    /// A follower catches up in many short steps, so that its leader's thread keeps serving.
+    fn continue_catch_up(&mut self) {
+        let is_postponed = self.raft.store().is_read_budget_exhausted();
+        self.raft.mut_store().renew_read_budget();
+        if is_postponed {
+            self.replicate_new_entries();
+        }
+        if self.raft.store().is_read_budget_exhausted() {
+            self.schedule_immediate_step();
         }
     }
 
@@ -276,6 +293,7 @@ impl Replica {
             self.advance_handover(environment);
             self.advance_probes(environment);
             self.advance_outgoing_snapshots(environment);
+            self.continue_catch_up();
         }
     }
 

@@ -140,3 +140,31 @@ fn spare_voter_replaces_any_stalled_disk_after_one_delay() {
         assert!((0..20).all(|_| measure_commit_ms(&mut cluster) < 20), "node={node}");
     }
 }
+
+#[test]
+fn leader_reads_a_bounded_number_of_entries_in_each_step_for_a_rejoining_follower() {
+    let mut cluster = Cluster::new(1, 3, Default::default());
+    cluster.add_group(SHARD, create_node_set(1..=3));
+    cluster.start_all_nodes();
+    cluster.wait_until_converged();
+    cluster.crash_node(NODE_3);
+    cluster.run_for_ms(2000);
+    let mut last_index = 0;
+    for _ in 0..20_000 {
+        last_index = cluster.get_replicator(NODE_1).propose(SHARD, Bytes::new()).unwrap();
+    }
+    cluster.wait_until(|cluster| cluster.get_status(NODE_1).applied_index == last_index);
+    cluster.start_node(NODE_3);
+    let count_reads =
+        |cluster: &mut Cluster| cluster.get_node(NODE_1).disk.log.get_read_entry_count();
+    let (first_count, mut max_step_count) = (count_reads(&mut cluster), 0);
+    let mut previous_count = first_count;
+    let duration_ms = cluster.wait_until(|cluster| {
+        let count = count_reads(cluster);
+        max_step_count = max_step_count.max(count - std::mem::replace(&mut previous_count, count));
+        cluster.get_status(NODE_3).applied_index == last_index
+    });
+    assert!(previous_count - first_count >= 20_000);
+    assert!(max_step_count <= 256, "max_step_count={max_step_count}");
+    assert!(duration_ms < 1000, "duration_ms={duration_ms}");
+}

@@ -20,6 +20,7 @@ struct LogState {
     durable: LogContents,
     durable_sequence: LogSequence,
     unsynced_batches: VecDeque<Vec<LogRecord>>,
+    read_entry_count: usize,
 }
 
 #[derive(Clone, Default)]
@@ -77,6 +78,11 @@ impl MemoryLog {
         self.0.lock().get_submitted_sequence()
     }
 
+    /// The number of entries that have been read.
+    pub fn get_read_entry_count(&self) -> usize {
+        self.0.lock().read_entry_count
+    }
+
     pub fn has_unsynced_batches(&self) -> bool {
         !self.0.lock().unsynced_batches.is_empty()
     }
@@ -127,7 +133,7 @@ impl LogStore for MemoryLog {
     }
 
     fn read_entries(&self, shard: ShardId, indexes: Range<u64>, max_bytes: usize) -> Vec<LogEntry> {
-        let state = self.0.lock();
+        let mut state = self.0.lock();
         let mut entries = Vec::new();
         let mut byte_count = 0;
         for index in indexes {
@@ -138,6 +144,7 @@ impl LogStore for MemoryLog {
                 break;
             }
         }
+        state.read_entry_count += entries.len();
         entries
     }
 
