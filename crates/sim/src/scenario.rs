@@ -194,6 +194,7 @@ fn generate_kernel_config(random: &mut impl Rng) -> KernelConfig {
     if random.random() {
         (body_sharing.min_body_bytes, body_sharing.chunk_bytes) =
             choose_value(random, [(1, 512), (32, 4096)]);
+        body_sharing.max_unspilled_bytes = choose_value(random, [0, 500, 100_000]);
     }
     KernelConfig {
         body_sharing,

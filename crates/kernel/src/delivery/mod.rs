@@ -15,6 +15,7 @@ use crate::{
     delivery::dead_letters::{describe_reason, truncate_text},
     identity::{HolderId, Identity},
     lifecycle::upgrade::StartPlan,
+    references::bodies::records::is_body_name,
     scheduler::WorkClass,
     storage::{
         encode,
@@ -39,10 +40,18 @@ pub enum Purpose {
 
 /// A delivery in progress. Dropping it has no effect, except that its names stay used.
 pub struct ActiveDelivery {
-    execution: Box<dyn Execution>,
+    /// `None` once the guest has finished, while its transaction spills.
+    execution: Option<Box<dyn Execution>>,
     transaction: Transaction,
     pub lane: Lane,
     pub purpose: Purpose,
+}
+
+impl ActiveDelivery {
+    /// Whether its commit may need the entry of `name`, even if nothing counts that.
+    pub fn may_use_name(&self, name: LocalName) -> bool {
+        !is_body_name(name) || self.transaction.has_spilled_body(name)
+    }
 }
 
 impl Kernel {
@@ -152,12 +161,15 @@ impl Kernel {
     ) {
         let input = encode(&transaction.describe_delivery(event));
         self.store.add_cost(input.len() as u64);
-        let execution = module.begin_execution(input, self.config.execution_limits);
+        let execution = Some(module.begin_execution(input, self.config.execution_limits));
         let component = transaction.get_holder();
         self.resume_delivery(component, ActiveDelivery { execution, transaction, lane, purpose });
     }
 
     fn resume_delivery(&mut self, component: HolderId, mut delivery: ActiveDelivery) {
+        let Some(execution) = &mut delivery.execution else {
+            return self.resume_spill(component, delivery);
+        };
         let [quota_bytes, trap_quota_bytes] = match delivery.purpose {
             // An upgrade that waited for disk space would block a termination behind it.
             Purpose::Start(_) => [self.get_start_quota(component); 2],
@@ -165,7 +177,7 @@ impl Kernel {
         };
         let mut scope = self.open_scope(&mut delivery.transaction);
         let mut output_bytes = 0;
-        let (result, fuel_used) = match delivery.execution.resume(&mut scope) {
+        let (result, fuel_used) = match execution.resume(&mut scope) {
             ExecutionStatus::Yielded => {
                 self.store.add_cost(self.config.execution_limits.slice_fuel / FUEL_PER_NS);
                 return self.park_delivery(component, delivery);
@@ -186,6 +198,11 @@ impl Kernel {
             (result, false)
         };
         self.store.add_cost(fuel_used.min(self.config.execution_limits.slice_fuel) / FUEL_PER_NS);
+        if matches!((&result, &delivery.purpose), (Ok(None), Purpose::Event))
+            && self.begin_spill(&mut delivery.transaction)
+        {
+            return self.park_delivery(component, ActiveDelivery { execution: None, ..delivery });
+        }
         let ActiveDelivery { transaction, lane, purpose, .. } = delivery;
         let trap_policy = transaction.get_version().manifest.on_trap;
         let result = match result {
@@ -203,6 +220,16 @@ impl Kernel {
             Purpose::Migration(_) => self.finish_migration_step(component, result),
             Purpose::RestoreHook => self.finish_restore_hook(component, result),
         }
+    }
+
+    fn resume_spill(&mut self, component: HolderId, mut delivery: ActiveDelivery) {
+        if !self.run_spill_step(&mut delivery.transaction) {
+            return self.park_delivery(component, delivery);
+        }
+        let ActiveDelivery { transaction, lane, .. } = delivery;
+        let trap_policy = transaction.get_version().manifest.on_trap;
+        self.store.count_copy(transaction.get_staged_bytes());
+        self.finish_event(component, lane, trap_policy, Ok(transaction));
     }
 
     fn finish_event(

@@ -31,7 +31,9 @@ impl Kernel {
             }
             &Event::Notification { watcher, .. } => {
                 let row = self.store.get(WatcherKey(holder, watcher));
-                (None, row.map(|row| format_slots(&row.context.value, ToString::to_string)))
+                let context = row.map(|row| row.context.clone());
+                let context = context.map(|record| self.store.inline_record(record));
+                (None, context.map(|record| format_slots(&record.value, ToString::to_string)))
             }
             Event::Migration(_) => (None, None),
         };

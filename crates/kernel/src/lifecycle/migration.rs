@@ -83,7 +83,7 @@ fn search_page<K: Key>(
         };
         (!is_current).then(|| {
             range.start = key.to_bytes();
-            let record = version.restore_schema_version(Some(schema), record);
+            let record = version.restore_schema_version(Some(schema), store.inline_record(record));
             (MigrationTarget { location, schema, current_version }, record)
         })
     })

@@ -106,7 +106,8 @@ impl Kernel {
 
     /// A transaction in progress may have validated the name of an entry.
     fn is_garbage_postponed(&self, garbage: &Garbage) -> bool {
-        matches!(garbage, Garbage::Entry(holder, _) if self.executions.yielded.contains_key(holder))
+        let Garbage::Entry(holder, name) = garbage else { return false };
+        self.executions.yielded.get(holder).is_some_and(|delivery| delivery.may_use_name(*name))
     }
 
     fn store_garbage(&mut self, garbage: Garbage) {

@@ -8,7 +8,8 @@ use vatwork_abi::{LocalName, Record};
 use super::rows::SchemaIndex;
 use crate::{
     names::{DURABLE, get_lifetime},
-    quota::{IMPORT_BYTES, ROW_BYTES, SPAWN_BYTES, get_value_bytes},
+    quota::{IMPORT_BYTES, ROW_BYTES, SPAWN_BYTES},
+    references::bodies::records::measure_record,
 };
 
 /// Transient counts cover the current incarnation only.
@@ -119,7 +120,9 @@ impl RecordRole {
             Self::Watcher { promise_count, .. } => ROW_BYTES * promise_count as u64,
             Self::Timer(_) => ROW_BYTES,
         };
-        ROW_BYTES + (index_bytes + get_value_bytes(&record.value)).next_multiple_of(ROW_BYTES)
+        let (body_bytes, slot_count) = measure_record(record);
+        let value_bytes = body_bytes as u64 + ROW_BYTES * slot_count as u64;
+        ROW_BYTES + (index_bytes + value_bytes).next_multiple_of(ROW_BYTES)
     }
 }
 

@@ -50,7 +50,8 @@ impl Scope<'_> {
         let object = self.find_object(target.name).ok().flatten().cloned();
         let Object { kind, record } = object.expect("a message keeps its target alive");
         let version = &self.transaction.version;
-        let record = version.restore_schema_version(Some(kind), record.ok_or(Reason::Revoked)?);
+        let record = self.store.inline_record(record.ok_or(Reason::Revoked)?);
+        let record = version.restore_schema_version(Some(kind), record);
         let (kind, method) = (get_schema_name(&version.schemas, kind).to_owned(), message.method);
         if version.manifest.find_kind(&kind).and_then(|kind| kind.find_method(&method)).is_none() {
             return Err(Reason::NoSuchMethod { kind, method });
@@ -90,11 +91,12 @@ impl Scope<'_> {
         }
         let handler =
             get_schema_name(&self.transaction.version.schemas, watcher.handler).to_owned();
+        let context = self.store.inline_record(watcher.context);
         if let Some(reads) = &mut self.transaction.reads {
-            reads.context = Some((watcher.handler, watcher.context.clone()));
+            reads.context = Some((watcher.handler, context.clone()));
         }
         let context =
-            self.transaction.version.restore_schema_version(Some(watcher.handler), watcher.context);
+            self.transaction.version.restore_schema_version(Some(watcher.handler), context);
         Ok(Event::Notification { handler, context, outcomes })
     }
 

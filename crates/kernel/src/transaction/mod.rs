@@ -10,6 +10,7 @@ mod envelope;
 mod messaging;
 mod preservation;
 mod quota;
+mod spill;
 mod state;
 mod translation;
 
@@ -197,8 +198,12 @@ pub struct Transaction {
     changes: Box<Changes>,
     /// Present if stored records may hold fields that the module does not know.
     reads: Option<Box<ReadSet>>,
+    /// Present once the guest has finished, if its bodies are stored ahead of the commit.
+    spill: Option<Box<spill::Spill>>,
     staged_count: usize,
     staged_bytes: usize,
+    /// The part of `staged_bytes` that the commit does not write: repeated and spilled bodies.
+    shared_bytes: usize,
     total_cost_ns: u64,
 }
 
@@ -222,8 +227,10 @@ impl Transaction {
             is_root_unwritten: false,
             changes,
             reads: has_unknown_fields.then(Box::default),
+            spill: None,
             staged_count: 0,
             staged_bytes: 0,
+            shared_bytes: 0,
             total_cost_ns: 0,
         }
     }
@@ -233,7 +240,7 @@ impl Transaction {
     }
 
     pub fn get_staged_bytes(&self) -> usize {
-        self.staged_bytes
+        self.staged_bytes.saturating_sub(self.shared_bytes)
     }
 
     pub fn get_version(&self) -> &Version {
@@ -341,10 +348,10 @@ impl<'a> Scope<'a> {
 
     /// Large bodies are hashed here, where the guest can yield, and kept once.
     fn stage_effect(&mut self, mut effect: Effect) {
-        let Transaction { component, changes, .. } = self.transaction;
+        let Transaction { component, changes, shared_bytes, .. } = self.transaction;
         let mut share_value = |value: &mut _| {
             if let Some((body, bytes)) = self.store.take_body(component, value) {
-                changes.bodies.entry(body).or_insert(bytes);
+                *shared_bytes += changes.bodies.insert(body, bytes).map_or(0, |bytes| bytes.len());
             }
         };
         match &mut effect {

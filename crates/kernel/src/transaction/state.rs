@@ -14,6 +14,7 @@ use super::{
 use crate::{
     names::{DURABLE, is_root},
     quota::get_value_bytes,
+    references::bodies::records::measure_record,
     storage::{
         Key, KeyRange, MAX_PAGE_BYTES,
         rows::{Collection, Object, Referent},
@@ -71,6 +72,7 @@ impl Scope<'_> {
         let Some(Object { kind, record: Some(record) }) = self.find_object(name)?.cloned() else {
             return Ok(SyscallResult::Absent);
         };
+        let record = self.store.inline_record(record);
         let record = self.transaction.version.restore_schema_version(Some(kind), record);
         let kind = get_schema_name(&self.transaction.version.schemas, kind).to_owned();
         Ok(SyscallResult::Object { kind, record })
@@ -170,6 +172,7 @@ impl Scope<'_> {
         record: Record,
         access: ElementAccess,
     ) -> Result<Record, Trap> {
+        let record = self.store.inline_record(record);
         if self.transaction.version.stamps.is_none() {
             return Ok(record);
         }
@@ -250,7 +253,14 @@ impl Scope<'_> {
             }
             stored_limit = (2 * stored_limit).min(MAX_PAGE_LENGTH);
         }
-        let entries = page.into_iter().take(limit).map(|(key, record)| {
+        // The row of a spilled record is small, so the page is bounded again by what it will hold.
+        let mut spilled_bytes = 0;
+        let entries = page.into_iter().take(limit).take_while(|(_, record)| {
+            let added_bytes = measure_record(record).0.saturating_sub(record.value.body.len());
+            spilled_bytes += added_bytes;
+            spilled_bytes - added_bytes < MAX_PAGE_BYTES
+        });
+        let entries = entries.map(|(key, record)| {
             let record = self.export_element(name, &key, record, ElementAccess::Read)?;
             Ok((ByteBuf::from(key), record))
         });

@@ -9,7 +9,7 @@ use super::{NewImport, Scope, Staged, Trap, check_limit};
 use crate::{
     identity::{Identity, ObjectId, PromiseId, Resolver, map_value},
     names::{DURABLE, has_ended},
-    references::bodies::{BodySlot, measure_value},
+    references::bodies::{BodySlot, measure_value, records::is_body_name},
     storage::{
         rows::{HeldResolver, Referent, SchemaIndex},
         schema::{EntryKey, ImportNameKey},
@@ -88,7 +88,7 @@ impl Scope<'_> {
     }
 
     pub(super) fn get_stored_referent(&mut self, name: LocalName) -> Result<&Referent, Trap> {
-        let entry = self.store.get(EntryKey(self.holder, name));
+        let entry = self.store.get(EntryKey(self.holder, name)).filter(|_| !is_body_name(name));
         entry.map(|entry| &entry.referent).ok_or_else(|| describe_unknown_name(name))
     }
 

@@ -1,9 +1,13 @@
 //! A large value is stored and sent once, however often it is used.
 
+mod bulk_writes;
+
 use vatwork_abi::{codec::Slot, *};
 use vatwork_kernel::KernelConfig;
 use vatwork_types::{
-    request::{RequestError, Response},
+    ComponentId, Epoch, ShardId,
+    inspect::{Query, Report},
+    request::{RequestError, Response, ShardRequest},
     session::*,
 };
 
@@ -92,8 +96,8 @@ fn is_large(response: &Response) -> bool {
         if error.body.len() > VALUE_BYTES)
 }
 
-fn count_bodies(client: &Client) -> u64 {
-    let row_counts = client.audit_state().table_row_counts;
+fn count_bodies(cluster: &Cluster) -> u64 {
+    let row_counts = cluster.audit_state().table_row_counts;
     assert_eq!(row_counts.contains_key("bodies"), row_counts.contains_key("body_chunks"));
     row_counts.get("bodies").copied().unwrap_or(0)
 }
@@ -155,4 +159,112 @@ fn repeated_requests_for_one_pending_call_get_a_bounded_number_of_copies() {
     ));
     let request_id = submit_call(&mut client);
     assert!(matches!(client.wait_for_response(request_id), Response::Settled(Err(_))));
+}
+
+fn create_payload(slots: Vec<LocalName>) -> Value {
+    Value { body: (0..VALUE_BYTES).map(|index| (index % 251) as u8).collect(), slots }
+}
+
+/// `broadcast` sends the payload to each slot of its argument. `receive` returns its arguments' slots.
+fn run_broadcaster(guest: &mut Guest, event: Event) -> GuestResult {
+    guest.write_root(())?;
+    let Event::Message { method, arguments, .. } = event else {
+        return Ok(Completion::Return(Value::null()));
+    };
+    if method == "receive" {
+        assert!(arguments.body == create_payload(Vec::new()).body);
+        return Ok(Completion::Return(to_value(arguments.slots.len())));
+    }
+    for target in arguments.slots {
+        let (method, arguments) = ("receive".into(), create_payload(Vec::new()));
+        guest.run_syscall(Syscall::Send { target, method, arguments, reply: ReplyMode::OneWay })?;
+    }
+    Ok(Completion::Return(Value::null()))
+}
+
+fn spawn_broadcaster(client: &mut Client, shard: u32) -> services::Spawned {
+    let manifest = create_manifest(&["broadcast", "receive"], &[], 1);
+    let module = client.engine.register_module(manifest, run_broadcaster);
+    from_value(&client.try_spawn(shard, module, ()).unwrap())
+}
+
+/// Runs until the cluster is idle, and returns the size of all frames.
+fn measure_frames(client: &mut Client) -> usize {
+    let mut frame_bytes = 0;
+    for _ in 0..5000 {
+        frame_bytes += client.frames.iter().map(|(.., frame)| frame.len()).sum::<usize>();
+        assert!(client.frames.iter().all(|(.., frame)| frame.len() < 300_000));
+        client.run_round();
+    }
+    client.run_until_idle();
+    frame_bytes
+}
+
+#[test]
+fn body_for_many_targets_is_sent_once_to_each_shard_and_charged_for_each_message() {
+    let mut client = Client::new(3);
+    let sender = spawn_broadcaster(&mut client, 1).root;
+    let targets =
+        Vec::from_iter((0..20).map(|index| spawn_broadcaster(&mut client, 2 + index % 2)));
+    targets.iter().for_each(|target| client.call_method(target.admin, services::SUSPEND, ()));
+    let roots = Vec::from_iter(targets.iter().map(|target| target.root));
+    client.submit_command(create_call(sender, "broadcast", roots));
+    assert_eq!(measure_frames(&mut client) / VALUE_BYTES, 2);
+    assert_eq!(count_bodies(&client), 2);
+    let queued_bytes = client.inspect_owner(sender).storage.queued_bytes as usize;
+    assert!(queued_bytes > 19 * VALUE_BYTES, "queued_bytes={queued_bytes}");
+
+    (1..=3).for_each(|shard| client.restart_leader(shard));
+    targets.iter().for_each(|target| client.call_method(target.admin, services::RESUME, ()));
+    client.run_until_idle();
+    assert_eq!([2, 3].map(|shard| client.get_statistics(shard).message_count), [10, 10]);
+    assert_eq!(count_bodies(&client), 0);
+}
+
+#[test]
+fn equal_bodies_of_two_senders_are_stored_apart() {
+    let mut client = Client::new(1);
+    let [first, second, target] = [(); 3].map(|()| spawn_broadcaster(&mut client, 1));
+    client.call_method::<()>(target.admin, services::SUSPEND, ());
+    for sender in [first, first, second] {
+        client.call_method::<()>(sender.root, "broadcast", [target.root]);
+    }
+    assert_eq!(count_bodies(&client), 2);
+}
+
+#[test]
+fn large_message_can_have_the_maximum_number_of_slots() {
+    let mut client = Client::new(2);
+    let Slot(target) = spawn_broadcaster(&mut client, 2).root;
+    let (method, arguments) =
+        ("receive".into(), create_payload(vec![target; limits::MAX_SLOT_COUNT]));
+    let response =
+        client.run_command(Command::Call { target, method, arguments, names_promise: false });
+    assert_eq!(response, Response::Settled(Ok(to_value(limits::MAX_SLOT_COUNT))));
+}
+
+#[test]
+fn large_message_to_a_lost_shard_keeps_its_body_as_a_dead_letter() {
+    // The message is in the channel when the shard is replaced, or only its first chunks are.
+    verify_lost_message(100 << 20, 0);
+    verify_lost_message(256 << 10, 1);
+}
+
+fn verify_lost_message(flow_credit_bytes: u64, expected_body_count: u64) {
+    let mut client =
+        Client::with_config(3, KernelConfig { flow_credit_bytes, ..KernelConfig::default() });
+    let [sender, target] = [2, 3].map(|shard| spawn_broadcaster(&mut client, shard).root);
+    client.run_until_idle();
+    client.force_recovery(3, Default::default());
+    client.run_until(|cluster| !cluster.list_lost_shards().is_empty());
+    client.call_method::<()>(sender, "broadcast", [target]);
+    crate::lost_shards::replace_shard(&mut client);
+
+    let component = ComponentId { shard: ShardId(3), epoch: Epoch(0), counter: 0 };
+    let query = ShardRequest::Inspect(Query::DeadLetter { component, sequence: 1 });
+    let Response::Report(report) = client.run_request(3, query) else { panic!("no dead letter") };
+    let Report::DeadLetter(letter) = *report else { panic!("report={report:?}") };
+    assert!(letter.arguments.body == create_payload(Vec::new()).body);
+    assert_eq!(client.get_statistics(3).refused_item_count, 0);
+    assert_eq!(count_bodies(&client), expected_body_count);
 }

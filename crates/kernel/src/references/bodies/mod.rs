@@ -4,6 +4,7 @@
 //! is counted like any other. It is replaced by the bytes before a guest, a client or a service sees
 //! the value, and sizes and charges are those of the original. See `journal/shared-values.md`.
 
+pub mod records;
 pub mod transfer;
 
 use std::{collections::BTreeSet, fmt};
@@ -33,11 +34,21 @@ pub struct BodySharing {
     pub min_body_bytes: usize,
     /// The size of a stored row and of a channel item. At least 1.
     pub chunk_bytes: u32,
+    /// A delivery that has staged more stores its large bodies before it commits.
+    pub max_unspilled_bytes: usize,
+    pub spills_records: bool,
 }
 
 impl Default for BodySharing {
     fn default() -> Self {
-        Self { min_body_bytes: 4 << 10, chunk_bytes: 64 << 10 }
+        // A delivery with one body of any size commits at once.
+        let max_unspilled_bytes = MAX_BODY_BYTES + (64 << 10);
+        Self {
+            min_body_bytes: 4 << 10,
+            chunk_bytes: 64 << 10,
+            max_unspilled_bytes,
+            spills_records: false,
+        }
     }
 }
 
@@ -188,31 +199,40 @@ impl Store {
             return None;
         }
         let bytes = std::mem::take(&mut value.body);
+        let body = self.identify_body(origin, &bytes);
+        value.slots.push(Identity::Body(body));
+        Some((body, bytes))
+    }
+
+    fn identify_body(&mut self, origin: &impl Serialize, bytes: &[u8]) -> BodyId {
         self.add_cost(bytes.len() as u64 / HASHED_BYTES_PER_NS);
-        let body = BodyId {
-            content_hash: hash_content(&bytes),
+        BodyId {
+            content_hash: hash_content(bytes),
             origin_hash: xxhash_rust::xxh3::xxh3_64(&encode(origin)).to_le_bytes(),
             byte_count: bytes.len() as u32,
             chunk_bytes: self.body_sharing.chunk_bytes,
-        };
-        value.slots.push(Identity::Body(body));
-        Some((body, bytes))
+        }
     }
 }
 
 /// Gives `value` its bytes back, and returns the body whose slot it had. That slot's count remains.
 pub fn inline_body<N: BodySlot>(
     value: &mut Value<N>,
-    mut read_chunk: impl FnMut(BodyChunkKey) -> Option<Bytes>,
+    read_chunk: impl FnMut(BodyChunkKey) -> Option<Bytes>,
 ) -> Option<BodyId> {
     let body = find_body(value)?;
     value.slots.pop();
-    value.body = Vec::with_capacity(body.byte_count as usize);
+    value.body = read_body(body, read_chunk);
+    Some(body)
+}
+
+fn read_body(body: BodyId, mut read_chunk: impl FnMut(BodyChunkKey) -> Option<Bytes>) -> Vec<u8> {
+    let mut bytes = Vec::with_capacity(body.byte_count as usize);
     for index in 0..body.get_chunk_count() {
         let chunk = read_chunk(BodyChunkKey(body, index)).expect("held body has all its chunks");
-        value.body.extend_from_slice(&chunk);
+        bytes.extend_from_slice(&chunk);
     }
-    Some(body)
+    bytes
 }
 
 impl Store {

@@ -1,0 +1,104 @@
+//! Stores the large bodies of a finished transaction ahead of its commit, a few in each step.
+//!
+//! A commit is atomic, and every later one of the shard waits for its replication. Spilled bodies are
+//! ordinary writes of the component's steps instead, which the scheduler paces, and the commit only
+//! names them. The delivery stays parked meanwhile, as if it had yielded. See `journal/shared-values.md`.
+
+use rustc_hash::FxHashSet;
+use vatwork_abi::{LocalName, Record};
+
+use super::{Changes, Effect, Transaction};
+use crate::{Kernel, names::is_root};
+
+/// Where a staged record is.
+enum RecordIndex {
+    Object(LocalName),
+    Element(LocalName, Vec<u8>),
+    /// The index of the effect that creates its watcher.
+    Context(usize),
+}
+
+pub struct Spill {
+    remaining_records: Vec<RecordIndex>,
+    /// The imports that keep the spilled bodies until the commit.
+    body_names: FxHashSet<LocalName>,
+}
+
+impl Changes {
+    /// The root's record stays in its entry, where the check of an upgrade reads it.
+    fn list_large_records(&self, min_body_bytes: usize) -> Vec<RecordIndex> {
+        let is_large = |record: &Record| record.value.body.len() >= min_body_bytes.max(1);
+        let objects = self.objects.iter().filter_map(|(name, staged)| {
+            let record = staged.value.record.as_ref().filter(|_| !is_root(*name))?;
+            is_large(record).then_some(RecordIndex::Object(*name))
+        });
+        let elements = self.elements.iter().flat_map(|(name, elements)| {
+            let large = elements.iter().filter(|(_, record)| record.as_ref().is_some_and(is_large));
+            large.map(|(key, _)| RecordIndex::Element(*name, key.clone()))
+        });
+        let contexts = self.effects.iter().enumerate().filter_map(|(index, effect)| {
+            matches!(effect, Effect::Watch { context, .. } if is_large(context))
+                .then_some(RecordIndex::Context(index))
+        });
+        objects.chain(elements).chain(contexts).collect()
+    }
+
+    fn find_record_mut(&mut self, index: &RecordIndex) -> Option<&mut Record> {
+        match index {
+            RecordIndex::Object(name) => self.objects.get_mut(name)?.value.record.as_mut(),
+            RecordIndex::Element(name, key) => self.elements.get_mut(name)?.get_mut(key)?.as_mut(),
+            RecordIndex::Context(index) => match &mut self.effects[*index] {
+                Effect::Watch { context, .. } => Some(context),
+                _ => None,
+            },
+        }
+    }
+}
+
+impl Transaction {
+    /// Whether the commit needs the import of a body that has `name`.
+    pub fn has_spilled_body(&self, name: LocalName) -> bool {
+        self.spill.as_ref().is_some_and(|spill| spill.body_names.contains(&name))
+    }
+}
+
+impl Kernel {
+    /// Returns whether `transaction`, which is ready to commit, has to spill first.
+    pub(crate) fn begin_spill(&self, transaction: &mut Transaction) -> bool {
+        let (sharing, changes) = (self.store.body_sharing, &transaction.changes);
+        if transaction.get_staged_bytes() <= sharing.max_unspilled_bytes {
+            return false;
+        }
+        let min_record_bytes =
+            if sharing.spills_records { sharing.min_body_bytes } else { usize::MAX };
+        let remaining_records = changes.list_large_records(min_record_bytes);
+        if !remaining_records.is_empty() || !changes.bodies.is_empty() {
+            let spill = Spill { remaining_records, body_names: FxHashSet::default() };
+            transaction.spill = Some(Box::new(spill));
+        }
+        transaction.spill.is_some()
+    }
+
+    /// Returns whether `transaction` can commit.
+    pub(crate) fn run_spill_step(&mut self, transaction: &mut Transaction) -> bool {
+        let component = transaction.get_holder();
+        let Transaction { changes, spill, shared_bytes, .. } = transaction;
+        let spill = spill.as_mut().expect("the spill has begun");
+        loop {
+            let name = if let Some((body, bytes)) = changes.bodies.pop_first() {
+                *shared_bytes += bytes.len();
+                self.import_body(component, body, bytes)
+            } else if let Some(index) = spill.remaining_records.pop() {
+                let record = changes.find_record_mut(&index).expect("listed record is staged");
+                *shared_bytes += record.value.body.len();
+                self.spill_record(component, record)
+            } else {
+                return true;
+            };
+            spill.body_names.insert(name);
+            if !self.has_step_budget() {
+                return false;
+            }
+        }
+    }
+}
