@@ -238,6 +238,11 @@ components:
         value: { $ref: "#/components/schemas/Value", description: The application's error (failed). }
         component: { $ref: "#/components/schemas/Value", description: "The component (upgraded, abandoned)." }
         retry_after_ms: { type: integer, description: When to repeat the request (overloaded). }
+        overload_cause:
+          type: string
+          description: What lacked capacity (overloaded). docs/overload.md lists the values; more may be added.
+          example: downstream_queue
+        overloaded_component: { type: string, description: "The ID of the overloaded component, if there is one and the token is an operator's (overloaded)." }
         incarnation: { type: integer, description: "The incarnation that ended (upgraded, abandoned)." }
         proof: { $ref: "#/components/schemas/Value", description: The termination proof (terminated). }
         causes:

@@ -10,6 +10,7 @@ use vatwork_types::{
     cluster_map::{ClusterMap, ShardPlacement},
     control::{ControlRequest, ControlResponse},
     inspect::{Query, Report},
+    overload::{Cause, Overload},
     request::{RequestBody, RequestError, Response, ShardRequest},
     session::{Capability, Command, CommandId, SessionOperation},
 };
@@ -122,10 +123,16 @@ fn every_response_survives_encoding() {
     let shards = [(ShardId(1), ShardPlacement::new([NodeId(1)].into(), NodeId(1)))].into();
     let map = Box::new(ClusterMap { shards, ..ClusterMap::default() });
     let errors = [
-        RequestError::Overloaded { retry_after_ms: 0 },
+        RequestError::from_overload(Cause::DiskSpace, 0),
         RequestError::OutOfSequence { expected: 2 },
         RequestError::SessionFenced { session },
-        RequestError::LoadShed { retry_after_ms: 50 },
+        RequestError::LoadShed {
+            retry_after_ms: 50,
+            overload: Overload {
+                cause: Cause::DownstreamQueue,
+                component: Some("c2.1.17".parse().unwrap()),
+            },
+        },
         RequestError::UnknownSession { session },
         RequestError::NoStoredResult,
         RequestError::Invalid { message: "a".into() },

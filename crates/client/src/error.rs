@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use vatwork_abi::{Reason, Rejection, Upgrade, codec::CodecError, services::ServiceError};
 use vatwork_api::json::JsonRejection;
-use vatwork_types::request::RequestError;
+use vatwork_types::{overload::Overload, request::RequestError};
 
 use crate::Reference;
 
@@ -23,8 +23,8 @@ pub enum Error {
     Refused(RequestError),
     /// This submission was not saved and will never be delivered. An earlier one with the same
     /// idempotency key may have been, so a retry keeps its key.
-    #[error("overloaded, so the message was not sent: retry_after={retry_after:?}")]
-    Overloaded { retry_after: Duration },
+    #[error("overloaded, so the message was not sent: {overload} retry_after={retry_after:?}")]
+    Overloaded { retry_after: Duration, overload: Overload },
     /// The kernel refused an [`Operator`](crate::Operator) request. Nothing changed.
     #[error(transparent)]
     Service(#[from] ServiceError),
@@ -48,10 +48,11 @@ pub enum Error {
 impl From<RequestError> for Error {
     fn from(error: RequestError) -> Self {
         match error {
-            RequestError::Overloaded { retry_after_ms }
-            | RequestError::LoadShed { retry_after_ms } => {
-                Self::Overloaded { retry_after: Duration::from_millis(retry_after_ms.into()) }
-            }
+            RequestError::Overloaded { retry_after_ms, overload }
+            | RequestError::LoadShed { retry_after_ms, overload } => Self::Overloaded {
+                retry_after: Duration::from_millis(retry_after_ms.into()),
+                overload,
+            },
             error => Self::Refused(error),
         }
     }

@@ -54,6 +54,7 @@ pub use vatwork_abi::{
 pub use vatwork_types::{
     self as types, ComponentId, SessionId, ShardId,
     cluster_map::Grant,
+    overload::{Cause, Overload},
     request::RequestError,
     session::{Capability, CommandId},
 };

@@ -16,7 +16,10 @@ use tokio::{
 use tonic::Status;
 use vatwork_api::{ClientFrame, MAX_FRAME_REQUEST_COUNT, ServerFrame};
 use vatwork_client::Error;
-use vatwork_types::request::{ReplyAddress, Request, RequestBody, RequestError, Response};
+use vatwork_types::{
+    overload::Cause,
+    request::{ReplyAddress, Request, RequestBody, RequestError, Response},
+};
 
 use crate::{
     Gateway, IngressPermit, RequestBatch,
@@ -32,7 +35,7 @@ const MAX_INGRESS_BYTES: usize = 4 << 20;
 const MAX_PREPARATION_COUNT: usize = MAX_FRAME_REQUEST_COUNT;
 /// A stream that is not being read cannot answer pings, so it sends frames at this interval.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
-pub(crate) const OVERLOADED: RequestError = RequestError::Overloaded { retry_after_ms: 100 };
+pub(crate) const OVERLOADED: RequestError = RequestError::from_overload(Cause::NodeBuffers, 100);
 
 /// The frames for one client. Dropping it closes the stream.
 pub(crate) struct ServerFrames {
@@ -134,7 +137,13 @@ impl FrameReader {
                 let request = self.build_request(request_id, body);
                 self.forward_requests(vec![request], size_of::<Request>()).await;
             }
-            Err(Error::Overloaded { .. }) => self.refuse_request(request_id, OVERLOADED),
+            Err(Error::Overloaded { retry_after, overload }) => {
+                let retry_after_ms = retry_after.as_millis() as u32;
+                self.refuse_request(
+                    request_id,
+                    RequestError::Overloaded { retry_after_ms, overload },
+                );
+            }
             Err(Error::Refused(error)) => self.refuse_request(request_id, error),
             Err(error) => {
                 self.update_outbox(|outbox| outbox.close(Status::unavailable(error.to_string())))

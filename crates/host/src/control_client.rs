@@ -122,7 +122,7 @@ impl ControlClient {
         request_id: u64,
         response: Response,
     ) -> Option<ControlResult> {
-        if let Response::Refused(RequestError::Overloaded { retry_after_ms }) = response {
+        if let Response::Refused(RequestError::Overloaded { retry_after_ms, .. }) = response {
             self.requests.get_mut(&request_id)?.send_time =
                 now + Duration::from_millis(retry_after_ms.into());
             return None;

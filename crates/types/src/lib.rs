@@ -14,6 +14,7 @@ pub mod inspect;
 pub mod latency;
 pub mod manifest;
 pub mod module_chunks;
+pub mod overload;
 pub mod progress;
 pub mod request;
 pub mod rollout;

@@ -11,6 +11,7 @@ use crate::{
     backup::{BackupRequest, BackupResponse},
     control::{ControlRequest, ControlResponse},
     inspect::{Query, Report},
+    overload::{Cause, Overload},
     session::{RequestOptions, SessionOperation},
 };
 
@@ -124,8 +125,8 @@ pub enum Response {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum RequestError {
     /// The sequence number is not consumed.
-    #[error("overloaded: retry after retry_after_ms={retry_after_ms}")]
-    Overloaded { retry_after_ms: u32 },
+    #[error("overloaded: {overload} retry_after_ms={retry_after_ms}")]
+    Overloaded { retry_after_ms: u32, overload: Overload },
     /// The sequence number is not consumed.
     #[error("command is out of sequence: expected sequence={expected}")]
     OutOfSequence { expected: u64 },
@@ -143,8 +144,8 @@ pub enum RequestError {
     #[error("permission denied: {message}")]
     PermissionDenied { message: String },
     /// The sequence number is consumed and a resend gets the same error.
-    #[error("overloaded, so the message was not sent: retry_after_ms={retry_after_ms}")]
-    LoadShed { retry_after_ms: u32 },
+    #[error("overloaded, so the message was not sent: {overload} retry_after_ms={retry_after_ms}")]
+    LoadShed { retry_after_ms: u32, overload: Overload },
     /// An earlier attempt of the request may have been admitted before the takeover.
     #[error("another process has taken over session={session}")]
     SessionFenced { session: SessionId },
@@ -157,6 +158,17 @@ pub enum RequestError {
 }
 
 impl RequestError {
+    pub const fn from_overload(cause: Cause, retry_after_ms: u32) -> Self {
+        Self::Overloaded { retry_after_ms, overload: Overload::from_cause(cause) }
+    }
+
+    pub fn get_overload(&self) -> Option<Overload> {
+        match self {
+            Self::Overloaded { overload, .. } | Self::LoadShed { overload, .. } => Some(*overload),
+            _ => None,
+        }
+    }
+
     /// Whether an earlier attempt of the refused request may have taken effect, and resending it
     /// cannot tell.
     pub fn is_outcome_unknown(&self) -> bool {

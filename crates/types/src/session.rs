@@ -3,7 +3,7 @@
 //! A session lives in one shard and has its own reference table. A call to a component of that
 //! shard takes one commit; a call to another shard travels over a channel and takes three.
 
-use std::ops::Range;
+use std::{num::NonZeroU32, ops::Range};
 
 use serde::{Deserialize, Serialize};
 use vatwork_abi::{LocalName, Value};
@@ -13,6 +13,15 @@ use crate::{ComponentId, ProcessId, TraceId};
 /// Starts a key that only deduplicates the resends of one request. Nobody repeats it later, so it
 /// does not keep an idle session from expiring.
 pub const SINGLE_USE_KEY_PREFIX: &str = "\0";
+
+/// The bits of a name's counter below its order group.
+pub const ORDER_GROUP_SHIFT: u32 = 44;
+
+/// A session's names for the objects of one component have the same order group, so messages to
+/// different groups need no order. `None` if `name` may reach any component, as a promise does.
+pub fn get_order_group(name: LocalName) -> Option<NonZeroU32> {
+    NonZeroU32::new((name.counter >> ORDER_GROUP_SHIFT) as u32)
+}
 
 /// How the kernel treats one request of a session. A resend may differ in these.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,6 +38,9 @@ pub struct RequestOptions {
     /// The target is the cached binding of a name. If it has terminated or is lost, the name may
     /// have moved, so a new message is refused as `NotFound`. Only the gateway sets this.
     pub is_target_cached: bool,
+    /// A numbered command needs only this one to be admitted before it, or none if it is 0. Without
+    /// it, the command needs all earlier ones. See [`get_order_group`].
+    pub predecessor: Option<u64>,
 }
 
 /// Each variant names its `Response`. Every operation restarts the idle timeout.
@@ -90,7 +102,7 @@ pub enum Capability {
 /// How a command is deduplicated. Reusing an ID for a different command is a `Conflict`.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum CommandId {
-    /// Starts at 1. Only the next number is admitted.
+    /// Starts at 1. [`RequestOptions::predecessor`] says when a number is admitted.
     Sequence(u64),
     /// An idempotency key. Its result is kept for the session's idle timeout after it settles.
     Key(String),

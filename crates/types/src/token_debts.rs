@@ -3,7 +3,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use crate::{MonotonicTime, TokenId, request::RequestError};
+use crate::{MonotonicTime, TokenId, overload::Cause, request::RequestError};
 
 #[derive(Default)]
 pub struct TokenDebts {
@@ -32,7 +32,7 @@ impl TokenDebts {
         match self.get_debt(now, token).saturating_sub(max_debt) {
             Duration::ZERO => Ok(()),
             excess => {
-                Err(RequestError::Overloaded { retry_after_ms: excess.as_millis() as u32 + 1 })
+                Err(RequestError::from_overload(Cause::RateLimit, excess.as_millis() as u32 + 1))
             }
         }
     }

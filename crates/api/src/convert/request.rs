@@ -93,6 +93,7 @@ fn encode_session_request(
         process: options.process.0,
         is_sequential: options.is_sequential,
         needs_receipt: options.needs_receipt,
+        predecessor: options.predecessor,
     })
 }
 

@@ -3,6 +3,7 @@
 use vatwork_types::{
     NodeId, ProcessId, ShardId,
     control::ControlResponse,
+    overload::{Cause, Overload},
     request::{RequestError, Response},
 };
 
@@ -75,6 +76,7 @@ impl From<Response> for Body {
             Response::Backup(response) => Self::Backup(encode_postcard(&response)),
             Response::Refused(error) => Self::Refused(proto::Refusal {
                 outcome_unknown: error.is_outcome_unknown(),
+                overload: error.get_overload().map(Into::into),
                 kind: Some(error.into()),
             }),
             Response::Generation(generation) => Self::Generation(generation),
@@ -106,7 +108,8 @@ impl TryFrom<Body> for Response {
             Body::Backup(bytes) => Self::Backup(decode_postcard(&bytes, "Response.backup")?),
             Body::Refused(refusal) => {
                 let kind = require_field(refusal.kind, "Refusal.kind")?;
-                Self::Refused(decode_refusal(kind, refusal.outcome_unknown))
+                let overload = refusal.overload.unwrap_or_default().into();
+                Self::Refused(decode_refusal(kind, refusal.outcome_unknown, overload))
             }
             Body::Generation(generation) => Self::Generation(generation),
         })
@@ -116,14 +119,16 @@ impl TryFrom<Body> for Response {
 impl From<RequestError> for Kind {
     fn from(error: RequestError) -> Self {
         match error {
-            RequestError::Overloaded { retry_after_ms } => {
+            RequestError::Overloaded { retry_after_ms, .. } => {
                 Self::OverloadedRetryAfterMs(retry_after_ms)
             }
             RequestError::OutOfSequence { expected } => Self::OutOfSequenceExpected(expected),
             RequestError::UnknownSession { session } => Self::UnknownSession(session.into()),
             RequestError::SessionFenced { session } => Self::SessionFenced(session.into()),
             RequestError::NoStoredResult => Self::NoStoredResult(Empty {}),
-            RequestError::LoadShed { retry_after_ms } => Self::LoadShedRetryAfterMs(retry_after_ms),
+            RequestError::LoadShed { retry_after_ms, .. } => {
+                Self::LoadShedRetryAfterMs(retry_after_ms)
+            }
             RequestError::Invalid { message } => Self::Invalid(message),
             RequestError::NotFound { message } => Self::NotFound(message),
             RequestError::Conflict { message } | RequestError::ShardLost { message } => {
@@ -136,14 +141,30 @@ impl From<RequestError> for Kind {
     }
 }
 
-fn decode_refusal(kind: Kind, is_outcome_unknown: bool) -> RequestError {
+impl From<Overload> for proto::Overload {
+    fn from(Overload { cause, component }: Overload) -> Self {
+        Self { cause: cause.get_name().to_owned(), component: component.map(Into::into) }
+    }
+}
+
+impl From<proto::Overload> for Overload {
+    fn from(proto::Overload { cause, component }: proto::Overload) -> Self {
+        Self { cause: Cause::from_name(&cause), component: component.map(Into::into) }
+    }
+}
+
+fn decode_refusal(kind: Kind, is_outcome_unknown: bool, overload: Overload) -> RequestError {
     match kind {
-        Kind::OverloadedRetryAfterMs(retry_after_ms) => RequestError::Overloaded { retry_after_ms },
+        Kind::OverloadedRetryAfterMs(retry_after_ms) => {
+            RequestError::Overloaded { retry_after_ms, overload }
+        }
         Kind::OutOfSequenceExpected(expected) => RequestError::OutOfSequence { expected },
         Kind::UnknownSession(session) => RequestError::UnknownSession { session: session.into() },
         Kind::SessionFenced(session) => RequestError::SessionFenced { session: session.into() },
         Kind::NoStoredResult(_) => RequestError::NoStoredResult,
-        Kind::LoadShedRetryAfterMs(retry_after_ms) => RequestError::LoadShed { retry_after_ms },
+        Kind::LoadShedRetryAfterMs(retry_after_ms) => {
+            RequestError::LoadShed { retry_after_ms, overload }
+        }
         Kind::Invalid(message) => RequestError::Invalid { message },
         Kind::NotFound(message) => RequestError::NotFound { message },
         Kind::Conflict(message) if is_outcome_unknown => RequestError::ShardLost { message },

@@ -80,6 +80,7 @@ impl TryFrom<proto::SessionRequest> for ClientRequest {
             is_sequential: request.is_sequential,
             needs_receipt: request.needs_receipt,
             is_target_cached: false,
+            predecessor: request.predecessor,
         };
         Ok(Self::with_options(session, options, operation))
     }

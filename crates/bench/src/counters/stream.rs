@@ -60,7 +60,7 @@ impl Call {
 
     pub fn record_reply(mut self, reply: Result<Vec<Receipt>, Error>) -> Result<Completion> {
         let receipts = match reply {
-            Err(Error::Overloaded { retry_after }) => {
+            Err(Error::Overloaded { retry_after, .. }) => {
                 let message = self.get_message_id();
                 self.stream
                     .recorder

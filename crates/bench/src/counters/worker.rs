@@ -148,7 +148,7 @@ impl Worker for CounterWorker {
                 let call = reply.get_sequence().map(|_| stream.start_call(&arguments.payload));
                 let record_reply = |reply| match (call, reply) {
                     (Some(call), reply) => call.record_reply(reply),
-                    (None, Err(Error::Overloaded { retry_after })) => {
+                    (None, Err(Error::Overloaded { retry_after, .. })) => {
                         Ok(Completion::Refused { retry_after })
                     }
                     (None, reply) => bail!("the call was not submitted: reply={reply:?}"),

@@ -17,6 +17,7 @@ use anyhow::{Result, bail};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio_rustls::TlsConnector;
+use vatwork_client::{Cause, Overload};
 use vatwork_node::{create_client_tls_config, raise_file_limit};
 
 use self::connection::Connection;
@@ -118,7 +119,8 @@ impl HttpClient {
                     let Refusal { retry_after_ms } =
                         serde_json::from_slice::<Failure>(&body)?.error;
                     let retry_after = Duration::from_millis(retry_after_ms);
-                    return Ok(Err(vatwork_client::Error::Overloaded { retry_after }));
+                    let overload = Overload::from_cause(Cause::Unknown);
+                    return Ok(Err(vatwork_client::Error::Overloaded { retry_after, overload }));
                 }
                 Ok((429 | 503, _)) | Err(_) if self.has_idempotency_keys => may_be_saved = true,
                 Ok((status, body)) => bail!("got status={status} body={}", body.escape_ascii()),

@@ -77,7 +77,7 @@ impl CallStream {
                 {
                     None
                 }
-                Err(Error::Overloaded { retry_after }) => {
+                Err(Error::Overloaded { retry_after, .. }) => {
                     if is_submitted {
                         stream
                             .recorder

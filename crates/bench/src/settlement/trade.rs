@@ -104,7 +104,7 @@ impl PendingTrade {
                     bail!("contract={contract} rejected trade={id}: {}", Error::Rejected(rejection))
                 }
             },
-            Err(Error::Overloaded { retry_after }) => {
+            Err(Error::Overloaded { retry_after, .. }) => {
                 return Ok(TradeOutcome::Refused { retry_after });
             }
             result => bail!("trade={id} with is_affordable={is_affordable} has result={result:?}"),

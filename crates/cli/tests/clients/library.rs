@@ -110,7 +110,7 @@ async fn excess_calls_are_refused_by_default_and_only_the_others_run_in_order() 
         for mut call in (0..5000).map(submit_call).collect::<Vec<_>>() {
             match call.wait_for_ack().await {
                 Ok(()) => saved_calls.push(call),
-                Err(Error::Overloaded { retry_after }) if !retry_after.is_zero() => {}
+                Err(Error::Overloaded { retry_after, .. }) if !retry_after.is_zero() => {}
                 Err(error) => panic!("expected a refusal with a retry hint, not error={error}"),
             }
         }

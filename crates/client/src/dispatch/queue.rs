@@ -209,7 +209,7 @@ impl RequestQueue {
                 self.finish_entry(now, serial_number, response, statistics);
                 return true;
             }
-            Response::Refused(RequestError::Overloaded { retry_after_ms }) if is_current => {
+            Response::Refused(RequestError::Overloaded { retry_after_ms, .. }) if is_current => {
                 statistics.overload_count += 1;
                 self.window.handle_overload(self.in_flight.len());
                 self.rewind_requests();

@@ -13,6 +13,7 @@ use vatwork_abi::Value;
 use vatwork_api::{ClientRequest, RouteUpdate, ServerFrame, ShardRoute, Topology};
 use vatwork_types::{
     Epoch, NodeId, SessionId, ShardId, TraceId,
+    overload::Cause,
     request::{RequestBody, RequestError, Response, ShardRequest},
     session::{Command, CommandId, SessionOperation},
 };
@@ -24,7 +25,7 @@ use crate::{
 };
 
 pub const NODES: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
-const OVERLOADED: Response = Response::Refused(RequestError::Overloaded { retry_after_ms: 20 });
+const OVERLOADED: Response = Response::Refused(RequestError::from_overload(Cause::QueueBytes, 20));
 const SESSION: SessionId = SessionId { shard: ShardId(1), epoch: Epoch(1), counter: 1 };
 
 /// A connection's node and serial number, and a request ID.

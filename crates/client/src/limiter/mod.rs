@@ -122,7 +122,10 @@ impl Limiter {
         if weighted_count as f64 >= state.get_limit(now)
             || weighted_bytes >= MAX_UNACKNOWLEDGED_BYTES
         {
-            return Err(Error::Overloaded { retry_after: RETRY_DELAY });
+            return Err(Error::Overloaded {
+                retry_after: RETRY_DELAY,
+                overload: crate::Overload::from_cause(crate::Cause::ClientQueue),
+            });
         }
         let byte_count = MESSAGE_OVERHEAD_BYTES + argument_bytes;
         state.unacknowledged_bytes += byte_count;

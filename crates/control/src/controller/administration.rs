@@ -5,6 +5,7 @@ use vatwork_types::{
     abi::limits::MAX_KEY_BYTES,
     cluster_map::ShardPlacement,
     control::ControlResponse,
+    overload::Cause,
     request::{RequestError, Response},
     state_machine::Output,
 };
@@ -67,12 +68,12 @@ impl Controller {
         }
         let leader = load
             .choose_leader(self.map.nodes.keys())
-            .ok_or(RequestError::Overloaded { retry_after_ms: 1000 })?;
+            .ok_or(RequestError::from_overload(Cause::NotReady, 1000))?;
         let placement =
             ShardPlacement { is_dedicated, ..load.place_shard(leader, self.map.replica_count) };
         // With fewer founders, one lost disk could take committed entries with it.
         if placement.replicas.len() < self.map.get_attainable_replica_count() {
-            return Err(RequestError::Overloaded { retry_after_ms: 1000 });
+            return Err(RequestError::from_overload(Cause::NotReady, 1000));
         }
         let last_shard =
             Table::LastShard.get_row(&self.state, &[]).unwrap_or(self.last_initial_shard);
@@ -112,7 +113,7 @@ impl Controller {
             let response = match self.map.shards.get(&shard) {
                 Some(placement) if placement.is_forming() => return true,
                 Some(_) => ControlResponse::Shard(shard).into(),
-                None => Response::Refused(RequestError::Overloaded { retry_after_ms: 100 }),
+                None => Response::Refused(RequestError::from_overload(Cause::NotReady, 100)),
             };
             self.outputs.push(Output::Response { reply_to, response });
             false

@@ -8,6 +8,7 @@ use vatwork_types::{
     control::ControlResponse,
     hash_module,
     module_chunks::{CHUNK_BYTES, MAX_CHUNK_COUNT, get_chunk, is_last_chunk},
+    overload::Cause,
     request::{RequestError, Response},
 };
 
@@ -19,7 +20,7 @@ const MAX_QUEUED_BYTES: usize = MAX_MODULE_BYTES;
 /// Limits downloads to 64 MB/s, so that a module needed by every node cannot exhaust memory.
 const MODULE_BYTES_PER_US: u64 = 64;
 const MAX_MODULE_TRANSFER_BACKLOG: Duration = Duration::from_millis(100);
-const OVERLOADED: RequestError = RequestError::Overloaded { retry_after_ms: 200 };
+const OVERLOADED: RequestError = RequestError::from_overload(Cause::NodeBuffers, 200);
 
 struct Upload {
     context: RequestContext,

@@ -10,7 +10,7 @@ use axum::{
 };
 use serde::Serialize;
 use vatwork_client::Error;
-use vatwork_types::request::RequestError;
+use vatwork_types::{ComponentId, overload::Cause, request::RequestError};
 
 /// Any failure other than the rejection of a saved command.
 #[derive(Debug, Serialize)]
@@ -21,7 +21,11 @@ pub struct ApiError {
     message: String,
     outcome_unknown: bool,
     #[serde(skip_serializing_if = "Option::is_none")]
-    retry_after_ms: Option<u128>,
+    retry_after_ms: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    overload_cause: Option<Cause>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    overloaded_component: Option<ComponentId>,
 }
 
 impl ApiError {
@@ -32,6 +36,8 @@ impl ApiError {
             message: message.to_string(),
             outcome_unknown: false,
             retry_after_ms: None,
+            overload_cause: None,
+            overloaded_component: None,
         }
     }
 
@@ -72,8 +78,10 @@ impl From<Error> for ApiError {
         let is_outcome_unknown = error.is_outcome_unknown();
         let api_error = match error {
             Error::Refused(error) => error.into(),
-            Error::Overloaded { retry_after } => Self {
-                retry_after_ms: Some(retry_after.as_millis()),
+            Error::Overloaded { retry_after, overload } => Self {
+                retry_after_ms: Some(retry_after.as_millis() as u64),
+                overload_cause: Some(overload.cause),
+                overloaded_component: overload.component,
                 ..Self::new(StatusCode::TOO_MANY_REQUESTS, "overloaded", error)
             },
             Error::Unauthenticated(message) => {

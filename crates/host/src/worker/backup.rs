@@ -5,13 +5,14 @@ use vatwork_types::{
     Now, ShardId,
     backup::{ArchiveId, BackupRequest, CutId, CutStep, RestoreStep},
     format::FormatVersion,
+    overload::Cause,
     request::{Principal, ReplyAddress, RequestError, Response},
     state_machine::Output,
 };
 
 use super::{Event, Machine, Worker, describe_lost_cut};
 
-const OVERLOADED: RequestError = RequestError::Overloaded { retry_after_ms: 20 };
+const OVERLOADED: RequestError = RequestError::from_overload(Cause::NotReady, 20);
 
 impl Worker {
     pub(super) fn handle_backup_request(

@@ -17,6 +17,7 @@ use vatwork_storage::{SnapshotReader, StateStore};
 use vatwork_types::{
     MonotonicTime, NodeId, ShardId, TokenId,
     backup::{BackupResponse, CutId, CutStep},
+    overload::Cause,
     request::{RequestError, Response},
     state_machine::Output,
     token_debts::TokenDebts,
@@ -29,7 +30,7 @@ const MAX_CUT_COUNT: usize = 8;
 /// Sending a chunk delays the other responses on its connection's thread.
 const CHUNK_BYTES: usize = 64 << 10;
 /// A background thread reads each chunk, which takes long if it follows many deleted rows.
-const CHUNK_NOT_READY: RequestError = RequestError::Overloaded { retry_after_ms: 2 };
+const CHUNK_NOT_READY: RequestError = RequestError::from_overload(Cause::NotReady, 2);
 /// Frees the snapshots of a client that has disappeared.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 

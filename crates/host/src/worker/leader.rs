@@ -9,6 +9,7 @@ use vatwork_replication::Replicator;
 use vatwork_types::{
     MonotonicTime, Now, ShardId,
     format::{Migrator, RowTranslation},
+    overload::Cause,
     request::{ReplyAddress, Request, RequestBody, RequestError, Response},
     state_machine::{LeaderStateMachine, Output, SliceBudget, SliceReport},
 };
@@ -141,7 +142,13 @@ impl Leader {
         {
             return refuse_overload(input);
         }
-        self.unsealed_input_bytes += input.estimate_size();
+        self.unsealed_input_bytes += match &input {
+            // A kernel bounds the payloads for each target, so large calls get no other call refused.
+            LeaderInput::Request(Request { body: RequestBody::Shard(..), .. }) => {
+                size_of::<Request>()
+            }
+            _ => input.estimate_size(),
+        };
         if !matches!(input, LeaderInput::Frame { is_background: true, .. }) {
             self.batch.mark_urgent();
         }
@@ -301,6 +308,6 @@ impl SliceRunner for Leader {
 pub fn refuse_overload(input: LeaderInput) -> Option<Output> {
     let LeaderInput::Request(request) = input else { return None };
     let response =
-        Response::Refused(RequestError::Overloaded { retry_after_ms: OVERLOAD_RETRY_MS });
+        Response::Refused(RequestError::from_overload(Cause::NodeBuffers, OVERLOAD_RETRY_MS));
     Some(Output::Response { reply_to: request.reply_to, response })
 }

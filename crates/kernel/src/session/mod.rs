@@ -17,6 +17,7 @@ use vatwork_abi::{LocalName, NameKind};
 use vatwork_types::{
     MonotonicTime, SessionId,
     hashing::SeededHashMap,
+    overload::Cause,
     request::{Principal, ReplyAddress, RequestError, Response, ShardRequest},
     session::{Capability, CommandId, RequestOptions, SessionOperation},
 };
@@ -32,7 +33,7 @@ use crate::{
     transaction::describe_unknown_name,
 };
 
-pub const OVERLOADED: RequestError = RequestError::Overloaded { retry_after_ms: 20 };
+pub const OVERLOADED: RequestError = RequestError::from_overload(Cause::QueueBytes, 20);
 const REQUEST_COST_NS: u64 = 500;
 
 /// The volatile state of a shard's sessions.

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use vatwork_abi::{LocalName, Outcome, Reason, Rejection};
 use vatwork_types::{
+    overload::{Cause, Overload},
     request::{ReplyAddress, RequestError, Response},
     session::CommandId,
 };
@@ -24,7 +25,10 @@ use crate::{
     transaction::check_limit,
 };
 
-const LOAD_SHED: RequestError = RequestError::LoadShed { retry_after_ms: 50 };
+const LOAD_SHED: RequestError = RequestError::LoadShed {
+    retry_after_ms: 50,
+    overload: Overload::from_cause(Cause::TargetQueue),
+};
 const MAX_DISCARD_RANGE_COUNT: usize = 1 << 16;
 /// Sequence numbers beyond this many in one request are discarded in the background.
 const MAX_IMMEDIATE_DISCARD_COUNT: u64 = 1 << 14;

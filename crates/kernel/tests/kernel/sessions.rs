@@ -256,8 +256,8 @@ fn shed_call_delays_no_later_command_and_is_never_delivered() {
 
     let (id, call) =
         (CommandId::Sequence(client.next_sequence), create_call(service.root, "add", 2));
-    let refusal = Response::Refused(RequestError::LoadShed { retry_after_ms: 50 });
-    assert_eq!(client.run_command(call.clone()), refusal);
+    let refusal = client.run_command(call.clone());
+    assert!(matches!(refusal, Response::Refused(RequestError::LoadShed { .. })), "{refusal:?}");
     let response = submit_with_id(&mut client, CommandId::Key("key".into()), call.clone());
     assert!(matches!(response, Response::Refused(RequestError::Overloaded { .. })), "{response:?}");
 

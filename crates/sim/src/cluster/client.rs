@@ -58,7 +58,7 @@ impl Client {
         match response {
             Response::Accepted { promise } => _ = self.acceptances.insert(request_id, promise),
             Response::Refused(RequestError::OutOfSequence { .. }) => {}
-            Response::Refused(RequestError::Overloaded { retry_after_ms }) => {
+            Response::Refused(RequestError::Overloaded { retry_after_ms, .. }) => {
                 self.overload_refusal_count += 1;
                 let resend_time = time + Duration::from_millis(retry_after_ms.into());
                 let (node, shard) = (request.reply_to.node, request.body.get_shard());

@@ -1,0 +1,224 @@
+//! Why a request is refused for overload, and the rule by which shards and clients distinguish an
+//! overload from a burst. See `journal/admission.md`.
+
+use std::{fmt, time::Duration};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{ComponentId, MonotonicTime};
+
+/// An overloaded queue refuses the calls that would wait longer than this.
+pub const MAX_QUEUE_DELAY: Duration = Duration::from_millis(100);
+/// A queue is overloaded if its backlog does not shrink in two consecutive periods of this length.
+const OBSERVATION_PERIOD: Duration = Duration::from_millis(500);
+/// A backlog shrinks if it loses at least one entry for this many departures.
+const MAX_DEPARTURES_PER_SHRINK: u64 = 20;
+/// An overload ends this long after its last excessive delay, since clients return gradually.
+const OVERLOAD_EXPIRY: Duration = Duration::from_secs(3);
+
+const _: () = assert!(OBSERVATION_PERIOD.as_millis() > MAX_QUEUE_DELAY.as_millis());
+const _: () = assert!(OVERLOAD_EXPIRY.as_millis() > 2 * OBSERVATION_PERIOD.as_millis());
+
+/// What lacked capacity. `docs/overload.md` gives the remedy for each. The encoding is stored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+#[non_exhaustive]
+pub enum Cause {
+    /// The node named no cause, or one that this build does not know.
+    Unknown,
+    /// The call would wait too long for its target.
+    TargetQueue,
+    /// The called method sends, directly or through other components, to an overloaded one.
+    DownstreamQueue,
+    /// The messages that wait for the target have reached their byte budget.
+    QueueBytes,
+    /// The client cannot send the calls as fast as the application submits them.
+    ClientQueue,
+    DiskSpace,
+    /// The session or its client stores too many results.
+    SessionStorage,
+    /// A node's buffers for requests or responses are full.
+    NodeBuffers,
+    /// The token has exceeded its request rate.
+    RateLimit,
+    /// The request needs a node, a shard or a backup step that is not ready.
+    NotReady,
+}
+
+const CAUSE_NAMES: [(Cause, &str); 10] = [
+    (Cause::Unknown, "unknown"),
+    (Cause::TargetQueue, "target_queue"),
+    (Cause::DownstreamQueue, "downstream_queue"),
+    (Cause::QueueBytes, "queue_bytes"),
+    (Cause::ClientQueue, "client_queue"),
+    (Cause::DiskSpace, "disk_space"),
+    (Cause::SessionStorage, "session_storage"),
+    (Cause::NodeBuffers, "node_buffers"),
+    (Cause::RateLimit, "rate_limit"),
+    (Cause::NotReady, "not_ready"),
+];
+
+impl Cause {
+    /// The causes of a kernel's refusals.
+    pub const OF_SHARDS: [Self; 6] = [
+        Self::TargetQueue,
+        Self::DownstreamQueue,
+        Self::QueueBytes,
+        Self::DiskSpace,
+        Self::SessionStorage,
+        Self::NodeBuffers,
+    ];
+
+    /// The name in gRPC, JSON and metrics.
+    pub fn get_name(self) -> &'static str {
+        CAUSE_NAMES[self as usize].1
+    }
+
+    pub fn from_name(name: &str) -> Self {
+        let entry = CAUSE_NAMES.into_iter().find(|(_, known_name)| *known_name == name);
+        entry.map_or(Self::Unknown, |(cause, _)| cause)
+    }
+}
+
+/// The explanation of a refusal.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Overload {
+    pub cause: Cause,
+    /// The overloaded component. Only operators learn it, since only they can identify components.
+    #[serde(default)]
+    pub component: Option<ComponentId>,
+}
+
+impl Overload {
+    pub const fn from_cause(cause: Cause) -> Self {
+        Self { cause, component: None }
+    }
+}
+
+impl fmt::Display for Overload {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "cause={}", self.cause.get_name())?;
+        self.component.map_or(Ok(()), |component| write!(formatter, " component={component}"))
+    }
+}
+
+/// Judges one queue, and only when an entry leaves it. A stalled queue therefore never becomes
+/// overloaded, and neither does one that works off the backlog of a stall or a burst.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct OverloadDetector(State);
+
+#[derive(Clone, Copy, Debug, Default)]
+enum State {
+    #[default]
+    Normal,
+    /// The delay has been excessive throughout the current period.
+    Burst {
+        period_start: MonotonicTime,
+        initial_length: u64,
+        departure_count: u64,
+        /// The backlog did not shrink in the previous period.
+        has_persisted: bool,
+    },
+    Overload {
+        expiry: MonotonicTime,
+    },
+}
+
+impl OverloadDetector {
+    /// For a queue that an earlier owner may have found overloaded.
+    pub fn from_overload(now: MonotonicTime) -> Self {
+        Self(State::Overload { expiry: now + OVERLOAD_EXPIRY })
+    }
+
+    pub fn is_overloaded(&self) -> bool {
+        matches!(self.0, State::Overload { .. })
+    }
+
+    /// Whether an empty queue would still count as overloaded at `now`.
+    pub fn is_overloaded_at(&self, now: MonotonicTime) -> bool {
+        matches!(self.0, State::Overload { expiry } if now < expiry)
+    }
+
+    /// An entry has left the queue, which has `length` more and delays them by `delay`.
+    pub fn record_departure(&mut self, now: MonotonicTime, delay: Duration, length: u64) {
+        let start_period = |has_persisted| State::Burst {
+            period_start: now,
+            initial_length: length,
+            departure_count: 0,
+            has_persisted,
+        };
+        let is_overloaded = self.is_overloaded_at(now);
+        match &mut self.0 {
+            _ if delay <= MAX_QUEUE_DELAY && is_overloaded => {}
+            _ if delay <= MAX_QUEUE_DELAY => self.0 = State::Normal,
+            State::Overload { .. } => *self = Self::from_overload(now),
+            State::Normal => self.0 = start_period(false),
+            State::Burst { period_start, initial_length, departure_count, has_persisted } => {
+                *departure_count += 1;
+                if now.duration_since(*period_start) < OBSERVATION_PERIOD {
+                    return;
+                }
+                let shrink_count = initial_length.saturating_sub(length);
+                let persists = shrink_count * MAX_DEPARTURES_PER_SHRINK < *departure_count;
+                match persists && *has_persisted {
+                    true => *self = Self::from_overload(now),
+                    false => self.0 = start_period(persists),
+                }
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Runs a queue that serves one entry in a millisecond, except in `stall_ms`. Returns the times
+    /// at which it was overloaded.
+    fn list_overloaded_times_ms(
+        stall_ms: std::ops::Range<u64>,
+        count_arrivals: impl Fn(u64) -> u64,
+    ) -> Vec<u64> {
+        let (mut detector, mut length) = (OverloadDetector::default(), 0);
+        let is_overloaded = |&time_ms: &u64| {
+            length += count_arrivals(time_ms);
+            if length > 0 && !stall_ms.contains(&time_ms) {
+                length -= 1;
+                let delay = Duration::from_millis(length);
+                detector.record_departure(MonotonicTime(1000 * time_ms), delay, length);
+            }
+            detector.is_overloaded()
+        };
+        (0..20_000).filter(is_overloaded).collect()
+    }
+
+    #[test]
+    fn growing_backlog_is_an_overload_from_one_second_until_three_after_it_is_gone() {
+        let count_arrivals = |time_ms| if time_ms < 2000 { 3 } else { time_ms % 2 };
+        let times_ms = list_overloaded_times_ms(0..0, count_arrivals);
+        assert_eq!(times_ms[0], 1050);
+        assert!((12_790..12_810).contains(times_ms.last().unwrap()), "{:?}", times_ms.last());
+    }
+
+    #[test]
+    fn shrinking_backlog_of_a_batch_or_a_stall_is_no_overload() {
+        let count_steady_arrivals = |time_ms| u64::from(time_ms % 10 < 8);
+        assert_eq!(list_overloaded_times_ms(1000..4000, count_steady_arrivals), []);
+        let count_batch_arrivals = |time_ms| if time_ms < 100 { 100 } else { time_ms % 2 };
+        assert_eq!(list_overloaded_times_ms(0..0, count_batch_arrivals), []);
+    }
+
+    #[test]
+    fn consecutive_bursts_do_not_add_up() {
+        let count_arrivals = |time_ms| if time_ms % 1000 < 300 { 3 } else { 0 };
+        assert_eq!(list_overloaded_times_ms(0..0, count_arrivals), []);
+    }
+
+    #[test]
+    fn each_cause_is_found_by_its_name() {
+        for (cause, name) in CAUSE_NAMES {
+            assert_eq!((cause.get_name(), Cause::from_name(name)), (name, cause));
+        }
+        assert_eq!(Cause::from_name("a later cause"), Cause::Unknown);
+    }
+}
