@@ -2,7 +2,7 @@
 
 use std::{future::poll_fn, sync::Arc, time::Duration};
 
-use tokio::{sync::mpsc, time::Instant};
+use tokio::sync::mpsc;
 use vatwork_abi::{Outcome, limits::MAX_IDENTIFIER_BYTES};
 use vatwork_api::{ClientConfig, ClientRequest, Topology};
 use vatwork_types::{
@@ -20,11 +20,11 @@ use crate::{
     driver::{Driver, SharedState},
     error::check_limit,
     grpc::GrpcTransport,
-    limiter::{Limiter, Permit},
-    reply::{Reply, ReplySender},
+    reply::Reply,
     session::OpenedSession,
     takeover::take_over_session,
     transport::Transport,
+    window::Windows,
 };
 
 const FIRST_KERNEL_SHARD: ShardId = ShardId(1);
@@ -135,9 +135,8 @@ impl Client {
 
     fn start_session(&self, opened: OpenedSession, options: &SessionOptions) -> Session {
         let keep_alive_interval = Duration::from_secs(options.get_idle_timeout_s().into()) / 5;
-        let create_limiter = || Limiter::new(Instant::now(), self.shared.limited_bytes.clone());
-        let limiter = options.sheds_load.then(create_limiter);
-        Session::new(self, opened, options.cleanup, keep_alive_interval, limiter)
+        let windows = Windows::new(options.sheds_load, self.shared.limited_bytes.clone());
+        Session::new(self, opened, options.cleanup, keep_alive_interval, windows)
     }
 
     /// Takes over a session that another process opened, under [`Cleanup::Manual`].
@@ -146,7 +145,8 @@ impl Client {
         let response = self.send_request(request).await?;
         let opened = OpenedSession::from_response(response, generate_process_id())?;
         let opened = self.take_over_session(opened).await?;
-        Ok(Session::new(self, opened, Cleanup::Manual, RESUMED_KEEP_ALIVE_INTERVAL, None))
+        let windows = Windows::new(false, self.shared.limited_bytes.clone());
+        Ok(Session::new(self, opened, Cleanup::Manual, RESUMED_KEEP_ALIVE_INTERVAL, windows))
     }
 
     /// Sends a raw request until it is answered, and returns its last response.
@@ -193,24 +193,13 @@ impl Client {
         timing: Timing,
     ) -> Result<Response> {
         let reply = Reply::new(None);
-        self.enqueue_request(request, timing, &reply, None);
+        self.enqueue_request(Submission::new(request, timing, &reply));
         poll_fn(|context| reply.poll_result(context)).await
     }
 
-    pub(crate) fn enqueue_request(
-        &self,
-        request: ClientRequest,
-        timing: Timing,
-        reply: &Arc<Reply>,
-        permit: Option<Permit>,
-    ) {
-        // If the driver has stopped, dropping the submission fails `reply`.
-        let _ = self.submissions.send(Submission {
-            request,
-            timing,
-            reply: ReplySender::new(reply),
-            permit,
-        });
+    pub(crate) fn enqueue_request(&self, submission: Submission) {
+        // If the driver has stopped, dropping the submission fails its reply.
+        let _ = self.submissions.send(submission);
     }
 }
 

@@ -22,7 +22,6 @@ mod dispatch;
 mod driver;
 mod error;
 mod grpc;
-mod limiter;
 mod maintenance;
 mod name_table;
 mod operator;
@@ -33,6 +32,7 @@ mod reply;
 mod session;
 mod takeover;
 pub mod transport;
+mod window;
 
 pub use client::{Client, generate_key, generate_single_use_key, generate_trace};
 pub use dispatch::ClientStatistics;

@@ -1,11 +1,12 @@
 //! Tracks which of a session's names and stored results the application can still use.
 
-use std::{mem, ops::Range};
+use std::{mem, ops::Range, sync::Arc};
 
 use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::Notify;
 use vatwork_abi::LocalName;
+use vatwork_types::session::Command;
 
 const DISCARD_BATCH_LENGTH: usize = 256;
 
@@ -35,7 +36,47 @@ pub(crate) struct Garbage {
     pub names: Vec<LocalName>,
 }
 
+/// Counts as a reference to each name in a command. A release then cannot overtake the command.
+pub(crate) struct NameLease {
+    table: Arc<NameTable>,
+    target: Option<LocalName>,
+    other_names: Vec<LocalName>,
+}
+
+impl Drop for NameLease {
+    fn drop(&mut self) {
+        let names = self.target.iter().chain(&self.other_names);
+        names.for_each(|name| self.table.remove_reference(*name));
+    }
+}
+
 impl NameTable {
+    /// Skips the names that this table does not know, since it never releases those.
+    pub fn lease_names(self: &Arc<Self>, command: &Command) -> NameLease {
+        let (target, other_names) = match command {
+            Command::Call { target, arguments, .. } | Command::Send { target, arguments, .. } => {
+                (Some(*target), &arguments.slots[..])
+            }
+            Command::Watch { promise: name } | Command::Monitor { object: name } => {
+                (Some(*name), &[][..])
+            }
+            Command::CheckProof { proof, object } => (Some(*object), std::slice::from_ref(proof)),
+            Command::Release { .. } => (None, &[][..]),
+        };
+        let TableState { reference_counts, pinned_names, .. } = &mut *self.state.lock();
+        let mut add_reference = |name: &LocalName| {
+            match reference_counts.get_mut(name) {
+                Some(count) => *count += 1,
+                None if pinned_names.contains(name) => _ = reference_counts.insert(*name, 1),
+                None => return false,
+            }
+            true
+        };
+        let target = target.filter(&mut add_reference);
+        let other_names = other_names.iter().copied().filter(add_reference).collect();
+        NameLease { table: self.clone(), target, other_names }
+    }
+
     pub fn add_reference(&self, name: LocalName) {
         *self.state.lock().reference_counts.entry(name).or_default() += 1;
     }
@@ -49,6 +90,11 @@ impl NameTable {
             state.dropped_names.insert(name);
             self.garbage_signal.notify_one();
         }
+    }
+
+    pub fn is_any_referenced(&self, names: &[LocalName]) -> bool {
+        let state = self.state.lock();
+        names.iter().any(|name| state.reference_counts.contains_key(name))
     }
 
     pub fn pin_names(&self, names: impl IntoIterator<Item = LocalName>) {

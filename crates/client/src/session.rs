@@ -29,13 +29,13 @@ use vatwork_types::{
 
 use crate::{
     Client, Error, Pending, Reference, Result,
-    dispatch::Timing,
+    dispatch::{LaneKey, Submission, Timing},
     error::check_limit,
-    limiter::{Limiter, Permit},
     maintenance::Maintenance,
     name_table::NameTable,
     pending::{self, Decoder},
-    reply::Reply,
+    reply::{Reply, ReplySender},
+    window::{Permit, Windows},
 };
 
 #[derive(Clone, Debug)]
@@ -51,7 +51,7 @@ pub struct SessionOptions {
     pub cleanup: Cleanup,
     /// Under overload, excess messages fail with [`Error::Overloaded`], which bounds latency and
     /// memory. Later messages may then be delivered without them. If this is off, every message
-    /// waits for its turn, and the application must limit how many it submits.
+    /// waits for its turn at its target, and the application must limit how many it submits.
     pub sheds_load: bool,
 }
 
@@ -94,7 +94,8 @@ pub enum Cleanup {
     /// dropping everything closes the session.
     Automatic,
     /// Nothing is freed until the application says so, so that another process can resume the
-    /// session with [`Client::resume_session`].
+    /// session with [`Client::resume_session`]. For that, its commands are admitted in one order,
+    /// so a call can wait for an earlier one to another component.
     Manual,
 }
 
@@ -113,8 +114,7 @@ pub(crate) struct SessionState {
     cleanup: Cleanup,
     /// Locked while a command is queued, so that the queue is in sequence order.
     next_sequence: Mutex<u64>,
-    /// Present if the session sheds load.
-    limiter: Option<Arc<Limiter>>,
+    windows: Windows,
     pub names: Arc<NameTable>,
     /// Shared by imports and exclusive for an automatic release.
     pub release_lock: RwLock<()>,
@@ -127,7 +127,7 @@ impl Session {
         OpenedSession { id, process, next_sequence, .. }: OpenedSession,
         cleanup: Cleanup,
         keep_alive_interval: Duration,
-        limiter: Option<Arc<Limiter>>,
+        windows: Windows,
     ) -> Self {
         let (drop_sender, drop_receiver) = oneshot::channel();
         let state = Arc::new(SessionState {
@@ -137,7 +137,7 @@ impl Session {
             has_numbered_commands: AtomicBool::new(false),
             cleanup,
             next_sequence: Mutex::new(next_sequence),
-            limiter,
+            windows,
             names: Arc::default(),
             release_lock: RwLock::default(),
             _drop_signal: drop_sender,
@@ -154,8 +154,8 @@ impl Session {
         self.0.id
     }
 
-    /// The sequence number of the next command. Right after resuming, exactly the commands with
-    /// lower numbers have been admitted.
+    /// The sequence number of the next command. Right after resuming a session that had
+    /// [`Cleanup::Manual`], exactly the commands with lower numbers have been admitted.
     pub fn get_next_sequence(&self) -> u64 {
         *self.0.next_sequence.lock()
     }
@@ -210,7 +210,10 @@ impl Session {
 
     /// Frees stored results. Only [`Cleanup::Manual`] needs it.
     pub async fn discard_results(&self, sequences: Range<u64>) -> Result<()> {
-        self.perform_operation(SessionOperation::DiscardResults(vec![sequences])).await.map(drop)
+        let (operation, reply) =
+            (SessionOperation::DiscardResults(vec![sequences]), Reply::new(None));
+        self.enqueue_operation(RequestOptions::default(), operation, &reply, None);
+        Pending::new(self, reply, pending::decode_done).await
     }
 
     /// Releases names that are held in raw form or under [`Cleanup::Manual`].
@@ -309,12 +312,12 @@ impl Session {
 
     /// Only messages are limited: other commands cause no delivery.
     fn acquire_permit(&self, command: &Command) -> Result<Option<Permit>> {
-        let (Some(limiter), Command::Call { target, .. } | Command::Send { target, .. }) =
-            (&self.0.limiter, command)
+        let (Command::Call { target, method, .. } | Command::Send { target, method, .. }) = command
         else {
             return Ok(None);
         };
-        limiter.acquire_permit(Instant::now(), *target, command.get_payload_size()).map(Some)
+        let byte_count = command.get_payload_size();
+        self.0.windows.acquire_permit(Instant::now(), *target, method, byte_count).map(Some)
     }
 
     fn enqueue_operation(
@@ -326,13 +329,27 @@ impl Session {
     ) {
         let is_exclusive = operation.requires_owner() || self.0.has_numbered_commands.load(Relaxed);
         let process = if is_exclusive { self.0.process } else { ProcessId::default() };
+        let is_automatic = self.0.cleanup == Cleanup::Automatic;
+        let names = match &operation {
+            SessionOperation::Submit { command, .. } if is_automatic => {
+                Some(self.0.names.lease_names(command))
+            }
+            _ => None,
+        };
+        // Leases keep an automatic release from overtaking a use of its names, but not this one.
+        let releases_used_name = is_automatic
+            && matches!(&operation, SessionOperation::Submit { command: Command::Release { names }, .. }
+                if self.0.names.is_any_referenced(names));
         let request = ClientRequest::with_options(
             self.0.id,
             RequestOptions { process, ..options },
             operation,
         );
-        let timing = if permit.is_some() { Timing::UnlessOverloaded } else { Timing::Immediate };
-        self.0.client.enqueue_request(request, timing, reply, permit);
+        let sheds_load = permit.as_ref().is_some_and(Permit::sheds_load);
+        let timing = if sheds_load { Timing::UnlessOverloaded } else { Timing::Immediate };
+        let lane = LaneKey::from_request(&request, timing, is_automatic && !releases_used_name);
+        let reply = ReplySender::new(reply);
+        self.0.client.enqueue_request(Submission { request, timing, lane, reply, permit, names });
     }
 
     pub(crate) async fn perform_operation(&self, operation: SessionOperation) -> Result<Response> {

@@ -128,6 +128,14 @@ pub enum Command {
 }
 
 impl Command {
+    /// `None` unless the command is a message.
+    pub fn get_target(&self) -> Option<LocalName> {
+        match self {
+            Self::Call { target, .. } | Self::Send { target, .. } => Some(*target),
+            _ => None,
+        }
+    }
+
     /// The approximate size of the variable-length parts, for bounding queues.
     pub fn get_payload_size(&self) -> usize {
         match self {

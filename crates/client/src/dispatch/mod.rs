@@ -3,13 +3,13 @@
 
 mod coalescing;
 mod connections;
+mod lanes;
 mod queue;
 mod routes;
 #[cfg(test)]
 mod simulation;
 #[cfg(test)]
 mod tests;
-mod window;
 
 use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
 
@@ -21,12 +21,18 @@ use vatwork_types::{
     request::{RequestBody, ShardRequest},
 };
 
+pub(crate) use self::lanes::LaneKey;
 use self::{
     connections::Connections,
     queue::{AttemptId, RequestQueue},
     routes::Routes,
 };
-use crate::{Error, limiter::Permit, reply::ReplySender};
+use crate::{
+    Error,
+    name_table::NameLease,
+    reply::{Reply, ReplySender},
+    window::Permit,
+};
 
 /// The granularity of timeouts. There are no ticks while no request is unanswered.
 const TICK_INTERVAL: Duration = Duration::from_millis(50);
@@ -39,8 +45,20 @@ const MIN_BYTES_PER_MILLISECOND: usize = 256;
 pub(crate) struct Submission {
     pub request: ClientRequest,
     pub timing: Timing,
+    pub lane: LaneKey,
     pub reply: ReplySender,
     pub permit: Option<Permit>,
+    /// Keeps the names in the request from being released until it is acknowledged.
+    pub names: Option<NameLease>,
+}
+
+impl Submission {
+    /// A request that keeps the order of its session, if it needs one.
+    pub fn new(request: ClientRequest, timing: Timing, reply: &Arc<Reply>) -> Self {
+        let (lane, reply) =
+            (LaneKey::from_request(&request, timing, false), ReplySender::new(reply));
+        Self { request, timing, lane, reply, permit: None, names: None }
+    }
 }
 
 /// When a request leaves its session's queue.
@@ -68,7 +86,7 @@ pub(crate) enum Action {
 pub struct ClientStatistics {
     /// Requests sent again, for any reason.
     pub resend_count: u64,
-    /// Times that a session backed off because its shard was overloaded.
+    /// Times that a session paused its calls to a target because of overload.
     pub overload_count: u64,
     /// Established connections that were lost.
     pub reconnect_count: u64,
@@ -258,9 +276,13 @@ impl Dispatcher {
         if queue.node.replace(node) != Some(node) {
             queue.reset_route();
         }
+        queue.begin_round();
         while let Some((attempt, request)) = queue.pop_request(now, &mut self.statistics) {
             let size = request.estimate_size();
             self.connections.push_request(now, node, (attempt.0, request), size);
+        }
+        if let Some(resume_at) = queue.get_lane_resume_time() {
+            self.next_tick_at = self.next_tick_at.min(resume_at);
         }
     }
 }

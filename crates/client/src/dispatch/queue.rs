@@ -1,13 +1,6 @@
 //! The unanswered requests of one session, or those to one shard that have no session.
-//!
-//! Invariant: unacknowledged requests are sent in submission order, and a resend starts again from
-//! the oldest. The kernel admits only the next sequence number, so nothing else is needed for order.
 
-use std::{
-    collections::{BTreeSet, VecDeque},
-    mem,
-    time::Duration,
-};
+use std::{collections::BTreeSet, mem, time::Duration};
 
 use rustc_hash::FxHashMap;
 use tokio::time::Instant;
@@ -15,15 +8,17 @@ use vatwork_api::ClientRequest;
 use vatwork_types::{
     NodeId,
     request::{RequestBody, RequestError, Response, ShardRequest},
-    session::{Command, CommandId, SessionOperation},
+    session::{CommandId, SessionOperation},
 };
 
 use super::{
     ClientStatistics, Submission, Timing, compute_backoff, compute_transfer_allowance,
-    window::Window,
+    lanes::{Candidate, LaneKey, Lanes, Readiness},
 };
-use crate::{Error, limiter::Permit, reply::ReplySender};
+use crate::{Error, name_table::NameLease, reply::ReplySender, window::Permit};
 
+/// The requests in flight after a timeout, so that little is resent to a shard that is not answering.
+const MAX_PROBE_COUNT: usize = 128;
 const MIN_ACK_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_ACK_TIMEOUT: Duration = Duration::from_secs(4);
 const MIN_RESEND_DELAY: Duration = Duration::from_millis(5);
@@ -49,7 +44,7 @@ impl AttemptId {
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Phase {
-    /// In `unsent` or `unfetched`.
+    /// Unsent in its lane.
     Queued,
     InFlight,
     /// Acknowledged over the current route. In `refetch_schedule`.
@@ -62,7 +57,9 @@ struct Entry {
     request: ClientRequest,
     reply: ReplySender,
     permit: Option<Permit>,
+    names: Option<NameLease>,
     timing: Timing,
+    lane: LaneKey,
     submitted_at: Instant,
     /// The estimated size while the request is unacknowledged, and 0 afterwards.
     size: usize,
@@ -71,18 +68,40 @@ struct Entry {
 }
 
 impl Entry {
+    fn get_operation(&self) -> Option<&SessionOperation> {
+        match &self.request {
+            ClientRequest::Routed(RequestBody::Shard(
+                _,
+                ShardRequest::Session { operation, .. },
+            )) => Some(operation),
+            _ => None,
+        }
+    }
+
+    fn check_readiness(&self, now: Instant, candidate: Candidate) -> Readiness {
+        let is_ready = match self.timing {
+            Timing::WithNextRequest { max_delay } => {
+                candidate.has_company || now >= self.submitted_at + max_delay
+            }
+            _ if self.lane == LaneKey::Fetches => true,
+            _ => (self.permit.as_ref())
+                .is_none_or(|permit| permit.can_send(now, candidate.in_flight_count)),
+        };
+        let sequence = match self.get_operation() {
+            Some(SessionOperation::Submit { id: CommandId::Sequence(sequence), .. }) => {
+                Some(*sequence)
+            }
+            _ => None,
+        };
+        if is_ready { Readiness::Ready { sequence, size: self.size } } else { Readiness::Blocked }
+    }
+
     /// Whether `Overloaded` is the final answer. After a second attempt, the first could still
     /// arrive, and a numbered command would leave a gap.
     fn can_be_withdrawn(&self) -> bool {
-        let ClientRequest::Routed(RequestBody::Shard(_, ShardRequest::Session { operation, .. })) =
-            &self.request
-        else {
-            return false;
-        };
-        let SessionOperation::Submit { id: CommandId::Key(_), command, .. } = operation else {
-            return false;
-        };
-        matches!(command, Command::Call { .. } | Command::Send { .. })
+        matches!(self.get_operation(),
+            Some(SessionOperation::Submit { id: CommandId::Key(_), command, .. })
+                if command.get_target().is_some())
             && self.timing == Timing::UnlessOverloaded
             && self.send_count == 1
     }
@@ -95,14 +114,10 @@ pub(super) struct RequestQueue {
     /// Nothing is sent before this time.
     pub resume_at: Instant,
     entries: FxHashMap<u64, Box<Entry>>,
-    unsent: VecDeque<u64>,
-    /// Acknowledged commands whose outcome must be requested over the current route.
-    unfetched: Vec<u64>,
-    is_fetch_next: bool,
+    lanes: Lanes,
     refetch_schedule: BTreeSet<(Instant, u64)>,
-    in_flight: BTreeSet<u64>,
-    in_flight_bytes: usize,
-    window: Window,
+    /// No request has been acknowledged since the last timeout.
+    has_timed_out: bool,
     /// When a request was last acknowledged, or was sent while none was in flight.
     progress_at: Instant,
     /// Resends since a request was last acknowledged.
@@ -115,13 +130,9 @@ impl RequestQueue {
             node: None,
             resume_at: now,
             entries: FxHashMap::default(),
-            unsent: VecDeque::new(),
-            unfetched: Vec::new(),
-            is_fetch_next: false,
+            lanes: Lanes::default(),
             refetch_schedule: BTreeSet::new(),
-            in_flight: BTreeSet::new(),
-            in_flight_bytes: 0,
-            window: Window::default(),
+            has_timed_out: false,
             progress_at: now,
             failure_count: 0,
         }
@@ -132,20 +143,39 @@ impl RequestQueue {
     }
 
     pub fn has_queued_requests(&self) -> bool {
-        !self.unsent.is_empty() || !self.unfetched.is_empty()
+        self.lanes.has_unsent_requests()
     }
 
     pub fn has_repeated_failures(&self) -> bool {
         self.failure_count > 2
     }
 
+    pub fn get_lane_resume_time(&self) -> Option<Instant> {
+        self.lanes.get_resume_time()
+    }
+
     pub fn push_request(&mut self, now: Instant, serial_number: u64, submission: Submission) {
-        let Submission { request, timing, reply, permit } = submission;
-        let (size, phase) = (request.estimate_size(), Phase::Queued);
-        let entry =
-            Entry { request, reply, permit, timing, submitted_at: now, size, phase, send_count: 0 };
+        let Submission { request, timing, lane, reply, permit, names } = submission;
+        let (size, phase, submitted_at) = (request.estimate_size(), Phase::Queued, now);
+        let entry = Entry {
+            request,
+            reply,
+            permit,
+            names,
+            timing,
+            lane,
+            submitted_at,
+            size,
+            phase,
+            send_count: 0,
+        };
         self.entries.insert(serial_number, Box::new(entry));
-        self.unsent.push_back(serial_number);
+        self.lanes.push_request(lane, serial_number);
+    }
+
+    /// Call it before each series of [`Self::pop_request`].
+    pub fn begin_round(&mut self) {
+        self.lanes.begin_round();
     }
 
     /// Returns the next request that may be sent now.
@@ -154,35 +184,32 @@ impl RequestQueue {
         now: Instant,
         statistics: &mut ClientStatistics,
     ) -> Option<(AttemptId, ClientRequest)> {
-        while self.window.is_open(self.in_flight.len(), self.in_flight_bytes) {
-            // Alternating keeps new commands from waiting for a large number of fetches.
-            self.is_fetch_next = !self.is_fetch_next;
-            let fetch = if self.is_fetch_next { self.unfetched.pop() } else { None };
-            let serial_number =
-                fetch.or_else(|| self.pop_unsent(now)).or_else(|| self.unfetched.pop())?;
-            let Some(entry) = self.entries.get_mut(&serial_number) else { continue };
-            if self.in_flight.is_empty() {
-                self.progress_at = now;
-            }
-            statistics.resend_count += u64::from(entry.send_count > 0);
-            (entry.phase, entry.send_count) = (Phase::InFlight, entry.send_count.wrapping_add(1));
-            self.in_flight.insert(serial_number);
-            self.in_flight_bytes += entry.size;
-            return Some((AttemptId::new(serial_number, entry.send_count), entry.request.clone()));
+        match self.lanes.count_all_in_flight() {
+            0 => self.progress_at = now,
+            MAX_PROBE_COUNT.. if self.has_timed_out => return None,
+            _ => {}
         }
-        None
-    }
-
-    fn pop_unsent(&mut self, now: Instant) -> Option<u64> {
-        let is_ready =
-            self.entries.get(self.unsent.front()?).is_none_or(|entry| match entry.timing {
-                Timing::Immediate | Timing::UnlessOverloaded => true,
-                Timing::AfterAcks => self.in_flight.is_empty(),
-                Timing::WithNextRequest { max_delay } => {
-                    self.unsent.len() > 1 || now >= entry.submitted_at + max_delay
-                }
-            });
-        if is_ready { self.unsent.pop_front() } else { None }
+        let (serial_number, predecessor) = self.lanes.pop_request(now, |candidate| {
+            let entry = self.entries.get(&candidate.serial_number);
+            entry.map_or(Readiness::Finished, |entry| entry.check_readiness(now, candidate))
+        })?;
+        let entry = self.entries.get_mut(&serial_number).expect("a ready request is unanswered");
+        statistics.resend_count += u64::from(entry.send_count > 0);
+        (entry.phase, entry.send_count) = (Phase::InFlight, entry.send_count.wrapping_add(1));
+        if let Some(permit) = &mut entry.permit {
+            permit.report_attempt(now);
+        }
+        let mut request = entry.request.clone();
+        if let ClientRequest::Routed(RequestBody::Shard(_, request)) = &mut request
+            && let ShardRequest::Session { options, .. } = request
+        {
+            options.predecessor = match entry.lane {
+                LaneKey::Session => options.predecessor,
+                LaneKey::Target(_) => Some(predecessor),
+                _ => Some(0),
+            };
+        }
+        Some((AttemptId::new(serial_number, entry.send_count), request))
     }
 
     /// Returns whether the request is finished.
@@ -198,11 +225,13 @@ impl RequestQueue {
         // An earlier attempt's answer is valid, but says nothing about the current route.
         let is_current = entry.phase == Phase::InFlight
             && AttemptId::new(serial_number, entry.send_count).0 == attempt.0;
-        if let Response::Refused(RequestError::Overloaded { .. } | RequestError::LoadShed { .. }) =
-            response
-            && let Some(permit) = &entry.permit
+        let lane = entry.lane;
+        if let (Response::Refused(error), Some(permit)) = (&response, &entry.permit)
+            && let Some(overload) = error.get_overload()
+            && is_current
+            && lane != LaneKey::Fetches
         {
-            permit.report_overload(now);
+            permit.report_overload(now, overload, self.lanes.count_in_flight(lane));
         }
         match response {
             Response::Refused(RequestError::Overloaded { .. }) if entry.can_be_withdrawn() => {
@@ -211,12 +240,11 @@ impl RequestQueue {
             }
             Response::Refused(RequestError::Overloaded { retry_after_ms, .. }) if is_current => {
                 statistics.overload_count += 1;
-                self.window.handle_overload(self.in_flight.len());
-                self.rewind_requests();
-                self.resume_at = now + Duration::from_millis(retry_after_ms.max(1).into());
+                let delay = Duration::from_millis(retry_after_ms.max(1).into());
+                self.rewind_lane(lane, Some(now + delay));
             }
             Response::Refused(RequestError::OutOfSequence { .. }) if is_current => {
-                self.rewind_requests();
+                self.rewind_lane(lane, None);
                 self.delay_resend(now);
             }
             Response::Refused(
@@ -247,17 +275,12 @@ impl RequestQueue {
         match entry.phase {
             Phase::Queued => {}
             Phase::InFlight => {
-                self.in_flight.remove(&serial_number);
-                self.in_flight_bytes -= entry.size;
-                self.window.handle_ack();
-                (self.progress_at, self.failure_count) = (now, 0);
+                self.lanes.finish_attempt(entry.lane, serial_number);
+                (self.progress_at, self.failure_count, self.has_timed_out) = (now, 0, false);
             }
             Phase::Accepted { refetch_at } => {
                 self.refetch_schedule.remove(&(refetch_at, serial_number));
             }
-        }
-        if let (1.., Some(permit)) = (entry.size, &entry.permit) {
-            permit.report_ack(now);
         }
         statistics.unacknowledged_bytes -= entry.size;
         entry
@@ -280,6 +303,7 @@ impl RequestQueue {
         };
         let refetch_at = now + refetch_delay;
         (entry.size, entry.phase) = (0, Phase::Accepted { refetch_at });
+        (entry.lane, entry.names) = (LaneKey::Fetches, None);
         self.refetch_schedule.insert((refetch_at, serial_number));
         self.entries.insert(serial_number, entry);
     }
@@ -292,18 +316,12 @@ impl RequestQueue {
         statistics: &mut ClientStatistics,
     ) {
         let entry = *self.remove_entry(now, serial_number, statistics);
+        let is_close = matches!(
+            entry.get_operation(),
+            Some(SessionOperation::Close | SessionOperation::ForceClose { .. })
+        );
         // The caller may submit its next message as soon as it has this result.
         drop(entry.permit);
-        let is_close = matches!(
-            entry.request,
-            ClientRequest::Routed(RequestBody::Shard(
-                _,
-                ShardRequest::Session {
-                    operation: SessionOperation::Close | SessionOperation::ForceClose { .. },
-                    ..
-                }
-            ))
-        );
         if entry.timing == Timing::AfterAcks {
             // The session is closed, so fetching the pending outcomes fails them.
             self.reset_route();
@@ -320,31 +338,24 @@ impl RequestQueue {
         });
     }
 
-    fn rewind_requests(&mut self) {
-        for serial_number in mem::take(&mut self.in_flight).into_iter().rev() {
-            self.mark_queued(serial_number);
-            self.unsent.push_front(serial_number);
-        }
-        self.in_flight_bytes = 0;
+    fn rewind_lane(&mut self, lane: LaneKey, resume_at: Option<Instant>) {
+        let entries = &mut self.entries;
+        self.lanes
+            .rewind_lane(lane, resume_at, |serial_number| mark_queued(entries, serial_number));
     }
 
     /// Prepares to resend everything, because requests or responses may have been lost.
     pub fn reset_route(&mut self) {
-        self.rewind_requests();
+        self.lanes.rewind_all_lanes(|serial_number| mark_queued(&mut self.entries, serial_number));
         let schedule = mem::take(&mut self.refetch_schedule);
         self.queue_fetches(schedule);
     }
 
     fn queue_fetches(&mut self, schedule: BTreeSet<(Instant, u64)>) {
         for (_, serial_number) in schedule {
-            self.mark_queued(serial_number);
-            self.unfetched.push(serial_number);
+            mark_queued(&mut self.entries, serial_number);
+            self.lanes.push_request(LaneKey::Fetches, serial_number);
         }
-    }
-
-    fn mark_queued(&mut self, serial_number: u64) {
-        self.entries.get_mut(&serial_number).expect("the entry is unanswered").phase =
-            Phase::Queued;
     }
 
     /// Backs off if the previous resend made no progress.
@@ -366,24 +377,27 @@ impl RequestQueue {
             let due_schedule = mem::replace(&mut self.refetch_schedule, later_schedule);
             self.queue_fetches(due_schedule);
         }
-        let ack_timeout = compute_backoff(MIN_ACK_TIMEOUT, self.failure_count / 3, MAX_ACK_TIMEOUT)
-            + compute_transfer_allowance(self.get_oldest_request_size());
-        if self.in_flight.is_empty() || now < self.progress_at + ack_timeout {
+        let deadline = self.progress_at
+            + compute_backoff(MIN_ACK_TIMEOUT, self.failure_count / 3, MAX_ACK_TIMEOUT);
+        if self.lanes.count_all_in_flight() == 0
+            || now < deadline
+            || now < deadline + compute_transfer_allowance(self.lanes.get_oldest_request_size())
+        {
             return false;
         }
         self.failure_count = self.failure_count.saturating_add(1);
-        self.window.handle_timeout();
+        self.has_timed_out = true;
         self.reset_route();
         true
-    }
-
-    fn get_oldest_request_size(&self) -> usize {
-        self.in_flight.first().map_or(0, |serial_number| self.entries[serial_number].size)
     }
 
     pub fn fail_requests(self, error: &Error) {
         self.entries.into_values().for_each(|entry| entry.reply.send_result(Err(error.clone())));
     }
+}
+
+fn mark_queued(entries: &mut FxHashMap<u64, Box<Entry>>, serial_number: u64) {
+    entries.get_mut(&serial_number).expect("the entry is unanswered").phase = Phase::Queued;
 }
 
 #[cfg(test)]
@@ -402,16 +416,7 @@ mod tests {
             let request = ClientRequest::from_operation(session, SessionOperation::Close);
             statistics.unacknowledged_bytes = request.estimate_size();
             let reply = Arc::<Reply>::default();
-            queue.push_request(
-                now,
-                1,
-                Submission {
-                    request,
-                    timing: Timing::Immediate,
-                    reply: ReplySender::new(&reply),
-                    permit: None,
-                },
-            );
+            queue.push_request(now, 1, Submission::new(request, Timing::Immediate, &reply));
             for _ in 0..send_count {
                 queue.reset_route();
                 queue.pop_request(now, statistics).unwrap();

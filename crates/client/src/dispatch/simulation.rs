@@ -19,10 +19,7 @@ use vatwork_types::{
 };
 
 use super::{Action, Dispatcher, Submission, Timing};
-use crate::{
-    Error, Result,
-    reply::{Reply, ReplySender},
-};
+use crate::{Error, Result, reply::Reply};
 
 pub const NODES: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
 const OVERLOADED: Response = Response::Refused(RequestError::from_overload(Cause::QueueBytes, 20));
@@ -106,8 +103,7 @@ impl Simulation {
     pub fn submit_operation(&mut self, operation: SessionOperation, timing: Timing) -> Arc<Reply> {
         let (request, reply) =
             (ClientRequest::from_operation(SESSION, operation), Reply::new(None));
-        let submission =
-            Submission { request, timing, reply: ReplySender::new(&reply), permit: None };
+        let submission = Submission::new(request, timing, &reply);
         self.dispatcher.submit_requests(self.now, [submission].into_iter());
         reply
     }

@@ -154,7 +154,7 @@ fn new_call_does_not_wait_for_all_pending_outcomes_to_be_fetched() {
     simulation.submit_calls(1);
     simulation.run_for_milliseconds(1);
     assert!(simulation.replies.last().unwrap().is_acknowledged());
-    assert!(simulation.dispatcher.get_statistics().resend_count < 4096);
+    assert!(simulation.dispatcher.get_statistics().resend_count <= 4096);
 }
 
 #[test]

@@ -1,0 +1,318 @@
+//! Decides which of a session's unacknowledged requests is sent next.
+//!
+//! Each target has a lane, and the lanes take turns, so a call never waits for another target's.
+//! A lane sends in submission order and resends from its oldest request. Each numbered command names
+//! its predecessor, so the kernel keeps that order whichever attempts are lost or delayed.
+
+use std::collections::VecDeque;
+
+use rustc_hash::FxHashMap;
+use tokio::time::Instant;
+use vatwork_api::ClientRequest;
+use vatwork_types::{
+    request::{RequestBody, ShardRequest},
+    session::{Command, CommandId, SessionOperation, get_order_group},
+};
+
+use super::Timing;
+
+/// For the requests in flight. A lane can take only as much as remains free.
+const MAX_REQUEST_COUNT: usize = 8192;
+const MAX_BYTES: usize = 8 << 20;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) enum LaneKey {
+    /// Follows every earlier command, and precedes every later one.
+    Session,
+    /// Ordered within one order group. Group 0 has the commands that are not messages.
+    Target(u32),
+    /// Requests that are not commands, and have no order.
+    Unordered,
+    /// Acknowledged commands whose outcome must be requested over the current route.
+    Fetches,
+    /// Like `Unordered`. They wait for another request to share a frame with.
+    Lazy,
+    /// Sent once every earlier request is acknowledged.
+    AfterAcks,
+}
+
+impl LaneKey {
+    /// Without `orders_by_target`, the session's numbered commands keep one order.
+    pub fn from_request(request: &ClientRequest, timing: Timing, orders_by_target: bool) -> Self {
+        use SessionOperation::{Close, DiscardResults, Fetch, Submit, TakeOver};
+        let ClientRequest::Routed(RequestBody::Shard(_, ShardRequest::Session { operation, .. })) =
+            request
+        else {
+            return Self::Unordered;
+        };
+        let find_group = |command: &Command| command.get_target().and_then(get_order_group);
+        match (timing, operation) {
+            (Timing::AfterAcks, _) => Self::AfterAcks,
+            (Timing::WithNextRequest { .. }, _) => Self::Lazy,
+            (_, Submit { id: CommandId::Key(_), command, .. }) => {
+                Self::Target(find_group(command).map_or(0, u32::from))
+            }
+            (_, Submit { command, .. }) if orders_by_target => match find_group(command) {
+                Some(group) => Self::Target(group.into()),
+                None if command.get_target().is_some() => Self::Session,
+                None => Self::Target(0),
+            },
+            (_, Fetch(CommandId::Sequence(_)) | DiscardResults(_)) if orders_by_target => {
+                Self::AfterAcks
+            }
+            (_, Submit { .. } | Fetch(CommandId::Sequence(_)) | DiscardResults(_)) => Self::Session,
+            (_, TakeOver { .. } | Close) => Self::Session,
+            _ => Self::Unordered,
+        }
+    }
+}
+
+struct Attempt {
+    serial_number: u64,
+    /// The sequence number of this command, or else of the last numbered one ahead of it.
+    last_sequence: u64,
+    size: usize,
+}
+
+/// Both queues are in ascending order of serial numbers, except `unsent` of the `Fetches` lane.
+#[derive(Default)]
+struct Lane {
+    unsent: VecDeque<u64>,
+    in_flight: VecDeque<Attempt>,
+    in_flight_bytes: usize,
+    /// Nothing is sent before this time.
+    resume_at: Option<Instant>,
+    /// Whether the lane is in `turns` or `blocked`.
+    is_listed: bool,
+}
+
+impl Lane {
+    fn find_attempt(&self, serial_number: u64) -> Result<usize, usize> {
+        self.in_flight.binary_search_by_key(&serial_number, |attempt| attempt.serial_number)
+    }
+
+    /// The sequence number of the last command in flight that precedes `serial_number`, or 0.
+    fn find_last_sequence(&self, serial_number: u64) -> u64 {
+        let (Ok(index) | Err(index)) = self.find_attempt(serial_number);
+        index.checked_sub(1).map_or(0, |index| self.in_flight[index].last_sequence)
+    }
+}
+
+/// A request that [`Lanes::pop_request`] offers.
+#[derive(Clone, Copy)]
+pub(super) struct Candidate {
+    pub serial_number: u64,
+    /// Of its lane.
+    pub in_flight_count: usize,
+    /// Whether a request of another lane may be sent with it.
+    pub has_company: bool,
+}
+
+pub(super) enum Readiness {
+    Ready {
+        sequence: Option<u64>,
+        size: usize,
+    },
+    Blocked,
+    /// An earlier attempt has been answered.
+    Finished,
+}
+
+#[derive(Default)]
+pub(super) struct Lanes {
+    /// Only those with requests.
+    lanes: FxHashMap<LaneKey, Lane>,
+    /// The lanes with unsent requests, in the order of their turns.
+    turns: VecDeque<LaneKey>,
+    /// Those that could not send in this round.
+    blocked: Vec<LaneKey>,
+    has_sent_in_round: bool,
+    in_flight_count: usize,
+    in_flight_bytes: usize,
+}
+
+impl Lanes {
+    pub fn has_unsent_requests(&self) -> bool {
+        !self.turns.is_empty() || !self.blocked.is_empty()
+    }
+
+    pub fn count_all_in_flight(&self) -> usize {
+        self.in_flight_count
+    }
+
+    pub fn count_in_flight(&self, key: LaneKey) -> usize {
+        self.lanes.get(&key).map_or(0, |lane| lane.in_flight.len())
+    }
+
+    /// The largest of the lanes' oldest requests in flight.
+    pub fn get_oldest_request_size(&self) -> usize {
+        let attempts = self.lanes.values().filter_map(|lane| lane.in_flight.front());
+        attempts.map(|attempt| attempt.size).max().unwrap_or(0)
+    }
+
+    /// When the first of the paused lanes resumes.
+    pub fn get_resume_time(&self) -> Option<Instant> {
+        self.blocked.iter().filter_map(|key| self.lanes[key].resume_at).min()
+    }
+
+    fn list_lane(&mut self, key: LaneKey) -> &mut Lane {
+        let lane = self.lanes.entry(key).or_default();
+        if !std::mem::replace(&mut lane.is_listed, true) {
+            self.turns.push_back(key);
+        }
+        lane
+    }
+
+    pub fn push_request(&mut self, key: LaneKey, serial_number: u64) {
+        self.list_lane(key).unsent.push_back(serial_number);
+    }
+
+    /// Makes the blocked lanes check their conditions again.
+    pub fn begin_round(&mut self) {
+        self.turns.extend(self.blocked.drain(..));
+        self.has_sent_in_round = false;
+    }
+
+    /// Puts the next request that may be sent in flight. Returns its serial number, and the
+    /// sequence number that it must follow.
+    pub fn pop_request(
+        &mut self,
+        now: Instant,
+        mut check_request: impl FnMut(Candidate) -> Readiness,
+    ) -> Option<(u64, u64)> {
+        while self.has_capacity(0, 0)
+            && let Some(key) = self.turns.pop_front()
+        {
+            let lane = &self.lanes[&key];
+            let (serial_number, in_flight_count) = (lane.unsent[0], lane.in_flight.len());
+            let has_company = self.has_sent_in_round;
+            let readiness =
+                match check_request(Candidate { serial_number, in_flight_count, has_company }) {
+                    Readiness::Ready { .. } if !self.can_send(now, key, lane) => Readiness::Blocked,
+                    readiness => readiness,
+                };
+            let attempt = match readiness {
+                Readiness::Ready { sequence, size } => Some((sequence, size)),
+                Readiness::Finished => None,
+                Readiness::Blocked => {
+                    self.get_lane_mut(key).resume_at.take_if(|time| *time <= now);
+                    self.blocked.push(key);
+                    continue;
+                }
+            };
+            let predecessor =
+                attempt.map(|(sequence, size)| self.start_attempt(key, sequence, size));
+            self.advance_lane(key);
+            if let Some(predecessor) = predecessor {
+                return Some((serial_number, predecessor));
+            }
+        }
+        None
+    }
+
+    fn get_lane_mut(&mut self, key: LaneKey) -> &mut Lane {
+        self.lanes.get_mut(&key).expect("a lane with requests exists")
+    }
+
+    fn has_capacity(&self, own_count: usize, own_bytes: usize) -> bool {
+        self.in_flight_count + own_count < MAX_REQUEST_COUNT
+            && self.in_flight_bytes + own_bytes < MAX_BYTES
+    }
+
+    fn can_send(&self, now: Instant, key: LaneKey, lane: &Lane) -> bool {
+        let is_earlier = |serial_number: &u64| *serial_number < lane.unsent[0];
+        let has_earlier_unsent = |other: &Lane| other.unsent.front().is_some_and(is_earlier);
+        let must_wait = match key {
+            LaneKey::Session => self
+                .lanes
+                .iter()
+                .any(|(key, other)| matches!(key, LaneKey::Target(_)) && has_earlier_unsent(other)),
+            LaneKey::Target(_) => self.lanes.get(&LaneKey::Session).is_some_and(has_earlier_unsent),
+            LaneKey::Unordered | LaneKey::Fetches | LaneKey::Lazy => false,
+            LaneKey::AfterAcks => self.lanes.iter().any(|(key, other)| {
+                let oldest = other.in_flight.front().map(|attempt| &attempt.serial_number);
+                oldest.is_some_and(is_earlier)
+                    || (*key != LaneKey::Lazy && has_earlier_unsent(other))
+            }),
+        };
+        !must_wait
+            && lane.resume_at.is_none_or(|time| time <= now)
+            && self.has_capacity(lane.in_flight.len(), lane.in_flight_bytes)
+    }
+
+    /// Returns the predecessor of the lane's first unsent request.
+    fn start_attempt(&mut self, key: LaneKey, sequence: Option<u64>, size: usize) -> u64 {
+        let lane = self.get_lane_mut(key);
+        let serial_number = lane.unsent[0];
+        let lane_predecessor = lane.find_last_sequence(serial_number);
+        let (Ok(index) | Err(index)) = lane.find_attempt(serial_number);
+        let last_sequence = sequence.unwrap_or(lane_predecessor);
+        lane.in_flight.insert(index, Attempt { serial_number, last_sequence, size });
+        lane.in_flight_bytes += size;
+        self.in_flight_count += 1;
+        self.in_flight_bytes += size;
+        let session_lane = self.lanes.get(&LaneKey::Session);
+        lane_predecessor.max(session_lane.map_or(0, |lane| lane.find_last_sequence(serial_number)))
+    }
+
+    /// Ends the turn of the lane, whose first unsent request is in flight or finished.
+    fn advance_lane(&mut self, key: LaneKey) {
+        let lane = self.get_lane_mut(key);
+        lane.unsent.pop_front();
+        lane.is_listed = !lane.unsent.is_empty();
+        if lane.is_listed {
+            self.turns.push_back(key);
+        } else if lane.in_flight.is_empty() {
+            self.lanes.remove(&key);
+        }
+        // Blocked lanes may have waited for this request.
+        if !std::mem::replace(&mut self.has_sent_in_round, true) || key == LaneKey::Session {
+            self.turns.extend(self.blocked.drain(..));
+        } else if self.lanes.contains_key(&LaneKey::Session)
+            && let Some(index) = self.blocked.iter().position(|key| *key == LaneKey::Session)
+        {
+            self.turns.push_back(self.blocked.swap_remove(index));
+        }
+    }
+
+    /// The request in flight is acknowledged or answered.
+    pub fn finish_attempt(&mut self, key: LaneKey, serial_number: u64) {
+        let lane = self.get_lane_mut(key);
+        let index = lane.find_attempt(serial_number).expect("the request is in flight");
+        let size = lane.in_flight.remove(index).expect("the index was just found").size;
+        lane.in_flight_bytes -= size;
+        if lane.in_flight.is_empty() && lane.unsent.is_empty() {
+            self.lanes.remove(&key);
+        }
+        self.in_flight_count -= 1;
+        self.in_flight_bytes -= size;
+    }
+
+    /// Makes the lane's requests in flight unsent again, and calls `visit_request` with each.
+    pub fn rewind_lane(
+        &mut self,
+        key: LaneKey,
+        resume_at: Option<Instant>,
+        mut visit_request: impl FnMut(u64),
+    ) {
+        let lane = self.list_lane(key);
+        let (request_count, byte_count) = (lane.in_flight.len(), lane.in_flight_bytes);
+        for Attempt { serial_number, .. } in lane.in_flight.drain(..).rev() {
+            lane.unsent.push_front(serial_number);
+            visit_request(serial_number);
+        }
+        (lane.in_flight_bytes, lane.resume_at) = (0, resume_at);
+        self.in_flight_count -= request_count;
+        self.in_flight_bytes -= byte_count;
+    }
+
+    pub fn rewind_all_lanes(&mut self, mut visit_request: impl FnMut(u64)) {
+        let get_oldest =
+            |(key, lane): (&LaneKey, &Lane)| Some((lane.in_flight.front()?.serial_number, *key));
+        let mut keys: Vec<_> = self.lanes.iter().filter_map(get_oldest).collect();
+        keys.sort_unstable_by_key(|(serial_number, _)| *serial_number);
+        for (_, key) in keys {
+            self.rewind_lane(key, None, &mut visit_request);
+        }
+    }
+}

@@ -1,0 +1,115 @@
+//! Durations here are arguments, not elapsed time.
+
+use std::collections::VecDeque;
+
+use vatwork_abi::NameKind;
+use vatwork_types::session::ORDER_GROUP_SHIFT;
+
+use super::*;
+
+const OVERLOAD: Overload = Overload::from_cause(Cause::DownstreamQueue);
+const MAX_MESSAGE_COUNT: usize = MAX_UNACKNOWLEDGED_BYTES / MESSAGE_OVERHEAD_BYTES / 2;
+
+fn create_name(order_group: u64, serial: u64) -> LocalName {
+    LocalName {
+        kind: NameKind::Object,
+        epoch: 1,
+        counter: order_group << ORDER_GROUP_SHIFT | serial,
+    }
+}
+
+fn acquire_permits(windows: &Windows, now: Instant, order_group: u64, method: &str) -> Vec<Permit> {
+    let acquire = |serial| windows.acquire_permit(now, create_name(order_group, serial), method, 0);
+    (0..).map_while(|serial| acquire(serial).ok()).collect()
+}
+
+/// Returns windows whose shard refused 100 calls of `forward` to group 1, at the returned time.
+fn create_reduced_windows(sheds_load: bool) -> (Windows, Instant) {
+    let (windows, now) = (Windows::new(sheds_load, Arc::default()), Instant::now());
+    let acquire_permit = |_| windows.acquire_permit(now, create_name(1, 1), "forward", 0).unwrap();
+    let permits: Vec<_> = (0..100).map(acquire_permit).collect();
+    permits.iter().for_each(|permit| permit.report_overload(now, OVERLOAD, 100));
+    (windows, now)
+}
+
+#[test]
+fn unacknowledged_bytes_are_bounded_and_one_target_leaves_capacity_for_another() {
+    let (windows, now) = (Windows::new(true, Arc::default()), Instant::now());
+    let mut permits = [1, 2].map(|order_group| acquire_permits(&windows, now, order_group, "add"));
+    assert_eq!(permits.each_ref().map(Vec::len), [MAX_MESSAGE_COUNT, MAX_MESSAGE_COUNT / 2]);
+
+    permits.iter_mut().flatten().for_each(Permit::release_bytes);
+    assert!(windows.acquire_permit(now, create_name(1, 1), "add", 0).is_ok());
+    drop(permits);
+    assert_eq!(windows.client_bytes.load(Relaxed), 0);
+}
+
+#[test]
+fn refusals_of_one_round_trip_cut_the_limit_once_and_it_grows_back() {
+    let (windows, start) = create_reduced_windows(true);
+    for (seconds, expected_count) in [(0, 75), (1, 150), (2, 1200), (5, MAX_MESSAGE_COUNT)] {
+        let now = start + Duration::from_secs(seconds);
+        assert_eq!(acquire_permits(&windows, now, 1, "forward").len(), expected_count);
+    }
+}
+
+#[test]
+fn refusal_limits_neither_another_target_nor_another_method_and_keeps_its_cause() {
+    let (windows, now) = create_reduced_windows(true);
+    assert_eq!(acquire_permits(&windows, now, 2, "forward").len(), MAX_MESSAGE_COUNT);
+    assert_eq!(acquire_permits(&windows, now, 1, "increment").len(), MAX_MESSAGE_COUNT);
+    let _permits = acquire_permits(&windows, now, 1, "forward");
+    let result = windows.acquire_permit(now, create_name(1, 7), "forward", 0);
+    assert!(matches!(result, Err(Error::Overloaded { overload: OVERLOAD, .. })));
+}
+
+#[test]
+fn session_that_sheds_no_load_delays_the_excess() {
+    let (windows, now) = create_reduced_windows(false);
+    let acquire_permit = |_| windows.acquire_permit(now, create_name(1, 1), "forward", 0).unwrap();
+    let permits: Vec<_> = (0..2 * MAX_MESSAGE_COUNT).map(acquire_permit).collect();
+    assert!(permits[0].can_send(now, 74) && !permits[0].can_send(now, 75));
+}
+
+#[test]
+fn idle_windows_are_freed_but_limited_ones_are_kept() {
+    let (windows, now) = create_reduced_windows(true);
+    for order_group in 2..10_000 {
+        windows.acquire_permit(now, create_name(order_group, 1), "forward", 0).unwrap();
+    }
+    assert!(windows.table.lock().windows.len() <= MIN_PRUNED_WINDOW_COUNT + 1);
+    assert_eq!(acquire_permits(&windows, now, 1, "forward").len(), 75);
+}
+
+/// A link sends 10 messages in a millisecond, except in `stall_ms`. Returns the refusals, and the
+/// messages sent and their longest wait in the last 4 s of 10.
+fn run_slow_link(offered_count: usize, stall_ms: std::ops::Range<u64>) -> (usize, usize, Duration) {
+    let (windows, start) = (Windows::new(true, Arc::default()), Instant::now());
+    let (mut queue, mut refusal_count, mut sent_count, mut max_delay) =
+        (VecDeque::new(), 0, 0, Duration::ZERO);
+    for time_ms in 0..10_000 {
+        let now = start + Duration::from_millis(time_ms);
+        for _ in 0..offered_count {
+            match windows.acquire_permit(now, create_name(1, 1), "add", 0) {
+                Ok(permit) => queue.push_back(permit),
+                Err(_) => refusal_count += 1,
+            }
+        }
+        let count = if stall_ms.contains(&time_ms) { 0 } else { queue.len().min(10) };
+        for mut permit in queue.drain(..count) {
+            permit.report_attempt(now);
+            if time_ms >= 6000 {
+                (sent_count, max_delay) = (sent_count + 1, max_delay.max(now - permit.entered_at));
+            }
+        }
+    }
+    (refusal_count, sent_count, max_delay)
+}
+
+#[test]
+fn queue_in_the_client_is_kept_short_under_overload_and_a_stall_refuses_nothing() {
+    let (_, sent_count, max_delay) = run_slow_link(30, 0..0);
+    assert_eq!(sent_count, 40_000);
+    assert!(max_delay < 2 * MAX_QUEUE_DELAY, "max_delay={max_delay:?}");
+    assert_eq!(run_slow_link(7, 1000..2500).0, 0);
+}
