@@ -37,6 +37,8 @@ pub struct HandlerInputLayout {
 pub struct MethodLayout {
     pub parameters: TypeIndex,
     pub result: TypeIndex,
+    /// `None` if the method returns no error.
+    pub error: Option<TypeIndex>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -71,7 +73,17 @@ pub enum Type {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StructType {
     pub fields: Vec<Field>,
-    pub denies_unknown_fields: bool,
+    pub unknown_fields: UnknownFieldHandling,
+}
+
+/// What the module does with a field that a struct does not declare.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum UnknownFieldHandling {
+    Ignore,
+    /// Decoding fails.
+    Deny,
+    /// If the field is from a record, it is written again wherever the value is stored.
+    Carry,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

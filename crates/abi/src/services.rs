@@ -84,8 +84,8 @@ pub struct UpgradeReport {
     pub incarnation: Incarnation,
     /// Interface and schema differences, one sentence each.
     pub changes: Vec<String>,
-    /// Sentences that start with `irreversible`, `depends on live records`, `a rollback needs` or
-    /// `unchecked`.
+    /// Sentences that start with `irreversible`, `depends on live records`, `a rollback needs`,
+    /// `kept in place` or `unchecked`.
     #[serde(default)]
     pub warnings: Vec<String>,
     pub rejected_promise_count: u64,

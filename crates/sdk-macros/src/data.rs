@@ -8,11 +8,13 @@ use crate::{
     key::generate_key_impl,
     layout::{generate_named_shape, generate_value_shape},
     structure::{Template, describe_structure, generate_field_specs},
+    unknown_fields::{add_serde_options, extract_member},
     versioning::SchemaOptions,
 };
 
 /// Adds the derives that `#[data(options)]` stands for.
-pub fn expand_attribute(options: TokenStream, input: DeriveInput) -> TokenStream {
+pub fn expand_attribute(options: TokenStream, mut input: DeriveInput) -> TokenStream {
+    add_serde_options(&mut input);
     // Serde's inferred bounds would be ambiguous next to an author's `T: Data`.
     let parameters = input.generics.type_params().map(|parameter| &parameter.ident);
     let bounds = quote!(#(#parameters: ::vatwork_sdk::Data),*).to_string();
@@ -28,10 +30,11 @@ pub fn expand_attribute(options: TokenStream, input: DeriveInput) -> TokenStream
     }
 }
 
-pub fn expand_derive(input: DeriveInput) -> Result<TokenStream> {
+pub fn expand_derive(mut input: DeriveInput) -> Result<TokenStream> {
     let attribute = input.attrs.iter().find(|attribute| attribute.path().is_ident("vatwork_data"));
     let tokens = attribute.map(|attribute| attribute.parse_args()).transpose()?;
     let options = SchemaOptions::parse(tokens.unwrap_or_default())?;
+    let serde_impls = extract_member(&mut input, &options)?;
 
     let identifier = &input.ident;
     let generics = add_bound(&input.generics, quote!(::vatwork_sdk::Data));
@@ -41,7 +44,11 @@ pub fn expand_derive(input: DeriveInput) -> Result<TokenStream> {
     let name = describe_name(&input, &options);
     let structure = describe_structure(&input)?;
     let field_specs = generate_field_specs(&input)?;
-    let shape = generate_named_shape(&input, &options, generate_value_shape(&input)?);
+    let shape = generate_named_shape(
+        &input,
+        &options,
+        generate_value_shape(&input, serde_impls.is_some())?,
+    );
     let previous = options.previous.iter();
     let key_impl = options.is_key.then(|| generate_key_impl(&input, &options)).transpose()?;
     Ok(quote! {
@@ -78,6 +85,7 @@ pub fn expand_derive(input: DeriveInput) -> Result<TokenStream> {
             }
         }
 
+        #serde_impls
         #gap_check
         #key_impl
     })

@@ -86,7 +86,7 @@ fn generate_struct_shape(fields: &Fields) -> Result<TokenStream> {
     });
     Ok(match (fields, &members.collect::<Result<Vec<_>>>()?[..]) {
         (Fields::Unnamed(_), [member]) => quote!(::vatwork_sdk::private::Shape::Newtype(#member)),
-        (_, members) => assemble_fields_shape(fields, members, true),
+        (_, members) => assemble_fields_shape(fields, members, &SerdeOptions::default()),
     })
 }
 

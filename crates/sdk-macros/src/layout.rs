@@ -53,8 +53,11 @@ fn generate_serde_name(
 }
 
 /// The shape of what serde writes for `input`.
-pub fn generate_value_shape(input: &DeriveInput) -> Result<TokenStream> {
-    let options = SerdeOptions::parse(&input.attrs)?;
+pub fn generate_value_shape(
+    input: &DeriveInput,
+    carries_unknown_fields: bool,
+) -> Result<TokenStream> {
+    let options = SerdeOptions { carries_unknown_fields, ..SerdeOptions::parse(&input.attrs)? };
     match &input.data {
         Data::Struct(_) if options.tag.is_some() => {
             Err(Error::new_spanned(&input.ident, "#[data] supports #[serde(tag)] only on an enum"))
@@ -138,7 +141,7 @@ fn generate_fields_shape(
         (_, [member]) if is_newtype || container.is_transparent => {
             quote!(::vatwork_sdk::private::Shape::Newtype(#member))
         }
-        _ => assemble_fields_shape(fields, &members, container.denies_unknown_fields),
+        _ => assemble_fields_shape(fields, &members, container),
     })
 }
 
@@ -162,13 +165,19 @@ pub fn generate_field_shape(
 pub fn assemble_fields_shape(
     fields: &Fields,
     members: &[TokenStream],
-    denies_unknown_fields: bool,
+    container: &SerdeOptions,
 ) -> TokenStream {
+    let handling = match container {
+        SerdeOptions { denies_unknown_fields: true, .. } => quote!(Deny),
+        SerdeOptions { carries_unknown_fields: true, .. } => quote!(Carry),
+        _ => quote!(Ignore),
+    };
+    let handling = quote!(::vatwork_sdk::abi::layout::UnknownFieldHandling::#handling);
     let shape = match fields {
         Fields::Unit => quote!(Unit),
         Fields::Unnamed(_) => quote!(Tuple(&[#(#members),*])),
         Fields::Named(_) => {
-            quote!(Struct { fields: &[#(#members),*], denies_unknown_fields: #denies_unknown_fields })
+            quote!(Struct { fields: &[#(#members),*], unknown_fields: #handling })
         }
     };
     quote!(::vatwork_sdk::private::Shape::#shape)

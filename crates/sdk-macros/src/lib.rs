@@ -10,6 +10,7 @@ mod layout;
 mod object;
 mod serde_options;
 mod structure;
+mod unknown_fields;
 mod versioning;
 
 use proc_macro::TokenStream;

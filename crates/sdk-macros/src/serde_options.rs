@@ -39,9 +39,11 @@ pub struct SerdeOptions {
     pub is_skipped: bool,
     pub is_transparent: bool,
     pub denies_unknown_fields: bool,
+    /// Whether the struct has a member of type `UnknownFields`.
+    pub carries_unknown_fields: bool,
     pub uses_serde_bytes: bool,
     /// The element of [`EMPTINESS_PREDICATES`] that `skip_serializing_if` names.
-    emptiness_predicate: Option<&'static str>,
+    pub emptiness_predicate: Option<&'static str>,
     /// The options that a `type_name` shows, such as ` #[tag="type"]`.
     pub suffix: String,
 }

@@ -5,7 +5,7 @@ use std::any::TypeId;
 use serde_bytes::ByteBuf;
 use vatwork_abi::layout::{
     EnumType, Field, FieldDefault, Layouts, MemberKind, NamedType, StructType, Tagging, Type,
-    TypeIndex, Variant, apply_rename_rule,
+    TypeIndex, UnknownFieldHandling, Variant, apply_rename_rule,
 };
 
 pub type DescribeLayout = fn(&mut LayoutCollector) -> TypeIndex;
@@ -77,7 +77,7 @@ pub enum Shape<'a> {
     Tuple(&'a [DescribeLayout]),
     Struct {
         fields: &'a [FieldShape<'a>],
-        denies_unknown_fields: bool,
+        unknown_fields: UnknownFieldHandling,
     },
     Enum {
         tag: Option<&'a str>,
@@ -168,9 +168,9 @@ impl LayoutCollector {
             Shape::Unit => Type::Scalar(Type::UNIT.into()),
             Shape::Newtype(describe) => return describe(self),
             Shape::Tuple(parts) => Type::Tuple(parts.iter().map(|part| part(self)).collect()),
-            Shape::Struct { fields, denies_unknown_fields } => {
+            Shape::Struct { fields, unknown_fields } => {
                 let fields = fields.iter().map(|field| self.describe_field(field)).collect();
-                Type::Struct(StructType { fields, denies_unknown_fields })
+                Type::Struct(StructType { fields, unknown_fields })
             }
             Shape::Enum { tag, content, variants } => {
                 let tagging = match (tag.map(String::from), content.map(String::from)) {

@@ -44,6 +44,7 @@ mod retry;
 mod runtime;
 mod schema;
 mod services;
+mod unknown_fields;
 
 pub use collections::KeyWriter;
 pub use data::PlainData;
@@ -84,6 +85,7 @@ pub mod prelude {
         rejection::{ComponentName, Outcome, Reason, ReasonChain, Rejection, UpgradeMarker},
         reply::{Reply, defer_result},
         services::{AdminRef, SpawnOptions, Spawned, SpawnerRef},
+        unknown_fields::UnknownFields,
         warn,
     };
 }
@@ -98,7 +100,9 @@ pub mod private {
         layout::*,
         object::{find_running_object, start_root},
         record::Stored,
+        reply::{DescribeDataError, DescribeOtherError, ErrorType},
         runtime::{component::*, dispatch::*},
+        unknown_fields::deserialize_struct,
     };
 }
 

@@ -6,7 +6,7 @@ use vatwork_abi::{
     codec::{CodecError, Slot, decode_value, encode_value},
 };
 
-use crate::{Data, runtime::host::get_syscall_count};
+use crate::{Data, runtime::host::get_syscall_count, unknown_fields::run_record_codec};
 
 /// A decoded record. Its body is the CBOR array `[retained, value]`.
 pub struct Stored<T> {
@@ -22,7 +22,7 @@ impl<T: Data> Stored<T> {
         if !(T::COMPATIBLE_SINCE..=T::VERSION).contains(&record.schema_version) {
             return T::migrate_record(record);
         }
-        match decode_value(&record.value) {
+        match run_record_codec(|| decode_value(&record.value)) {
             Ok((retained, value)) => Self { retained, value },
             Err(error) => report_codec_error("decode a stored", std::any::type_name::<T>(), error),
         }
@@ -56,7 +56,7 @@ impl<T: Data> Stored<T> {
 }
 
 pub(crate) fn encode_record<T: Data>(retained: &[Slot], value: &T) -> Record {
-    Record { schema_version: T::VERSION, value: encode(&(retained, value)) }
+    Record { schema_version: T::VERSION, value: run_record_codec(|| encode(&(retained, value))) }
 }
 
 /// Encodes `source`, or traps.

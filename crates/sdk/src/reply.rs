@@ -1,11 +1,15 @@
 //! What a method can return.
 
-use std::marker::PhantomData;
+use std::{any::TypeId, convert::Infallible, marker::PhantomData};
 
-use vatwork_abi::{Syscall, Value};
+use vatwork_abi::{
+    Syscall, Value,
+    layout::{Type, TypeIndex},
+};
 
 use crate::{
-    Data, Error, PlainData, Promise, Resolver, Result, record::encode, runtime::host::request_name,
+    Data, Error, PlainData, Promise, Rejection, Resolver, Result, layout::LayoutCollector,
+    record::encode, runtime::host::request_name,
 };
 
 /// A method's result of type `T`, which may be decided later or by another component.
@@ -43,6 +47,8 @@ pub fn defer_result<T: Data>() -> (Reply<T>, Resolver<T>) {
 )]
 pub trait MethodResult {
     type Output: Data;
+    #[doc(hidden)]
+    type Error;
 
     #[doc(hidden)]
     fn into_value(self) -> Result<Value>;
@@ -51,6 +57,7 @@ pub trait MethodResult {
 #[diagnostic::do_not_recommend]
 impl<T: PlainData> MethodResult for T {
     type Output = T;
+    type Error = Infallible;
 
     fn into_value(self) -> Result<Value> {
         Ok(encode(&self))
@@ -59,6 +66,7 @@ impl<T: PlainData> MethodResult for T {
 
 impl<T: Data> MethodResult for Reply<T> {
     type Output = T;
+    type Error = Infallible;
 
     fn into_value(self) -> Result<Value> {
         Ok(self.value.unwrap_or_else(Value::null))
@@ -67,6 +75,7 @@ impl<T: Data> MethodResult for Reply<T> {
 
 impl<T: Data> MethodResult for Promise<T> {
     type Output = T;
+    type Error = Infallible;
 
     fn into_value(self) -> Result<Value> {
         Reply::from_promise(self).into_value()
@@ -75,8 +84,38 @@ impl<T: Data> MethodResult for Promise<T> {
 
 impl<R: MethodResult, E: Into<Error>> MethodResult for Result<R, E> {
     type Output = R::Output;
+    type Error = E;
 
     fn into_value(self) -> Result<Value> {
         self.map_err(Into::into)?.into_value()
+    }
+}
+
+/// Describes a method's error type `E`, which need not be [`Data`]. Method resolution on
+/// `&ErrorType<E>` prefers [`DescribeDataError`], and takes another reference for the other trait.
+pub struct ErrorType<E>(pub PhantomData<E>);
+
+pub trait DescribeDataError {
+    fn describe_error(&self, collector: &mut LayoutCollector) -> Option<TypeIndex>;
+}
+
+impl<E: Data> DescribeDataError for ErrorType<E> {
+    fn describe_error(&self, collector: &mut LayoutCollector) -> Option<TypeIndex> {
+        // A rejection becomes the cause of an error, and not its value.
+        Some(match TypeId::of::<E>() == TypeId::of::<Rejection>() {
+            true => collector.add_scalar(Type::ANY_VALUE),
+            false => E::describe_layout(collector),
+        })
+    }
+}
+
+pub trait DescribeOtherError {
+    fn describe_error(&self, collector: &mut LayoutCollector) -> Option<TypeIndex>;
+}
+
+impl<E: 'static> DescribeOtherError for &ErrorType<E> {
+    fn describe_error(&self, collector: &mut LayoutCollector) -> Option<TypeIndex> {
+        let is_infallible = TypeId::of::<E>() == TypeId::of::<Infallible>();
+        (!is_infallible).then(|| collector.add_scalar(Type::ANY_VALUE))
     }
 }

@@ -44,7 +44,10 @@ fn check_layouts(manifest: &Manifest, layouts: &Layouts) -> Result<()> {
         return Err("the layouts do not match the manifest's schemas and methods".into());
     }
     let inputs = records.iter().filter_map(|record| Some(record.input?.outcomes));
-    let signatures = methods.iter().flatten().flat_map(|method| [method.parameters, method.result]);
+    let signatures = methods
+        .iter()
+        .flatten()
+        .flat_map(|method| [method.parameters, method.result].into_iter().chain(method.error));
     let mut indexes = (types.iter().flat_map(Type::list_parts))
         .chain(records.iter().map(|record| record.value))
         .chain(inputs)

@@ -1,6 +1,7 @@
 //! A module's manifest and layouts, indexed by name.
 
 use std::{
+    cell::OnceCell,
     collections::{BTreeMap, BTreeSet},
     rc::Rc,
     sync::Arc,
@@ -12,7 +13,7 @@ use vatwork_abi::{
     layout::{CollectionType, FieldDefault, Layouts, NamedType, RecordLayout, Type, TypeIndex},
 };
 
-use super::{Budget, TooComplex, inference::infer_layouts};
+use super::{Budget, TooComplex, inference::infer_layouts, paths::collect_movable_types};
 
 /// Parsing a text costs this many times as much as comparing it.
 const INFERENCE_WEIGHT: usize = 4;
@@ -51,6 +52,7 @@ pub struct ModuleDescription {
     pub layouts: Rc<ModuleLayouts>,
     /// Indexes of [`Layouts::records`].
     record_indexes: BTreeMap<SchemaOwner, usize>,
+    movable_types: OnceCell<BTreeSet<TypeIndex>>,
 }
 
 /// How a module decodes the records of one schema version.
@@ -102,7 +104,7 @@ impl ModuleDescription {
                 Rc::new(ModuleLayouts { layouts, is_declared: false })
             }
         };
-        Ok(Self { hash, manifest, layouts, record_indexes })
+        Ok(Self { hash, manifest, layouts, record_indexes, movable_types: OnceCell::new() })
     }
 
     pub fn has_declared_layouts(&self) -> bool {
@@ -115,6 +117,11 @@ impl ModuleDescription {
 
     pub fn get_type(&self, index: TypeIndex) -> &Type {
         self.get_layouts().get_type(index)
+    }
+
+    /// Whether a stored value of the type `index` has no location that identifies it.
+    pub fn is_movable(&self, index: TypeIndex) -> bool {
+        self.movable_types.get_or_init(|| collect_movable_types(self)).contains(&index)
     }
 
     pub fn iter_owners(&self) -> impl Iterator<Item = &SchemaOwner> {

@@ -3,19 +3,25 @@
 //! | Module | Job |
 //! |---|---|
 //! | [`description`], `inference` | A module's layouts, as it declares them or as its type names imply. |
+//! | `paths` | Where a module stores each of its types. |
 //! | [`comparison`] | The differences between two types. |
 //! | [`stamps`] | Which modules' layouts each stored record has. |
 //! | [`records`] | Whether a module reads every live record. |
+//! | `carried_fields` | Which records can receive the fields that a module carries in its values. |
+//! | [`undeclared`] | The checks of a new module that declares no layouts. |
 //! | [`values`] | The parts of a decoded record. |
-//! | [`unknown_fields`] | Keeps the fields that the running module does not know. |
+//! | [`unknown_fields`] | Keeps the fields that the running module neither knows nor carries. |
 
+mod carried_fields;
 pub mod comparison;
 pub mod description;
 mod inference;
+mod paths;
 pub mod records;
 pub mod stamps;
 #[cfg(test)]
 pub mod test_support;
+pub mod undeclared;
 pub mod unknown_fields;
 pub mod values;
 

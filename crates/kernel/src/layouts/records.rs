@@ -11,6 +11,7 @@ use vatwork_abi::{
 
 use super::{
     Budget, TooComplex,
+    carried_fields::CarriedFields,
     comparison::{Cause, Difference, Effect, MemberId, UnknownFieldPolicy, Usage, compare_types},
     description::{ModuleDescription, ReaderKind},
     stamps::{RecordCounts, SchemaStamps, Stamp, Stamps, Writer},
@@ -108,7 +109,9 @@ pub fn describe_record_difference(difference: &Difference) -> String {
 
 fn iter_lost_fields(differences: &[Difference]) -> impl Iterator<Item = (MemberId, &Difference)> {
     differences.iter().filter_map(|difference| match difference.effect {
-        Effect::PreservedField(field) | Effect::DiscardedField(field) => Some((field, difference)),
+        Effect::PreservedField(field)
+        | Effect::CarriedField(field, _)
+        | Effect::DiscardedField(field) => Some((field, difference)),
         _ => None,
     })
 }
@@ -132,10 +135,6 @@ pub fn list_record_problems(differences: &[Difference]) -> Vec<String> {
         .next()
         .and_then(|(_, removed)| describe_replacement(removed, differences));
     breaks.map(describe_record_difference).chain(replacement).collect()
-}
-
-fn has_unknown_fields(differences: &[Difference]) -> bool {
-    differences.iter().any(|difference| matches!(difference.effect, Effect::PreservedField(_)))
 }
 
 /// The stamps of a component that has none. Its records may have been written by any module of
@@ -212,6 +211,9 @@ pub struct RecordCheck<'a> {
 struct RecordVerdict {
     problems: Vec<String>,
     warnings: Vec<String>,
+    /// The schemas of which the kernel must preserve fields.
+    merged_owners: BTreeSet<SchemaOwner>,
+    carried_fields: CarriedFields,
 }
 
 impl RecordCheck<'_> {
@@ -231,13 +233,10 @@ impl RecordCheck<'_> {
                 false => self.check_stamp(owner, stamp, count, &mut verdict)?,
             });
         }
-        let stamps = schemas.iter().flat_map(|schema| &schema.stamps);
-        let newer_modules =
-            stamps.filter(|stamp| stamp.has_unknown_fields).flat_map(|stamp| &stamp.modules);
-        let newer_modules: BTreeSet<_> = newer_modules.copied().collect();
         for (owner, stamps) in self.schemas.iter().zip(&mut schemas) {
-            stamps.writer = self.add_writer(owner, stamps, &newer_modules)?;
+            stamps.writer = self.add_writer(owner, stamps, &mut verdict)?;
         }
+        verdict.warnings.sort_unstable();
         verdict.warnings.dedup();
         Ok((Stamps::new(self.new.hash, schemas), verdict.problems, verdict.warnings))
     }
@@ -259,8 +258,8 @@ impl RecordCheck<'_> {
         let reader = self.new.find_reader(owner, stamp.version, self.budget)?;
         if reader.is_some_and(|reader| reader.kind == ReaderKind::Undeclared) {
             verdict.warnings.push(format!(
-                "unchecked: the new module declares no layouts, so it is unknown how it reads schema \
-                 version={} of {owner}; rebuild it with the current SDK",
+                "unchecked: the new module declares no layouts, so only its decoding of sample records \
+                 shows how it reads schema version={} of {owner}; rebuild it with the current SDK",
                 stamp.version
             ));
         }
@@ -294,6 +293,12 @@ impl RecordCheck<'_> {
                     Effect::DiscardedField(_) => {
                         verdict.warnings.push(format!("irreversible for {owner}: {cause}"))
                     }
+                    Effect::PreservedField(_) => verdict.warnings.push(format!(
+                        "kept in place: field {:?} of {owner} stays with its object or key, like a \
+                         column of a row, and a delivery that may move its value to another traps. \
+                         To make it follow the value, give its struct an UnknownFields member",
+                        difference.path
+                    )),
                     // Keys change without a write to the record that holds their collection.
                     Effect::AddedKeyVariant => updated.modules.push(self.new.hash),
                     _ => {}
@@ -307,7 +312,16 @@ impl RecordCheck<'_> {
                         .new
                         .find_schema(owner)
                         .is_some_and(|schema| schema.version == stamp.version);
-            updated.has_unknown_fields |= ignores_fields || has_unknown_fields(&differences);
+            let has_carried_fields = differences
+                .iter()
+                .any(|difference| matches!(difference.effect, Effect::CarriedField(..)));
+            let has_preserved_fields = differences
+                .iter()
+                .any(|difference| matches!(difference.effect, Effect::PreservedField(_)));
+            updated.has_unknown_fields |=
+                ignores_fields || has_carried_fields || has_preserved_fields;
+            verdict.merged_owners.extend(has_preserved_fields.then(|| owner.clone()));
+            verdict.carried_fields.add_fields(writer, &differences);
             let is_superseded = self.is_equivalent(owner, writer, &differences)
                 && (self.new.has_declared_layouts() || !writer.has_declared_layouts());
             updated.modules.push(if is_superseded { self.new.hash } else { *hash });
@@ -458,31 +472,23 @@ impl RecordCheck<'_> {
         Ok(None)
     }
 
-    /// Adds the stamps that the new module writes. `newer_modules` have the fields that it preserves.
+    /// Adds the stamps that the new module writes.
     fn add_writer(
         &self,
         owner: &SchemaOwner,
         stamps: &mut SchemaStamps,
-        newer_modules: &BTreeSet<ModuleHash>,
+        verdict: &mut RecordVerdict,
     ) -> Result<Option<Writer>> {
         let Some((schema, layout)) = self.new.find_record(owner) else { return Ok(None) };
-        self.budget.add_steps(newer_modules.len() + stamps.stamps.len())?;
-        let merged_stamps = stamps.stamps.iter().filter(|stamp| stamp.has_unknown_fields);
-        let mut merged_modules: Vec<_> =
-            merged_stamps.flat_map(|stamp| stamp.modules.clone()).collect();
-        // A value can move here from a record of another schema.
-        for hash in newer_modules {
-            if let Some(differences) =
-                compare_records(owner, &self.modules[hash], self.new, self.budget)?
-                && has_unknown_fields(&differences)
-                && !differences.iter().any(|difference| difference.effect.is_breaking())
-            {
-                merged_modules.push(*hash);
-            }
-        }
-        let merged_number = (!merged_modules.is_empty()).then(|| {
-            merged_modules.push(self.new.hash);
-            stamps.intern_stamp(schema.version, merged_modules, true)
+        self.budget.add_steps(stamps.stamps.len())?;
+        let RecordVerdict { carried_fields, problems, merged_owners, .. } = verdict;
+        let mut modules = carried_fields.list_modules(self, (owner, layout.value), problems)?;
+        let has_carried_fields = !modules.is_empty();
+        modules.push(self.new.hash);
+        let merged_number = merged_owners.contains(owner).then(|| {
+            let merged_stamps = stamps.stamps.iter().filter(|stamp| stamp.has_unknown_fields);
+            let merged_modules = merged_stamps.flat_map(|stamp| &stamp.modules).chain(&modules);
+            stamps.intern_stamp(schema.version, merged_modules.copied().collect(), true)
         });
         // Nothing is known of such a record's layout.
         let old_version_count =
@@ -491,7 +497,7 @@ impl RecordCheck<'_> {
             self.budget.add_steps(stamps.stamps.len())?;
             stamps.intern_stamp(version, Vec::new(), false);
         }
-        let number = stamps.intern_stamp(schema.version, vec![self.new.hash], false);
+        let number = stamps.intern_stamp(schema.version, modules, has_carried_fields);
         let is_handler = matches!(owner, SchemaOwner::Handler(_));
         Ok(Some(Writer {
             value_type: layout.value,

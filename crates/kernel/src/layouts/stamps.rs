@@ -22,7 +22,7 @@ pub struct Stamps {
     pub module: ModuleHash,
     /// By [`SchemaIndex`].
     pub schemas: Vec<SchemaStamps>,
-    /// Whether any stamp has unknown fields.
+    /// Whether the kernel preserves the fields of any schema for that module.
     pub has_unknown_fields: bool,
 }
 
@@ -39,7 +39,7 @@ pub struct Stamp {
     pub version: u32,
     /// A record may hold any field, variant or key that one of these modules has for the schema.
     pub modules: Vec<ModuleHash>,
-    /// Whether it may hold fields that the kernel preserves for the running module.
+    /// Whether it may hold fields that the running module does not know, and that are kept.
     pub has_unknown_fields: bool,
 }
 
@@ -50,14 +50,15 @@ pub struct Writer {
     pub is_handler: bool,
     pub version: u32,
     pub number: u32,
-    /// The stamp of a record to which the kernel has added unknown fields.
+    /// The stamp of a record to which the kernel has added unknown fields, if it adds any.
     pub merged_number: Option<u32>,
 }
 
 impl Stamps {
     pub fn new(module: ModuleHash, schemas: Vec<SchemaStamps>) -> Self {
-        let mut stamps = schemas.iter().flat_map(|schema| &schema.stamps);
-        Self { module, has_unknown_fields: stamps.any(|stamp| stamp.has_unknown_fields), schemas }
+        let mut writers = schemas.iter().filter_map(|schema| schema.writer);
+        let has_unknown_fields = writers.any(|writer| writer.merged_number.is_some());
+        Self { module, schemas, has_unknown_fields }
     }
 
     /// Each stamp that has live records, with their count.

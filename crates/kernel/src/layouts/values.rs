@@ -24,7 +24,7 @@ pub struct Node<'a> {
     /// The field of a struct that holds its enum's tag.
     tag: Option<&'a str>,
     /// Whether it is inside a sequence or a map's key, where it has no stable path.
-    pub is_movable: bool,
+    is_movable: bool,
 }
 
 impl Node<'_> {
@@ -77,22 +77,6 @@ pub enum PathSegment {
     Member(usize),
     /// The value under this key.
     Value(Content),
-    /// A key, or an element of a sequence.
-    Itself(Content),
-}
-
-/// The fields in which two structs differ.
-#[derive(Clone, Copy)]
-pub struct FieldChanges {
-    pub count: usize,
-    /// Whether one holds text, bytes or a reference, which arithmetic cannot match by coincidence.
-    pub has_identifier: bool,
-    /// Whether another field is unchanged and not empty.
-    pub has_kept_field: bool,
-    /// Whether all are empty in the old struct.
-    pub were_empty: bool,
-    /// Whether all are empty in the new struct.
-    pub are_empty: bool,
 }
 
 pub struct ValueInterpreter<'a> {
@@ -116,11 +100,6 @@ impl<'a> ValueInterpreter<'a> {
             }
         }
         node
-    }
-
-    /// Whether `item` is a value of the resolved type `node`, and that is a struct.
-    pub fn is_struct(&self, node: Node, item: &Item) -> bool {
-        matches!((self.layouts.get_type(node.index), item), (Type::Struct(_), Item::Map(_)))
     }
 
     /// The index of the field or variant that the type `index` reads as `name`.
@@ -218,24 +197,21 @@ impl<'a> ValueInterpreter<'a> {
         }
     }
 
-    /// The parts of `item` that can hold a struct, by what identifies them.
-    pub fn index_parts(&self, node: Node<'a>, item: &Item) -> Vec<(PathSegment, Part<'a>)> {
+    /// The parts of `item` that have a stable path and can hold a struct.
+    pub fn index_parts(&self, node: Node<'a>, item: &Item) -> BTreeMap<PathSegment, Part<'a>> {
         let parts = self.list_parts(node, item);
-        let encode_part =
-            |part: &Part<'a>| self.encode_canonically(part.node, part.position.select_part(item));
-        let is_container =
-            |part: &Part| matches!(part.position.select_part(item), Item::Map(_) | Item::Array(_));
-        let indexed =
-            parts.iter().enumerate().filter(|(_, part)| is_container(part)).map(|(index, part)| {
-                let segment = match (part.member_index, part.position, item) {
-                    (Some(index), ..) => PathSegment::Member(index),
-                    (None, Position::Child(_), Item::Map(_)) => {
-                        PathSegment::Value(encode_part(&parts[index - 1]))
-                    }
-                    _ => PathSegment::Itself(encode_part(part)),
-                };
-                (segment, *part)
+        let indexed = parts.iter().enumerate().filter(|(_, part)| {
+            !part.node.is_movable && is_container(part.position.select_part(item))
+        });
+        let indexed = indexed.map(|(index, part)| {
+            let segment = part.member_index.map(PathSegment::Member).unwrap_or_else(|| {
+                let key = parts[index - 1];
+                PathSegment::Value(
+                    self.encode_canonically(key.node, key.position.select_part(item)),
+                )
             });
+            (segment, *part)
+        });
         indexed.collect()
     }
 
@@ -259,44 +235,17 @@ impl<'a> ValueInterpreter<'a> {
         fields.collect()
     }
 
-    /// At every depth.
-    pub fn remove_unknown_fields(&self, node: Node<'a>, item: &mut Item) {
-        let node = self.resolve_node(node);
-        for part in self.list_parts(node, item) {
-            self.remove_unknown_fields(part.node, part.position.select_part_mut(item));
-        }
-        if let Item::Map(entries) = item {
-            entries.retain(|(name, _)| !self.is_unknown_field(node, name));
-        }
-    }
-
-    /// How two values of the resolved struct `node` differ for the module.
-    pub fn compare_fields(&self, node: Node<'a>, old: &Item, new: &Item) -> FieldChanges {
-        let [old, new] = [old, new].map(|item| self.canonicalize_fields(node, item));
-        let (kept, changed): (Vec<&usize>, Vec<_>) =
-            (BTreeSet::from_iter(old.keys().chain(new.keys())).into_iter())
-                .partition(|index| old.get(index) == new.get(index));
-        let mut values =
-            changed.iter().flat_map(|index| [old.get(index), new.get(index)]).flatten();
-        FieldChanges {
-            count: changed.len(),
-            has_identifier: values
-                .any(|value| matches!(value, Item::Text(_) | Item::Bytes(_) | Item::Name(_))),
-            has_kept_field: !kept.is_empty(),
-            were_empty: changed.iter().all(|index| !old.contains_key(index)),
-            are_empty: changed.iter().all(|index| !new.contains_key(index)),
-        }
-    }
-
-    /// The fields that are not empty, by index.
+    /// The fields that a compatible module would not omit as empty, by index.
     fn canonicalize_fields(&self, node: Node<'a>, item: &Item) -> BTreeMap<usize, Item> {
         let fields = self.list_parts(node, item).into_iter().filter_map(|part| {
-            Some((
-                part.member_index?,
-                self.canonicalize_item(part.node, part.position.select_part(item)),
-            ))
+            let value = self.canonicalize_item(part.node, part.position.select_part(item));
+            let is_omitted = match self.layouts.get_type(part.node.index) {
+                Type::Optional(_) | Type::Named(_) => value == Item::Null,
+                _ => is_empty_value(&value),
+            };
+            part.member_index.filter(|_| !is_omitted).zip(Some(value))
         });
-        fields.filter(|(_, value)| !is_empty_value(value)).collect()
+        fields.collect()
     }
 
     /// Encodes what the module sees of `item`. The result does not depend on which compatible
@@ -359,6 +308,10 @@ impl<'a> ValueInterpreter<'a> {
                 _ => false,
             }
     }
+}
+
+pub fn is_container(item: &Item) -> bool {
+    matches!(item, Item::Map(_) | Item::Array(_))
 }
 
 pub fn is_empty_value(item: &Item) -> bool {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use vatwork_abi::{Durability, KindSpec, RESTORE_HANDLER, SchemaOwner};
+use vatwork_abi::{Durability, KindSpec, RESTORE_HANDLER, SchemaOwner, layout::Type};
 
 use crate::{
     delivery::dead_letters::truncate_text,
@@ -21,7 +21,7 @@ use crate::{
 type Result<T = ()> = std::result::Result<T, TooComplex>;
 
 /// Keeps an upgrade's answer within `MAX_BODY_BYTES`, above which another shard refuses it.
-const MAX_SENTENCE_COUNT: usize = 200;
+pub const MAX_SENTENCE_COUNT: usize = 200;
 const MAX_WARNING_COUNT: usize = 32;
 
 /// The findings of an upgrade's check, one sentence each.
@@ -102,7 +102,7 @@ pub fn check_upgrade(check: &RecordCheck) -> Result<(Verdict, Stamps)> {
     Ok((verdict, stamps))
 }
 
-fn truncate_sentences(sentences: &mut Vec<String>, max_count: usize) {
+pub fn truncate_sentences(sentences: &mut Vec<String>, max_count: usize) {
     let omitted_count = sentences.len().saturating_sub(max_count);
     let summary = (omitted_count > 0).then(|| format!("and {omitted_count} more"));
     *sentences = sentences.drain(..).take(max_count).map(truncate_text).chain(summary).collect();
@@ -260,6 +260,16 @@ fn compare_methods(
                 };
                 add_change(&method.name, &format!(": {text}"), difference.effect)?;
             }
+        }
+        // Any call can be rejected, so a method may start or cease to return errors.
+        let Some((old_error, new_error)) = layout.error.zip(new_layout.error) else { continue };
+        let is_untyped =
+            matches!(old.get_type(old_error), Type::Scalar(name) if name == Type::ANY_VALUE);
+        for difference in compare_types((old, old_error), (new, new_error), Usage::Result, budget)?
+        {
+            let text = difference.describe("the error", "the error's field");
+            let effect = if is_untyped { Effect::Compatible } else { difference.effect };
+            add_change(&method.name, &format!(": {text}"), effect)?;
         }
     }
     new_methods.into_keys().try_for_each(|name| add_change(name, " is added", Effect::Compatible))

@@ -99,7 +99,7 @@ impl Kernel {
             return Err(ServiceError::StartFailed { message });
         }
         let AcceptedModule { version, verdict } =
-            self.check_module(component, hash, module.get_manifest().clone(), options)?;
+            self.check_module(component, hash, &**module, options)?;
         let mut transaction = self.begin_transaction(component, version);
         let event = self.open_scope(&mut transaction).import_start(get_slot_indexes(arguments));
         let event = event.map_err(|message| ServiceError::InvalidModule { message })?;

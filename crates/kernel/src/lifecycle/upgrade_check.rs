@@ -8,11 +8,14 @@ use std::{
 };
 
 use vatwork_abi::{
-    Manifest, ModuleHash, Record, SchemaOwner,
+    Delivery, Event, Manifest, ModuleHash, Record, SchemaOwner,
     services::{ServiceError, UpgradeOptions},
 };
+use vatwork_types::engine::{
+    ExecutionLimits, ExecutionStatus, GuestModule, SyscallFlow, SyscallHandler,
+};
 
-use super::compatibility::{Verdict, check_upgrade};
+use super::compatibility::{MAX_SENTENCE_COUNT, Verdict, check_upgrade, truncate_sentences};
 use crate::{
     Kernel,
     identity::HolderId,
@@ -20,10 +23,11 @@ use crate::{
         Budget, MAX_STEP_COUNT, TooComplex,
         description::{ModuleDescription, ModuleLayouts},
         records::{Modules, RecordCheck, create_first_stamps, infer_stamps},
+        undeclared::{StepOutcome, list_undeclared_problems},
     },
     names::{MAX_INCARNATION, get_root_name},
     storage::{
-        Store,
+        Store, encode,
         rows::{LiveCounts, Referent, Usage},
         schema::{EntryKey, HistoryKey, LayoutsKey, ManifestKey, StampsKey},
     },
@@ -31,6 +35,9 @@ use crate::{
 };
 
 const STEP_COST_NS: u64 = 50;
+/// A guest that runs for a check is charged `SLICE_STEP_COUNT` steps for each `SLICE_FUEL` begun.
+const SLICE_FUEL: u64 = 25_000;
+const SLICE_STEP_COUNT: usize = 250;
 
 /// A module that may replace the running one, or start a new component.
 pub struct AcceptedModule {
@@ -52,14 +59,40 @@ pub(super) fn find_root_record(store: &mut Store, component: HolderId) -> Option
     }
 }
 
+/// Runs `delivery` until it ends or makes a syscall, which traps.
+fn run_without_syscalls(
+    guest: &dyn GuestModule,
+    delivery: &Delivery,
+    limits: ExecutionLimits,
+    budget: &Budget,
+) -> Result<StepOutcome, TooComplex> {
+    struct TrappingHandler;
+    impl SyscallHandler for TrappingHandler {
+        fn handle_syscall(&mut self, _: &[u8], _: &mut Vec<u8>) -> SyscallFlow {
+            SyscallFlow::Trap { message: "a check permits no syscall".into() }
+        }
+    }
+    let limits = ExecutionLimits { slice_fuel: SLICE_FUEL, ..limits };
+    let mut execution = guest.begin_execution(encode(delivery), limits);
+    loop {
+        budget.add_steps(SLICE_STEP_COUNT)?;
+        match execution.resume(&mut TrappingHandler) {
+            ExecutionStatus::Finished { output, .. } => return Ok(Ok(output)),
+            ExecutionStatus::Trapped { message } => return Ok(Err(message)),
+            ExecutionStatus::Yielded => {}
+        }
+    }
+}
+
 impl Kernel {
     pub(super) fn check_module(
         &mut self,
         component: HolderId,
         hash: ModuleHash,
-        manifest: Arc<Manifest>,
+        guest: &dyn GuestModule,
         options: &UpgradeOptions,
     ) -> Result<AcceptedModule, ServiceError> {
+        let manifest = guest.get_manifest().clone();
         let row = self.store.get_component(component);
         let (incarnation, schemas) = (row.incarnation + 1, extend_schemas(&row.schemas, &manifest));
         let layouts = match self.store.get(LayoutsKey(hash)) {
@@ -70,11 +103,12 @@ impl Kernel {
         let mut module = AcceptedModule { version, verdict: Verdict::default() };
         let budget = Budget::default();
         if let Err(TooComplex) =
-            self.compare_modules(component, hash, &mut module, options, &budget)
+            self.compare_modules(component, hash, guest, &mut module, options, &budget)
         {
             module.verdict.problems.push(format!(
                 "comparing the layouts takes more than step_count={MAX_STEP_COUNT}: simplify the \
-                 types, or run `vatwork migrate` so that fewer layouts have live records"
+                 types, run `vatwork migrate` so that fewer layouts have live records, or rebuild a \
+                 module that declares no layouts with the current SDK"
             ));
         }
         self.store.add_cost(budget.get_step_count() as u64 * STEP_COST_NS);
@@ -92,6 +126,7 @@ impl Kernel {
         &mut self,
         component: HolderId,
         hash: ModuleHash,
+        guest: &dyn GuestModule,
         candidate: &mut AcceptedModule,
         options: &UpgradeOptions,
         budget: &Budget,
@@ -131,8 +166,11 @@ impl Kernel {
             Some(stamps) => stamps,
             None => Rc::new(infer_stamps(schemas, &counts, &history, budget)?),
         };
+        let mut past_upgrades = self.store.get(HistoryKey(component)).into_iter().flatten();
+        let has_run = past_upgrades.any(|record| record.module == hash && record.failure.is_none());
+        let limits = self.config.execution_limits;
         let root = find_root_record(&mut self.store, component);
-        let (verdict, stamps) = check_upgrade(&RecordCheck {
+        let check = RecordCheck {
             running: &modules[&running],
             new: &new,
             modules: &modules,
@@ -143,7 +181,18 @@ impl Kernel {
             has_saved_messages,
             allows_broken_callers: options.allow_removed_methods,
             budget,
-        })?;
+        };
+        let (mut verdict, stamps) = check_upgrade(&check)?;
+        if verdict.problems.is_empty() {
+            let run_step = |owner: &SchemaOwner, record| {
+                let event = Event::Migration { owner: owner.clone(), record };
+                let root = get_root_name(component);
+                let delivery = Delivery { incarnation: 1, unix_time_us: 0, root, event };
+                run_without_syscalls(guest, &delivery, limits, budget)
+            };
+            verdict.problems = list_undeclared_problems(&check, has_run, &run_step)?;
+            truncate_sentences(&mut verdict.problems, MAX_SENTENCE_COUNT);
+        }
         candidate.verdict = verdict;
         candidate.version.stamps = Some(Rc::new(stamps));
         Ok(())

@@ -1,5 +1,5 @@
 //! Adds the [unknown fields](crate::layouts::unknown_fields) of the records that a delivery read to
-//! those that it wrote. A component whose module knows every stored field skips all of this.
+//! those that it wrote. A component whose module declares or carries every stored field skips all of this.
 
 use std::{
     cell::LazyCell,
@@ -16,7 +16,7 @@ use super::{Effect, Scope, Trap, check_limit, check_value_size};
 use crate::{
     layouts::{
         stamps::Stamps,
-        unknown_fields::{AmbiguousField, ValueChange, WriteKind, transfer_fields},
+        unknown_fields::{AmbiguousField, ValueChange, WriteKind, keep_fields},
         values::select_value,
     },
     storage::{
@@ -81,7 +81,7 @@ impl<'a> Change<'a> {
     }
 }
 
-/// An upper bound of the work on `item`, which is copied once for each item that encloses it.
+/// An upper bound of the work on `item`, which is encoded once for each item that encloses it.
 fn measure_item(item: &Item, depth: usize) -> usize {
     let measure = |part| measure_item(part, depth + 1);
     depth
@@ -144,6 +144,7 @@ impl Scope<'_> {
                 Some(Referent::Object(stored)) => stored.record.clone(),
                 _ => None,
             };
+            let old = old.map(|record| self.store.inline_record(record));
             let (schema, new) = (object.value.kind, object.value.record.as_mut());
             changes.push(Change { schema, old, new, write_kind: WriteKind::Update });
         }
@@ -157,6 +158,7 @@ impl Scope<'_> {
                     None | Some(ElementAccess::Replaced) => None,
                     Some(_) => self.store.get(key).cloned(),
                 };
+                let old = old.map(|record| self.store.inline_record(record));
                 let write_kind = match access {
                     Some(ElementAccess::Updated) => WriteKind::Update,
                     Some(ElementAccess::Removed) if new.is_some() => WriteKind::Reinsertion,
@@ -199,25 +201,26 @@ fn merge_records(
     };
     let mut decoded = Vec::new();
     for change in changes {
-        let Some(writer) = stamps.find_writer(change.schema) else { continue };
+        let writer = stamps.find_writer(change.schema);
+        let Some(writer) = writer.filter(|writer| writer.merged_number.is_some()) else { continue };
         let old = change.old.as_ref().map(&mut decode_record).transpose()?;
         let new = change.new.as_deref().map(&mut decode_record).transpose()?;
         decoded.push((change, writer, old, new));
     }
     let values = decoded.iter_mut().map(|(change, writer, old, new)| ValueChange {
         value_type: writer.value_type,
-        old: old.as_mut().map(select_value),
+        old: old.as_mut().map(|old| &*select_value(old)),
         new: new.as_mut().map(select_value),
         has_preserved_fields: has_preserved_fields(change),
-        can_hold_fields: writer.merged_number.is_some(),
         is_context: writer.is_handler,
         write_kind: change.write_kind,
     });
-    let have_fields = transfer_fields(layouts, has_other_default, &mut Vec::from_iter(values)).map_err(|AmbiguousField(name)| {
+    let have_fields = keep_fields(layouts, has_other_default, values.collect());
+    let have_fields = have_fields.map_err(|AmbiguousField(name)| {
         format!(
-            "this delivery removes or replaces a value that holds the field {name:?} of a later \
-             version, and stores another value of its type that the field may or may not belong to: \
-             upgrade to a module that has the field"
+            "this delivery may move a value between objects or keys, which the field {name:?} of a \
+             later version would not follow: upgrade to a module that declares the field, or whose \
+             struct has an UnknownFields member"
         )
     })?;
     for ((change, writer, _, new), has_fields) in decoded.into_iter().zip(have_fields) {

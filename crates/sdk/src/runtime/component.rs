@@ -3,7 +3,7 @@
 use vatwork_abi::{
     Completion, KindSpec, LocalName, Manifest, MethodSpec, Outcome, RESTORE_HANDLER, Record,
     SchemaOwner, Value,
-    layout::{HandlerInputLayout, Layouts, MethodLayout, RecordLayout},
+    layout::{HandlerInputLayout, Layouts, MethodLayout, RecordLayout, TypeIndex},
 };
 pub use vatwork_abi::{Durability, TrapPolicy};
 
@@ -80,6 +80,7 @@ pub struct MethodEntry {
     pub describe_result: fn(&mut SchemaCollector) -> String,
     pub parameters_layout: DescribeLayout,
     pub result_layout: DescribeLayout,
+    pub error_layout: fn(&mut LayoutCollector) -> Option<TypeIndex>,
     pub invoke: fn(LocalName, Record, &Value) -> DeliveryResult<Value>,
 }
 
@@ -128,6 +129,7 @@ impl Component {
             let signatures = kind.methods.iter().map(|method| MethodLayout {
                 parameters: (method.parameters_layout)(&mut collector),
                 result: (method.result_layout)(&mut collector),
+                error: (method.error_layout)(&mut collector),
             });
             methods.push(signatures.collect());
         }

@@ -69,6 +69,17 @@ struct OmittedWithoutDefault {
 #[data]
 struct OmittedElement(u8, #[serde(skip_serializing_if = "Option::is_none")] Option<u8>); // error: cannot be omitted
 
+#[data(key)]
+struct CarryingKey {
+    id: u8,
+    unknown: UnknownFields, // error: cannot be combined with `key`
+}
+
+#[data]
+enum CarryingVariant {
+    Open { unknown: UnknownFields }, // error: UnknownFields` cannot be sent or stored
+}
+
 #[derive(serde::Serialize, serde::Deserialize)]
 #[serde(crate = "serde")]
 struct HandWritten;

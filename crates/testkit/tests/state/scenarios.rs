@@ -1,6 +1,7 @@
 //! Changes that must not alter a stored value, and changes that must be accepted. The first version
 //! is built with the current SDK, and again with the released one.
 
+mod released_modules;
 mod rolled_back_writes;
 
 use serde::Serialize;
@@ -345,7 +346,8 @@ fn added_fields_survive_a_rollback_and_rewrites_by_the_old_version() {
         exchange.upgrade(&wasm).unwrap();
         exchange.call_method("write_additions");
 
-        exchange.roll_back().unwrap();
+        let warnings = exchange.roll_back().unwrap().warnings.join("\n");
+        assert_contains(&warnings, r#"kept in place: field "hold""#);
         exchange.call_method("rewrite_records");
         exchange.cluster.crash_leader(1);
         exchange.roll_back().unwrap();
@@ -354,9 +356,10 @@ fn added_fields_survive_a_rollback_and_rewrites_by_the_old_version() {
         exchange.assert_state("limit=Some(70)");
 
         exchange.roll_back().unwrap();
-        exchange.call_method("move_account");
+        let trap = exchange.cluster.call(exchange.root.invoke::<()>("move_account", &()));
+        assert_contains(&trap.unwrap_err().to_string(), "of a later version");
         exchange.upgrade(&wasm).unwrap();
-        exchange.assert_state(&format!("account=None\nmoved_account={REWRITTEN_ACCOUNT}"));
+        exchange.assert_state(&format!("account={REWRITTEN_ACCOUNT}\nmoved_account=None"));
     }
 }
 
@@ -393,7 +396,12 @@ fn added_fields_follow_records_that_the_old_version_exchanges() {
     let second_account =
         ("self.balances.insert(&1, 7);", "self.accounts.insert(&2, Account::default());");
     let wasm = build_exchange(&ADDED_FIELDS);
-    let mut exchange = Deployment::new(build_exchange(&[swap, second_account]));
+    let mut exchange = Deployment::new(build_exchange(&[
+        swap,
+        second_account,
+        ("    terms: Terms,", "terms: Terms, unknown: UnknownFields,"),
+        ("    days: u32,", "days: u32, unknown: UnknownFields,"),
+    ]));
     exchange.upgrade(&wasm).unwrap();
     exchange.call_method("write_additions");
     exchange.roll_back().unwrap();

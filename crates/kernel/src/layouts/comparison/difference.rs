@@ -16,7 +16,11 @@ pub enum Effect {
     AddedKeyVariant,
     /// The new type lacks this stored field, and the kernel keeps it.
     PreservedField(MemberId),
+    /// The new type lacks this stored field, and its struct of that index carries it.
+    CarriedField(MemberId, TypeIndex),
     DiscardedField(MemberId),
+    /// The new type has another variant, with this payload.
+    AddedVariant(Option<TypeIndex>),
     /// The new module ignores this field of an outcome, which another component may still send.
     IgnoredField,
     /// Other components would not read what the new module sends.

@@ -41,6 +41,10 @@ impl<'a> Comparison<'a> {
                     (Usage::Key, false) => {
                         self.add_difference(segment, Effect::AddedKeyVariant, text)?
                     }
+                    (Usage::Record(_), false) => {
+                        let effect = Effect::AddedVariant(new.and_then(|new| new.payload));
+                        self.add_difference(segment, effect, text)?
+                    }
                     (usage, is_removed) if is_removed == (usage == Usage::Result) => {
                         self.add_difference(segment, Effect::Compatible, text)?
                     }

@@ -38,14 +38,12 @@ pub enum Usage {
 /// What becomes of a stored field that the new type lacks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum UnknownFieldPolicy {
-    /// The kernel keeps it at its path.
+    /// Its struct carries it, or the kernel keeps it at its location.
     Preserve,
     /// A new version with `compatible_since` declares that it is dropped.
     Discard,
     /// It would be lost by a migration step.
     RefuseInStep,
-    /// It has no stable path, because elements can move.
-    RefuseInElement,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]

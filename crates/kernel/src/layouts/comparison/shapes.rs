@@ -4,9 +4,7 @@ use std::collections::BTreeMap;
 
 use vatwork_abi::layout::{Type, TypeIndex};
 
-use super::{
-    Cause, Comparison, Context, Effect, Result, Segment, UnknownFieldPolicy, Usage, Visit,
-};
+use super::{Cause, Comparison, Context, Effect, Result, Segment, Usage, Visit};
 use crate::layouts::description::ModuleDescription;
 
 impl<'a> Comparison<'a> {
@@ -19,13 +17,7 @@ impl<'a> Comparison<'a> {
         let (old_type, new_type) = (self.old.get_type(old), self.new.get_type(new));
         // Callers are promised the same result type, and a key's width is part of its encoding.
         let may_widen = !matches!(context.usage, Usage::Key | Usage::Result);
-        let element_context = match context.usage {
-            Usage::Record(UnknownFieldPolicy::Preserve) => {
-                Context { usage: Usage::Record(UnknownFieldPolicy::RefuseInElement), ..context }
-            }
-            _ => context,
-        };
-        let distinct_context = Context { is_distinct: true, ..element_context };
+        let distinct_context = Context { is_distinct: true, ..context };
         let element = Segment::Text("[]");
         match (old_type, new_type) {
             (Type::Scalar(old), Type::Scalar(new)) => {
@@ -43,7 +35,7 @@ impl<'a> Comparison<'a> {
                 self.compare_named_types(old, new, context)
             }
             (Type::Sequence(old), Type::Sequence(new)) => {
-                self.queue_visit(element, *old, *new, element_context)
+                self.queue_visit(element, *old, *new, context)
             }
             (Type::Set(old), Type::Set(new)) => {
                 self.queue_visit(element, *old, *new, distinct_context)
@@ -52,12 +44,12 @@ impl<'a> Comparison<'a> {
                 if may_widen =>
             {
                 self.add_type_change(true)?;
-                self.queue_visit(element, *old, *new, element_context)
+                self.queue_visit(element, *old, *new, context)
             }
             (
                 Type::Array { element: old, length },
                 Type::Array { element: new, length: new_length },
-            ) if length == new_length => self.queue_visit(element, *old, *new, element_context),
+            ) if length == new_length => self.queue_visit(element, *old, *new, context),
             (Type::Tuple(old), Type::Tuple(new)) if old.len() == new.len() => {
                 self.compare_tuples(old, new, context)
             }

@@ -1,6 +1,6 @@
 //! Compares the fields of two structs.
 
-use vatwork_abi::layout::{Field, FieldDefault, StructType, Type, TypeIndex};
+use vatwork_abi::layout::{Field, FieldDefault, StructType, Type, TypeIndex, UnknownFieldHandling};
 
 use super::{
     Cause, Comparison, Context, Effect, MemberId, Result, Segment, UnknownFieldPolicy, Usage,
@@ -31,9 +31,11 @@ impl<'a> Comparison<'a> {
                     }
                     self.compare_fields(field, &new.fields[new_field], (new_index, new_field))?;
                 }
-                (Some(index), None) => {
-                    self.add_removed_field(&old.fields[index], (old_index, index), new)?
-                }
+                (Some(index), None) => self.add_removed_field(
+                    &old.fields[index],
+                    (old_index, index),
+                    (new_index, new),
+                )?,
                 (None, Some(index)) => {
                     self.add_new_field(&new.fields[index], (new_index, index), old)?
                 }
@@ -94,29 +96,51 @@ impl<'a> Comparison<'a> {
         self.queue_visit(segment, old.value, new.value, context)
     }
 
-    fn add_removed_field(&mut self, field: &'a Field, id: MemberId, new: &StructType) -> Result {
+    fn add_removed_field(
+        &mut self,
+        field: &'a Field,
+        id: MemberId,
+        (new_index, new): (TypeIndex, &StructType),
+    ) -> Result {
         use UnknownFieldPolicy::*;
         let Context { usage, is_distinct } = self.get_context();
+        let is_carried = new.unknown_fields == UnknownFieldHandling::Carry;
+        // An inferred layout repeats a type at each path, so it does not show that there are several.
+        let is_movable = || {
+            self.new.is_movable(new_index)
+                || (!self.new.has_declared_layouts() && self.old.is_movable(id.0))
+        };
+        let refuse = |detail| Err((Cause::Structure, detail));
         let outcome = match usage {
             Usage::Result if has_default(field) => Ok((Effect::Compatible, "")),
-            Usage::Result | Usage::Arguments | Usage::Key => Err(""),
-            _ if new.denies_unknown_fields => Err(" from a type that denies unknown fields"),
+            Usage::Result | Usage::Arguments | Usage::Key => refuse(""),
+            _ if new.unknown_fields == UnknownFieldHandling::Deny => {
+                refuse(" from a type that denies unknown fields")
+            }
             _ if is_distinct => {
-                Err(" from a set's element or a map's key, which could make two equal")
+                refuse(" from a set's element or a map's key, which could make two equal")
             }
             Usage::Outcome => Ok((Effect::IgnoredField, "")),
+            Usage::Record(Discard) if is_carried => refuse(
+                ", but the struct's UnknownFields would keep it: drop it in a migration step",
+            ),
             Usage::Record(Discard) => {
                 Ok((Effect::DiscardedField(id), ", and its stored values are discarded"))
             }
             Usage::Record(RefuseInStep) => {
-                Err(": the previous type lacks it, so the migration step would lose it")
+                refuse(": the previous type lacks it, so the migration step would lose it")
             }
-            Usage::Record(_) if !has_default(field) => Err(" without a new schema version"),
+            Usage::Record(_) if !has_default(field) => refuse(" without a new schema version"),
+            Usage::Record(Preserve) if is_carried => {
+                Ok((Effect::CarriedField(id, new_index), ", and its stored values are carried"))
+            }
+            Usage::Record(Preserve) if is_movable() => Err((
+                Cause::Member(id),
+                ", and cannot be preserved, because its struct is stored in a sequence, in a queue \
+                 or at several paths: rebuild the module with an UnknownFields member in that struct",
+            )),
             Usage::Record(Preserve) => {
                 Ok((Effect::PreservedField(id), ", and its stored values are preserved"))
-            }
-            Usage::Record(RefuseInElement) => {
-                Err(", and cannot be preserved in the elements of a sequence, which can move")
             }
         };
         let segment = Segment::Field(&field.name);
@@ -124,19 +148,14 @@ impl<'a> Comparison<'a> {
             Ok((effect, detail)) => {
                 self.add_difference(segment, effect, format!("is removed{detail}"))
             }
-            Err(detail) => {
-                let is_droppable =
-                    usage == Usage::Record(RefuseInElement) && !new.denies_unknown_fields;
-                let cause = if is_droppable { Cause::Member(id) } else { Cause::Structure };
-                self.add_break(segment, cause, format!("is removed{detail}"))
-            }
+            Err((cause, detail)) => self.add_break(segment, cause, format!("is removed{detail}")),
         }
     }
 
     fn add_new_field(&mut self, field: &'a Field, id: MemberId, old: &StructType) -> Result {
         let segment = Segment::Field(&field.name);
         let refusal = match self.get_context().usage {
-            Usage::Result if old.denies_unknown_fields => {
+            Usage::Result if old.unknown_fields == UnknownFieldHandling::Deny => {
                 "is added to a type that denies unknown fields"
             }
             Usage::Record(_) if has_default(field) => {

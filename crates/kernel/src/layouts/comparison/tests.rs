@@ -72,16 +72,37 @@ fn type_that_could_lose_or_change_a_value_is_refused() {
 }
 
 #[test]
-fn optional_field_can_be_added_at_any_depth_and_removed_where_it_has_a_path() {
-    type Paths<T> = (Option<T>, BTreeMap<u8, Result<Box<T>, u8>>);
-    assert_accepted::<(Paths<Order>, Vec<Order>), (Paths<NotedOrder>, Vec<NotedOrder>)>();
-    assert_accepted::<Paths<NotedOrder>, Paths<Order>>();
+fn optional_field_can_be_added_at_any_depth_and_removed_where_it_has_one_path() {
+    type Path<T> = Option<BTreeMap<u8, Result<Box<T>, u8>>>;
+    assert_accepted::<(Path<Order>, Vec<Order>), (Path<NotedOrder>, Vec<NotedOrder>)>();
+    assert_accepted::<Path<NotedOrder>, Path<Order>>();
     assert_refused::<Vec<NotedOrder>, Vec<Order>>(
         r#""[0][].note" is removed, and cannot be preserved"#,
     );
     assert_refused::<[NotedOrder; 2], [Order; 2]>("cannot be preserved");
+    assert_refused::<(NotedOrder, Path<NotedOrder>), (Order, Path<Order>)>("at several paths");
+    assert_refused::<(NotedOrder, Map<u8, Order>), (Order, Map<u8, Order>)>("at several paths");
     assert_refused::<BTreeSet<NotedOrder>, BTreeSet<Order>>("could make two equal");
     assert_refused::<BTreeMap<NotedOrder, u8>, BTreeMap<Order, u8>>("could make two equal");
+}
+
+#[test]
+fn struct_with_unknown_fields_can_lose_an_optional_field_at_any_path() {
+    #[data]
+    #[derive(PartialEq, Eq, PartialOrd, Ord)]
+    struct Carrier {
+        quantity: u32,
+        unknown: UnknownFields,
+    }
+    #[data(version = 2, compatible_since = 1)]
+    struct Dropping {
+        quantity: u32,
+        unknown: UnknownFields,
+    }
+    assert_accepted::<(NotedOrder, Vec<NotedOrder>), (Carrier, Vec<Carrier>)>();
+    assert_accepted::<Vec<Carrier>, Vec<Order>>();
+    assert_refused::<BTreeSet<NotedOrder>, BTreeSet<Carrier>>("could make two equal");
+    assert_refused::<NotedOrder, Dropping>("UnknownFields would keep it");
 }
 
 #[test]

@@ -36,6 +36,7 @@ pub fn infer_layouts(manifest: &Manifest) -> Layouts {
         let signatures = kind.methods.iter().map(|method| MethodLayout {
             parameters: parser.parse_record(&method.parameters),
             result: parser.parse_whole_value(&method.result_type),
+            error: None,
         });
         let signatures = signatures.collect();
         parser.layouts.methods.push(signatures);

@@ -1,8 +1,8 @@
 //! Applies the serde options of a text to the fields and variants that have been parsed.
 
 use vatwork_abi::layout::{
-    EnumType, Field, FieldDefault, MemberKind, StructType, Tagging, Type, TypeIndex, Variant,
-    apply_rename_rule,
+    EnumType, Field, FieldDefault, MemberKind, StructType, Tagging, Type, TypeIndex,
+    UnknownFieldHandling, Variant, apply_rename_rule,
 };
 
 use super::parser::{Parsed, Parser};
@@ -89,9 +89,10 @@ impl Parser<'_> {
         rename_fields(&mut fields, attributes.take_option("rename_all"));
         match &fields[..] {
             [field] if attributes.take_option("transparent").is_some() => field.value,
-            _ => self
-                .layouts
-                .add_type(Type::Struct(StructType { fields, denies_unknown_fields: false })),
+            _ => self.layouts.add_type(Type::Struct(StructType {
+                fields,
+                unknown_fields: UnknownFieldHandling::Ignore,
+            })),
         }
     }
 

@@ -212,6 +212,68 @@ fn preserved_field_stays_known_to_later_checks() {
     }
 }
 
+#[data(name = "Account")]
+struct Carrier {
+    balance: u64,
+    unknown: UnknownFields,
+}
+
+#[data(name = "Account")]
+struct Declaring<T: Data> {
+    balance: u64,
+    hold: Option<T>,
+}
+
+#[test]
+fn carried_field_stays_known_in_every_record_that_can_receive_it() {
+    #[data(name = "Account")]
+    struct Held {
+        balance: u64,
+        hold: Option<u64>,
+    }
+    #[data(name = "Account")]
+    struct Retyped {
+        balance: u64,
+        hold: Option<String>,
+    }
+    #[data(name = "Account")]
+    struct Ignoring {
+        balance: u64,
+    }
+    let mut component = Component::with_record(declare_state::<(Held, Queue<Held>)>());
+    component.upgrade(declare_state::<(Carrier, Queue<Carrier>)>());
+    assert!(!component.stamps.has_unknown_fields, "the kernel has nothing to merge");
+    component.counts.clear();
+    component.add_record(&SchemaOwner::Entry("Account".into()));
+    component
+        .assert_refused(declare_state::<(Retyped, Queue<Retyped>)>(), r#""hold" changes type"#);
+    component.assert_refused(declare_state::<(Ignoring, Queue<Ignoring>)>(), "in a queue");
+    component.upgrade(declare_state::<(Carrier, Queue<Carrier>)>());
+    component.upgrade(declare_state::<(Held, Queue<Held>)>());
+}
+
+#[test]
+fn carried_field_cannot_reach_a_record_that_its_module_does_not_describe() {
+    #[data]
+    struct Owner<A: Data, B: Data> {
+        account: A,
+        #[serde(default)]
+        others: Option<B>,
+    }
+    #[data]
+    struct Single {
+        account: Declaring<u64>,
+    }
+    let mut component = Component::with_record(declare_state::<Single>());
+    for manifest in [
+        declare_state::<Owner<Carrier, Queue<Carrier>>>(),
+        declare_state::<Owner<Carrier, Carrier>>(),
+    ] {
+        component
+            .assert_refused(manifest, r#"could receive a value that carries the field "hold""#);
+    }
+}
+
 #[test]
 fn repeated_rollbacks_do_not_accumulate_stamps() {
     let mut component = Component::with_record(declare_state::<WithHold>());
@@ -457,6 +519,38 @@ fn change_that_breaks_callers_is_refused_unless_allowed() {
     }
     Component::new(describe_interface())
         .assert_refused(describe_empty(), "--allow-removed-methods");
+}
+
+#[test]
+fn error_type_is_checked_like_the_result() {
+    struct Opaque;
+    impl From<Opaque> for Error {
+        fn from(_: Opaque) -> Self {
+            "opaque".into()
+        }
+    }
+    define_module!(describe_infallible { pub fn submit(&self) {} });
+    define_module!(describe_untyped { pub fn submit(&self) -> Result<()> { Ok(()) } });
+    define_module!(describe_opaque { pub fn submit(&self) -> Result<(), Opaque> { Ok(()) } });
+    define_module!(describe_string { pub fn submit(&self) -> Result<(), String> { Ok(()) } });
+    define_module!(describe_old { pub fn submit(&self) -> Result<(), (Plain, Old)> { Ok(()) } });
+    define_module!(describe_field { pub fn submit(&self) -> Result<(), (WithHold, Old)> { Ok(()) } });
+    define_module!(describe_variant { pub fn submit(&self) -> Result<(), (Plain, New)> { Ok(()) } });
+    for (manifest, expected) in [
+        (describe_untyped(), "the error changes type"),
+        (describe_opaque(), "the error changes type"),
+        (describe_string(), "the error changes type"),
+        (describe_variant(), r#"the error's field "[1]::Halted" is added"#),
+    ] {
+        let mut component = Component::new(describe_old());
+        component.assert_refused(manifest.clone(), expected);
+        component.allows_broken_callers = true;
+        assert_mentioned(&component.upgrade(manifest).changes, expected);
+    }
+    let mut component = Component::new(describe_untyped());
+    for describe in [describe_old, describe_field, describe_infallible, describe_string] {
+        component.upgrade(describe());
+    }
 }
 
 #[test]

@@ -102,12 +102,13 @@ impl Generator {
         seed: u64,
         case_index: usize,
         locations: &[Location],
+        has_carriers: bool,
         version_count: usize,
     ) -> Vec<Version> {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
         random.set_stream(case_index as u64);
         let mut generator = Self { random, case_index, last_id: 0, removed_fields: Vec::new() };
-        let schema = std::iter::repeat_with(|| generator.generate_schema(locations))
+        let schema = std::iter::repeat_with(|| generator.generate_schema(locations, has_carriers))
             .find(Schema::is_valid)
             .unwrap();
         // Some histories have only changes that must be accepted.
@@ -143,13 +144,14 @@ impl Generator {
         version
     }
 
-    fn generate_schema(&mut self, locations: &[Location]) -> Schema {
+    fn generate_schema(&mut self, locations: &[Location], has_carriers: bool) -> Schema {
         use Location::*;
         let location = *locations.choose(&mut self.random).unwrap();
         let is_collection = matches!(location, MapEntry | SetElement);
         let mut schema = Schema {
             location,
             is_transient: is_collection && self.random.random_bool(0.1),
+            has_carriers,
             holder_version: 1,
             key: if location == RootField { Type::Tuple(Vec::new()) } else { U8 },
             value: Type::Tuple(Vec::new()),
@@ -317,8 +319,13 @@ impl Generator {
         };
         let is_previous = schema.definitions.iter().any(|other| other.previous == Some(id));
         let is_record = outermost == Some(id)
-            && matches!(schema.location, Location::MapEntry | Location::Object);
+            && matches!(
+                schema.location,
+                Location::MapEntry | Location::QueueElement | Location::Object
+            );
         let is_in_sequence = schema.is_in_sequence(id);
+        let can_lose_fields = !schema.is_carrier(&schema.definitions[id])
+            && (is_in_sequence || schema.location == Location::QueueElement);
         let new_type = self.generate_type(schema, 1);
         let mut definition = schema.definitions[id].clone();
         let is_key = definition.is_key;
@@ -387,7 +394,7 @@ impl Generator {
                 let variant = definition.variants.choose_mut(&mut self.random)?;
                 match self.mutate_fields(mutation, id, variant, new_type)? {
                     Safety::Reversible
-                        if mutation == AddOptionalField && (is_in_sequence || is_closed) =>
+                        if mutation == AddOptionalField && (can_lose_fields || is_closed) =>
                     {
                         Safety::Forward
                     }

@@ -55,11 +55,14 @@ fn describe_history(history: &[Version], case_index: usize) -> String {
 fn check_seed(
     seed: u64,
     locations: &[Location],
+    has_carriers: bool,
     case_count: usize,
     coverage: &mut Coverage,
 ) -> Vec<String> {
     let histories: Vec<_> = (0..case_count)
-        .map(|index| Generator::generate_history(seed, index, locations, VERSION_COUNT))
+        .map(|index| {
+            Generator::generate_history(seed, index, locations, has_carriers, VERSION_COUNT)
+        })
         .collect();
     let modules: Vec<_> = thread::scope(|scope| {
         let histories = &histories;
@@ -86,13 +89,19 @@ fn check_seed(
     reports.collect()
 }
 
-fn check_seeds(default_seeds: Range<u64>, locations: &[Location], case_count: usize) {
+fn check_seeds(
+    default_seeds: Range<u64>,
+    locations: &[Location],
+    has_carriers: bool,
+    case_count: usize,
+) -> Coverage {
     let seeds = env::var(SEEDS_VARIABLE).map_or(default_seeds, |range| {
         let (start, end) = range.split_once("..").expect("VATWORK_HISTORY_SEEDS is START..END");
         start.parse().unwrap()..end.parse().unwrap()
     });
     let mut coverage = Coverage::default();
-    let reports = seeds.flat_map(|seed| check_seed(seed, locations, case_count, &mut coverage));
+    let reports =
+        seeds.flat_map(|seed| check_seed(seed, locations, has_carriers, case_count, &mut coverage));
     let failure_count = reports.inspect(|report| println!("{report}")).count();
     println!("{coverage:?}");
     assert_eq!(failure_count, 0);
@@ -101,10 +110,12 @@ fn check_seeds(default_seeds: Range<u64>, locations: &[Location], case_count: us
         required_rollback_count,
         optional_upgrade_count,
         refusal_count,
+        ..
     } = coverage;
     let counts =
         [required_upgrade_count, required_rollback_count, optional_upgrade_count, refusal_count];
     assert!(env::var_os(SEEDS_VARIABLE).is_some() || !counts.contains(&0));
+    coverage
 }
 
 #[test]
@@ -120,10 +131,17 @@ fn upgrades_keep_every_record_and_safe_changes_are_accepted() {
         HandlerContext,
         HandlerOutcome,
     ];
-    check_seeds(0..4, &locations, CASE_COUNT);
+    assert_ne!(check_seeds(0..4, &locations, false, CASE_COUNT).trapped_move_count, 0);
+}
+
+#[test]
+fn fields_follow_moves_swaps_copies_and_queue_operations_in_structs_that_carry_them() {
+    let locations =
+        [MapEntry, MapEntry, MapEntry, QueueElement, QueueElement, Object, HandlerContext];
+    assert_ne!(check_seeds(0..2, &locations, true, CASE_COUNT).carried_move_count, 0);
 }
 
 #[test]
 fn upgrades_keep_the_roots_fields_and_safe_changes_are_accepted() {
-    check_seeds(0..6, &[RootField], 1);
+    check_seeds(0..6, &[RootField], false, 1);
 }

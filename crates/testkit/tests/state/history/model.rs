@@ -303,11 +303,7 @@ impl Schema {
                 let definition = &self.definitions[*id];
                 let is_drop_declared = is_drop_declared || record.version < definition.version;
                 record.version = definition.version;
-                let variant = definition
-                    .variants
-                    .iter()
-                    .find(|variant| variant.id == record.variant)
-                    .unwrap();
+                let variant = definition.get_variant(record.variant);
                 for (id, value) in &mut record.fields {
                     match variant.find_field(*id) {
                         Some(field) => self.store_value(value, &field.field_type, is_drop_declared),
@@ -318,6 +314,55 @@ impl Schema {
             }
             _ => {}
         }
+    }
+
+    /// Calls `visit` for the loaded `value`, and for its known parts at every depth.
+    fn visit_parts(&self, value: &mut Value, visited: &Type, visit: &impl Fn(&mut Value, &Type)) {
+        visit(value, strip_option(visited));
+        match (value, strip_option(visited)) {
+            (Value::List(elements), container) => {
+                let types = get_element_types(container, elements.len()).unwrap();
+                for (element, visited) in elements.iter_mut().zip(&types) {
+                    self.visit_parts(element, visited, visit);
+                }
+            }
+            (Value::Record(record), Type::Named(id)) => {
+                for field in &self.definitions[*id].get_variant(record.variant).fields {
+                    let part = record.fields.get_mut(&field.id).unwrap();
+                    self.visit_parts(part, &field.field_type, visit);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// Removes the unknown fields that `value` carries, or else those that stay at its location.
+    pub fn drop_unknown_fields(&self, value: &mut Value, are_carried: bool) {
+        self.visit_parts(value, &self.value, &|part, part_type| {
+            if let (Value::Record(record), Type::Named(id)) = (part, part_type)
+                && self.is_carrier(&self.definitions[*id]) == are_carried
+            {
+                let variant = self.definitions[*id].get_variant(record.variant);
+                record.fields.retain(|id, _| variant.find_field(*id).is_some());
+            }
+        });
+    }
+
+    /// Whether `value` may have an unknown field that it does not carry.
+    pub fn has_located_fields(&self, value: &Value) -> bool {
+        let mut stripped = value.clone();
+        self.drop_unknown_fields(&mut stripped, false);
+        stripped != *value
+    }
+
+    /// What `Tokens::rotate` does.
+    pub fn rotate_value(&self, value: &mut Value) {
+        self.visit_parts(value, &self.value, &|part, part_type| {
+            if let (Value::List(elements), Type::Vec(_)) = (part, part_type) {
+                let count = elements.len().min(1);
+                elements.rotate_left(count);
+            }
+        });
     }
 
     /// Changes one part of the loaded `value`, in a way that leaves no doubt about which of its
@@ -356,11 +401,8 @@ impl Schema {
                 {
                     return *record = other;
                 }
-                let variant = self.definitions[*id]
-                    .variants
-                    .iter()
-                    .find(|variant| variant.id == record.variant);
-                if let Some(field) = variant.unwrap().fields.choose(random) {
+                let variant = self.definitions[*id].get_variant(record.variant);
+                if let Some(field) = variant.fields.choose(random) {
                     self.edit_value(
                         record.fields.get_mut(&field.id).unwrap(),
                         &field.field_type,

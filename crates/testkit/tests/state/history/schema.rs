@@ -76,6 +76,7 @@ pub const TAG_ATTRIBUTE: &str = r#"tag = "type""#;
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Location {
     MapEntry,
+    QueueElement,
     SetElement,
     Object,
     HandlerContext,
@@ -88,6 +89,8 @@ pub enum Location {
 pub struct Schema {
     pub location: Location,
     pub is_transient: bool,
+    /// Whether each struct that can have an `UnknownFields` member has one.
+    pub has_carriers: bool,
     /// The version of the object that holds the collection. It is compatible with all earlier ones.
     pub holder_version: u32,
     pub key: Type,
@@ -140,6 +143,10 @@ impl Variant {
 }
 
 impl Definition {
+    pub fn get_variant(&self, id: MemberId) -> &Variant {
+        self.variants.iter().find(|variant| variant.id == id).expect("the value has been loaded")
+    }
+
     pub fn iter_fields(&self) -> impl Iterator<Item = &Field> {
         self.variants.iter().flat_map(|variant| &variant.fields)
     }
@@ -200,7 +207,13 @@ impl Schema {
         self.collect_definitions([&self.key, &self.value])
     }
 
-    /// Whether a `Vec` holds `id`. Its elements have no identity by which to preserve a field.
+    pub fn is_carrier(&self, definition: &Definition) -> bool {
+        self.has_carriers
+            && !(definition.is_enum || definition.is_key || definition.variants[0].is_positional)
+            && !definition.attributes.contains("deny_unknown_fields")
+    }
+
+    /// Whether a `Vec` holds `id`.
     pub fn is_in_sequence(&self, id: DefinitionId) -> bool {
         let types = self.collect_types([&self.value]).into_iter();
         self.collect_definitions(types.filter(|found| matches!(found, Type::Vec(_)))).contains(&id)

@@ -42,6 +42,7 @@ fn format_case(schema: &Schema, index: usize) -> String {
     let receive = "self.store.received.push(value.to_tokens());";
     let (body, handler) = match schema.location {
         Location::MapEntry => ("run_on_map(&mut self.store, operation)".into(), String::new()),
+        Location::QueueElement => ("run_on_queue(&mut self.store, operation)".into(), String::new()),
         Location::SetElement => ("run_on_set(&mut self.store, operation)".into(), String::new()),
         Location::RootField => ("run_on_field(&mut self.store, operation)".into(), String::new()),
         Location::Object => {
@@ -78,12 +79,17 @@ impl Variant {
     }
 
     /// `{ member: expression, ... }`
-    fn format_initializers(&self, format_expression: impl Fn(&Field) -> String) -> String {
+    fn format_initializers(
+        &self,
+        is_carrier: bool,
+        format_expression: impl Fn(&Field) -> String,
+    ) -> String {
         let parts = self
             .fields
             .iter()
             .map(|field| format!("{}: {}", self.format_member(field), format_expression(field)));
-        format!("{{ {} }}", join_parts(parts, ", "))
+        let carrier = is_carrier.then(|| "unknown: Default::default()".into());
+        format!("{{ {} }}", join_parts(parts.chain(carrier), ", "))
     }
 }
 
@@ -98,6 +104,7 @@ impl Schema {
         let prefix = if self.is_transient { "Transient" } else { "" };
         let store = match self.location {
             Location::MapEntry => format!("{prefix}Map<{key}, {value}>"),
+            Location::QueueElement => format!("Queue<{value}>"),
             Location::SetElement => format!("{prefix}Set<{key}>"),
             Location::RootField => format!("Option<{value}>"),
             Location::Object => "Map<u8, AnyRef>".into(),
@@ -148,17 +155,20 @@ impl Schema {
             let variants = variants.iter().map(|variant| {
                 variant.name.format_attribute()
                     + &variant.name.identifier
-                    + &self.format_fields(variant)
+                    + &self.format_fields(variant, false)
             });
             format!("enum {identifier} {{ {} }}", join_parts(variants, ", "))
         } else {
             let terminator = if variants[0].is_positional { ";" } else { "" };
-            format!("struct {identifier}{}{terminator}", self.format_fields(&variants[0]))
+            format!(
+                "struct {identifier}{}{terminator}",
+                self.format_fields(&variants[0], self.is_carrier(definition))
+            )
         };
         format!("#[data({options})] {attributes}pub {item}\n")
     }
 
-    fn format_fields(&self, variant: &Variant) -> String {
+    fn format_fields(&self, variant: &Variant, is_carrier: bool) -> String {
         let fields = variant.fields.iter().map(|field| {
             let field_type = self.format_type(&field.field_type);
             if variant.is_positional {
@@ -178,7 +188,8 @@ impl Schema {
             );
             format!("{attributes}{}: {field_type}", field.name.identifier)
         });
-        match join_parts(fields, ", ") {
+        let carrier = is_carrier.then(|| "unknown: UnknownFields".into());
+        match join_parts(fields.chain(carrier), ", ") {
             fields if fields.is_empty() => fields,
             fields if variant.is_positional => format!("({fields})"),
             fields => format!(" {{ {fields} }}"),
@@ -189,17 +200,18 @@ impl Schema {
         let Some(previous) = definition.previous.map(|id| &self.definitions[id]) else {
             return String::new();
         };
-        let initializers = definition.variants[0].format_initializers(|field| {
-            let old_field = previous.variants[0].find_field(field.id);
-            let member = old_field
-                .map(|field| previous.variants[0].format_member(field))
-                .unwrap_or_default();
-            match Conversion::select(old_field, field) {
-                Conversion::Rescale => format!("(old.{member} as u8 / 4 + 3) as _"),
-                Conversion::Carry => format!("old.{member}"),
-                Conversion::Reset => "Tokens::from_tokens(&[])".into(),
-            }
-        });
+        let initializers =
+            definition.variants[0].format_initializers(self.is_carrier(definition), |field| {
+                let old_field = previous.variants[0].find_field(field.id);
+                let member = old_field
+                    .map(|field| previous.variants[0].format_member(field))
+                    .unwrap_or_default();
+                match Conversion::select(old_field, field) {
+                    Conversion::Rescale => format!("(old.{member} as u8 / 4 + 3) as _"),
+                    Conversion::Carry => format!("old.{member}"),
+                    Conversion::Reset => "Tokens::from_tokens(&[])".into(),
+                }
+            });
         let (old, new) = (&previous.identifier, &definition.identifier);
         format!(
             "impl From<{old}> for {new} {{ fn from(old: {old}) -> Self {{ Self {initializers} }} }}\n"
@@ -208,7 +220,7 @@ impl Schema {
 
     /// A value's tokens are its variant's index and then its fields.
     fn format_tokens_impl(&self, definition: &Definition) -> String {
-        let (mut read_arms, mut write_arms) = (String::new(), String::new());
+        let [mut read_arms, mut write_arms, mut rotate_arms] = [const { String::new() }; 3];
         for (index, variant) in definition.variants.iter().enumerate() {
             let path = if definition.is_enum {
                 format!("Self::{}", variant.name.identifier)
@@ -217,20 +229,28 @@ impl Schema {
             };
             read_arms += &format!(
                 "{index} => {path} {},",
-                variant.format_initializers(|_| "Tokens::read(input)".into())
+                variant.format_initializers(self.is_carrier(definition), |_| "Tokens::read(input)"
+                    .into())
             );
-            let pattern = variant.format_initializers(|field| format!("value{}", field.id));
+            let pattern = variant.format_initializers(false, |field| format!("value{}", field.id));
+            let pattern =
+                pattern.replace(" }", if variant.fields.is_empty() { " }" } else { ", .. }" });
             let writes: String = variant
                 .fields
                 .iter()
                 .map(|field| format!("value{}.write(output);", field.id))
                 .collect();
             write_arms += &format!("{path} {pattern} => {{ output.push({index}); {writes} }}");
+            rotate_arms += &format!(
+                "{path} {pattern} => {{ {} }}",
+                writes.replace("write(output)", "rotate()")
+            );
         }
         format!(
             "impl Tokens for {} {{
                 fn read(input: &mut Input) -> Self {{ match u8::read(input) {{ {read_arms} _ => panic!() }} }}
                 fn write(&self, output: &mut Vec<i128>) {{ match self {{ {write_arms} }} }}
+                fn rotate(&mut self) {{ match self {{ {rotate_arms} }} }}
             }}\n",
             definition.identifier,
         )

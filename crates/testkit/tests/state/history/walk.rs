@@ -27,6 +27,10 @@ pub struct Coverage {
     /// Accepted, although they could have been refused.
     pub optional_upgrade_count: u64,
     pub refusal_count: u64,
+    /// Moves, swaps, copies and rotations of a value whose unknown fields had to follow it.
+    pub carried_move_count: u64,
+    /// Those that trapped, because a field could not follow.
+    pub trapped_move_count: u64,
 }
 
 pub struct Walk<'a> {
@@ -86,7 +90,7 @@ impl<'a> Walk<'a> {
             let is_rewritable =
                 matches!(location, Location::MapEntry | Location::Object | Location::RootField);
             match (
-                self.random.random_range(0..20),
+                self.random.random_range(0..24),
                 (0..self.records.len()).choose(&mut self.random),
             ) {
                 (0..8, _) => {
@@ -101,7 +105,12 @@ impl<'a> Walk<'a> {
                     )?;
                 }
                 (8..13, Some(index)) if is_rewritable => self.update_record(index)?,
-                (13, Some(index)) if location == Location::MapEntry => self.move_record(index)?,
+                (8..14 | 20.., Some(_)) if location == Location::QueueElement => {
+                    self.change_queue(coverage)?
+                }
+                (13 | 20.., Some(index)) if location == Location::MapEntry => {
+                    self.move_entry(index, coverage)?
+                }
                 (14 | 15, Some(index)) => self.read_record(index)?,
                 (16, _) => self.migrate_records()?,
                 (17, _) => drop(self.cluster.crash_leader(1)),
@@ -142,6 +151,9 @@ impl<'a> Walk<'a> {
     }
 
     fn get_key_tokens(&self, index: usize) -> Result<Vec<i128>> {
+        if self.get_schema().location == Location::QueueElement {
+            return Ok(vec![index as i128]);
+        }
         let (schema, mut key) = (self.get_schema(), self.records[index].0.clone());
         schema.load_value(&mut key, &schema.key)?;
         Ok(schema.format_tokens(&key, &schema.key))
@@ -162,7 +174,7 @@ impl<'a> Walk<'a> {
 
     fn insert_record(&mut self) -> Result {
         let (schema, (key, key_tokens, index)) = (self.get_schema(), self.generate_key()?);
-        match index {
+        match index.filter(|_| schema.location != Location::QueueElement) {
             Some(index) if !self.has_watchers() && schema.location != Location::RootField => {
                 drop(self.records.remove(index))
             }
@@ -227,7 +239,9 @@ impl<'a> Walk<'a> {
         let value = self.match_record(index, &rows)?;
         if self.has_watchers() {
             self.records.remove(index);
-        } else if self.get_schema().needs_step(&self.records[index].1) {
+        } else if self.get_schema().needs_step(&self.records[index].1)
+            && self.get_schema().location != Location::QueueElement
+        {
             self.store_record(index, value);
         }
         Ok(())
@@ -241,18 +255,98 @@ impl<'a> Walk<'a> {
         // Whether an unchanged value is written is not specified.
         if tokens != old_tokens {
             self.run_operation(Operation::Update(self.get_key_tokens(index)?, tokens))?;
+            schema.drop_unknown_fields(&mut value, true);
             self.store_record(index, value);
         }
         Ok(())
     }
 
-    fn move_record(&mut self, index: usize) -> Result {
-        if let (key, tokens, None) = self.generate_key()? {
-            let value = self.peek_record(index)?;
-            self.run_operation(Operation::Move(self.get_key_tokens(index)?, tokens))?;
-            self.records[index].0 = key;
-            self.store_record(index, value);
+    /// Runs an operation that relocates `values`, and returns whether it had an effect. It may trap
+    /// only if one of them has a field that it does not carry.
+    fn try_move(
+        &mut self,
+        operation: Operation,
+        values: &[&Value],
+        coverage: &mut Coverage,
+    ) -> Result<bool> {
+        let schema = self.get_schema();
+        let may_trap = values.iter().any(|value| schema.has_located_fields(value));
+        if let Err(error) = self.run_operation(operation) {
+            coverage.trapped_move_count += 1;
+            return if may_trap && error.contains("of a later version") {
+                Ok(false)
+            } else {
+                Err(error)
+            };
         }
+        let mut stripped = values[0].clone();
+        schema.drop_unknown_fields(&mut stripped, true);
+        coverage.carried_move_count += u64::from(stripped != *values[0]);
+        Ok(true)
+    }
+
+    /// The model moves each value with all of its fields, whatever the running version knows.
+    fn move_entry(&mut self, index: usize, coverage: &mut Coverage) -> Result {
+        let (schema, source) = (self.get_schema(), self.get_key_tokens(index)?);
+        let mut value = self.peek_record(index)?;
+        let other_index = self.random.random_range(0..self.records.len());
+        match (self.random.random_range(0..4), self.generate_key()?) {
+            (0, (key, destination, None)) => {
+                if self.try_move(Operation::Move(source, destination), &[&value], coverage)? {
+                    self.records[index].0 = key;
+                    self.store_record(index, value);
+                }
+            }
+            // Reading the source would also migrate it.
+            (1, (key, destination, None)) if !schema.needs_step(&self.records[index].1) => {
+                schema.drop_unknown_fields(&mut value, false);
+                self.try_move(Operation::Copy(source, destination), &[&value], coverage)?;
+                self.records.push((key, Value::None));
+                self.store_record(self.records.len() - 1, value);
+            }
+            (2, _) => {
+                let other = self.peek_record(other_index)?;
+                let [tokens, other_tokens] =
+                    [&value, &other].map(|value| schema.format_tokens(value, &schema.value));
+                let destination = self.get_key_tokens(other_index)?;
+                let swap = Operation::Swap(source, destination, self.random.random());
+                // No record shows an exchange of equal values.
+                if tokens != other_tokens && self.try_move(swap, &[&value, &other], coverage)? {
+                    self.store_record(index, other);
+                    self.store_record(other_index, value);
+                }
+            }
+            _ => {
+                if self.try_move(Operation::Rotate(source), &[&value], coverage)? {
+                    schema.rotate_value(&mut value);
+                    self.store_record(index, value);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Pushes the front element, a copy of it or a fresh value. This must never trap.
+    fn change_queue(&mut self, coverage: &mut Coverage) -> Result {
+        let (schema, mut value) = (self.get_schema(), self.peek_record(0)?);
+        let can_copy =
+            self.records.len() < MAX_RECORD_COUNT && !schema.needs_step(&self.records[0].1);
+        let operation = match self.random.random_range(0..3) {
+            0 if can_copy => Operation::Copy(Vec::new(), Vec::new()),
+            1 => {
+                value = schema.generate_value(&schema.value, &mut self.random);
+                Operation::Update(Vec::new(), schema.format_tokens(&value, &schema.value))
+            }
+            _ => Operation::Move(Vec::new(), Vec::new()),
+        };
+        if !matches!(operation, Operation::Copy(..)) {
+            self.records.remove(0);
+        }
+        if !self.try_move(operation, &[&value], coverage)? {
+            return Err("an operation of a queue trapped".into());
+        }
+        self.records.push((Value::None, Value::None));
+        self.store_record(self.records.len() - 1, value);
         Ok(())
     }
 

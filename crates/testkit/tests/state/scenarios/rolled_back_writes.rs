@@ -7,18 +7,99 @@ use super::{Deployment, assert_contains, build_module, edit_source};
 
 const LEDGER: &str = include_str!("../sources/ledger.rs");
 
-/// Asserts that each element of `statements` has the same effect in both versions. With `may_trap`,
-/// the rolled-back version may instead trap and change nothing.
-fn assert_same_effects(statements: &[&str], may_trap: bool) {
+/// Makes every store hold the same type, so that values can move between them.
+const SHARED_TYPE: [(&str, &str); 3] = [
+    ("Position<1>", "Position<0>"),
+    ("Listed = u8", "Listed = Position<0>"),
+    (
+        "// FILL_SEQUENCES",
+        "self.list.push(self.nested[&key].clone()); self.queue.push_back(self.nested[&key].clone());",
+    ),
+];
+const CARRIER: (&str, &str) = ("// UNKNOWN_FIELDS", "unknown: UnknownFields,");
+
+/// Each value stays at its key.
+const UPDATES: [&str; 7] = [
+    "entries.update(&1, |buyer| buyer.add_amounts(-100, 10));
+     entries.update(&2, |seller| seller.add_amounts(100, -10));",
+    "entries.update(&1, |buyer| buyer.add_amounts(-50, 5));
+     entries.update(&4, |seller| seller.add_amounts(50, -4));",
+    "entries.update(&4, |payer| payer.add_amounts(-50, -5));
+     entries.update(&3, |payee| payee.add_amounts(50, 5));",
+    "let [Some(mut payer), Some(mut payee)] = [1, 2].map(|key| entries.get(&key)) else { return };
+     payer.add_amounts(-30, 0); payee.add_amounts(30, 0);
+     entries.insert(&1, payer); entries.insert(&2, payee);",
+    "let mut position = entries.remove(&1).unwrap(); position.add_amounts(-1, 1);
+     entries.insert(&1, position);",
+    "entries.remove(&2); entries.update(&5, |buyer| buyer.add_amounts(1, 1));",
+    r#"entries.insert(&2, Position::new("joe", 7, 8)); nested.remove(&2);"#,
+];
+
+/// Each leaves records that a move between the keys of one store explains.
+const POSSIBLE_MOVES: [&str; 17] = [
+    "entries.remove(&3); entries.update(&4, |payer| payer.add_amounts(-50, -5));",
+    "nested.remove(&3); nested.get_mut(&4).unwrap().add_amounts(-50, -5);",
+    "entries.insert(&8, Position::default()); entries.update(&3, |payee| payee.add_amounts(1, 1));",
+    "let moved = entries.remove(&7).unwrap(); entries.remove(&1); entries.insert(&8, moved);",
+    "let [Some(first), Some(second)] = [1, 2].map(|key| entries.remove(&key)) else { return };
+     entries.insert(&1, second); entries.insert(&2, first);",
+    "let [Some(mut buyer), Some(mut seller)] = [1, 2].map(|key| entries.remove(&key)) else { return };
+     buyer.add_amounts(-100, 10); seller.add_amounts(100, -10);
+     entries.insert(&1, buyer); entries.insert(&2, seller);",
+    "let [Some(first), Some(second)] = [5, 6].map(|key| entries.get(&key)) else { return };
+     entries.insert(&5, second); entries.insert(&6, first);",
+    // These two positions differ in one field.
+    "let [Some(first), Some(second)] = [1, 3].map(|key| entries.get(&key)) else { return };
+     entries.insert(&3, first); entries.insert(&1, second);",
+    "let first = nested[&1].clone(); let second = nested.insert(3, first).unwrap();
+     nested.insert(1, second);",
+    "entries.insert(&8, entries.get(&5).unwrap()); entries.update(&5, |buyer| buyer.add_amounts(1, 1));",
+    "nested.get_mut(&1).unwrap().add_amounts(-100, 10);
+     nested.get_mut(&2).unwrap().add_amounts(100, -10);",
+    "let closed = entries.remove(&4).unwrap();
+     entries.update(&3, |heir| heir.add_amounts(closed.cash, closed.shares));",
+    "let mut moved = entries.remove(&1).unwrap(); moved.cash += 1; entries.insert(&8, moved);",
+    "let moved = nested.remove(&6).unwrap(); nested.insert(5, moved);",
+    "let taken = mem::take(nested.get_mut(&4).unwrap()); nested.insert(8, taken);",
+    r#"let old = entries.remove(&5).unwrap();
+     entries.insert(&8, old); entries.insert(&5, Position::new("joe", 7, 8));"#,
+    r#"let mut old = entries.remove(&5).unwrap(); old.cash += 1;
+     entries.insert(&8, old); entries.insert(&5, Position::new("joe", 7, 8));"#,
+];
+
+/// Only a value that carries its fields gives these the effect that they have in the later version.
+const VALUE_OPERATIONS: [&str; 13] = [
+    r#"entries.update(&5, |position| *position = Position::new("ann", 2, 2));"#,
+    r#"if entries.contains_key(&5) { entries.insert(&5, Position::new("joe", 7, 8)); }"#,
+    "entries.insert(&8, entries.get(&5).unwrap());",
+    "nested.insert(5, entries.remove(&6).unwrap());",
+    "nested.insert(5, entries.remove(&7).unwrap());",
+    r#"entries.insert(&8, nested.insert(5, Position::new("joe", 7, 8)).unwrap());"#,
+    "entries.update(&2, |position| mem::swap(position, &mut list[2]));",
+    "list.reverse(); list[0].cash += 1; list.swap_remove(1);",
+    "list.pop(); list.push(Position::default()); list.push(list[1].clone());",
+    "list.sort_by_key(|position| position.shares); list.retain(|position| position.cash != 50);",
+    "queue.pop_front(); queue.push_back(Position::default());",
+    "for _ in 0..2 { let mut front = queue.pop_front().unwrap(); front.cash += 1; queue.push_back(front); }",
+    "queue.push_back(list.remove(3)); entries.insert(&1, queue.pop_front().unwrap());",
+];
+
+/// The version without the field `hold`, and the one with it.
+fn build_ledgers(statements: &[&str], replacements: &[(&str, &str)]) -> [Vec<u8>; 2] {
     let arms =
         statements.iter().enumerate().map(|(index, code)| format!("{index} => {{ {code} }}"));
-    let first_source = edit_source(LEDGER, &[("// MATCH_ARMS", &String::from_iter(arms))]);
-    let added_field = [
-        ("// ADDED_FIELD", "hold: Option<u32>,"),
-        ("// SET_FIELD", "position.hold = Some(key - 1);"),
-    ];
-    let [first, second] = [&first_source, &edit_source(&first_source, &added_field)]
-        .map(|source| build_module(source).unwrap_or_else(|error| panic!("{error}")));
+    let source = edit_source(LEDGER, &[("// MATCH_ARMS", &String::from_iter(arms))]);
+    let first_source = edit_source(&source, replacements);
+    let added_field =
+        [("// ADDED_FIELD", "hold: Option<u32>,"), ("// SET_FIELD", "self.hold = Some(hold);")];
+    [&first_source, &edit_source(&first_source, &added_field)]
+        .map(|source| build_module(source).unwrap_or_else(|error| panic!("{error}")))
+}
+
+/// Asserts that each element of `statements` has the same effect in both versions. With `may_trap`,
+/// the rolled-back version may instead trap and change nothing.
+fn assert_same_effects(statements: &[&str], replacements: &[(&str, &str)], may_trap: bool) {
+    let [first, second] = build_ledgers(statements, replacements);
     let mut mismatches = String::new();
     for (index, code) in statements.iter().enumerate() {
         let run_statements = |ledger: &mut Deployment| {
@@ -46,58 +127,35 @@ fn assert_same_effects(statements: &[&str], may_trap: bool) {
 }
 
 #[test]
-fn updates_keep_their_fields_when_a_result_equals_another_record() {
-    let statements = [
-        "entries.update(&1, |buyer| buyer.add_amounts(-100, 10));
-         entries.update(&2, |seller| seller.add_amounts(100, -10));",
-        "entries.update(&1, |buyer| buyer.add_amounts(-50, 5));
-         entries.update(&4, |seller| seller.add_amounts(50, -4));",
-        "entries.update(&4, |payer| payer.add_amounts(-50, -5));
-         entries.update(&3, |payee| payee.add_amounts(50, 5));",
-        "entries.remove(&3); entries.update(&4, |payer| payer.add_amounts(-50, -5));",
-        "nested.remove(&3); nested.get_mut(&4).unwrap().add_amounts(-50, -5);",
-        "entries.insert(&8, Position::default());
-         entries.update(&3, |payee| payee.add_amounts(1, 1));",
-        "let mut position = entries.remove(&1).unwrap(); position.add_amounts(-1, 1);
-         entries.insert(&1, position);",
-        "entries.remove(&2); entries.update(&5, |buyer| buyer.add_amounts(1, 1));",
-    ];
-    assert_same_effects(&statements, false);
+fn struct_with_unknown_fields_behaves_as_in_the_later_version_and_never_traps() {
+    let statements = [&UPDATES[..], &POSSIBLE_MOVES, &VALUE_OPERATIONS].concat();
+    assert_same_effects(&statements, &[&SHARED_TYPE[..], &[CARRIER]].concat(), false);
 }
 
 #[test]
-fn fields_follow_a_move_that_no_update_explains() {
-    let statements = [
-        "nested.insert(5, entries.remove(&6).unwrap());",
-        "nested.insert(1, entries.remove(&4).unwrap());",
-        "nested.insert(5, entries.remove(&7).unwrap());",
-        "let moved = entries.remove(&7).unwrap(); entries.remove(&1); entries.insert(&8, moved);",
-        "let [Some(first), Some(second)] = [1, 2].map(|key| entries.remove(&key)) else { return };
-         entries.insert(&1, second); entries.insert(&2, first);",
-        "let [Some(first), Some(second)] = [5, 6].map(|key| entries.get(&key)) else { return };
-         entries.insert(&5, second); entries.insert(&6, first);",
-        "entries.insert(&8, entries.get(&5).unwrap());
-         entries.update(&5, |buyer| buyer.add_amounts(1, 1));",
-    ];
-    assert_same_effects(&statements, false);
+fn updates_of_a_plain_struct_keep_its_fields_at_their_key() {
+    assert_same_effects(&UPDATES, &[], false);
 }
 
 #[test]
-fn change_that_may_be_a_move_or_an_update_gives_no_record_another_ones_field() {
-    let statements = [
-        "nested.get_mut(&1).unwrap().add_amounts(-100, 10);
-         nested.get_mut(&2).unwrap().add_amounts(100, -10);",
-        "let first = nested[&1].clone(); let second = nested.insert(2, first).unwrap();
-         nested.insert(1, second);",
-        "let [Some(first), Some(second)] = [1, 2].map(|key| entries.get(&key)) else { return };
-         entries.insert(&2, first); entries.insert(&1, second);",
-        "let closed = entries.remove(&4).unwrap();
-         entries.update(&3, |heir| heir.add_amounts(closed.cash, closed.shares));",
-        r#"entries.insert(&8, nested.insert(5, Position::new("joe", 7, 8)).unwrap());"#,
-        "let mut moved = entries.remove(&1).unwrap(); moved.cash += 1; entries.insert(&8, moved);",
-        "entries.insert(&8, mem::take(nested.get_mut(&4).unwrap()));",
-        r#"let old = entries.remove(&5).unwrap();
-         entries.insert(&8, old); entries.insert(&5, Position::new("joe", 7, 8));"#,
-    ];
-    assert_same_effects(&statements, true);
+fn possible_move_of_a_plain_struct_gives_no_value_another_ones_field() {
+    assert_same_effects(&POSSIBLE_MOVES, &[], true);
+}
+
+#[test]
+fn rollback_of_a_movable_plain_struct_is_refused_until_it_is_rebuilt_with_unknown_fields() {
+    let [first, second] = build_ledgers(&[], &SHARED_TYPE);
+    let mut ledger = Deployment::new(second.clone());
+    let expected = ledger.read_state();
+    assert_contains(&ledger.upgrade(&first).unwrap_err(), "with an UnknownFields member");
+
+    let [rebuilt, _] =
+        build_ledgers(&["list.reverse();"], &[&SHARED_TYPE[..], &[CARRIER]].concat());
+    ledger.upgrade(&rebuilt).unwrap();
+    for _ in 0..2 {
+        let call = ledger.root.invoke::<()>("change_state", &arguments! { index: 0 });
+        ledger.cluster.call(call).unwrap();
+    }
+    ledger.upgrade(&second).unwrap();
+    assert_eq!(ledger.read_state(), expected);
 }

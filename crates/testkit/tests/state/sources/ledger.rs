@@ -4,18 +4,25 @@ use std::{collections::BTreeMap, mem};
 
 use vatwork_sdk::prelude::*;
 
+/// `STORE` gives each store a type of its own.
 #[data]
 #[derive(Clone, Debug, Default)]
-pub struct Position {
+pub struct Position<const STORE: u8> {
     owner: String,
     cash: i64,
     shares: i64,
     // ADDED_FIELD
+    // UNKNOWN_FIELDS
 }
 
-impl Position {
+impl<const STORE: u8> Position<STORE> {
     fn new(owner: &str, cash: i64, shares: i64) -> Self {
         Self { owner: owner.into(), cash, shares, ..Default::default() }
+    }
+
+    fn set_hold(mut self, hold: u32) -> Self {
+        // SET_FIELD
+        self
     }
 
     fn add_amounts(&mut self, cash: i64, shares: i64) {
@@ -24,11 +31,15 @@ impl Position {
     }
 }
 
+type Listed = u8;
+
 #[data]
 #[derive(Default)]
 pub struct Ledger {
-    entries: Map<u32, Position>,
-    nested: BTreeMap<u32, Position>,
+    entries: Map<u32, Position<0>>,
+    nested: BTreeMap<u32, Position<1>>,
+    list: Vec<Listed>,
+    queue: Queue<Listed>,
 }
 
 #[object]
@@ -44,10 +55,9 @@ impl Ledger {
             ("bob", 3, 4),
         ];
         for (key, (owner, cash, shares)) in (1..).zip(positions) {
-            let mut position = Position::new(owner, cash, shares);
-            // SET_FIELD
-            self.entries.insert(&key, position.clone());
-            self.nested.insert(key, position);
+            self.entries.insert(&key, Position::new(owner, cash, shares).set_hold(key - 1));
+            self.nested.insert(key, Position::new(owner, cash, shares).set_hold(key - 1));
+            // FILL_SEQUENCES
         }
     }
 
@@ -56,7 +66,7 @@ impl Ledger {
     }
 
     pub fn change_state(&mut self, index: u32) {
-        let Self { entries, nested } = self;
+        let Self { entries, nested, list, queue } = self;
         match index {
             // MATCH_ARMS
             _ => unreachable!("index={index}"),
@@ -64,7 +74,8 @@ impl Ledger {
     }
 
     pub fn read_state(&self) -> String {
-        format!("{:?}\n{:?}", BTreeMap::from_iter(self.entries.iter()), self.nested)
+        let (entries, queue) = (Vec::from_iter(self.entries.iter()), Vec::from_iter(self.queue.iter()));
+        format!("{entries:?}\n{:?}\n{:?}\n{queue:?}", self.nested, self.list)
     }
 }
 

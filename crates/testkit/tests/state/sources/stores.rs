@@ -14,6 +14,9 @@ pub trait Tokens: Sized {
     fn read(input: &mut Input) -> Self;
     fn write(&self, output: &mut Vec<i128>);
 
+    /// Moves the first element of each `Vec` to its end, at every depth.
+    fn rotate(&mut self) {}
+
     fn from_tokens(tokens: &[i128]) -> Self {
         Self::read(&mut tokens.iter())
     }
@@ -62,6 +65,9 @@ impl<T: Tokens> Tokens for Option<T> {
         output.push(self.is_some().into());
         self.iter().for_each(|value| value.write(output));
     }
+    fn rotate(&mut self) {
+        self.iter_mut().for_each(T::rotate);
+    }
 }
 
 impl<A: Tokens, B: Tokens> Tokens for (A, B) {
@@ -71,6 +77,10 @@ impl<A: Tokens, B: Tokens> Tokens for (A, B) {
     fn write(&self, output: &mut Vec<i128>) {
         self.0.write(output);
         self.1.write(output);
+    }
+    fn rotate(&mut self) {
+        self.0.rotate();
+        self.1.rotate();
     }
 }
 
@@ -85,6 +95,11 @@ impl<T: Tokens> Tokens for Vec<T> {
     fn write(&self, output: &mut Vec<i128>) {
         output.push(self.len() as i128);
         self.iter().for_each(|element| element.write(output));
+    }
+    fn rotate(&mut self) {
+        let count = self.len().min(1);
+        self.rotate_left(count);
+        self.iter_mut().for_each(T::rotate);
     }
 }
 
@@ -117,6 +132,9 @@ impl<K: Tokens + Ord, V: Tokens> Tokens for BTreeMap<K, V> {
             value.write(output);
         }
     }
+    fn rotate(&mut self) {
+        self.values_mut().for_each(V::rotate);
+    }
 }
 
 /// A generic `#[data]` type.
@@ -132,6 +150,9 @@ impl<T: Tokens> Tokens for Wrapper<T> {
     fn write(&self, output: &mut Vec<i128>) {
         self.inner.write(output);
     }
+    fn rotate(&mut self) {
+        self.inner.rotate();
+    }
 }
 
 /// The first field is a key, and the second is a value unless stated otherwise.
@@ -144,10 +165,16 @@ pub enum Operation {
     Get(Vec<i128>),
     /// Like `Get`, but returns an error, so that no migration is committed.
     Peek(Vec<i128>),
-    /// Reads the record and assigns to it.
+    /// Reads the record and assigns a fresh value to it. A queue pops, and pushes the value.
     Update(Vec<i128>, Vec<i128>),
-    /// Removes the entry, and inserts its value under the second key.
+    /// Removes the entry, and inserts its value under the second key. A queue pops and pushes.
     Move(Vec<i128>, Vec<i128>),
+    /// Inserts a copy of the entry's value under the second key. A queue pushes a copy.
+    Copy(Vec<i128>, Vec<i128>),
+    /// Exchanges the values of two keys. The flag says whether they are removed or only read first.
+    Swap(Vec<i128>, Vec<i128>, bool),
+    /// Applies [`Tokens::rotate`] to the entry's value.
+    Rotate(Vec<i128>),
     /// Returns the keys as an error.
     ListKeys,
     /// Returns what the latest handler received.
@@ -177,8 +204,42 @@ pub fn run_on_map<K: Key + Tokens, V: Data + Tokens, const IS_TRANSIENT: bool>(
             let value = map.remove(&K::from_tokens(&source)).unwrap();
             map.insert(&K::from_tokens(&destination), value);
         }
+        Operation::Copy(source, destination) => {
+            let value = map.get(&K::from_tokens(&source)).unwrap();
+            map.insert(&K::from_tokens(&destination), value);
+        }
+        Operation::Swap(first, second, is_removed) => {
+            let keys = [first, second].map(|key| K::from_tokens(&key));
+            let [first, second] =
+                keys.each_ref().map(|key| if is_removed { map.remove(key) } else { map.get(key) });
+            map.insert(&keys[1], first.unwrap());
+            map.insert(&keys[0], second.unwrap());
+        }
+        Operation::Rotate(key) => {
+            let mut value = map.get(&K::from_tokens(&key)).unwrap();
+            value.rotate();
+            map.insert(&K::from_tokens(&key), value);
+        }
         Operation::TakeReceived => unreachable!("a map has no handler"),
     }
+    Ok(Rows::new())
+}
+
+/// A key is an element's index.
+pub fn run_on_queue<V: Data + Tokens>(queue: &mut Queue<V>, operation: Operation) -> Answer {
+    let pushed = match operation {
+        Operation::Get(key) | Operation::Peek(key) => {
+            return Err(Rows::from_iter(
+                queue.iter().nth(key[0] as usize).as_ref().map(V::to_tokens),
+            ));
+        }
+        Operation::Insert(_, value) => Some(V::from_tokens(&value)),
+        Operation::Update(_, value) => queue.pop_front().map(|_| V::from_tokens(&value)),
+        Operation::Move(..) => queue.pop_front(),
+        Operation::Copy(..) => queue.front(),
+        operation => unreachable!("a queue does not support operation={operation:?}"),
+    };
+    queue.push_back(pushed.unwrap());
     Ok(Rows::new())
 }
 

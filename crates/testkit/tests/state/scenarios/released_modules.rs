@@ -1,0 +1,67 @@
+//! Upgrades to a module of the released SDK, which declares no layouts.
+
+use super::{Deployment, assert_contains, build_module, edit_source};
+use crate::compiler::load_released_module;
+
+const WALLET: &str = include_str!("../sources/wallet.rs");
+
+#[test]
+fn migration_step_is_accepted_only_if_it_decodes_every_stored_field() {
+    let step = "#[data] pub struct CardV1 { FIELD }
+        #[data] pub struct AccountV1 { balance: u64, cards: Vec<(u8, CardV1)> }
+        impl From<AccountV1> for Account {
+            fn from(AccountV1 { balance, cards }: AccountV1) -> Self {
+                let convert = |(id, card): (u8, CardV1)| (id, Card { limit: card.value.map(Into::into) });
+                Self { balance: balance * 100, cards: cards.into_iter().map(convert).collect() }
+            }
+        }
+        #[data(version = 2, previous = AccountV1)] #[derive(Debug)] pub struct Account {";
+    let load_step = |name, field| {
+        let replacement = ("#[data]\n#[derive(Debug)]\npub struct Account {", step);
+        load_released_module(name, &edit_source(WALLET, &[replacement, ("FIELD", field)]))
+    };
+    let misnamed = load_step("wallet-misnamed", r#"#[serde(rename = "limt")] value: Option<u32>"#);
+    let narrowed = load_step("wallet-narrowed", r#"#[serde(rename = "limit")] value: Option<u8>"#);
+    let correct = load_step("wallet-migrated", r#"#[serde(rename = "limit")] value: Option<u32>"#);
+    for first_module in [build_module(WALLET).unwrap(), load_released_module("wallet", WALLET)] {
+        let mut wallet = Deployment::new(first_module);
+        assert_contains(
+            &wallet.upgrade(&misnamed).unwrap_err(),
+            "lose their value.cards[][].limit",
+        );
+        assert_contains(&wallet.upgrade(&narrowed).unwrap_err(), "expected u8");
+        wallet.upgrade(&correct).unwrap();
+        wallet.assert_state("balance: 1000, cards: [(1, Card { limit: Some(500) })]");
+    }
+}
+
+#[test]
+fn enum_key_is_trusted_only_to_a_module_that_the_component_has_run() {
+    let enum_key = [
+        ("Map<u8, u64>", "Map<Currency, u64>"),
+        ("rates.insert(&1", "rates.insert(&Currency::Rmb"),
+        ("rates.get(&1", "rates.get(&Currency::Rmb"),
+    ];
+    let source = edit_source(WALLET, &enum_key);
+    let renaming = [("    Rmb,", r#"#[serde(rename = "Rmb")] Cny,"#), ("::Rmb", "::Cny")];
+    let renamed = load_released_module("wallet-renamed", &edit_source(&source, &renaming));
+    let mut wallet = Deployment::new(load_released_module("wallet-keyed", &source));
+    assert_contains(&wallet.upgrade(&renamed).unwrap_err(), "rebuild it with the current SDK");
+    wallet.upgrade(&build_module(&source).unwrap()).unwrap();
+    wallet.roll_back().unwrap();
+    wallet.assert_state("rate=Some(8)");
+}
+
+#[test]
+fn pending_watcher_is_trusted_only_to_a_module_that_the_component_has_run() {
+    let (rebuilt, released) =
+        (build_module(WALLET).unwrap(), load_released_module("wallet", WALLET));
+    let mut wallet = Deployment::new(rebuilt.clone());
+    wallet.call_method("begin_payment");
+    assert_contains(&wallet.upgrade(&released).unwrap_err(), "which outcomes the handler takes");
+
+    let mut wallet = Deployment::new(released);
+    wallet.upgrade(&rebuilt).unwrap();
+    wallet.call_method("begin_payment");
+    wallet.roll_back().unwrap();
+}
