@@ -128,7 +128,10 @@ impl LocalCluster {
 
     /// Sends SIGTERM to every node and waits until all have exited.
     pub fn stop(&self) -> Result<()> {
-        self.stop_nodes(&self.get_node_ids(), Signal::TERM)
+        self.stop_nodes(
+            &[self.get_node_ids(), self.directory.list_revoked_nodes()].concat(),
+            Signal::TERM,
+        )
     }
 
     pub fn get_client_config_path(&self) -> PathBuf {

@@ -69,6 +69,13 @@ pub enum Step {
     PutEntry {
         byte_count: usize,
     },
+    /// Replaces the collection of entries with an empty one.
+    DropEntries,
+    Trap,
+    /// Counts progress once `target` has terminated.
+    Monitor {
+        target: Slot,
+    },
     /// Stores the running call's resolver.
     HoldCall,
     /// Makes the running call follow the component's shared promise.
@@ -163,10 +170,7 @@ impl Interpreter<'_, '_> {
     /// Each incarnation has its own shared promise.
     fn initialize_root(&mut self) -> GuestResult<()> {
         let entries = match self.guest.incarnation {
-            1 => Slot(self.obtain_name(Syscall::CreateCollection {
-                durability: Durability::Durable,
-                schema: None,
-            })?),
+            1 => self.create_collection()?,
             _ => self.read_root()?.entries,
         };
         let SyscallResult::Promise { promise, resolver } =
@@ -210,12 +214,7 @@ impl Interpreter<'_, '_> {
                     panic!("expected a promise");
                 };
                 let next = Step::Call { targets: vec![target], script, count: count - 1 };
-                let context = create_context(vec![Step::CountProgress, next]);
-                self.run_syscall(Syscall::Watch {
-                    promises: vec![promise],
-                    handler: RUN.into(),
-                    context,
-                })?;
+                self.watch_promise(promise, vec![Step::CountProgress, next])?;
             }
             Step::Forward { target } => {
                 let reply =
@@ -237,6 +236,15 @@ impl Interpreter<'_, '_> {
             }
             Step::Return { byte_count } => self.result = to_value(create_blob(byte_count)),
             Step::PutEntry { byte_count } => self.put_entry(create_blob(byte_count))?,
+            Step::DropEntries => {
+                let root = Root { entries: self.create_collection()?, ..self.read_root()? };
+                self.guest.write_root(root)?;
+            }
+            Step::Trap => return Err(Interrupt::Trap("the script traps".into())),
+            Step::Monitor { target } => {
+                let promise = self.obtain_name(Syscall::Monitor { object: target.0 })?;
+                self.watch_promise(promise, vec![Step::CountProgress])?;
+            }
             Step::HoldCall => {
                 let resolver = self.obtain_name(Syscall::TakeResolver)?;
                 self.put_entry(Slot(resolver))?;
@@ -283,6 +291,19 @@ impl Interpreter<'_, '_> {
         reply: ReplyMode,
     ) -> GuestResult<SyscallResult> {
         self.run_syscall(Syscall::Send { target, method: method.into(), arguments, reply })
+    }
+
+    fn watch_promise(&mut self, promise: LocalName, script: Script) -> GuestResult<()> {
+        let (handler, context) = (RUN.into(), create_context(script));
+        self.run_syscall(Syscall::Watch { promises: vec![promise], handler, context }).map(drop)
+    }
+
+    fn create_collection(&mut self) -> GuestResult<Slot> {
+        self.obtain_name(Syscall::CreateCollection {
+            durability: Durability::Durable,
+            schema: None,
+        })
+        .map(Slot)
     }
 
     fn resolve_promise(&mut self, resolver: LocalName, resolution: Resolution) -> GuestResult<()> {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use vatwork_abi::{
     codec::Slot,
-    services::{TERMINATE, TerminateArguments, UPGRADE, UpgradeArguments},
+    services::{Spawned, TERMINATE, TERMINATE_TREE, TerminateArguments, UPGRADE, UpgradeArguments},
 };
 use vatwork_native_engine::to_value;
 
@@ -42,10 +42,17 @@ pub enum Offence {
     SharedPromiseUpgrade,
     /// A hub's upgrade while another shard saturates that of its waiters.
     HubUpgradeUnderFlood,
+    /// Thousands of descendants are spawned, and then terminated together.
     SpawnTree,
     Timers,
     /// The termination of a component that holds many references.
     Termination,
+    /// A collection of many references becomes garbage.
+    DroppedCollection,
+    /// The termination of a hub that has many waiters, or many monitors.
+    HubTermination,
+    /// One-way messages whose deliveries trap.
+    DeadLetters,
     LoopingStart,
     /// Clients and components of all shards call a hub beyond its capacity.
     OverloadedHub,
@@ -73,7 +80,14 @@ impl Offence {
             Self::HubUpgradeUnderFlood => upgrade_hub_under_flood(scenario),
             Self::SpawnTree => spawn_tree(scenario),
             Self::Timers => set_timers(scenario),
-            Self::Termination => terminate_holder(scenario),
+            Self::Termination => release_references(scenario, |scenario, holder| {
+                terminate_component(scenario, holder.admin, TERMINATE)
+            }),
+            Self::DroppedCollection => release_references(scenario, |scenario, holder| {
+                scenario.run_script(holder.root, vec![DropEntries])
+            }),
+            Self::HubTermination => terminate_hub(scenario),
+            Self::DeadLetters => cause_dead_letters(scenario),
             Self::LoopingStart => upgrade_with_looping_start(scenario),
             Self::OverloadedHub => overload_hub(scenario),
         }
@@ -258,11 +272,12 @@ fn upgrade_hub_under_flood(scenario: &mut Scenario) -> StageResult {
 
 fn spawn_tree(scenario: &mut Scenario) -> StageResult {
     let (fan_out, depth) = scenario.choose_value("fan_out_and_depth", &[(2, 12), (8, 4), (70, 2)]);
-    let offender = scenario.spawn_component(OFFENDER_SHARD).root;
+    let Spawned { root: offender, admin } = scenario.spawn_component(OFFENDER_SHARD);
     scenario.begin_offence();
     let (spawner, module) = (scenario.spawner, scenario.module);
     scenario.run_script(offender, vec![SpawnTree { spawner, module, fan_out, depth }])?;
-    scenario.wait_for_progress("leaves", fan_out.pow(depth))
+    scenario.wait_for_progress("leaves", fan_out.pow(depth))?;
+    terminate_component(scenario, admin, TERMINATE_TREE)
 }
 
 fn set_timers(scenario: &mut Scenario) -> StageResult {
@@ -275,7 +290,53 @@ fn set_timers(scenario: &mut Scenario) -> StageResult {
     scenario.wait_for_progress("timers", batch_count * BATCH_LENGTH)
 }
 
-fn terminate_holder(scenario: &mut Scenario) -> StageResult {
+fn terminate_component(scenario: &mut Scenario, admin: Slot, method: &str) -> StageResult {
+    let arguments = to_value(TerminateArguments { reason: "offence".into() });
+    assert!(scenario.execute_call(admin, method, &arguments)?);
+    Ok(())
+}
+
+fn terminate_hub(scenario: &mut Scenario) -> StageResult {
+    let batch_count = scenario.choose_count("batch_count", 8..=12);
+    let waiter_kind = scenario.choose_value("waiters", &["calls", "shared promise", "monitors"]);
+    let hub = scenario.spawn_component(OFFENDER_SHARD);
+    let callers = scenario.spawn_in_all_shards(SHARD_COUNT.into());
+    scenario.begin_offence();
+    let waiter_count = callers.len() as u64 * batch_count * BATCH_LENGTH;
+    if waiter_kind == "monitors" {
+        let script = vec![
+            Repeat { count: BATCH_LENGTH, script: vec![Monitor { target: hub.root }] },
+            CountProgress,
+        ];
+        for &caller in &callers {
+            scenario
+                .run_script(caller, vec![Iterate { count: batch_count, script: script.clone() }])?;
+        }
+        scenario.wait_for_progress("monitors", waiter_count / BATCH_LENGTH)?;
+    } else {
+        let step = if waiter_kind == "calls" { HoldCall } else { FollowSharedPromise };
+        add_waiters(scenario, (hub.root, step), (&callers, batch_count), 1)?;
+    }
+    terminate_component(scenario, hub.admin, TERMINATE)?;
+    scenario.wait_for_progress("notifications", waiter_count)
+}
+
+fn cause_dead_letters(scenario: &mut Scenario) -> StageResult {
+    let (offender, target) = spawn_pair(scenario);
+    let batch_count = scenario.choose_count("batch_count", 15..=25);
+    let padding_bytes = scenario.choose_value("message_bytes", &[0, 1000]);
+    scenario.begin_offence();
+    let trap = Send { targets: vec![target], script: vec![Trap], padding_bytes };
+    let marker = Send { targets: vec![target], script: vec![CountProgress], padding_bytes: 0 };
+    let script = vec![Repeat { count: BATCH_LENGTH, script: vec![trap] }, marker];
+    scenario.run_script(offender, vec![Iterate { count: batch_count, script }])?;
+    scenario.wait_for_progress("batches", batch_count)
+}
+
+fn release_references(
+    scenario: &mut Scenario,
+    release: fn(&mut Scenario, Spawned) -> StageResult,
+) -> StageResult {
     let count = scenario.choose_count("batch_count", 100..=160);
     let owner_shard =
         scenario.choose_value("owner_shard", &[OFFENDER_SHARD, TARGET_SHARD, TARGET_SHARD]);
@@ -285,8 +346,7 @@ fn terminate_holder(scenario: &mut Scenario) -> StageResult {
     let script = vec![GiveObjects { holder: holder.root, count: BATCH_LENGTH }];
     scenario.run_script(owner, vec![Iterate { count, script }])?;
     scenario.wait_for_progress("references", count)?;
-    let arguments = to_value(TerminateArguments { reason: "offence".into() });
-    assert!(scenario.execute_call(holder.admin, TERMINATE, &arguments)?);
+    release(scenario, holder)?;
     // Freeing a reference takes less than 20 µs.
     scenario.run_for(Duration::from_micros(20 * count * BATCH_LENGTH));
     Ok(())
