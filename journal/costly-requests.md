@@ -38,8 +38,15 @@ On three local development nodes, a caller's median was 2.5 ms while a viewer ke
 
 A client token can still take more than its share of a busy shard by opening many sessions, since sessions take turns.
 
-## Open: the wait for a whole hold fails some simulations
+## One rule for holds
 
-Of seeds 1,000 to 13,999 at `7d7a235`, four fail with "no progress": 4979, 5053, 11235 and 13626. In the three that we traced, the unanswered request is a backup's `Prepare`, and in two
-of them other shards answered theirs after 12 and 16 s. So the probable cause is the wait for a token's debt, repeated over several attempts until the simulator's 180 s for settling have passed. We did not confirm that the backup would finish. Nothing else was violated.
-The node does not hold that request: it refuses it with a retry hint, and the client resends until the debt has fallen, for up to 50 s. The remedy is a shorter worst-case wait.
+Simulation seeds 4979, 5053, 11235 and 13626 made no progress. Their traces confirm the debt as the cause. Under packet loss a lost `Capture` is resent after 500 ms, so most attempts expire and a backup needs about ten.
+Each then waited 20 to 65 s at `Prepare`, partly for holds that were shortened and expired too. Clock drift took the longest waits past the 60 s for which the other shards keep a prepared cut, which spoiled the next attempt.
+
+Three thresholds and the special case are now one rule: **a token prepares a cut, and begins a hold, only while its debt is at most that of one whole hold.** Every hold is whole.
+
+That alone cannot serve ten attempts in three minutes. A token that never resumes may delay 3% of a minute's calls in the test, which is three holds, and a failing backup looks the same as that token.
+The difference is authority. An operator token can suspend every component, so its budget protected nobody, and it was already exempt from the other limits here. It is now exempt from this one.
+The simulator's backups use that token, so only scripted tests cover the debt.
+
+The factor fell from 100 to 64, which still allows only three holds in the first minute. The longest wait is then 32 s, and a backup token's ten attempts take under five minutes.

@@ -34,6 +34,14 @@ pub struct ClusterMap {
 }
 
 impl ClusterMap {
+    /// Whether the costly requests of `token` are paced, because its grant must not let it disturb
+    /// other clients. An operator can suspend any component anyway.
+    pub fn is_rate_limited(&self, token: TokenId) -> bool {
+        self.tokens
+            .get(&token)
+            .is_some_and(|record| matches!(record.grant, Grant::Viewer | Grant::Backup))
+    }
+
     /// The client of a valid `token`. It never changes.
     pub fn get_client_id(&self, token: TokenId) -> ClientId {
         self.token_clients.get(&token).copied().unwrap_or(ClientId(token.0))

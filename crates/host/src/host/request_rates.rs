@@ -7,7 +7,7 @@ use vatwork_types::{
     MonotonicTime,
     abi::limits::MAX_TEXT_BYTES,
     backup::{BackupRequest, CutStep},
-    cluster_map::{ClusterMap, Grant},
+    cluster_map::ClusterMap,
     control::ControlRequest,
     request::{Request, RequestBody, RequestError, ShardRequest},
     token_debts::TokenDebts,
@@ -34,8 +34,7 @@ impl RequestRates {
         Request { principal, body, .. }: &Request,
     ) -> Result<(), RequestError> {
         if let Some(interval) = get_interval(body)
-            && let Some(record) = map.tokens.get(&principal.token)
-            && matches!(record.grant, Grant::Viewer | Grant::Backup)
+            && map.is_rate_limited(principal.token)
         {
             self.0.check_debt(now, principal.token, MAX_DEBT)?;
             self.0.add_debt(now, principal.token, interval);

@@ -10,7 +10,7 @@ use vatwork_types::{
     state_machine::Output,
 };
 
-use super::{Event, Machine, Worker, describe_lost_cut};
+use super::{Event, Machine, Worker, cuts::CutClient, describe_lost_cut};
 
 const OVERLOADED: RequestError = RequestError::from_overload(Cause::NotReady, 20);
 
@@ -28,20 +28,19 @@ impl Worker {
         {
             return self.release_response(shard, reply_to, Err(error));
         }
+        let client = CutClient {
+            token: principal.token,
+            is_rate_limited: self.map.is_rate_limited(principal.token),
+        };
         let (archive, step) = match (request, self.leaders.get_mut(&shard)) {
             (BackupRequest::ResumedCut(_, id, step), _) => {
-                let result = self.run_resumed_cut_step(now, shard, principal, id, step);
+                let result = self.run_resumed_cut_step(now, shard, client, id, step);
                 return self.release_response(shard, reply_to, result);
             }
             (_, None) => return,
             (BackupRequest::Cut(id, step), Some(leader)) => {
-                let result = leader.cuts.run_step(
-                    now.monotonic,
-                    self.config.node,
-                    principal.token,
-                    id,
-                    step,
-                );
+                let result =
+                    leader.cuts.run_step(now.monotonic, self.config.node, client, id, step);
                 // A commit confirms the leadership, so that a deposed leader's old state is never
                 // captured, and no successor has answered a client before `Resume`.
                 if !matches!(step, CutStep::Prepare | CutStep::Resume) {
@@ -85,7 +84,7 @@ impl Worker {
         &mut self,
         now: Now,
         shard: ShardId,
-        principal: Principal,
+        client: CutClient,
         id: CutId,
         step: CutStep,
     ) -> Result<Response, RequestError> {
@@ -97,7 +96,7 @@ impl Worker {
         let mut all_cuts = self.former_leader_cuts.iter_mut().chain(leader_cuts);
         let cuts = all_cuts.find(|cuts| cuts.contains_cut(shard, id));
         let cuts = cuts.ok_or_else(|| describe_lost_cut(shard))?;
-        cuts.run_step(now.monotonic, self.config.node, principal.token, id, step)
+        cuts.run_step(now.monotonic, self.config.node, client, id, step)
     }
 
     pub(super) fn expire_cuts(&mut self, now: Now) {

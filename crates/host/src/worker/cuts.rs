@@ -37,16 +37,21 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 /// Beyond either limit, the responses are released and the backup has to start again.
 const MAX_HOLD_DURATION: Duration = Duration::from_millis(500);
 const MAX_HELD_BYTES: usize = 16 << 20;
-/// A token incurs this multiple of the time for which its cuts hold responses as a debt, so they
-/// hold responses for 1% of the time at most.
-const HOLD_DEBT_FACTOR: u32 = 100;
-/// A token with a larger debt waits before its next cut. One expired hold does not exceed it.
-const MAX_PREPARATION_DEBT: Duration = MAX_HOLD_DURATION.saturating_mul(HOLD_DEBT_FACTOR);
-/// A hold ends at this debt, which leaves a cut that has just been prepared at least 200 ms.
-const MAX_HOLD_DEBT: Duration = Duration::from_secs(70);
-/// At most this debt leaves a cut all of [`MAX_HOLD_DURATION`].
-const MAX_FULL_HOLD_DEBT: Duration =
-    MAX_HOLD_DEBT.saturating_sub(MAX_HOLD_DURATION.saturating_mul(HOLD_DEBT_FACTOR));
+/// A rate-limited token incurs this multiple of the time for which its cuts hold responses as a
+/// debt, so they hold responses for under 2% of the time.
+const HOLD_DEBT_FACTOR: u32 = 64;
+/// A token with a larger debt can neither prepare a cut nor begin a hold. This is the debt of one
+/// whole hold, so one expired attempt delays no other, and it is also the longest wait.
+const MAX_DEBT: Duration = MAX_HOLD_DURATION.saturating_mul(HOLD_DEBT_FACTOR);
+// Other shards keep their prepared cuts while the client waits for this one.
+const _: () = assert!(MAX_DEBT.as_secs() * 3 / 2 < IDLE_TIMEOUT.as_secs());
+
+/// Who sends the steps of a cut.
+#[derive(Clone, Copy, Default)]
+pub struct CutClient {
+    pub token: TokenId,
+    pub is_rate_limited: bool,
+}
 
 /// Whether a cut holds back the shard's responses.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -60,10 +65,8 @@ enum Hold {
 
 #[derive(Default)]
 struct Cut {
-    token: TokenId,
+    client: CutClient,
     hold: Hold,
-    /// When the hold would end if its token had no debt.
-    full_hold_deadline: MonotonicTime,
     expiry_time: MonotonicTime,
     snapshot: Option<Box<dyn SnapshotReader>>,
     read_count: u64,
@@ -80,8 +83,6 @@ pub struct Cuts {
     /// It never moves while a response is held, so overlapping cuts cannot extend that wait.
     latest_hold_deadline: MonotonicTime,
     debts: TokenDebts,
-    /// Each lost a cut only because of its debt, and would lose each retry with as short a hold.
-    tokens_needing_full_hold: BTreeSet<TokenId>,
     /// Since when responses are held without that being part of `debts`.
     uncharged_hold_start: Option<MonotonicTime>,
 }
@@ -89,7 +90,7 @@ pub struct Cuts {
 impl Cuts {
     pub fn new(shard: ShardId, state: Arc<dyn StateStore>) -> Self {
         let (cuts, held_responses, held_bytes, latest_hold_deadline) = Default::default();
-        let (debts, tokens_needing_full_hold, uncharged_hold_start) = Default::default();
+        let (debts, uncharged_hold_start) = Default::default();
         Self {
             shard,
             state,
@@ -98,7 +99,6 @@ impl Cuts {
             held_bytes,
             latest_hold_deadline,
             debts,
-            tokens_needing_full_hold,
             uncharged_hold_start,
         }
     }
@@ -115,11 +115,10 @@ impl Cuts {
             if self.held_responses.is_empty() {
                 self.latest_hold_deadline = now + MAX_HOLD_DURATION;
             }
-            cut.full_hold_deadline = self.latest_hold_deadline;
-            let credit = MAX_HOLD_DEBT.saturating_sub(self.debts.get_debt(now, cut.token));
-            cut.hold = match self.shard {
-                ShardId::CONTROL => Hold::Resumed,
-                _ => Hold::Until(self.latest_hold_deadline.min(now + credit / HOLD_DEBT_FACTOR)),
+            cut.hold = match self.debts.check_debt(now, cut.client.token, MAX_DEBT) {
+                _ if self.shard == ShardId::CONTROL => Hold::Resumed,
+                Ok(()) => Hold::Until(self.latest_hold_deadline),
+                Err(_) => Hold::Expired,
             };
         }
     }
@@ -127,8 +126,11 @@ impl Cuts {
     /// Call this before a hold ends. Time in which no response waits costs nothing.
     fn charge_holds(&mut self, now: MonotonicTime) {
         if let Some(start) = self.uncharged_hold_start {
-            let holding_cuts = self.cuts.values().filter(|cut| matches!(cut.hold, Hold::Until(_)));
-            for token in BTreeSet::from_iter(holding_cuts.map(|cut| cut.token)) {
+            let holding_cuts = self
+                .cuts
+                .values()
+                .filter(|cut| cut.client.is_rate_limited && matches!(cut.hold, Hold::Until(_)));
+            for token in BTreeSet::from_iter(holding_cuts.map(|cut| cut.client.token)) {
                 // A pause of the process is not the token's doing.
                 let duration = now.duration_since(start).min(MAX_HOLD_DURATION);
                 self.debts.add_debt(now, token, duration * HOLD_DEBT_FACTOR);
@@ -202,26 +204,21 @@ impl Cuts {
         &mut self,
         now: MonotonicTime,
         node: NodeId,
-        token: TokenId,
+        client: CutClient,
         id: CutId,
         step: CutStep,
     ) -> Result<Response, RequestError> {
-        let shard = self.shard;
+        let (shard, token) = (self.shard, client.token);
         self.charge_holds(now);
         if step == CutStep::Prepare && !self.cuts.contains_key(&id) {
-            let max_debt = match self.tokens_needing_full_hold.contains(&token) {
-                true => MAX_FULL_HOLD_DEBT,
-                false => MAX_PREPARATION_DEBT,
-            };
-            self.debts.check_debt(now, token, max_debt)?;
-            if self.cuts.values().filter(|cut| cut.token == token).count() == MAX_CUT_COUNT {
+            self.debts.check_debt(now, token, MAX_DEBT)?;
+            if self.cuts.values().filter(|cut| cut.client.token == token).count() == MAX_CUT_COUNT {
                 let message = format!(
                     "token={token} has the maximum cut_count={MAX_CUT_COUNT} in shard={shard}"
                 );
                 return Err(RequestError::Conflict { message });
             }
-            self.tokens_needing_full_hold.remove(&token);
-            self.cuts.insert(id, Cut { token, ..Cut::default() });
+            self.cuts.insert(id, Cut { client, ..Cut::default() });
         }
         let cut = self.cuts.get_mut(&id).ok_or_else(|| describe_lost_cut(shard))?;
         cut.expiry_time = now + IDLE_TIMEOUT;
@@ -233,12 +230,7 @@ impl Cuts {
                     cut.hold = Hold::Resumed;
                     return Ok(Response::Backup(BackupResponse::Holder(node)));
                 }
-                Hold::NotStarted | Hold::Expired => {
-                    if now < cut.full_hold_deadline {
-                        self.tokens_needing_full_hold.insert(cut.token);
-                    }
-                    return Err(describe_lost_cut(shard));
-                }
+                Hold::NotStarted | Hold::Expired => return Err(describe_lost_cut(shard)),
             },
             CutStep::Read { chunk_index } => {
                 return cut.read_chunk(chunk_index).ok_or_else(|| describe_lost_cut(shard));

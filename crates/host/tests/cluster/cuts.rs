@@ -98,7 +98,7 @@ fn resumed_cut_outlasts_the_leadership_and_the_replica_but_not_the_process() {
 }
 
 /// Returns what the gateway passes on for a request that `grant` covers.
-fn create_token(cluster: &mut Cluster, grant: Grant) -> Principal {
+pub fn create_token(cluster: &mut Cluster, grant: Grant) -> Principal {
     let (token, record) =
         (TokenId(8), TokenRecord { label: "other".into(), secret_hash: [8; 32], grant });
     cluster

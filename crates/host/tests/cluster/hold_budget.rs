@@ -6,21 +6,27 @@ use vatwork_sim::cluster::{Cluster, OPERATOR};
 use vatwork_types::{
     NodeId, ShardId,
     backup::{BackupRequest, BackupResponse, CutId, CutStep},
-    request::{RequestBody, Response},
+    cluster_map::Grant,
+    request::{Principal, RequestBody, Response},
 };
 
-use crate::{client::Counter, setup::start_cluster};
+use crate::{client::Counter, cuts::create_token, setup::start_cluster};
 
-/// The default of the command line's `--timeout`.
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
+/// Well below both the command line's default timeout and the time for which a shard keeps a cut.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(33);
 
 /// Returns whether a cut whose client resumes after `hold_ms` succeeds.
-fn attempt_cut(cluster: &mut Cluster, counter: &mut Counter, hold_ms: u64) -> bool {
+fn attempt_cut(
+    cluster: &mut Cluster,
+    counter: &mut Counter,
+    principal: Principal,
+    hold_ms: u64,
+) -> bool {
     let id = CutId(cluster.time.0);
     let run_step = |cluster: &mut Cluster, step| {
         let body = RequestBody::Backup(ShardId(1), BackupRequest::Cut(id, step));
         let deadline = cluster.time + REQUEST_TIMEOUT;
-        let response = cluster.execute_request(NodeId(1), OPERATOR, body);
+        let response = cluster.execute_request(NodeId(1), principal, body);
         assert!(cluster.time < deadline, "step={step:?}");
         response
     };
@@ -35,15 +41,47 @@ fn attempt_cut(cluster: &mut Cluster, counter: &mut Counter, hold_ms: u64) -> bo
 }
 
 #[test]
-fn slow_cut_succeeds_by_its_second_attempt_after_any_number_of_expired_ones() {
+fn slow_cut_succeeds_at_its_first_attempt_after_any_number_of_expired_ones() {
     let mut cluster = start_cluster(3);
     let mut counter = Counter::deploy(&mut cluster, NodeId(1), ShardId(1), ShardId(1));
+    let principal = create_token(&mut cluster, Grant::Backup);
     for expired_count in [1, 3, 0] {
         for _ in 0..expired_count {
-            assert!(!attempt_cut(&mut cluster, &mut counter, 600));
+            assert!(!attempt_cut(&mut cluster, &mut counter, principal, 600));
         }
-        let has_succeeded = (0..2).any(|_| attempt_cut(&mut cluster, &mut counter, 450));
-        assert!(has_succeeded, "expired_count={expired_count}");
+        assert!(
+            attempt_cut(&mut cluster, &mut counter, principal, 450),
+            "expired_count={expired_count}"
+        );
     }
     counter.verify_increments(&mut cluster);
+}
+
+#[test]
+fn operator_whose_cuts_expire_does_not_wait_for_the_next() {
+    let mut cluster = start_cluster(3);
+    let mut counter = Counter::deploy(&mut cluster, NodeId(1), ShardId(1), ShardId(1));
+    let deadline = cluster.time + Duration::from_secs(7);
+    (0..9).for_each(|_| assert!(!attempt_cut(&mut cluster, &mut counter, OPERATOR, 600)));
+    assert!(attempt_cut(&mut cluster, &mut counter, OPERATOR, 450));
+    assert!(cluster.time < deadline);
+}
+
+#[test]
+fn cuts_that_were_prepared_without_a_debt_cannot_hold_in_succession() {
+    let mut cluster = start_cluster(3);
+    let mut counter = Counter::deploy(&mut cluster, NodeId(1), ShardId(1), ShardId(1));
+    let principal = create_token(&mut cluster, Grant::Backup);
+    let run_step = |cluster: &mut Cluster, index, step| {
+        let body = RequestBody::Backup(ShardId(1), BackupRequest::Cut(CutId(index), step));
+        assert_eq!(cluster.execute_request(NodeId(1), principal, body), Response::Done);
+    };
+    (0..8).for_each(|index| run_step(&mut cluster, index, CutStep::Prepare));
+    for index in 0..8 {
+        run_step(&mut cluster, index, CutStep::Capture);
+        counter.submit_increments(&mut cluster, 1, Duration::from_millis(600));
+    }
+    let latencies = counter.verify_increments(&mut cluster);
+    let held_count = latencies.iter().filter(|latency| latency.as_millis() > 100).count();
+    assert_eq!(held_count, 2, "simulated latencies={latencies:?}");
 }

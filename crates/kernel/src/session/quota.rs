@@ -43,6 +43,12 @@ pub enum QuotaVerdict {
     Refuse(String),
 }
 
+/// Like a component, a client can fill a part of the space that remains, so its keys limit its call
+/// rate only where the disks would.
+fn compute_client_quota(configured_bytes: u64, disk_quota_bytes: u64) -> u64 {
+    configured_bytes.min(disk_quota_bytes.max(MIN_DISK_QUOTA_BYTES))
+}
+
 impl Kernel {
     pub(super) fn check_session_count(&mut self, client: ClientId) -> Result<(), String> {
         let account = self.get_account(client);
@@ -50,10 +56,8 @@ impl Kernel {
         check_limit("client_session_count", account.session_count + 1, limit)
     }
 
-    /// Like a component, a client can fill a part of the space that remains, so its keys limit its
-    /// call rate only where the disks would.
     fn get_client_quota(&self) -> u64 {
-        self.config.client_quota_bytes.min(self.get_majority_disk_quota().max(MIN_DISK_QUOTA_BYTES))
+        compute_client_quota(self.config.client_quota_bytes, self.get_majority_disk_quota())
     }
 
     fn check_client_quota(&self, client_bytes: u64) -> Result<(), String> {
@@ -204,5 +208,18 @@ impl Kernel {
                 self.store.delete(ClientAccountKey(details.client));
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn large_disk_holds_a_day_of_keys_at_full_rate_and_a_full_one_keeps_the_minimum() {
+        let day_of_keys_bytes = 15_000 * 86_400 * RESULT_BYTES;
+        assert!(compute_client_quota(u64::MAX, 1 << 40) > day_of_keys_bytes);
+        assert_eq!(compute_client_quota(u64::MAX, 0), MIN_DISK_QUOTA_BYTES);
+        assert_eq!(compute_client_quota(1 << 20, 1 << 40), 1 << 20);
     }
 }
