@@ -21,7 +21,7 @@ fn main() {
     let benchmarks: [(&str, fn()); 4] = [
         ("call", measure_calls),
         ("sweep", measure_sweeps),
-        ("storm", measure_storms),
+        ("storm", measure_storm),
         ("loop", measure_retry_loops),
     ];
     let filter = std::env::args().skip(1).find(|argument| !argument.starts_with('-'));
@@ -97,24 +97,9 @@ fn measure_sweeps() {
     }
 }
 
-fn measure_storms() {
-    for (is_paced, deprioritizes_retries) in
-        [(false, false), (true, false), (false, true), (true, true)]
-    {
-        let mut config = KernelConfig { deprioritizes_retries, ..KernelConfig::default() };
-        if !is_paced {
-            config.min_rejection_rate = u32::MAX.into();
-            config.max_component_queue_length = u64::MAX;
-            config.max_shard_queue_length = u64::MAX;
-        }
-        print!("storm paced={is_paced} deprioritized={deprioritizes_retries}: ");
-        measure_storm(config);
-    }
-}
-
 /// 5,000 waiters in 200 shards have 200,000 promises that one hub decides.
-fn measure_storm(config: KernelConfig) {
-    let mut client = Client::with_config(201, config);
+fn measure_storm() {
+    let mut client = Client::new(201);
     let (hub, module) = (client.spawn_service(1), client.service_module);
     for index in 0..5000 {
         let waiter = client.spawn_service(2 + index % 200).root;

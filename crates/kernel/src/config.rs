@@ -66,24 +66,15 @@ pub struct KernelConfig {
     /// How long a sender pauses for each message above its quota. Zero disables throttling.
     pub throttle_delay: Duration,
 
-    /// Whether upgrade rejections, and calls made in response to a rejection, yield to other work.
-    pub deprioritizes_retries: bool,
     /// Longest delay of a repeatedly retried call's rejection. Zero disables back-off.
     pub max_rejection_backoff: Duration,
-    /// Floor and ceiling of the sweeper's rejections per second.
-    pub min_rejection_rate: u64,
-    pub max_rejection_rate: u64,
-    /// The queue delay of an upgraded component at which its rejections slow to the floor. The rate
-    /// oscillates unless this is well above the time from a rejection to its retry.
-    pub max_retry_queue_delay: Duration,
-    /// The unacknowledged items to one shard at which rejections to it slow to the floor.
-    pub max_unacknowledged_rejection_count: u64,
     /// An ended incarnation with this many resolvers has them removed by one range deletion. Many
     /// range tombstones would slow the state store's reads.
     pub min_range_deletion_resolver_count: u64,
-    /// Floor and ceiling of the rows that the sweeper frees per second.
-    pub min_cleanup_rate: u64,
-    pub max_cleanup_rate: u64,
+    /// The most rows that a sweep handles at once, and its pause after them. Test drivers change
+    /// these to observe a sweep in progress.
+    pub sweep_step_row_count: usize,
+    pub sweep_step_delay: Duration,
 }
 
 impl Default for KernelConfig {
@@ -117,15 +108,10 @@ impl Default for KernelConfig {
             max_burst_duration: vatwork_types::burst::MAX_BURST_DURATION,
             sender_queue_quota: 4096,
             throttle_delay: Duration::from_micros(500),
-            deprioritizes_retries: true,
             max_rejection_backoff: Duration::from_secs(1),
-            min_rejection_rate: 300,
-            max_rejection_rate: 150_000,
-            max_retry_queue_delay: Duration::from_millis(50),
-            max_unacknowledged_rejection_count: 384,
             min_range_deletion_resolver_count: 4096,
-            min_cleanup_rate: 50_000,
-            max_cleanup_rate: 200_000,
+            sweep_step_row_count: 128,
+            sweep_step_delay: Duration::ZERO,
         }
     }
 }

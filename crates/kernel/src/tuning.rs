@@ -2,6 +2,8 @@
 //!
 //! None of them affects a guarantee. Times are measured on a node, and estimated in a simulation.
 
+use std::time::Duration;
+
 /// A task's step ends once it has run for this long, or has written this many bytes.
 pub const STEP_TIME_NS: u64 = 200_000;
 pub const STEP_BYTES: u64 = 64 << 10;
@@ -19,6 +21,16 @@ pub const WRITE_WINDOW_BYTES: u64 = 512 << 10;
 /// The order is that of [`WorkClass`](crate::scheduler::WorkClass).
 pub const CLASS_COST_FACTORS: [u64; 4] = [1, 4, 12, 12];
 
+/// The most rejections of an upgrade whose retries the upgraded component has yet to serve. At
+/// 100,000 retries/s it covers a round trip of 80 ms to the waiters.
+pub const RETRY_WINDOW_LENGTH: u64 = 8192;
+/// How long the window waits for a retry that may never arrive.
+pub const RETRY_RECOUNT_INTERVAL: Duration = Duration::from_millis(50);
+/// The most rejections in one channel item.
+pub const REJECTION_PAGE_LENGTH: u64 = 64;
+
+// Many shards get their pages at the same time.
+const _: () = assert!(RETRY_WINDOW_LENGTH >= 64 * REJECTION_PAGE_LENGTH);
 // Both limits of a step give it about the same cost.
 const _: () = assert!((STEP_BYTES * BYTE_COST_NS).abs_diff(STEP_TIME_NS) < STEP_TIME_NS / 2);
 // A window holds several steps, so that they overlap with their commits.

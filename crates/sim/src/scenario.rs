@@ -189,7 +189,7 @@ fn generate_timing(random: &mut impl Rng) -> Timing {
 
 fn generate_kernel_config(random: &mut impl Rng) -> KernelConfig {
     let defaults = KernelConfig::default();
-    let sweep_rate = choose_value(random, [500, 100_000]);
+    let sweep_step_delay = choose_duration(random, [2, 0]);
     let mut body_sharing = defaults.body_sharing;
     if random.random() {
         (body_sharing.min_body_bytes, body_sharing.chunk_bytes) =
@@ -210,14 +210,11 @@ fn generate_kernel_config(random: &mut impl Rng) -> KernelConfig {
         max_queue_delay: choose_duration(random, [0, 50]),
         max_burst_duration: choose_duration(random, [0, 1000]),
         congestion_turn_count: choose_value(random, [4, defaults.congestion_turn_count]),
-        max_unacknowledged_rejection_count: choose_value(random, [2, 1000]),
+        sweep_step_row_count: choose_value(random, [1, defaults.sweep_step_row_count]),
         sender_queue_quota: choose_value(random, [2, 1000]),
         throttle_delay: choose_duration(random, [1, 20]),
-        min_rejection_rate: 500,
-        max_rejection_rate: sweep_rate,
         min_range_deletion_resolver_count: 2,
-        min_cleanup_rate: 500,
-        max_cleanup_rate: sweep_rate,
+        sweep_step_delay,
         ..defaults
     }
 }

@@ -24,6 +24,8 @@ define_tests! {
     expensive_deliveries_hold_no_bystander: ExpensiveDeliveries,
     blob_writes_hold_no_bystander: BlobWrites,
     shared_result_holds_no_bystander: SharedResult,
+    hub_upgrade_holds_no_bystander: HubUpgrade,
+    upgrade_that_rejects_a_shared_promise_holds_no_bystander: SharedPromiseUpgrade,
     hub_upgrade_under_a_flood_completes_and_holds_no_bystander: HubUpgradeUnderFlood,
     looping_start_holds_no_bystander: LoopingStart,
 }

@@ -180,7 +180,8 @@ fn a_drain_ends_with_another_successor_if_the_preferred_one_keeps_compiling() {
 #[test]
 fn a_dedicated_shard_returns_to_its_preferred_leader_only_after_its_sweep() {
     let mut cluster = start_configured_cluster(3, |config| {
-        (config.kernel.min_cleanup_rate, config.kernel.max_cleanup_rate) = (500, 500);
+        config.kernel.sweep_step_row_count = 1;
+        config.kernel.sweep_step_delay = Duration::from_millis(2);
     });
     let request = ControlRequest::AddShard { key: "hub".into(), is_dedicated: true };
     cluster.execute_control(NodeId(1), request).unwrap();

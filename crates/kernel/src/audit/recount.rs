@@ -408,6 +408,9 @@ impl<'a> ShardAuditor<'a> {
                 message.reply.into_iter().for_each(|reply| self.graph.add_resolver(reply.promise));
             }
             Item::Settle(promise, _) if promise.shard == peer => self.graph.add_resolver(promise),
+            Item::Rejections(page) => {
+                page.promises.into_iter().for_each(|promise| self.graph.add_resolver(promise));
+            }
             Item::Decrement(identity) => self.graph.add_identity_edge(None, peer, identity),
             _ => {}
         }

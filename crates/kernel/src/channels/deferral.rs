@@ -2,116 +2,171 @@
 //!
 //! An event that is delivered in the batch that receives it is never written to the inbox. A
 //! deferred segment is not acknowledged, so deferral is equivalent to network delay: the sender's
-//! outbox keeps the segment across a crash, and its length tells the sender to slow down. Any other
-//! segment of the same peer ends the deferral, which keeps the channel FIFO and delays nothing else.
+//! outbox keeps the segment across a crash, and its window stays used. Any urgent item of the same
+//! peer ends the deferral, which keeps the channel FIFO. The others are applied by tasks of the class
+//! `Retry`, in arrival order.
 
-use std::{collections::VecDeque, time::Duration};
+use std::collections::VecDeque;
 
 use rustc_hash::FxHashMap;
 use vatwork_abi::{Reason, Rejection};
-use vatwork_types::{MonotonicTime, ShardId};
+use vatwork_types::ShardId;
 
-use crate::{Kernel, channels::frame::Item, identity::HolderId};
+use crate::{
+    Kernel,
+    channels::frame::Item,
+    identity::HolderId,
+    scheduler::{Task, TaskKind, TaskState, WorkClass},
+    tuning::{RETRY_WINDOW_LENGTH, STEP_TIME_NS},
+};
 
-/// A deferrable segment ends at this length, so that one slice can deliver all of its events.
+/// A deferrable segment ends at this length, so that one step can deliver all of its retries.
 pub const MAX_DEFERRABLE_SEGMENT_LENGTH: u64 = 16;
-const MAX_DEFERRED_ITEM_COUNT: u64 = 8192;
-/// However busy the thread is, a full segment's number of items is applied this often. That keeps
-/// up with the default `min_rejection_rate`.
-const MAX_APPLY_INTERVAL: Duration = Duration::from_millis(50);
+/// Bounds the memory for any number of peers. A recount lets the retries of two windows arrive.
+const MAX_DEFERRED_ITEM_COUNT: u64 = 4 * RETRY_WINDOW_LENGTH;
 
 struct DeferredSegment {
-    peer: ShardId,
+    arrival_number: u64,
     items: Vec<Item>,
 }
 
 #[derive(Default)]
 pub struct DeferredSegments {
-    /// In arrival order.
-    queue: VecDeque<DeferredSegment>,
-    segment_counts: FxHashMap<ShardId, u64>,
+    /// In each peer's order. No queue is empty.
+    segments: FxHashMap<ShardId, VecDeque<DeferredSegment>>,
+    /// For each task's owner, the peers whose oldest segment it applies next. A segment adds one
+    /// element, which stays if the segment is applied early.
+    turns: FxHashMap<HolderId, VecDeque<ShardId>>,
+    /// By target. No count is 0.
+    message_counts: FxHashMap<HolderId, u64>,
     item_count: u64,
-    /// When the first segment of `queue` is overdue.
-    deadline: MonotonicTime,
+    arrival_count: u64,
 }
 
 impl DeferredSegments {
-    pub fn get_item_count(&self) -> u64 {
-        self.item_count
+    pub fn get_segment_count(&self, peer: ShardId) -> u64 {
+        self.segments.get(&peer).map_or(0, |segments| segments.len() as u64)
     }
 
-    pub fn get_segment_count(&self, peer: ShardId) -> u64 {
-        self.segment_counts.get(&peer).copied().unwrap_or(0)
+    pub fn count_messages(&self, component: HolderId) -> u64 {
+        self.message_counts.get(&component).copied().unwrap_or(0)
+    }
+
+    /// Every segment that is deferred now has an arrival number below this.
+    pub fn get_arrival_end(&self) -> u64 {
+        self.arrival_count
+    }
+
+    /// Finds a peer that has a message for `component` in a segment before `arrival_end`.
+    pub fn find_sending_peer(&self, component: HolderId, arrival_end: u64) -> Option<ShardId> {
+        self.message_counts.get(&component)?;
+        let arrivals = self.segments.iter().filter_map(|(peer, segments)| {
+            let mut segments =
+                segments.iter().take_while(|segment| segment.arrival_number < arrival_end);
+            let has_message = |item| find_target(item) == Some(component);
+            Some((
+                segments.find(|segment| segment.items.iter().any(has_message))?.arrival_number,
+                *peer,
+            ))
+        });
+        arrivals.min().map(|(_, peer)| peer)
+    }
+
+    fn push_segment(&mut self, peer: ShardId, owner: HolderId, items: Vec<Item>) {
+        self.item_count += items.len() as u64;
+        for target in items.iter().filter_map(find_target) {
+            *self.message_counts.entry(target).or_default() += 1;
+        }
+        let segment = DeferredSegment { arrival_number: self.arrival_count, items };
+        self.arrival_count += 1;
+        self.segments.entry(peer).or_default().push_back(segment);
+        self.turns.entry(owner).or_default().push_back(peer);
+    }
+
+    fn pop_segment(&mut self, peer: ShardId) -> Option<Vec<Item>> {
+        let items = pop_element(&mut self.segments, peer)?.items;
+        self.item_count -= items.len() as u64;
+        for target in items.iter().filter_map(find_target) {
+            let count = self.message_counts.get_mut(&target).expect("message is counted");
+            *count -= 1;
+            if *count == 0 {
+                self.message_counts.remove(&target);
+            }
+        }
+        Some(items)
     }
 }
 
-/// Whether `item` is a rejection of the kinds that a sweep sends, or a retry after an upgrade.
-pub fn is_deferrable(item: &Item) -> bool {
-    match item {
-        Item::Settle(_, Err(Rejection { reason, .. })) => {
-            matches!(reason, Reason::Upgraded { .. } | Reason::Terminated { .. })
-        }
-        Item::Message(message) | Item::Spawn(message, _) => message.retry.incarnation > 0,
-        _ => false,
+/// Removes the queue of `key` with its last element.
+fn pop_element<K: Eq + std::hash::Hash, T>(
+    queues: &mut FxHashMap<K, VecDeque<T>>,
+    key: K,
+) -> Option<T> {
+    let queue = queues.get_mut(&key)?;
+    let element = queue.pop_front();
+    if queue.is_empty() {
+        queues.remove(&key);
     }
+    element
+}
+
+fn find_target(item: &Item) -> Option<HolderId> {
+    item.get_message()?.target.get_component().map(HolderId::from)
+}
+
+/// How many rejections of the kinds that a sweep sends `item` holds.
+pub fn count_rejections(item: &Item) -> u64 {
+    match item {
+        Item::Rejections(page) => page.promises.len() as u64,
+        Item::Settle(_, Err(Rejection { reason, .. })) => {
+            matches!(reason, Reason::Upgraded { .. } | Reason::Terminated { .. }).into()
+        }
+        _ => 0,
+    }
+}
+
+/// How many such rejections, or retries after an upgrade, `item` holds.
+pub fn count_deferrable_events(item: &Item) -> u64 {
+    let is_retry = item.get_message().is_some_and(|message| message.retry.incarnation > 0);
+    count_rejections(item) + u64::from(is_retry)
+}
+
+pub fn is_deferrable(item: &Item) -> bool {
+    count_deferrable_events(item) > 0
 }
 
 impl Kernel {
     /// `items` are those of the segment that follows every applied and deferred one of `peer`.
     pub(crate) fn defer_or_apply_segment(&mut self, peer: ShardId, items: Vec<Item>) {
         let can_wait = |item: &Item| is_deferrable(item) || item.is_lazy();
-        if self.config.deprioritizes_retries
-            && self.deferred.item_count < MAX_DEFERRED_ITEM_COUNT
+        if self.deferred.item_count < MAX_DEFERRED_ITEM_COUNT
             && items.iter().all(can_wait)
-            && items.iter().any(is_deferrable)
+            && (items.iter().any(is_deferrable) || self.deferred.get_segment_count(peer) > 0)
         {
-            self.deferred.item_count += items.len() as u64;
-            *self.deferred.segment_counts.entry(peer).or_default() += 1;
-            if self.deferred.queue.is_empty() {
-                self.deferred.deadline = self.now.monotonic + MAX_APPLY_INTERVAL;
-            }
-            return self.deferred.queue.push_back(DeferredSegment { peer, items });
+            let owner = items.iter().find_map(find_target).unwrap_or(HolderId::KERNEL);
+            self.deferred.push_segment(peer, owner, items);
+            return self.wake_task(Task::new(TaskKind::DeferredSegments, owner, WorkClass::Retry));
         }
-        while self.deferred.get_segment_count(peer) > 0 {
-            let index = self.deferred.queue.iter().position(|segment| segment.peer == peer);
-            self.apply_deferred_segment(index.expect("counted segment is queued"));
-        }
+        while self.apply_deferred_segment(peer) {}
         self.apply_segment(peer, items);
     }
 
-    /// A sender at its minimum rate puts one item in each segment, so this counts items.
-    pub(crate) fn apply_overdue_segments(&mut self) {
-        if self.deferred.deadline > self.now.monotonic {
-            return;
-        }
-        let retained_count = self.deferred.item_count.saturating_sub(MAX_DEFERRABLE_SEGMENT_LENGTH);
-        while self.deferred.item_count > retained_count {
-            self.apply_deferred_segment(0);
-        }
-    }
-
-    /// Applies the segments up to the last one that has a message for `component`.
-    pub(crate) fn apply_deferred_messages(&mut self, component: HolderId) {
-        let target = Some(component.to_component(self.shard));
-        let is_for_target = |item: &Item| matches!(item, Item::Message(message) if message.target.get_component() == target);
-        let queue = &self.deferred.queue;
-        let last_index = queue.iter().rposition(|segment| segment.items.iter().any(is_for_target));
-        for _ in 0..last_index.map_or(0, |index| index + 1) {
-            self.apply_deferred_segment(0);
+    /// Applies one segment. The next waits for the deliveries of this one.
+    pub(crate) fn run_deferred_segment_step(&mut self, owner: HolderId) -> TaskState {
+        let event_count = self.scheduler.get_total_queue_length();
+        while let Some(peer) = pop_element(&mut self.deferred.turns, owner)
+            && !self.apply_deferred_segment(peer)
+        {}
+        self.run_settlements(STEP_TIME_NS);
+        match self.deferred.turns.contains_key(&owner) {
+            true if self.scheduler.get_total_queue_length() > event_count => TaskState::AfterOthers,
+            has_turns => TaskState::from_readiness(has_turns),
         }
     }
 
-    /// `index` must be that of its peer's oldest deferred segment.
-    pub(crate) fn apply_deferred_segment(&mut self, index: usize) {
-        let DeferredSegment { peer, items } =
-            self.deferred.queue.remove(index).expect("index is in the queue");
-        self.deferred.deadline = self.now.monotonic + MAX_APPLY_INTERVAL;
-        self.deferred.item_count -= items.len() as u64;
-        *self.deferred.segment_counts.entry(peer).or_default() -= 1;
-        // The acknowledgement paces further rejections, even if no waiter retries.
-        if items.iter().any(|item| matches!(item, Item::Settle(..))) {
-            self.channels.schedule_urgent_frame(peer);
-        }
-        self.apply_segment(peer, items);
+    /// Applies the oldest deferred segment of `peer`. Returns false if it has none.
+    pub(crate) fn apply_deferred_segment(&mut self, peer: ShardId) -> bool {
+        let items = self.deferred.pop_segment(peer);
+        items.map(|items| self.apply_segment(peer, items)).is_some()
     }
 }

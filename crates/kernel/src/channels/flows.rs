@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use vatwork_abi::{Outcome, Reason, Rejection};
 use vatwork_types::ShardId;
 
-use super::{frame::Item, link::WindowKind, window::Share};
+use super::{deferral::count_rejections, frame::Item, link::WindowKind, window::Share};
 use crate::{
     Kernel,
     identity::{HolderId, Identity, Message, Resolver, Sender},
@@ -26,6 +26,9 @@ use crate::{
 
 /// What an item counts as beyond its value, for the work that it causes whatever its size.
 pub const ITEM_BYTES: u64 = 128;
+/// What a sweep's rejection counts as. An urgent item makes its receiver apply all deferred ones at
+/// once, so a channel should hold only a few hundred.
+const REJECTION_BYTES: u64 = 4 * ITEM_BYTES;
 /// A flow queue's turn ends with the item that reaches this size.
 const TURN_BYTES: u64 = 16 << 10;
 
@@ -98,6 +101,7 @@ pub fn get_result_bytes(outcome: &Outcome<Identity>) -> u64 {
 /// Includes shared bodies, whether or not the peer has them.
 fn get_item_bytes(item: &Item) -> u64 {
     match item {
+        _ if count_rejections(item) > 0 => REJECTION_BYTES * count_rejections(item),
         Item::Settle(_, outcome) => get_result_bytes(outcome),
         Item::Chunk(_) => ITEM_BYTES + item.get_chunk_bytes() as u64,
         _ => item.get_message().map_or(ITEM_BYTES, get_message_bytes),
@@ -119,6 +123,7 @@ impl Kernel {
         let flow = match &item {
             Item::Message(message) | Item::Spawn(message, _) => Flow::from_message(peer, message),
             Item::Settle(..) => Flow { sender, peer, destination: Destination::Subscribers },
+            Item::Rejections(_) => Flow { sender, peer, destination: Destination::Rejections },
             Item::Decrement(_) => Flow { sender, peer, destination: Destination::Decrements },
             // These are small, and their number is proportional to work that is scheduled.
             _ => return self.append_item(peer, &item, None),
@@ -164,19 +169,6 @@ impl Kernel {
         let root = self.store.get_owners(flow.sender).first().map_or(sender, |&root| root.into());
         let share = Share { flow: (flow.sender, flow.destination), root };
         window.has_room(capacity_bytes, share, byte_count).then_some(Some(share))
-    }
-
-    /// Whether a producer that can wait should add a small item to `flow`. If not, an acknowledgement
-    /// from the peer will follow, after which it should ask again.
-    #[expect(dead_code, reason = "for the producers that can wait")]
-    pub(crate) fn has_channel_room(&mut self, flow: Flow) -> bool {
-        let has_room = flow.peer == self.shard
-            || self.find_room(flow, flow.get_window_kind(), ITEM_BYTES).is_some()
-            || self.channels.is_idle(flow.peer);
-        if !has_room {
-            self.channels.request_prompt_ack(flow.peer);
-        }
-        has_room
     }
 
     /// The bytes in the queue of `flow`, and how long they have waited.
@@ -264,7 +256,8 @@ impl Kernel {
         let chunk = self.take_missing_chunk(flow.peer, &head);
         let byte_count =
             self.append_flow_item(flow, chunk.as_ref().unwrap_or(&head), WindowKind::Queued, None);
-        self.store.count_copy(byte_count as usize);
+        // Rejections take far fewer bytes than they count as.
+        self.store.count_copy(if count_rejections(&head) > 0 { 0 } else { byte_count as usize });
         self.channels.backlogs.charge_sender(flow, byte_count);
         match chunk {
             Some(_) => *self.store.get_slot(flow.to_item_key(index)) = Some(head),
@@ -286,6 +279,15 @@ impl Kernel {
         if let Some(message) = head.get_message() {
             self.remove_charge(get_message_charge(message));
         }
+    }
+
+    /// How long the newest backlog of the decrements of `sender` has existed.
+    pub(crate) fn find_decrement_backlog_age(&self, sender: HolderId) -> Option<Duration> {
+        let backlogs = &self.channels.backlogs;
+        let flows = backlogs
+            .iter_sender_flows(sender)
+            .filter(|flow| flow.destination == Destination::Decrements);
+        flows.filter_map(|flow| backlogs.get_age(&flow, self.now.monotonic)).min()
     }
 
     /// Finds a peer for which `sender` has queued items that its termination proof must follow. An

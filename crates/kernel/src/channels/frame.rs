@@ -8,6 +8,7 @@ use vatwork_abi::{Outcome, Value};
 
 use crate::{
     identity::{HolderId, Identity, Message, PromiseId, iter_outcome_slots},
+    lifecycle::rejections::RejectionPage,
     promises::{
         cycles::{Probe, WaitEdge},
         value_cycles::CycleSearch,
@@ -42,6 +43,8 @@ pub enum Item {
     Chunk(Chunk),
     /// No later item contains the body, unless its chunks are sent again.
     ReleaseBody(BodyId),
+    /// Like a `Settle` of each promise with an upgrade's rejection.
+    Rejections(Box<RejectionPage>),
 }
 
 impl Item {

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use vatwork_types::MonotonicTime;
 
 use super::{
-    deferral::{MAX_DEFERRABLE_SEGMENT_LENGTH, is_deferrable},
+    deferral::{MAX_DEFERRABLE_SEGMENT_LENGTH, count_deferrable_events},
     frame::{Item, Signals},
     window::{Share, Window},
 };
@@ -155,7 +155,7 @@ impl Link {
         summary.targets.extend(item.iter_held_bodies().map(Identity::Body));
         *chunk_bytes += item.get_chunk_bytes();
         summary.senders.extend(sender.filter(|sender| summary.senders.last() != Some(sender)));
-        *deferrable_item_count += u64::from(is_deferrable(item));
+        *deferrable_item_count += count_deferrable_events(item);
         payload.len() - previous_length
     }
 

@@ -83,6 +83,10 @@ impl Channels {
         self.producer = producer;
     }
 
+    pub fn get_producer(&self) -> HolderId {
+        self.producer
+    }
+
     pub fn has_urgent_frames(&self) -> bool {
         !self.urgent_peers.is_empty()
     }
@@ -158,20 +162,6 @@ impl Channels {
 
     fn get_link_mut(&mut self, peer: ShardId) -> &mut Link {
         self.links.entry(peer).or_default()
-    }
-
-    /// Whether nothing for `peer` is queued or unacknowledged.
-    fn is_idle(&mut self, peer: ShardId) -> bool {
-        !self.backlogs.has_peer(peer)
-            && self.get_link_mut(peer).get_unacknowledged_range().is_empty()
-    }
-
-    /// Something waits for the acknowledgement of all that `peer` has been sent.
-    fn request_prompt_ack(&mut self, peer: ShardId) {
-        let link = self.get_link_mut(peer);
-        if link.request_prompt_ack(link.get_unacknowledged_range().end) {
-            self.urgent_peers.insert(peer);
-        }
     }
 
     fn schedule_lazy_frame(&mut self, peer: ShardId, now: MonotonicTime) {
@@ -304,7 +294,7 @@ impl Kernel {
         channel.outbox_item_count -= item_count;
         self.channels.outbox_item_count -= item_count;
         self.schedule_flow_turn(peer);
-        self.sweeper.resume_waiting_jobs();
+        self.resume_waiting_sweeps();
     }
 
     /// Lowers `end` past a bounded number of stored segments that hold no message of `sender`.

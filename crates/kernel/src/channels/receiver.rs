@@ -54,11 +54,12 @@ impl Kernel {
     }
 
     fn acknowledge_promptly(&mut self, peer: ShardId) {
-        self.channels.urgent_peers.insert(peer);
-        if self.deferred.get_segment_count(peer) > 0 {
-            let end = self.get_expected_sequence(peer);
-            self.channels.get_link_mut(peer).await_inbound_end(end);
+        if self.deferred.get_segment_count(peer) == 0 {
+            return self.channels.schedule_urgent_frame(peer);
         }
+        let end = self.get_expected_sequence(peer);
+        self.channels.get_link_mut(peer).await_inbound_end(end);
+        self.channels.schedule_lazy_frame(peer, self.now.monotonic);
     }
 
     fn get_expected_sequence(&mut self, peer: ShardId) -> u64 {
@@ -87,6 +88,7 @@ impl Kernel {
             true => self.channels.schedule_urgent_frame(peer),
             false => self.channels.schedule_lazy_frame(peer, self.now.monotonic),
         }
+        self.channels.set_producer(HolderId::KERNEL);
         items.into_iter().for_each(|item| self.receive_item(peer, item));
     }
 
@@ -108,6 +110,7 @@ impl Kernel {
             Item::Chunk(chunk) => self.receive_chunk(peer, chunk),
             Item::ReleaseBody(body) => self.receive_body_release(peer, body),
             Item::Settle(promise, outcome) => self.settle_promise(promise, outcome),
+            Item::Rejections(page) => self.apply_rejection_page(*page),
             Item::Subscribe(promise) => self.handle_subscribe(peer, promise),
             Item::Decrement(identity) => {
                 self.adjust_exported_count(&identity, -1);

@@ -61,6 +61,9 @@ impl Kernel {
             Item::Settle(promise, outcome) => {
                 self.validate_resolvable(*promise).and(validate_outcome(outcome))
             }
+            Item::Rejections(page) => {
+                page.promises.iter().try_for_each(|promise| self.validate_resolvable(*promise))
+            }
             Item::Subscribe(promise) => {
                 self.validate_shard(promise.shard)?;
                 self.validate_identity(Identity::Promise(*promise))

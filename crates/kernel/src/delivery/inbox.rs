@@ -89,7 +89,7 @@ impl Kernel {
         let bounds = self.store.get_slot(LaneKey(component, lane)).get_or_insert_default();
         let old_class = classify_lane(lane, bounds);
         let index = push_index(&mut bounds.events);
-        if !(is_retry && self.config.deprioritizes_retries) {
+        if !is_retry {
             bounds.foreground_end = index + 1;
         }
         self.scheduler.update_lane(component, lane, (old_class, classify_lane(lane, bounds)), 1);
@@ -125,6 +125,9 @@ impl Kernel {
         let event = self.store.remove(EventKey(component, lane, index)).expect("lane is dense");
         if let Event::Message(message) = &event {
             self.remove_charge(get_message_charge(message));
+            if message.retry.length > 0 {
+                self.record_served_retry(component);
+            }
         }
         event
     }

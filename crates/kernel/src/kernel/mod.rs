@@ -32,6 +32,7 @@ use crate::{
         modules::Modules, restore_hooks::RestoreHookScan, spawn::ShardDirectory, sweeper::Sweeper,
     },
     names::NameAllocator,
+    promises::settlements::Settlements,
     quota::disk_limits::DiskLimits,
     scheduler::{GarbageQueue, Scheduler, Task, TaskKind, WorkClass},
     session::Sessions,
@@ -72,13 +73,10 @@ pub struct Kernel {
     pub(crate) restore_hook_scan: RestoreHookScan,
     pub(crate) scheduler: Scheduler,
     pub(crate) sessions: Sessions,
+    pub(crate) settlements: Settlements,
     pub(crate) sweeper: Sweeper,
     pub(crate) trees: Trees,
     pub(crate) garbage: GarbageQueue,
-    pub(crate) settlement_count: u64,
-    /// The previous slice of this kernel, or of any on its thread, left foreground work waiting.
-    is_foreground_backlogged: bool,
-    is_thread_backlogged: bool,
     pub(crate) statistics: ShardStatistics,
     /// A component that was just upgraded, and when its pause began. The next clock reading ends it.
     pub(crate) unmeasured_pause: Option<(HolderId, MonotonicTime)>,
@@ -132,15 +130,12 @@ impl Kernel {
             forced_recovery: is_forced.then(|| ForcedRecovery::new(seed)),
             clock: ServiceClock::new(header.service_time_us, now.monotonic),
             garbage: GarbageQueue::new(header.garbage.end - header.garbage.start),
-            settlement_count: header.settlements.end - header.settlements.start,
             cache_account: CacheAccount::new(config.cache_usage.clone()),
             channels: Channels::new(config.lazy_frame_delay),
             shard,
             config,
             engine,
             now,
-            is_foreground_backlogged: false,
-            is_thread_backlogged: false,
             store,
             names: NameAllocator::default(),
             alarms: Alarms::default(),
@@ -156,6 +151,7 @@ impl Kernel {
             restore_hook_scan: RestoreHookScan::default(),
             scheduler: Scheduler::default(),
             sessions: Sessions::default(),
+            settlements: Settlements::default(),
             sweeper: Sweeper::default(),
             trees: Trees::default(),
             statistics: ShardStatistics::default(),
@@ -180,6 +176,7 @@ impl Kernel {
         self.store.load_table::<ChargeKey>();
         self.load_lanes();
         self.load_channels();
+        self.load_settlements();
         self.load_sweeps();
         self.wake_garbage_task();
         self.load_terminated_trees();
@@ -247,16 +244,6 @@ impl Kernel {
     /// Sets the shards that new components can be placed in, each with whether it is dedicated.
     pub fn set_shards(&mut self, shards: impl IntoIterator<Item = (ShardId, bool)>) {
         self.directory.set_shards(shards);
-    }
-
-    /// Whether the previous slice left foreground deliveries waiting.
-    pub fn is_foreground_backlogged(&self) -> bool {
-        self.is_foreground_backlogged
-    }
-
-    /// While any kernel on this thread is backlogged, background work runs at its minimum rate.
-    pub fn set_thread_backlogged(&mut self, is_backlogged: bool) {
-        self.is_thread_backlogged = is_backlogged;
     }
 
     pub fn release_caches(&mut self) {

@@ -41,14 +41,16 @@ impl Kernel {
                 self.run_channel_tick();
                 TaskState::Idle
             }
-            TaskKind::DeferredSegments => self.run_deferred_segment_step(),
+            TaskKind::DeferredSegments => self.run_deferred_segment_step(task.owner),
             TaskKind::Deliveries => {
                 self.run_next_delivery(task.owner, task.class);
                 TaskState::Idle
             }
             TaskKind::EarlyFrames => self.run_early_frame_step(),
+            TaskKind::FanOut => self.run_fan_out_step(task),
             TaskKind::FlowQueues => self.run_flow_step(),
             TaskKind::Garbage => self.run_garbage_step(),
+            TaskKind::HeldTimers => self.run_held_timer_step(task.owner),
             TaskKind::Modules => {
                 self.poll_modules();
                 TaskState::Idle
@@ -61,14 +63,8 @@ impl Kernel {
                 self.review_sessions();
                 TaskState::from_readiness(self.has_unreviewed_sessions())
             }
-            TaskKind::Settlements => {
-                self.run_settlements(STEP_TIME_NS);
-                TaskState::from_readiness(self.settlement_count > 0)
-            }
-            TaskKind::Sweep => {
-                self.run_sweeper(4 * STEP_TIME_NS);
-                TaskState::Idle
-            }
+            TaskKind::Settlements => self.run_settlement_step(task.owner),
+            TaskKind::Sweep => self.run_sweep_step(task),
             TaskKind::TreeScan => {
                 self.scan_terminated_trees(STEP_TIME_NS);
                 TaskState::from_readiness(self.trees.has_work())
@@ -77,26 +73,18 @@ impl Kernel {
     }
 
     /// Receives the usage of every step, which includes the work that the step set off at once.
-    pub(super) fn record_step_usage(&mut self, task: Task, usage: ResourceUsage) {
-        if task.kind == TaskKind::Deliveries {
-            self.sweeper.record_delivery_cost(usage.time_ns);
-        }
-    }
+    pub(super) fn record_step_usage(&mut self, _task: Task, _usage: ResourceUsage) {}
 
     /// The tasks of the parts that do not wake their own, each with when it has work.
     pub(super) fn list_polled_tasks(&self) -> impl Iterator<Item = (Task, MonotonicTime)> + use<> {
-        use WorkClass::{Foreground, Retry, Sweep};
+        use WorkClass::{Foreground, Sweep};
         let now_if = |has_work: bool| has_work.then_some(self.now.monotonic);
-        let sweep_class = if self.sweeper.is_rejecting() { Retry } else { Sweep };
         let tasks = [
             (TaskKind::Alarms, Foreground, self.get_alarm_deadline()),
             (TaskKind::ChannelTick, Foreground, self.channels.get_deadline()),
-            (TaskKind::DeferredSegments, Retry, now_if(self.deferred.get_item_count() > 0)),
             (TaskKind::EarlyFrames, Foreground, now_if(!self.early_frames.is_empty())),
             (TaskKind::Modules, Foreground, self.modules.get_deadline()),
             (TaskKind::SessionReview, Sweep, now_if(self.has_unreviewed_sessions())),
-            (TaskKind::Settlements, Foreground, now_if(self.settlement_count > 0)),
-            (TaskKind::Sweep, sweep_class, self.sweeper.get_deadline()),
             (TaskKind::TreeScan, Foreground, now_if(self.trees.has_work())),
         ];
         tasks
@@ -113,17 +101,5 @@ impl Kernel {
         }
         self.early_frames.shrink_to_fit();
         TaskState::Idle
-    }
-
-    fn run_deferred_segment_step(&mut self) -> TaskState {
-        self.apply_overdue_segments();
-        if self.deferred.get_item_count() == 0 || self.is_thread_backlogged {
-            return TaskState::Idle;
-        }
-        // Long deliveries and migrations stay runnable, so they are not waited for.
-        if self.scheduler.count_runnable_tasks(WorkClass::Retry) <= self.executions.yielded.len() {
-            self.apply_deferred_segment(0);
-        }
-        TaskState::AfterOthers
     }
 }

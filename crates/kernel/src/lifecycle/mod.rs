@@ -8,6 +8,7 @@ pub mod modules;
 mod progress;
 pub mod rejections;
 pub mod restore_hooks;
+mod retry_window;
 pub mod spawn;
 mod start_budget;
 pub mod sweeper;

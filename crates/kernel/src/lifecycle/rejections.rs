@@ -1,9 +1,8 @@
-//! Rejects the promises that an ended incarnation or component was deciding, without causing a storm.
+//! Rejects the promises that an ended incarnation or component was deciding.
 //!
-//! The rate falls as the component's queue delay rises, and retries are what raises that delay, so
-//! waiters are told as fast as the component can serve their retries. It also falls while the
-//! waiters' shard defers earlier rejections. Resolvers are read ahead and released one destination
-//! shard at a time, so each frame and each commit there carries many.
+//! Resolvers are read ahead and released one destination shard at a time, so one channel item carries
+//! a page of an upgrade's rejections. The [retry window](super::retry_window) paces them. A page for
+//! a slow or unreachable shard waits in its flow's queue as one row, and holds no other page.
 //!
 //! A large job writes nothing for each resolver. Its cursor commits with the rejections, and one range
 //! deletion ends it.
@@ -12,24 +11,34 @@ use std::collections::{BTreeMap, VecDeque};
 
 use serde::{Deserialize, Serialize};
 use vatwork_abi::{Incarnation, LocalName, Reason};
-use vatwork_types::ShardId;
+use vatwork_types::{ComponentId, ShardId};
 
 use super::sweeper::WHOLE_HOLDER;
 use crate::{
     Kernel,
-    identity::{HolderId, Identity},
+    channels::frame::Item,
+    identity::{HolderId, Identity, PromiseId},
     names::{get_lifetime, has_ended},
+    scheduler::TaskState,
     storage::{
         Key, KeyRange, Store,
         rows::{HeldResolver, Referent, Sweep, SweepPhase},
-        schema::{ChannelKey, EntryKey, SweepKey},
+        schema::{EntryKey, SweepKey},
     },
+    tuning::{REJECTION_PAGE_LENGTH, STEP_TIME_NS},
 };
 
-const PAGE_ROW_COUNT: usize = 256;
-/// Reading ahead stops at this many rows for each destination, or at the maximum.
-const ROWS_PER_DESTINATION: usize = 64;
+const SCANNED_ROW_COUNT: usize = 256;
+/// Reading ahead stops at a page for each destination, or at this many rows.
 const MAX_WINDOW_ROW_COUNT: usize = 16_384;
+
+/// Promises of one shard that `component` was deciding when its `incarnation` ended.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct RejectionPage {
+    pub component: ComponentId,
+    pub incarnation: Incarnation,
+    pub promises: Vec<PromiseId>,
+}
 
 /// How far a job has got within its window.
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -67,9 +76,6 @@ pub struct RejectionWindow {
     /// Part of the window is already rejected, so it has to end where it did then.
     is_resumed: bool,
     resolvers: BTreeMap<ShardId, VecDeque<(LocalName, HeldResolver)>>,
-    released_count: usize,
-    /// Read while this one is released, so that the rejections do not pause between the two.
-    next: Option<Box<Self>>,
 }
 
 impl RejectionWindow {
@@ -83,20 +89,9 @@ impl RejectionWindow {
         Self { unread, is_resumed: cursor.is_some(), ..Self::default() }
     }
 
-    /// Reads a page of the next window, unless as many rows of it are read as of this one released.
-    fn prefetch_page(&mut self, store: &mut Store, job: &Sweep, incarnation: Incarnation) {
-        let next = self.next.get_or_insert_with(|| {
-            let unread =
-                KeyRange { start: self.unread.start.clone(), end: job.remaining.end.clone() };
-            Box::new(Self { unread, ..Self::default() })
-        });
-        if !next.is_full && next.read_count < self.released_count {
-            next.read_page(store, job, incarnation);
-        }
-    }
-
     fn read_page(&mut self, store: &mut Store, job: &Sweep, incarnation: Incarnation) {
-        for (key, entry) in store.scan_bounded_page::<EntryKey>(&mut self.unread, PAGE_ROW_COUNT) {
+        for (key, entry) in store.scan_bounded_page::<EntryKey>(&mut self.unread, SCANNED_ROW_COUNT)
+        {
             self.read_count += 1;
             let Referent::Resolver(held) = entry.referent else { continue };
             let is_skipped = match incarnation {
@@ -108,98 +103,101 @@ impl RejectionWindow {
                 self.resolvers.entry(destination).or_default().push_back((key.1, held));
             }
         }
-        let capacity = (self.resolvers.len() * ROWS_PER_DESTINATION).min(MAX_WINDOW_ROW_COUNT);
+        let capacity =
+            (self.resolvers.len() * REJECTION_PAGE_LENGTH as usize).min(MAX_WINDOW_ROW_COUNT);
         self.is_full = self.unread.is_empty() || (!self.is_resumed && self.read_count >= capacity);
     }
 
-    fn pop_resolver(&mut self) -> Option<(LocalName, HeldResolver)> {
-        let mut destination = self.resolvers.first_entry().filter(|_| self.is_full)?;
-        self.released_count += 1;
-        let resolver = destination.get_mut().pop_front();
+    /// Removes up to `limit` resolvers of the first destination.
+    fn pop_resolvers(&mut self, limit: usize) -> Vec<(LocalName, HeldResolver)> {
+        let Some(mut destination) = self.resolvers.first_entry() else { return Vec::new() };
+        let count = destination.get().len().min(limit);
+        let resolvers = destination.get_mut().drain(..count).collect();
         if destination.get().is_empty() {
             destination.remove();
         }
-        resolver
+        resolvers
     }
 }
 
 impl Kernel {
-    /// Rejections per second.
-    pub(super) fn get_rejection_rate(&mut self, component: HolderId) -> u64 {
-        let queue_length =
-            self.scheduler.get_queue_length(component) + self.deferred.get_item_count();
-        let delay_ns = queue_length * self.sweeper.mean_delivery_cost_ns;
-        let unacknowledged_count = self.count_unacknowledged_items(component).unwrap_or(0);
-        let config = &self.config;
-        let utilization = f64::max(
-            delay_ns as f64 / config.max_retry_queue_delay.as_nanos() as f64,
-            unacknowledged_count as f64 / config.max_unacknowledged_rejection_count as f64,
-        );
-        ((config.max_rejection_rate as f64 * (1.0 - utilization)) as u64)
-            .max(config.min_rejection_rate)
-    }
-
-    /// The outbox length of the shard that the component's next rejection goes to.
-    fn count_unacknowledged_items(&mut self, component: HolderId) -> Option<u64> {
-        let destination = *self.sweeper.windows.get(&component)?.resolvers.keys().next()?;
-        Some(self.store.get(ChannelKey(destination))?.outbox_item_count)
-    }
-
-    /// Returns how many promises it rejected.
+    /// Reads some resolvers or rejects a page of them. Returns how many promises it rejected.
     pub(super) fn reject_resolvers(
         &mut self,
         component: HolderId,
         incarnation: Incarnation,
         job: &mut Sweep,
-        limit: usize,
-    ) -> usize {
+    ) -> (usize, TaskState) {
+        // A termination causes no retries.
+        let is_paced = incarnation != WHOLE_HOLDER;
+        if is_paced && let Err(recount_time) = self.get_rejection_credit(component) {
+            return (0, TaskState::IdleUntil(recount_time));
+        }
         let window = self.sweeper.windows.remove(&component);
         let mut window = window.unwrap_or_else(|| RejectionWindow::new(job));
-        // The rate depends on the destination, which is unknown until the window is full.
-        let limit = if window.is_full { limit } else { 0 };
-        match window.is_full {
-            true => window.prefetch_page(&mut self.store, job, incarnation),
-            false => window.read_page(&mut self.store, job, incarnation),
+        if !window.is_full {
+            window.read_page(&mut self.store, job, incarnation);
         }
-        let mut rejected_count = 0;
-        while rejected_count < limit
-            && let Some((name, held)) = window.pop_resolver()
-        {
-            match &mut job.rejection_cursor {
-                Some(cursor) => {
-                    cursor.window_end.clone_from(&window.unread.start);
-                    cursor.position = Some((held.resolver.promise.shard, name));
-                }
-                None => self.store.delete(EntryKey(component, name)),
+        let limit = self.config.sweep_step_row_count.min(REJECTION_PAGE_LENGTH as usize);
+        let resolvers = if window.is_full { window.pop_resolvers(limit) } else { Vec::new() };
+        match (&mut job.rejection_cursor, resolvers.last()) {
+            (Some(cursor), Some((name, held))) => {
+                cursor.window_end.clone_from(&window.unread.start);
+                cursor.position = Some((held.resolver.promise.shard, *name));
             }
-            self.reject_resolver(component, name, held);
-            rejected_count += 1;
+            _ => {
+                resolvers.iter().for_each(|(name, _)| self.store.delete(EntryKey(component, *name)))
+            }
         }
+        if is_paced {
+            self.record_rejections(component, resolvers.len() as u64);
+            self.send_rejection_page(component, incarnation, &resolvers);
+        } else {
+            resolvers.iter().for_each(|(name, held)| self.reject_resolver(component, *name, *held));
+        }
+        self.run_settlements(STEP_TIME_NS);
         if window.resolvers.is_empty() {
             job.remaining.start = window.unread.start;
-            if !job.remaining.is_empty() {
-                self.sweeper.windows.extend(window.next.map(|next| (component, *next)));
-            } else if job.rejection_cursor.is_some() {
+            if job.remaining.is_empty() && job.rejection_cursor.is_some() {
                 self.store.delete_range(&job.first_key, &job.remaining.end);
             }
         } else {
             self.sweeper.windows.insert(component, window);
         }
-        rejected_count
+        (resolvers.len(), TaskState::Ready)
     }
 
+    /// The promises of `resolvers` are in one shard.
+    fn send_rejection_page(
+        &mut self,
+        holder: HolderId,
+        incarnation: Incarnation,
+        resolvers: &[(LocalName, HeldResolver)],
+    ) {
+        self.statistics.upgrade_rejection_count += resolvers.len() as u64;
+        let promises = Vec::from_iter(resolvers.iter().map(|(_, held)| held.resolver.promise));
+        let Some(&PromiseId { shard, .. }) = promises.first() else { return };
+        let page =
+            RejectionPage { component: holder.to_component(self.shard), incarnation, promises };
+        match shard == self.shard {
+            true => self.apply_rejection_page(page),
+            false => self.send_item(shard, Item::Rejections(Box::new(page))),
+        }
+    }
+
+    pub(crate) fn apply_rejection_page(&mut self, page: RejectionPage) {
+        let (component, incarnation) = (Identity::Component(page.component), page.incarnation);
+        for promise in page.promises {
+            self.settle_promise(promise, Err(Reason::Upgraded { component, incarnation }.into()));
+        }
+    }
+
+    /// For a terminated component, which may not have finished an earlier upgrade's rejections.
     fn reject_resolver(&mut self, holder: HolderId, name: LocalName, held: HeldResolver) {
-        let component = holder.to_component(self.shard);
-        let reason =
-            if !held.is_durable && has_ended(name, self.store.get_component(holder).incarnation) {
-                self.statistics.upgrade_rejection_count += 1;
-                Reason::Upgraded {
-                    component: Identity::Component(component),
-                    incarnation: get_lifetime(name),
-                }
-            } else {
-                Reason::Terminated { proof: Identity::Proof(component) }
-            };
-        self.resolve_promise(held.resolver, Err(reason.into()));
+        if !held.is_durable && has_ended(name, self.store.get_component(holder).incarnation) {
+            return self.send_rejection_page(holder, get_lifetime(name), &[(name, held)]);
+        }
+        let proof = Identity::Proof(holder.to_component(self.shard));
+        self.resolve_promise(held.resolver, Err(Reason::Terminated { proof }.into()));
     }
 }

@@ -1,130 +1,111 @@
-//! Cleans up after ended incarnations, components and sessions, at a bounded rate.
+//! Cleans up after ended incarnations, components and sessions, in tasks that they own.
 //!
 //! Each job is a key range with a durable cursor. Its rows are logically dead before the job starts,
 //! so its progress changes no outcome. Entries and elements are only read, to release what they
 //! hold, and then removed by one range deletion: the log does not grow with their number.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::collections::{BTreeMap, BTreeSet};
 
 use rustc_hash::FxHashMap;
 use vatwork_abi::{Incarnation, NameKind};
-use vatwork_types::MonotonicTime;
 
 use super::{
     progress::RecentUpgrades,
     rejections::{RejectionCursor, RejectionWindow},
+    retry_window::RetryWindows,
 };
 use crate::{
     Kernel,
     channels::AcknowledgementStatus,
     identity::HolderId,
-    scheduler::FairTree,
+    scheduler::{Task, TaskKind, TaskState, WorkClass},
     storage::{
         Key, KeyRange,
         rows::{Object, Referent, Sweep, SweepPhase},
         schema::{ElementKey, EntryKey, ResultKey, SweepKey, UsageKey, WatcherKey},
     },
-    trees::Owners,
+    tuning::STEP_TIME_NS,
 };
 
 /// The `incarnation` of the jobs of an ended holder.
 pub const WHOLE_HOLDER: Incarnation = 0;
-const TICK: Duration = Duration::from_millis(2);
-/// A late tick makes up for at most this long, so a busy node sweeps more slowly.
-const MAX_CREDIT: Duration = Duration::from_millis(4);
-/// What a step is charged even if it handles no row.
-const MIN_STEP_TIME: Duration = Duration::from_micros(50);
-const MAX_STEP_ROW_COUNT: usize = 256;
-
-struct HolderJobs {
-    owners: Owners,
-    jobs: BTreeSet<(SweepPhase, Incarnation)>,
-}
 
 #[derive(Default)]
 pub struct Sweeper {
-    holders: BTreeMap<HolderId, HolderJobs>,
+    /// No set is empty.
+    jobs: BTreeMap<HolderId, BTreeSet<(SweepPhase, Incarnation)>>,
     job_count: u64,
-    /// Each holder with jobs either takes turns, or waits for an acknowledgement.
-    active_holders: FairTree<HolderId>,
+    /// The holders whose first job waits for an acknowledgement or a settlement.
     waiting_holders: BTreeSet<HolderId>,
     pub(super) windows: FxHashMap<HolderId, RejectionWindow>,
+    pub(super) retry_windows: RetryWindows,
     pub(super) recent_upgrades: RecentUpgrades,
-    next_tick: MonotonicTime,
-    /// Moving average, which turns a queue's length into its delay.
-    pub(super) mean_delivery_cost_ns: u64,
+}
+
+fn get_sweep_task(&SweepKey(holder, phase, _): &SweepKey) -> Task {
+    let class = match phase {
+        // Monitors wait for the proof.
+        SweepPhase::FinalMessages => WorkClass::Foreground,
+        SweepPhase::Resolvers => WorkClass::Retry,
+        _ => WorkClass::Sweep,
+    };
+    Task::new(TaskKind::Sweep, holder, class)
 }
 
 impl Sweeper {
-    pub fn get_deadline(&self) -> Option<MonotonicTime> {
-        (!self.active_holders.is_empty()).then_some(self.next_tick)
-    }
-
-    pub fn is_rejecting(&self) -> bool {
-        !self.windows.is_empty()
-    }
-
     pub fn get_job_count(&self) -> u64 {
         self.job_count
     }
 
-    pub fn resume_waiting_jobs(&mut self) {
-        for holder in std::mem::take(&mut self.waiting_holders) {
-            self.active_holders.insert(holder, &self.holders[&holder].owners);
-        }
-    }
-
-    fn await_acknowledgement(&mut self, holder: HolderId) {
-        self.active_holders.remove(holder, &self.holders[&holder].owners);
-        self.waiting_holders.insert(holder);
-    }
-
-    pub fn record_delivery_cost(&mut self, cost_ns: u64) {
-        self.mean_delivery_cost_ns = (self.mean_delivery_cost_ns * 63 + cost_ns) / 64;
-    }
-
-    fn register_job(&mut self, SweepKey(holder, phase, incarnation): SweepKey, owners: Owners) {
-        self.active_holders.insert(holder, &owners);
-        let entry =
-            self.holders.entry(holder).or_insert(HolderJobs { owners, jobs: BTreeSet::new() });
-        self.job_count += u64::from(entry.jobs.insert((phase, incarnation)));
+    fn register_job(&mut self, SweepKey(holder, phase, incarnation): SweepKey) {
+        self.job_count +=
+            u64::from(self.jobs.entry(holder).or_default().insert((phase, incarnation)));
     }
 
     fn unregister_job(&mut self, SweepKey(holder, phase, incarnation): SweepKey) {
-        let HolderJobs { owners, jobs } = self.holders.get_mut(&holder).expect("job is registered");
+        let jobs = self.jobs.get_mut(&holder).expect("job is registered");
         self.job_count -= u64::from(jobs.remove(&(phase, incarnation)));
         if jobs.is_empty() {
-            self.active_holders.remove(holder, owners);
-            self.holders.remove(&holder);
+            self.jobs.remove(&holder);
         }
     }
 
-    /// Components come before sessions.
+    /// Leaves out the components that await their proofs. Components come before sessions.
     pub fn iter_active_holders(&self) -> impl Iterator<Item = HolderId> {
-        self.holders.keys().copied().filter(|holder| !self.waiting_holders.contains(holder))
+        let proof_job = (SweepPhase::FinalMessages, WHOLE_HOLDER);
+        self.jobs
+            .iter()
+            .filter(move |(_, jobs)| !jobs.contains(&proof_job))
+            .map(|(holder, _)| *holder)
     }
 
     /// The holder's jobs, in the order in which they run.
     pub fn iter_job_keys(&self, holder: HolderId) -> impl Iterator<Item = SweepKey> {
-        let jobs = self.holders.get(&holder).into_iter().flat_map(|entry| &entry.jobs);
+        let jobs = self.jobs.get(&holder).into_iter().flatten();
         jobs.map(move |(phase, incarnation)| SweepKey(holder, *phase, *incarnation))
     }
 }
 
 impl Kernel {
     pub(crate) fn load_sweeps(&mut self) {
-        for key @ SweepKey(holder, ..) in self.store.load_table() {
-            self.sweeper.register_job(key, self.store.get_owners(holder));
+        for key in self.store.load_table() {
+            self.wake_task(get_sweep_task(&key));
+            self.sweeper.register_job(key);
+        }
+    }
+
+    /// Makes the waiting jobs check their conditions again.
+    pub(crate) fn resume_waiting_sweeps(&mut self) {
+        for holder in std::mem::take(&mut self.sweeper.waiting_holders) {
+            let key = self.sweeper.iter_job_keys(holder).next();
+            key.into_iter().for_each(|key| self.wake_task(get_sweep_task(&key)));
         }
     }
 
     fn add_job(&mut self, key: SweepKey, job: Sweep) {
+        self.wake_task(get_sweep_task(&key));
         self.store.insert(key.clone(), job);
-        let owners = self.store.get_owners(key.0);
-        self.sweeper.register_job(key, owners);
+        self.sweeper.register_job(key);
     }
 
     fn add_range_job(&mut self, key: SweepKey, remaining: KeyRange, remaining_count: u64) {
@@ -236,65 +217,67 @@ impl Kernel {
         (rejection_count, cleanup_count)
     }
 
-    /// Spends the time since the previous tick on jobs, each at its own rate.
-    pub(crate) fn run_sweeper(&mut self, budget_ns: u64) {
-        let now = self.now.monotonic;
-        if self.sweeper.get_deadline().is_none_or(|deadline| deadline > now) {
-            return;
+    /// Advances the owner's first job, if it is of the task's class, and otherwise wakes its task.
+    pub(crate) fn run_sweep_step(&mut self, task: Task) -> TaskState {
+        loop {
+            let Some(key) = self.sweeper.iter_job_keys(task.owner).next() else {
+                return TaskState::Idle;
+            };
+            if get_sweep_task(&key) != task {
+                self.wake_task(get_sweep_task(&key));
+                return TaskState::Idle;
+            }
+            match self.advance_job(key) {
+                TaskState::Ready if !self.config.sweep_step_delay.is_zero() => {
+                    return TaskState::IdleUntil(self.now.monotonic + self.config.sweep_step_delay);
+                }
+                TaskState::Ready if self.has_step_budget() => {}
+                state => return state,
+            }
         }
-        let mut credit = (now.duration_since(self.sweeper.next_tick) + TICK).min(MAX_CREDIT);
-        self.sweeper.next_tick = now + TICK;
-        let end_ns = self.read_clock_ns() + budget_ns;
-        while !credit.is_zero()
-            && self.read_clock_ns() < end_ns
-            && let Some(holder) = self.sweeper.active_holders.select_next()
+    }
+
+    fn advance_job(&mut self, key: SweepKey) -> TaskState {
+        let SweepKey(holder, phase, incarnation) = key;
+        // A queued decrement costs a row. An unreachable peer holds a clean-up only for a timeout.
+        if phase > SweepPhase::Resolvers
+            && let Some(age) = self.find_decrement_backlog_age(holder)
+            && age < self.config.retransmit_timeout
         {
-            let key = self.sweeper.iter_job_keys(holder).next().expect("active holder has a job");
-            let rate = self.get_sweep_rate(&key).max(1) as f64;
-            let limit = ((credit.as_secs_f64() * rate).ceil() as usize).min(MAX_STEP_ROW_COUNT);
-            let row_count = self.run_sweep_step(key, limit);
-            let step_time = Duration::from_secs_f64(row_count as f64 / rate);
-            credit = credit.saturating_sub(step_time.max(MIN_STEP_TIME));
-        }
-    }
-
-    /// Rows per second.
-    fn get_sweep_rate(&mut self, SweepKey(holder, phase, _): &SweepKey) -> u64 {
-        if *phase == SweepPhase::Resolvers {
-            self.get_rejection_rate(*holder)
-        } else if self.is_garbage_backlogged() {
-            self.config.min_cleanup_rate
-        } else {
-            self.config.max_cleanup_rate
-        }
-    }
-
-    /// Returns how many rows it handled.
-    fn run_sweep_step(&mut self, key: SweepKey, limit: usize) -> usize {
-        // Queued settlements can hold final messages and results.
-        if key.1 == SweepPhase::FinalMessages && self.settlement_count > 0 {
-            return 0;
+            self.sweeper.waiting_holders.insert(holder);
+            return TaskState::IdleUntil(
+                self.now.monotonic + (self.config.retransmit_timeout - age),
+            );
         }
         let mut job = self.store.get_slot(key.clone()).take().expect("registered job has a row");
-        let row_count = self.sweep_rows(&key, &mut job, limit);
+        let (row_count, state) = match phase {
+            SweepPhase::FinalMessages => (0, self.check_final_messages(holder, &mut job)),
+            SweepPhase::Resolvers => self.reject_resolvers(holder, incarnation, &mut job),
+            _ => (self.free_rows(holder, phase, &mut job), TaskState::Ready),
+        };
         job.remaining_count = job.remaining_count.saturating_sub(row_count as u64);
-        match job.remaining.is_empty() && job.unacknowledged.is_empty() {
+        match state == TaskState::Ready && job.remaining.is_empty() && job.unacknowledged.is_empty()
+        {
             true => self.remove_job(key),
             false => self.store.insert(key, job),
         }
-        row_count
+        state
     }
 
-    fn sweep_rows(&mut self, key: &SweepKey, job: &mut Sweep, limit: usize) -> usize {
-        let SweepKey(holder, phase, incarnation) = *key;
+    fn check_final_messages(&mut self, component: HolderId, job: &mut Sweep) -> TaskState {
+        let is_waiting = self.has_queued_results(component)
+            || self.await_final_messages(component, job) == AcknowledgementStatus::Awaited;
+        self.sweeper.waiting_holders.extend(is_waiting.then_some(component));
+        TaskState::from_readiness(!is_waiting)
+    }
+
+    /// Returns how many rows it handled.
+    fn free_rows(&mut self, holder: HolderId, phase: SweepPhase, job: &mut Sweep) -> usize {
+        let limit = self.config.sweep_step_row_count;
         match phase {
-            SweepPhase::FinalMessages => {
-                if self.await_final_messages(holder, job) == AcknowledgementStatus::Awaited {
-                    self.sweeper.await_acknowledgement(holder);
-                }
-                0
+            SweepPhase::FinalMessages | SweepPhase::Resolvers => {
+                unreachable!("phase={phase:?} frees no rows")
             }
-            SweepPhase::Resolvers => self.reject_resolvers(holder, incarnation, job, limit),
             SweepPhase::Watchers => {
                 self.visit_page(job, limit, |kernel, WatcherKey(_, name), _| {
                     kernel.remove_watcher(holder, name);
@@ -334,8 +317,15 @@ impl Kernel {
         mut visit: impl FnMut(&mut Self, K, K::Row),
     ) -> usize {
         let rows = self.store.scan_bounded_page::<K>(&mut job.remaining, limit);
-        let row_count = rows.len();
-        rows.into_iter().for_each(|(key, row)| visit(self, key, row));
+        // A row can hold thousands of names, so the page may end early.
+        let (row_count, cost_limit) = (rows.len(), self.store.get_cost_ns() + STEP_TIME_NS);
+        for (index, (key, row)) in rows.into_iter().enumerate() {
+            if self.store.get_cost_ns() > cost_limit {
+                job.remaining.start = key.to_bytes();
+                return index;
+            }
+            visit(self, key, row);
+        }
         row_count
     }
 

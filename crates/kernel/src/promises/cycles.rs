@@ -46,6 +46,12 @@ pub struct WaitState {
     edge: Option<WaitEdge>,
 }
 
+impl WaitState {
+    pub fn get_awaited(&self) -> Option<PromiseId> {
+        self.edge.map(|edge| edge.awaited)
+    }
+}
+
 /// The probe that continues when `arriving` reaches a promise that stores a probe of another origin.
 ///
 /// Within a round, only a probe with a preferred origin stops another, so one always survives on a

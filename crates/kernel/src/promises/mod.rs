@@ -5,7 +5,7 @@
 //! messages that were sent to it before it notifies any subscriber.
 
 pub mod cycles;
-mod settlements;
+pub mod settlements;
 pub mod value_cycles;
 pub mod watchers;
 
@@ -121,7 +121,7 @@ impl Kernel {
         let was_subscribed = std::mem::take(&mut row.is_subscribed);
         // Notifying a follower settles another promise, so it goes through the queue, not the stack.
         // So does a response with a large body, of which one frame could cause hundreds.
-        let is_simple = self.settlement_count == 0
+        let is_simple = !self.settlements.has_first_turns(self.channels.get_producer())
             && row.messages.is_empty()
             && row.subscribers.end <= 1
             && match row.first_subscriber {
@@ -202,6 +202,7 @@ impl Kernel {
         let row = self.get_promise_mut(promise);
         if row.outcome.is_some() {
             self.queue_settlement(promise);
+            self.record_late_addition(promise);
         } else if is_proxy && !std::mem::replace(&mut row.is_subscribed, true) {
             row.reference_count += 1;
             self.send_item(promise.shard, Item::Subscribe(promise));

@@ -127,7 +127,6 @@ impl Kernel {
         let subscriptions = watcher.subscriptions.clone();
         let proofs = self.summarize_outcomes(&subscriptions).proofs;
         if subscriptions.is_empty() {
-            self.apply_deferred_messages(component);
             self.push_event(component, Lane::Timers, Event::Notification { watcher: name, proofs });
         } else {
             self.queue_notification(component, name, proofs, true);
@@ -146,7 +145,7 @@ impl Kernel {
         is_background: bool,
     ) {
         // A proof stays in order with the terminated component's last results.
-        let is_background = is_background && proofs.is_empty() && self.config.deprioritizes_retries;
+        let is_background = is_background && proofs.is_empty();
         let lane = if is_background { Lane::Rejections } else { Lane::Notifications };
         self.push_event(component, lane, Event::Notification { watcher, proofs });
     }

@@ -30,8 +30,12 @@ pub enum TaskKind {
     /// The owner's lanes of the task's class. The inbox wakes this task.
     Deliveries,
     EarlyFrames,
+    /// What remains of settled promises after their first turns.
+    FanOut,
     FlowQueues,
     Garbage,
+    /// Due timers that may have to follow a settlement or a deferred segment.
+    HeldTimers,
     Modules,
     RestoreHookScan,
     SessionReview,

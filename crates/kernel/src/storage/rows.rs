@@ -51,6 +51,7 @@ pub struct ShardHeader {
     pub forced_recovery_count: u64,
     /// A lower bound of how long the shard has had leaders; see [`crate::time::service_clock`].
     pub service_time_us: u64,
+    /// Only format version 1 used these bounds.
     pub settlements: QueueBounds,
     pub garbage: QueueBounds,
     pub admin_records: QueueBounds,

@@ -184,8 +184,8 @@ define_tables! {
     /// discard those, so they do not prevent the release of the name.
     25 Lazy keyed_uses: KeyedUseKey(session: HolderId, name: LocalName) => u64;
 
-    /// Queue of settled promises that have messages to forward or subscribers to notify.
-    26 Lazy settlements: SettlementKey(index: u64) => PromiseId;
+    /// The settled promises that have messages to forward or subscribers to notify, oldest first.
+    26 Resident settlements: SettlementKey(index: u64) => PromiseId;
     /// Queue of garbage to free, which bounds the work of one step of a cascade.
     27 Lazy garbage: GarbageKey(index: u64) => Garbage;
     /// The sweeper's jobs. `incarnation` is the one that ended, or 0 if the holder did.

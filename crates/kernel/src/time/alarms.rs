@@ -24,7 +24,7 @@ const MAX_LOADED_COUNT: usize = 4096;
 const MAX_SLEEP: Duration = Duration::from_secs(3600);
 
 /// An alarm's time, holder and name.
-type AlarmId = (u64, HolderId, LocalName);
+pub(super) type AlarmId = (u64, HolderId, LocalName);
 
 fn create_key((time_us, holder, name): AlarmId) -> AlarmKey {
     AlarmKey(holder.is_session, time_us, holder, name)
@@ -137,12 +137,10 @@ impl Kernel {
     pub(crate) fn run_alarm_step(&mut self) -> TaskState {
         // Early frames may hold messages that were sent in time while the shard had no leader.
         while self.is_serving()
-            && let Some(id @ (_, holder, name)) = self.pop_due_alarm()
+            && let Some(id) = self.pop_due_alarm()
         {
-            match self.store.remove(create_key(id)).expect("loaded alarm has a row") {
-                Alarm::NotifyWatcher => self.handle_watcher_alarm(holder, name),
-                Alarm::CheckIdleSession => self.check_idle_session(holder),
-                Alarm::ExpireResult(command) => self.discard_result(holder, command),
+            if !self.hold_timer(id) {
+                self.fire_alarm(id);
             }
             if !self.has_step_budget() {
                 return TaskState::Ready;
@@ -151,15 +149,22 @@ impl Kernel {
         TaskState::Idle
     }
 
+    /// Does nothing if the alarm was cancelled while it was held.
+    pub(super) fn fire_alarm(&mut self, id @ (_, holder, name): AlarmId) {
+        match self.store.remove(create_key(id)) {
+            Some(Alarm::NotifyWatcher) => self.handle_watcher_alarm(holder, name),
+            Some(Alarm::CheckIdleSession) => self.check_idle_session(holder),
+            Some(Alarm::ExpireResult(command)) => self.discard_result(holder, command),
+            None => {}
+        }
+    }
+
     fn pop_due_alarm(&mut self) -> Option<AlarmId> {
         let now_us = self.get_service_time_us();
         let indexes = [&mut self.alarms.components, &mut self.alarms.sessions];
         let [component_alarm, session_alarm] = indexes.map(|index| {
             index.load_first_alarms(&mut self.store);
             index.loaded.first().copied().filter(|(time_us, ..)| *time_us <= now_us)
-        });
-        let component_alarm = component_alarm.filter(|(time_us, ..)| {
-            self.alarms.settlement_barrier.admit_timer(*time_us, now_us, self.settlement_count)
         });
         let id @ (_, holder, _) = component_alarm.into_iter().chain(session_alarm).min()?;
         self.alarms.get_index_mut(holder).loaded.take(&id)

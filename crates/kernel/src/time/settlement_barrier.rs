@@ -1,71 +1,210 @@
-//! Holds due timers until the promises that had settled before them have reached their inboxes.
+//! Holds a due timer until the promises that had settled before it have reached its component's inbox.
 //!
-//! A settled promise can wait in the shard's settlement queue with the watchers that it will notify
-//! and the messages that it will forward. The queue need never be empty, so the barrier waits only
-//! for the turns that were queued when it was raised, and for those that they queue.
+//! A [queued settlement](crate::promises::settlements) has yet to notify watchers and to forward
+//! messages, its own and those of its followers. A timer waits only for the cascades that can reach
+//! its component, and that began before it was due. It also follows the [deferred](crate::channels::deferral)
+//! messages for its component. All of this state is volatile.
 
-use std::{collections::VecDeque, ops::Range};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-/// Volatile. A new leader raises the barrier for the whole queue.
+use rustc_hash::FxHashMap;
+use vatwork_types::ShardId;
+
+use super::alarms::AlarmId;
+use crate::{
+    Kernel,
+    identity::{HolderId, Identity, PromiseId},
+    scheduler::{Task, TaskKind, TaskState, WorkClass},
+    storage::{
+        KeyRange,
+        schema::{PromiseKey, UsageKey, WatcherKey},
+    },
+};
+
+/// A component with more watchers, watched promises and followed ones is assumed to be reached.
+const MAX_EXAMINED_COUNT: usize = 256;
+/// The lower bound of a range.
+const FIRST_PROMISE: PromiseId =
+    PromiseId { shard: ShardId(0), is_monitor: false, epoch: 0, counter: 0 };
+
+/// Whom a settlement can reach, besides the watchers of its promise and of the known followers.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Reach {
+    /// The outcome is an object of this component, to which messages are forwarded.
+    Component(HolderId),
+    /// The outcome is another promise.
+    AnyComponent,
+    /// It may have followers that record no edge to it.
+    AnyUnsettledPromise,
+}
+
+struct PendingSettlement {
+    origin: u64,
+    forwarding_reach: Option<Reach>,
+}
+
+#[derive(Clone, Copy)]
+struct HeldTimer {
+    alarm: AlarmId,
+    /// The cascades and deferred segments from these numbers on began after it was due.
+    origin_end: u64,
+    arrival_end: u64,
+}
+
 #[derive(Default)]
 pub struct SettlementBarrier {
-    /// Every promise that settled before this service time has been served.
-    cleared_us: u64,
-    /// The service time at which the barrier was raised.
-    raised_us: u64,
-    /// The turns that it waits for, numbered from when it was raised.
-    awaited_turns: VecDeque<Range<u64>>,
-    next_turn: u64,
+    settlements: FxHashMap<PromiseId, PendingSettlement>,
+    /// The number of `settlements` in each cascade. Never 0.
+    cascade_sizes: BTreeMap<u64, usize>,
+    reaches: BTreeSet<(Reach, u64, PromiseId)>,
+    /// In order. No queue is empty.
+    held_timers: FxHashMap<HolderId, VecDeque<HeldTimer>>,
+    /// The origin that the first held timer of a component waits for.
+    waiting_components: BTreeSet<(u64, HolderId)>,
 }
 
 impl SettlementBarrier {
-    /// Whether a timer that was due at `due_us` can fire. The queue has `queue_length` turns.
-    pub fn admit_timer(&mut self, due_us: u64, now_us: u64, queue_length: u64) -> bool {
-        if queue_length == 0 || due_us < self.cleared_us {
-            return true;
-        }
-        if self.awaited_turns.is_empty() {
-            (self.raised_us, self.next_turn) = (now_us, 0);
-            self.awaited_turns.push_back(0..queue_length);
-        }
-        false
+    pub fn find_oldest_origin(&self, origin_end: u64) -> Option<u64> {
+        self.cascade_sizes.keys().next().copied().filter(|origin| *origin < origin_end)
     }
 
-    /// The first turn has left the queue, and has appended the turns at `added_indexes` of the rest.
-    pub fn record_turn(&mut self, added_indexes: Range<u64>) {
-        let Some(turns) = self.awaited_turns.front_mut() else { return };
-        self.next_turn += 1;
-        if turns.start >= self.next_turn {
-            return;
+    pub fn record_unknown_followers(&mut self, promise: PromiseId) {
+        if let Some(settlement) = self.settlements.get(&promise) {
+            self.reaches.insert((Reach::AnyUnsettledPromise, settlement.origin, promise));
         }
-        if turns.end == self.next_turn {
-            self.awaited_turns.pop_front();
+    }
+
+    fn add_settlement(&mut self, promise: PromiseId, settlement: PendingSettlement) {
+        let PendingSettlement { origin, forwarding_reach } = settlement;
+        *self.cascade_sizes.entry(origin).or_default() += 1;
+        self.reaches.extend(forwarding_reach.map(|reach| (reach, origin, promise)));
+        self.settlements.insert(promise, settlement);
+        if promise.is_monitor {
+            self.record_unknown_followers(promise);
         }
-        if !added_indexes.is_empty() {
-            let [start, end] =
-                [added_indexes.start, added_indexes.end].map(|index| self.next_turn + index);
-            self.awaited_turns.push_back(start..end);
-        } else if self.awaited_turns.is_empty() {
-            self.cleared_us = self.raised_us;
+    }
+
+    /// Returns the origin of the promise's cascade if that has ended.
+    fn remove_settlement(&mut self, promise: PromiseId) -> Option<u64> {
+        let PendingSettlement { origin, forwarding_reach } = self.settlements.remove(&promise)?;
+        for reach in forwarding_reach.into_iter().chain([Reach::AnyUnsettledPromise]) {
+            self.reaches.remove(&(reach, origin, promise));
         }
+        let size = self.cascade_sizes.get_mut(&origin).expect("settlement is in its cascade");
+        *size -= 1;
+        (*size == 0).then(|| self.cascade_sizes.remove(&origin)).map(|_| origin)
+    }
+
+    fn find_reaching_origin(&self, reach: Reach, origin_end: u64) -> Option<u64> {
+        let (first_reach, origin, _) = self.reaches.range((reach, 0, FIRST_PROMISE)..).next()?;
+        (*first_reach == reach && *origin < origin_end).then_some(*origin)
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
+fn get_timer_task(component: HolderId) -> Task {
+    Task::new(TaskKind::HeldTimers, component, WorkClass::Foreground)
+}
 
-    #[test]
-    fn barrier_waits_for_what_earlier_turns_queue_but_not_for_later_turns() {
-        let mut barrier = SettlementBarrier::default();
-        assert!(!barrier.admit_timer(10, 20, 1));
-        // Two later turns have joined the queue, and the awaited one appends a third.
-        barrier.record_turn(2..3);
-        for added_indexes in [2..3, 2..3, 2..2] {
-            assert!(!barrier.admit_timer(10, 30, 3));
-            barrier.record_turn(added_indexes);
+impl Kernel {
+    pub(crate) fn raise_settlement_barrier(&mut self, promise: PromiseId, origin: u64) {
+        let value = self.store.get_promise(promise).outcome.iter().flatten().next();
+        let forwarding_reach = match value.and_then(|value| value.as_slot()) {
+            Some(Identity::Promise(_)) => Some(Reach::AnyComponent),
+            Some(Identity::Object(object)) if object.owner.shard == self.shard => {
+                Some(Reach::Component(object.owner.into()))
+            }
+            _ => None,
+        };
+        let settlement = PendingSettlement { origin, forwarding_reach };
+        self.alarms.settlement_barrier.add_settlement(promise, settlement);
+    }
+
+    pub(crate) fn lower_settlement_barrier(&mut self, promise: PromiseId) {
+        let Some(origin) = self.alarms.settlement_barrier.remove_settlement(promise) else {
+            return;
+        };
+        let waiters = (origin, HolderId::KERNEL)..(origin + 1, HolderId::KERNEL);
+        let waiting_components = &mut self.alarms.settlement_barrier.waiting_components;
+        for (_, component) in Vec::from_iter(waiting_components.extract_if(waiters, |_| true)) {
+            self.wake_task(get_timer_task(component));
         }
-        assert!(barrier.admit_timer(10, 40, 2));
-        assert!(!barrier.admit_timer(25, 40, 2));
+    }
+
+    /// Returns false if the due `alarm` can fire at once. Otherwise its component's task fires it.
+    pub(super) fn hold_timer(&mut self, alarm @ (_, component, _): AlarmId) -> bool {
+        let barrier = &mut self.alarms.settlement_barrier;
+        let is_unobstructed = barrier.settlements.is_empty()
+            && !barrier.held_timers.contains_key(&component)
+            && self.deferred.count_messages(component) == 0;
+        if is_unobstructed || component.is_session {
+            return false;
+        }
+        let (origin_end, arrival_end) =
+            (self.settlements.get_origin_end(), self.deferred.get_arrival_end());
+        let timers = barrier.held_timers.entry(component).or_default();
+        timers.push_back(HeldTimer { alarm, origin_end, arrival_end });
+        if timers.len() == 1 {
+            self.wake_task(get_timer_task(component));
+        }
+        true
+    }
+
+    pub(crate) fn run_held_timer_step(&mut self, component: HolderId) -> TaskState {
+        let timers = self.alarms.settlement_barrier.held_timers.get(&component);
+        let Some(&HeldTimer { alarm, origin_end, arrival_end }) = timers.and_then(VecDeque::front)
+        else {
+            return TaskState::Idle;
+        };
+        if let Some(peer) = self.deferred.find_sending_peer(component, arrival_end) {
+            self.apply_deferred_segment(peer);
+            return TaskState::Ready;
+        }
+        let origin = self.find_preceding_origin(component, origin_end);
+        let barrier = &mut self.alarms.settlement_barrier;
+        if let Some(origin) = origin {
+            barrier.waiting_components.insert((origin, component));
+            return TaskState::Idle;
+        }
+        let timers = barrier.held_timers.get_mut(&component).expect("a timer is held");
+        timers.pop_front();
+        let has_more = !timers.is_empty();
+        if !has_more {
+            barrier.held_timers.remove(&component);
+        }
+        self.fire_alarm(alarm);
+        TaskState::from_readiness(has_more)
+    }
+
+    /// Finds a cascade before `origin_end` that may still add an event to the inbox of `component`.
+    fn find_preceding_origin(&mut self, component: HolderId, origin_end: u64) -> Option<u64> {
+        let barrier = &self.alarms.settlement_barrier;
+        let oldest_origin = barrier.find_oldest_origin(origin_end)?;
+        let mut reaches = [Reach::Component(component), Reach::AnyComponent].into_iter();
+        if let Some(origin) =
+            reaches.find_map(|reach| barrier.find_reaching_origin(reach, origin_end))
+        {
+            return Some(origin);
+        }
+        self.store.get(UsageKey(component)).filter(|usage| usage.live.watchers > 0)?;
+        let mut range = KeyRange::from_prefix::<WatcherKey>(component);
+        let watchers = self.store.scan_bounded_page::<WatcherKey>(&mut range, MAX_EXAMINED_COUNT);
+        let subscriptions = watchers.iter().flat_map(|(_, watcher)| &watcher.subscriptions);
+        let mut promises = Vec::from_iter(subscriptions.map(|subscription| subscription.promise));
+        for _ in 0..MAX_EXAMINED_COUNT {
+            let Some(promise) = promises.pop() else {
+                return (!range.is_empty()).then_some(oldest_origin);
+            };
+            let origin = match self.store.get(PromiseKey(promise)) {
+                Some(row) if row.outcome.is_none() && promise.shard == self.shard => {
+                    promises.extend(row.wait_state.as_ref().and_then(|state| state.get_awaited()));
+                    barrier.find_reaching_origin(Reach::AnyUnsettledPromise, origin_end)
+                }
+                _ => barrier.settlements.get(&promise).map(|settlement| settlement.origin),
+            };
+            if origin.is_some_and(|origin| origin < origin_end) {
+                return origin;
+            }
+        }
+        Some(oldest_origin)
     }
 }

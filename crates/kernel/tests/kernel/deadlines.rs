@@ -12,7 +12,9 @@ use vatwork_types::{
     session::*,
 };
 
-use crate::{channels::read_log, random_faults::list_seeds, support::*};
+use crate::{
+    channels::read_log, random_faults::list_seeds, rejections::run_without_slices, support::*,
+};
 
 /// Identifies an event in the log of the component that receives it.
 type Label = u64;
@@ -244,9 +246,11 @@ fn timer_follows_a_retry_that_its_shard_has_received_and_deferred() {
     let payer = scenario.spawn_peer(2).root;
     scenario.call(payer, "retry", (scenario.escrow.root, 1..2));
     scenario.client.run_until_idle();
-    scenario.client.get_shard(1).kernel.set_thread_backlogged(true);
-    scenario.upgrade_component(scenario.escrow);
     scenario.set_timer(Duration::from_millis(30));
+    scenario.upgrade_component(scenario.escrow);
+    scenario.client.run_slice(1);
+    run_without_slices(&mut scenario.client, 1, 50);
+    assert_eq!(scenario.client.get_statistics(2).notification_count, 1);
     scenario.assert_timer_follows(1);
 }
 

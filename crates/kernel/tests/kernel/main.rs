@@ -25,6 +25,7 @@ mod service_arguments;
 mod sessions;
 mod spawn_trees;
 mod storage_quota;
+mod storms;
 mod support;
 mod termination;
 mod timers;

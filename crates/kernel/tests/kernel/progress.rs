@@ -4,7 +4,10 @@ use std::{collections::BTreeMap, time::Duration};
 
 use vatwork_types::{ShardId, progress::WorkQueue};
 
-use crate::{rejections::upgrade_hub, support::*};
+use crate::{
+    rejections::{run_without_slices, upgrade_hub},
+    support::*,
+};
 
 /// The queues of `shard` whose head is the same before and after one of `step_count` steps.
 fn find_stalled_queues(
@@ -60,22 +63,7 @@ fn channel_is_stalled_while_either_direction_is_broken() {
 #[test]
 fn channel_whose_receiver_defers_rejections_is_not_stalled() {
     let (mut client, _) = upgrade_hub();
-    // Shard 3 receives frames but gets no slice for its deferred segments, as behind a long queue.
-    let run_step = |client: &mut Client| {
-        for _ in 0..1000 {
-            std::mem::take(&mut client.frames)
-                .into_iter()
-                .for_each(|frame| client.deliver_frame(frame));
-            for shard in Vec::from_iter(client.shards.keys().copied()) {
-                match shard {
-                    3 => client.seal_batch(shard),
-                    _ => client.run_slice(shard),
-                }
-                while client.commit_batch(shard) {}
-            }
-            client.advance_time(ROUND_TIME);
-        }
-    };
+    let run_step = |client: &mut Client| run_without_slices(client, 3, 1000);
     run_step(&mut client);
     assert_eq!(find_stalled_queues(&mut client, 2, 3, run_step), []);
 }

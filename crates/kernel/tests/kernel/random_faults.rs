@@ -33,7 +33,7 @@ struct Simulation {
 impl Simulation {
     fn new(seed: u64) -> Self {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
-        let sweep_rate = if random.random() { 500 } else { 100_000 };
+        let sweep_step_row_count = if random.random() { 1 } else { 128 };
         let mut config = KernelConfig {
             table_cache_bytes: if random.random() { 0 } else { 1 << 20 },
             max_slice_event_count: random.random_range(1..8),
@@ -41,10 +41,8 @@ impl Simulation {
             lazy_commit_delay: Duration::from_millis(if random.random() { 0 } else { 50 }),
             sender_queue_quota: 4,
             flow_credit_bytes: [1 << 20, 1000, 4000, 1][seed as usize % 4],
-            min_rejection_rate: sweep_rate,
-            max_rejection_rate: sweep_rate,
-            min_cleanup_rate: sweep_rate,
-            max_cleanup_rate: sweep_rate,
+            sweep_step_row_count,
+            sweep_step_delay: Duration::from_millis(2),
             ..KernelConfig::default()
         };
         if seed % 3 == 1 {

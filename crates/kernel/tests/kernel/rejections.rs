@@ -15,7 +15,7 @@ const PROMISE_COUNT: u64 = 9600;
 pub fn upgrade_hub() -> (Client, Spawned) {
     let mut client = Client::with_config(
         2 + WAITER_SHARD_COUNT,
-        KernelConfig { max_rejection_rate: 100_000, ..KernelConfig::default() },
+        KernelConfig { sweep_step_delay: ROUND_TIME, ..KernelConfig::default() },
     );
     let (hub, module) = (client.spawn_service(2), client.service_module);
     let waiters =
@@ -28,6 +28,23 @@ pub fn upgrade_hub() -> (Client, Spawned) {
     client.run_until_idle();
     client.call_method::<UpgradeReport>(hub.admin, UPGRADE, create_upgrade(module, ()));
     (client, hub)
+}
+
+/// `busy_shard` receives frames but gets no slice for its deferred segments, as behind a long queue.
+pub fn run_without_slices(cluster: &mut Cluster, busy_shard: u32, round_count: u32) {
+    for _ in 0..round_count {
+        std::mem::take(&mut cluster.frames)
+            .into_iter()
+            .for_each(|frame| cluster.deliver_frame(frame));
+        for shard in Vec::from_iter(cluster.shards.keys().copied()) {
+            match shard == busy_shard {
+                true => cluster.seal_batch(shard),
+                false => cluster.run_slice(shard),
+            }
+            while cluster.commit_batch(shard) {}
+        }
+        cluster.advance_time(ROUND_TIME);
+    }
 }
 
 fn count_notifications(client: &Client) -> u64 {
@@ -63,9 +80,7 @@ fn each_promise_is_rejected_once_across_crashes_and_a_termination() {
 #[test]
 fn rejected_promises_are_stored_but_not_listed_while_the_sweep_runs() {
     let (mut client, hub) = upgrade_hub();
-    // Shard 3 comes first in each window. Without its acknowledgements the sweep slows to its floor.
-    client.broken_links.insert((3, 2));
-    client.run_for(Duration::from_millis(200));
+    client.run_for(Duration::from_millis(50));
     let pending_count = client.inspect_owner(hub.root).summary.pending_rejection_count;
     assert!((100..PROMISE_COUNT - 1000).contains(&pending_count), "pending_count={pending_count}");
     assert!(client.get_shard(2).state.rows.borrow().len() as u64 > PROMISE_COUNT);

@@ -5,7 +5,7 @@ use std::time::Duration;
 use vatwork_abi::{codec::Slot, services::*};
 use vatwork_kernel::KernelConfig;
 
-use crate::{channels::read_log, support::*};
+use crate::{channels::read_log, rejections::run_without_slices, support::*};
 
 fn count_call_rounds(client: &mut Client, target: Slot) -> u64 {
     let request_id = client.submit_command(create_call(target, "add", 0));
@@ -48,36 +48,16 @@ fn each_upgrade_costs_one_rejection_and_one_retry_and_keeps_the_queue_short() {
 
 #[test]
 fn ordinary_call_overtakes_a_retry_flood_from_many_senders() {
-    let unpaced = KernelConfig { min_rejection_rate: 10_000_000, ..Default::default() };
-    let mut client = Client::with_config(9, unpaced);
+    let mut client = Client::new(9);
     let (hub, module) = (client.spawn_service(1), client.service_module);
     subscribe_waiters(&mut client, hub.root, 2000, 10);
     client.call_method::<UpgradeReport>(hub.admin, UPGRADE, create_upgrade(module, ()));
     // Otherwise the hub serves the retries too fast for a flood to form.
-    client.get_shard(1).kernel.set_thread_backlogged(true);
+    client.call_method::<()>(hub.admin, SUSPEND, ());
     client.run_until(|cluster| cluster.get_statistics(1).queued_event_count > 5000);
-    client.get_shard(1).kernel.set_thread_backlogged(false);
+    client.call_method::<()>(hub.admin, RESUME, ());
     assert_eq!(count_call_rounds(&mut client, hub.root), 1);
-}
-
-#[test]
-fn rejections_slow_down_while_the_waiters_thread_is_backlogged_and_still_finish() {
-    // 5,000 calls exceed the waiter's quota. It is paused, so both overdue segments stay queued.
-    for (call_count, max_queued_count) in [(4000, 16), (5000, 32)] {
-        let mut client = Client::new(9);
-        let (hub, module) = (client.spawn_service(1), client.service_module);
-        subscribe_waiters(&mut client, hub.root, 1, call_count);
-        client.get_shard(2).kernel.set_thread_backlogged(true);
-        client.call_method::<UpgradeReport>(hub.admin, UPGRADE, create_upgrade(module, ()));
-        client.run_for(Duration::from_millis(120));
-        assert!((300..700).contains(&client.get_statistics(1).upgrade_rejection_count));
-        assert!(client.get_statistics(2).queued_event_count <= max_queued_count);
-        let min_rate = KernelConfig::default().min_rejection_rate;
-        client.run_for(Duration::from_secs(call_count.div_ceil(min_rate)));
-        assert_eq!(client.get_statistics(1).retry_count, call_count);
-        client.run_until_idle();
-        assert_eq!(client.get_statistics(1).retry_count, call_count);
-    }
+    assert!(client.get_statistics(1).queued_event_count > 4000);
 }
 
 #[test]
@@ -87,10 +67,10 @@ fn deferred_retries_survive_a_crash_and_precede_their_senders_next_call() {
     let calls = Calls { target: hub.root, method: "subscribe".into(), count: 20, retry_count: 1 };
     client.call_method::<()>(waiter, "call_many", calls);
     client.run_until_idle();
-    client.get_shard(1).kernel.set_thread_backlogged(true);
     let upgrade = create_upgrade(client.service_module, ());
     client.call_method::<UpgradeReport>(hub.admin, UPGRADE, upgrade);
-    client.run_for(Duration::from_millis(20));
+    client.run_slice(1);
+    run_without_slices(&mut client, 1, 20);
     assert_eq!(client.get_statistics(2).notification_count, 20);
     assert_eq!(client.get_statistics(1).retry_count, 0);
 

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use vatwork_abi::{codec::Slot, services::*, *};
+use vatwork_kernel::KernelConfig;
 use vatwork_types::{inspect::*, module_chunks::CHUNK_BYTES};
 
 use crate::{garbage_collection::release_and_audit, support::*};
@@ -43,7 +44,12 @@ fn switch_reads_and_writes_the_same_at_any_table_size() {
 
 #[test]
 fn sweep_survives_crashes_changes_no_outcome_and_frees_everything() {
-    let mut client = Client::new(2);
+    let config = KernelConfig {
+        sweep_step_row_count: 200,
+        sweep_step_delay: ROUND_TIME,
+        ..KernelConfig::default()
+    };
+    let mut client = Client::with_config(2, config);
     let (hub, other, module) =
         (client.spawn_service(2), client.spawn_service(1).root, client.service_module);
     let initial = release_and_audit(&mut client, &[]);

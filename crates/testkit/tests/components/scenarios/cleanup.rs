@@ -8,8 +8,11 @@ use crate::support::*;
 #[test]
 fn sweep_resumes_after_a_crash_a_second_upgrade_and_termination() {
     const CALL_COUNT: u32 = 600;
-    let config =
-        KernelConfig { min_rejection_rate: 100, max_rejection_rate: 100, ..Default::default() };
+    let config = KernelConfig {
+        sweep_step_row_count: 1,
+        sweep_step_delay: Duration::from_millis(10),
+        ..Default::default()
+    };
     let mut cluster = TestCluster::with_config(2, config);
     let [hub, waiter]: [ProbeRef; 2] =
         [1, 2].map(|shard| cluster.spawn_in(shard, "test_probe", &()));

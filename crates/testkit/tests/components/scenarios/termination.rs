@@ -5,8 +5,11 @@ use crate::support::*;
 
 #[test]
 fn transient_object_is_abandoned_before_the_sweep_after_it_and_after_a_restart() {
-    let config =
-        KernelConfig { min_cleanup_rate: 100, max_cleanup_rate: 100, ..Default::default() };
+    let config = KernelConfig {
+        sweep_step_row_count: 1,
+        sweep_step_delay: Duration::from_millis(10),
+        ..Default::default()
+    };
     let mut cluster = TestCluster::with_config(1, config);
     let owner: ProbeRef = cluster.spawn("test_probe", &());
     let create_item = |serial| cluster.call(owner.create_transient_item(serial, None)).unwrap();

@@ -1,0 +1,393 @@
+//! An upgrade's rejections and their retries, and the fan-out of one promise. All times are simulated.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use vatwork_abi::{codec::Slot, services::*, *};
+
+use crate::{channels::read_log, support::*};
+
+const HUB_SHARD: u32 = 2;
+/// The hub's shard and those of the waiters. The session is in shard 1.
+const SHARD_COUNT: u32 = 10;
+const WAITER_COUNT: u64 = 24_000;
+const WAITERS_PER_COMPONENT: u64 = 200;
+const RETRY_WINDOW_LENGTH: u64 = 8192;
+
+/// How the hub keeps a call open.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+enum Wait {
+    /// It stores the call's resolver.
+    Hold,
+    /// The call's result follows the hub's shared promise.
+    Follow,
+    /// It returns the shared promise, and the waiter watches that.
+    Share,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Subscription {
+    hub: Slot,
+    wait: Wait,
+    retries: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+struct State {
+    resolvers: Slot,
+    shared_promise: Slot,
+    shared_resolver: Slot,
+}
+
+fn watch_promise(guest: &mut Guest, promise: LocalName, context: Record) -> GuestResult<()> {
+    let (promises, handler) = (vec![promise], "settled".into());
+    guest.run_syscall(Syscall::Watch { promises, handler, context }).map(drop)
+}
+
+fn call_hub(guest: &mut Guest, subscription: Subscription) -> GuestResult<()> {
+    let promise = guest.obtain_name(Syscall::Send {
+        target: subscription.hub.0,
+        method: "wait".into(),
+        arguments: to_value(subscription.wait),
+        reply: ReplyMode::Promise,
+    })?;
+    watch_promise(guest, promise, to_record(subscription))
+}
+
+fn keep_call_open(guest: &mut Guest, state: &State, wait: Wait) -> GuestResult<Value> {
+    if wait == Wait::Share {
+        return Ok(to_value([state.shared_promise]));
+    }
+    let resolver = guest.obtain_name(Syscall::TakeResolver)?;
+    guest.run_syscall(match wait {
+        Wait::Hold => Syscall::PutEntry {
+            collection: state.resolvers.0,
+            key: [resolver.epoch, resolver.counter].map(u64::to_be_bytes).concat().into(),
+            record: to_record(Slot(resolver)),
+        },
+        _ => Syscall::Resolve {
+            resolver,
+            resolution: Resolution::Follow { promise: state.shared_promise.0 },
+        },
+    })?;
+    Ok(Value::null())
+}
+
+fn run_method(
+    guest: &mut Guest,
+    method: &str,
+    state: State,
+    arguments: Value,
+) -> GuestResult<Value> {
+    match method {
+        "wait" => return keep_call_open(guest, &state, from_value(&arguments)),
+        "subscribe" => {
+            let (subscription, count): (Subscription, u64) = from_value(&arguments);
+            (0..count).try_for_each(|_| call_hub(guest, subscription))?;
+        }
+        "resolve" => {
+            let (resolver, resolution) =
+                (state.shared_resolver.0, Resolution::Fulfill(Value::null()));
+            guest.run_syscall(Syscall::Resolve { resolver, resolution })?;
+        }
+        "set_timer" => {
+            let (handler, context) = ("fired".into(), to_record(()));
+            guest.run_syscall(Syscall::SetTimer { delay_us: 0, handler, context })?;
+        }
+        // Keeps the component's foreground lane busy until it terminates.
+        _ => {
+            let (target, method, reply) = (guest.root, method.into(), ReplyMode::OneWay);
+            guest.run_syscall(Syscall::Send { target, method, arguments, reply })?;
+        }
+    }
+    Ok(Value::null())
+}
+
+fn run_guest(guest: &mut Guest, event: Event) -> GuestResult {
+    match event {
+        Event::Start { .. } => {
+            let (durability, schema) = (Durability::Transient, Some("entry".into()));
+            let resolvers =
+                Slot(guest.obtain_name(Syscall::CreateCollection { durability, schema })?);
+            let (promise, resolver) = create_promise(guest)?;
+            let (shared_promise, shared_resolver) = (Slot(promise), Slot(resolver));
+            guest.write_root(State { resolvers, shared_promise, shared_resolver })?;
+        }
+        Event::Message { method, record, arguments, .. } => {
+            return run_method(guest, &method, from_value(&record.value), arguments)
+                .map(Completion::Return);
+        }
+        Event::Notification { handler, .. } if handler == "fired" => {
+            guest.run_syscall(Syscall::Log { level: LogLevel::Info, message: handler })?;
+        }
+        Event::Notification { context, outcomes, .. } => {
+            let subscription: Subscription = from_value(&context.value);
+            match &outcomes[0] {
+                Ok(value) if !value.slots.is_empty() => {
+                    watch_promise(guest, value.slots[0], context)?
+                }
+                Err(_) if subscription.retries => call_hub(guest, subscription)?,
+                _ => {}
+            }
+        }
+        Event::Migration { .. } => unreachable!("no test migrates"),
+    }
+    Ok(Completion::Return(Value::null()))
+}
+
+struct Storm {
+    client: Client,
+    module: ModuleHash,
+    hub: Spawned,
+}
+
+fn get_even_shard(component_index: u64) -> u32 {
+    HUB_SHARD + 1 + component_index as u32 % (SHARD_COUNT - HUB_SHARD)
+}
+
+impl Storm {
+    fn new() -> Self {
+        let mut client = Client::new(SHARD_COUNT);
+        let methods = ["wait", "subscribe", "resolve", "set_timer", "loop"];
+        let manifest = create_manifest(&methods, &["settled", "fired"], 1);
+        let module = client.engine.register_module(manifest, run_guest);
+        let hub = from_value(&client.try_spawn(HUB_SHARD, module, ()).unwrap());
+        Self { client, module, hub }
+    }
+
+    fn with_waiters(wait: Wait, retries: bool, select_shard: impl Fn(u64) -> u32) -> Self {
+        let mut storm = Self::new();
+        let subscription = Subscription { hub: storm.hub.root, wait, retries };
+        for index in 0..WAITER_COUNT / WAITERS_PER_COMPONENT {
+            storm.add_waiters(select_shard(index), subscription, WAITERS_PER_COMPONENT);
+        }
+        storm.client.run_until_idle();
+        storm
+    }
+
+    fn spawn_component(&mut self, shard: u32) -> Spawned {
+        from_value(&self.client.try_spawn(shard, self.module, ()).unwrap())
+    }
+
+    fn add_waiters(&mut self, shard: u32, subscription: Subscription, count: u64) -> Slot {
+        let component = self.spawn_component(shard).root;
+        self.client.call_method::<()>(component, "subscribe", (subscription, count));
+        component
+    }
+
+    fn upgrade_hub(&mut self) {
+        let upgrade = create_upgrade(self.module, ());
+        self.client.call_method::<UpgradeReport>(self.hub.admin, UPGRADE, upgrade);
+    }
+
+    /// Returns the number of rounds that it took.
+    fn wait_for_retries(&mut self, retry_count: u64) -> u64 {
+        self.client
+            .run_until(|cluster| cluster.get_statistics(HUB_SHARD).retry_count >= retry_count)
+    }
+
+    /// Upgrades the hub, and returns the rounds until every waiter has retried exactly once.
+    fn measure_recovery(mut self) -> u64 {
+        self.upgrade_hub();
+        let round_count = self.wait_for_retries(WAITER_COUNT);
+        self.client.run_until_idle();
+        assert_eq!(self.client.get_statistics(HUB_SHARD).retry_count, WAITER_COUNT);
+        self.client.audit_state();
+        round_count
+    }
+
+    fn count_remote_notifications(&self) -> u64 {
+        (HUB_SHARD + 1..=SHARD_COUNT)
+            .map(|shard| self.client.get_statistics(shard).notification_count)
+            .sum()
+    }
+
+    fn count_call_rounds(&mut self, target: Slot, method: &str, arguments: impl Serialize) -> u64 {
+        let request_id = self.client.submit_command(create_call(target, method, arguments));
+        self.client.run_until(|cluster| cluster.find_final_response(request_id).is_some())
+    }
+}
+
+#[test]
+fn skewed_waiters_recover_as_fast_as_their_busiest_shard_delivers() {
+    let measure_recovery = |select_shard: fn(u64) -> u32| {
+        Storm::with_waiters(Wait::Hold, true, select_shard).measure_recovery()
+    };
+    let round_counts = [
+        measure_recovery(get_even_shard),
+        measure_recovery(|index| if index % 10 == 0 { get_even_shard(index / 10) } else { 3 }),
+        measure_recovery(
+            |index| if index % 4 == 0 { HUB_SHARD } else { get_even_shard(index / 2) },
+        ),
+    ];
+    // A rejection costs its waiter's shard more than its retry costs the hub.
+    assert!(round_counts.iter().all(|count| *count < 2 * round_counts[0]), "{round_counts:?}");
+}
+
+#[test]
+fn waiters_that_share_a_promise_recover_as_fast_as_those_with_their_own() {
+    let round_counts = [Wait::Hold, Wait::Follow, Wait::Share]
+        .map(|wait| Storm::with_waiters(wait, true, get_even_shard).measure_recovery());
+    assert!(round_counts.iter().all(|count| *count < round_counts[0] * 5 / 4), "{round_counts:?}");
+}
+
+#[test]
+fn second_upgrade_during_a_storm_costs_only_the_repeated_retries() {
+    let mut storm = Storm::with_waiters(Wait::Hold, true, get_even_shard);
+    storm.upgrade_hub();
+    let first_round_count = storm.wait_for_retries(WAITER_COUNT / 2);
+    storm.upgrade_hub();
+    let repeated_count = storm.client.inspect_owner(storm.hub.root).summary.pending_rejection_count;
+    assert!(repeated_count > WAITER_COUNT / 2, "repeated_count={repeated_count}");
+    let second_round_count = storm.client.run_until(|cluster| {
+        let statistics = cluster.get_statistics(HUB_SHARD);
+        // Each upgrade also rejects the shared promise.
+        statistics.retry_count + 2 == statistics.upgrade_rejection_count
+    });
+    storm.client.run_until_idle();
+    assert_eq!(
+        storm.client.inspect_owner(storm.hub.root).tables.decided_promise_count,
+        WAITER_COUNT + 1
+    );
+    assert!(
+        (1..=SHARD_COUNT)
+            .all(|shard| storm.client.get_statistics(shard).delayed_rejection_count == 0)
+    );
+    // Half of the waiters retry before the second upgrade, and all of them after it.
+    assert!(second_round_count < first_round_count * 5 / 2, "round_count={second_round_count}");
+}
+
+#[test]
+fn unserved_retries_stay_within_the_window_and_are_not_stored() {
+    for wait in [Wait::Hold, Wait::Follow] {
+        let mut storm = Storm::with_waiters(wait, true, get_even_shard);
+        storm.upgrade_hub();
+        while storm.client.get_statistics(HUB_SHARD).retry_count < WAITER_COUNT {
+            storm.client.run_round();
+            let statistics = storm.client.get_statistics(HUB_SHARD);
+            let unserved_count = storm.count_remote_notifications() - statistics.retry_count;
+            assert!(
+                unserved_count <= RETRY_WINDOW_LENGTH / 2 * 3,
+                "unserved_count={unserved_count}"
+            );
+            assert!(statistics.queued_event_count <= 32, "{statistics:?}");
+        }
+    }
+}
+
+#[test]
+fn waiters_that_do_not_retry_and_those_of_a_suspended_hub_are_all_told() {
+    for retries in [false, true] {
+        let mut storm = Storm::with_waiters(Wait::Hold, retries, get_even_shard);
+        storm.upgrade_hub();
+        storm.client.call_method::<()>(storm.hub.admin, SUSPEND, ());
+        storm.client.run_for(Duration::from_millis(400));
+        assert_eq!(storm.count_remote_notifications(), WAITER_COUNT);
+    }
+}
+
+#[test]
+fn unreachable_shard_does_not_hold_the_rejections_of_the_others() {
+    let even_round_count = Storm::with_waiters(Wait::Hold, true, get_even_shard).measure_recovery();
+    for wait in [Wait::Hold, Wait::Follow] {
+        // Shard 3 has half of the waiters, and comes first among the destinations.
+        let select_shard =
+            |index: u64| if index.is_multiple_of(2) { 3 } else { 4 + index as u32 % 7 };
+        let mut storm = Storm::with_waiters(wait, true, select_shard);
+        storm.client.broken_links.insert((HUB_SHARD, 3));
+        storm.upgrade_hub();
+        let round_count = storm.wait_for_retries(WAITER_COUNT / 2);
+        assert!(round_count < even_round_count * 2 / 3, "round_count={round_count}");
+        storm.client.restart_leader(HUB_SHARD);
+        storm.client.audit_state();
+        storm.client.broken_links.clear();
+        storm.client.run_until_idle();
+        assert_eq!(storm.count_remote_notifications(), WAITER_COUNT);
+    }
+}
+
+#[test]
+fn storm_finishes_while_foreground_work_saturates_the_hub_or_the_waiters() {
+    let quiet_round_count =
+        Storm::with_waiters(Wait::Hold, true, get_even_shard).measure_recovery();
+    for busy_shard in [HUB_SHARD, 3] {
+        let mut storm = Storm::with_waiters(Wait::Hold, true, get_even_shard);
+        let busy =
+            if busy_shard == HUB_SHARD { storm.hub } else { storm.spawn_component(busy_shard) };
+        storm.client.call_method::<()>(busy.root, "loop", ());
+        storm.upgrade_hub();
+        let round_count = storm.wait_for_retries(WAITER_COUNT);
+        assert!(round_count < 2 * quiet_round_count, "round_count={round_count}");
+    }
+}
+
+#[test]
+fn rejections_from_another_peer_do_not_starve_those_of_an_upgrade() {
+    let mut storm = Storm::new();
+    let subscription = Subscription { hub: storm.hub.root, wait: Wait::Hold, retries: true };
+    storm.add_waiters(3, subscription, 2000);
+    let [live, terminated] = [4, 4].map(|shard| storm.spawn_component(shard));
+    let arguments = TerminateArguments { reason: "test".into() };
+    storm.client.call_method::<()>(terminated.admin, TERMINATE, arguments);
+    let caller = storm.spawn_component(3).root;
+    storm.client.run_until_idle();
+    storm.client.call_method::<()>(caller, "loop", ());
+    storm.upgrade_hub();
+    // Each rejection of shard 4 is deferred, and the result that follows it ends the deferral.
+    for hub in [terminated.root, live.root].into_iter().cycle().take(50) {
+        let subscription = Subscription { hub, wait: Wait::Share, retries: false };
+        storm.client.submit_command(create_call(caller, "subscribe", (subscription, 1)));
+        storm.client.run_for(Duration::from_millis(10));
+    }
+    assert_eq!(storm.client.get_statistics(HUB_SHARD).retry_count, 2000);
+}
+
+#[test]
+fn fan_out_delays_no_other_settlement_timer_or_termination() {
+    for is_upgrade in [false, true] {
+        let mut storm = Storm::with_waiters(Wait::Follow, false, get_even_shard);
+        let [decider, terminated] = [HUB_SHARD; 2].map(|shard| storm.spawn_component(shard));
+        // The timer's component watches 100 results that follow another promise.
+        let subscription = Subscription { hub: decider.root, wait: Wait::Follow, retries: false };
+        let bystander = storm.add_waiters(HUB_SHARD, subscription, 100);
+        let monitor = storm.client.spawn_service(HUB_SHARD).root;
+        storm.client.call_method::<()>(monitor, "monitor", terminated.root);
+        storm.client.run_until_idle();
+        match is_upgrade {
+            true => storm.upgrade_hub(),
+            false => storm.client.call_method(storm.hub.root, "resolve", ()),
+        }
+        let count_local_notifications =
+            |storm: &Storm| storm.client.get_statistics(HUB_SHARD).notification_count;
+
+        let arguments = TerminateArguments { reason: "test".into() };
+        assert!(storm.count_call_rounds(terminated.admin, TERMINATE, arguments) <= 4);
+        assert!(storm.count_call_rounds(bystander, "set_timer", ()) <= 4);
+        storm.client.run_for(2 * ROUND_TIME);
+        assert_eq!(count_local_notifications(&storm), 2);
+        assert!(storm.count_call_rounds(decider.root, "resolve", ()) <= 4);
+        storm.client.run_for(3 * ROUND_TIME);
+        assert_eq!(count_local_notifications(&storm), 102);
+        assert!(storm.count_remote_notifications() < WAITER_COUNT / 4 * 3, "the fan-out has ended");
+
+        storm.client.restart_leader(HUB_SHARD);
+        storm.client.audit_state();
+        storm.client.run_until_idle();
+        assert_eq!(storm.count_remote_notifications(), WAITER_COUNT);
+        assert_eq!(read_log(&mut storm.client, bystander), ["fired"]);
+    }
+}
+
+#[test]
+fn proof_follows_the_fan_out_of_the_terminated_components_last_result() {
+    let mut storm = Storm::with_waiters(Wait::Follow, false, |_| HUB_SHARD);
+    let monitor = storm.client.spawn_service(3).root;
+    storm.client.call_method::<()>(monitor, "monitor", storm.hub.root);
+    storm.client.run_until_idle();
+    storm.client.call_method::<()>(storm.hub.root, "resolve", ());
+    let arguments = TerminateArguments { reason: "test".into() };
+    storm.client.submit_command(create_call(storm.hub.admin, TERMINATE, arguments));
+    storm.client.run_until(|cluster| cluster.get_statistics(3).notification_count == 1);
+    let statistics = storm.client.get_statistics(HUB_SHARD);
+    assert_eq!(statistics.notification_count + statistics.queued_event_count, WAITER_COUNT);
+}
