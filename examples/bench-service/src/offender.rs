@@ -13,6 +13,8 @@ const AMPLIFICATION_FACTOR: u64 = 10;
 #[derive(Default)]
 pub struct Offender {
     event_count: u64,
+    /// Seeds the blobs. They all differ, because the kernel stores equal ones once.
+    blob_count: u64,
     blobs: Map<u64, ByteBuf>,
     shared_result: Option<(Promise<ByteBuf>, Resolver<ByteBuf>)>,
     items: Queue<Vec<ItemRef>>,
@@ -52,10 +54,9 @@ impl Offender {
     }
 
     /// Sends `count` blobs, 4 MB in each delivery. Each is one event of `peer`.
-    pub fn send_blobs(&self, peer: OffenderRef, count: u64) {
-        for index in 0..count.min(BLOBS_PER_DELIVERY) {
-            peer.forward_blob(Self::get_ref(), 0, Some(create_bytes(count + index, BLOB_BYTES)))
-                .send();
+    pub fn send_blobs(&mut self, peer: OffenderRef, count: u64) {
+        for _ in 0..count.min(BLOBS_PER_DELIVERY) {
+            peer.forward_blob(Self::get_ref(), 0, Some(self.create_blob(BLOB_BYTES))).send();
         }
         if count > BLOBS_PER_DELIVERY {
             Self::get_ref().send_blobs(peer, count - BLOBS_PER_DELIVERY).send();
@@ -68,7 +69,7 @@ impl Offender {
         self.event_count += 1;
         for index in 0..count.min(AMPLIFICATION_FACTOR) {
             let share = (count - index).div_ceil(AMPLIFICATION_FACTOR);
-            let blob = Some(create_bytes(self.event_count + index, BLOB_BYTES));
+            let blob = Some(self.create_blob(BLOB_BYTES));
             peer.forward_blob(Self::get_ref(), share - 1, blob).send();
         }
     }
@@ -77,7 +78,8 @@ impl Offender {
     pub fn write_blobs(&mut self, count: u64) {
         self.event_count += 1;
         for key in 0..count {
-            self.blobs.insert(&key, create_bytes(self.event_count * count + key, 1_000_000));
+            let blob = self.create_blob(1_000_000);
+            self.blobs.insert(&key, blob);
         }
     }
 
@@ -92,7 +94,7 @@ impl Offender {
     /// A call that waits is one event.
     pub fn get_result(&mut self, byte_count: Option<u64>) -> Reply<ByteBuf> {
         match byte_count {
-            Some(byte_count) => Reply::from_value(create_bytes(byte_count, byte_count)),
+            Some(byte_count) => Reply::from_value(self.create_blob(byte_count)),
             None => {
                 self.event_count += 1;
                 Reply::from_promise(self.shared_result.get_or_insert_with(create_promise).0)
@@ -102,7 +104,7 @@ impl Offender {
 
     pub fn publish_result(&mut self, byte_count: u64) {
         if let Some((_, resolver)) = self.shared_result.take() {
-            resolver.resolve(create_bytes(byte_count, byte_count));
+            resolver.resolve(self.create_blob(byte_count));
         }
     }
 
@@ -121,13 +123,16 @@ impl Offender {
     }
 }
 
-/// Returns incompressible bytes.
-fn create_bytes(seed: u64, byte_count: u64) -> ByteBuf {
-    let mut bytes = vec![0; byte_count as usize];
-    let mut state = seed;
-    for word in bytes.chunks_exact_mut(8) {
-        state = state.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
-        word.copy_from_slice(&(state ^ state >> 32).to_le_bytes());
+impl Offender {
+    /// Returns incompressible bytes.
+    fn create_blob(&mut self, byte_count: u64) -> ByteBuf {
+        self.blob_count += 1;
+        let mut bytes = vec![0; byte_count as usize];
+        let mut state = self.blob_count;
+        for word in bytes.chunks_exact_mut(8) {
+            state = state.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
+            word.copy_from_slice(&(state ^ state >> 32).to_le_bytes());
+        }
+        bytes.into()
     }
-    bytes.into()
 }
