@@ -46,7 +46,6 @@ impl Kernel {
     pub(crate) fn unpark_delivery(&mut self, component: HolderId) -> Option<ActiveDelivery> {
         let delivery = self.executions.yielded.remove(&component)?;
         self.scheduler.set_executing(component, false);
-        self.wake_garbage_task();
         Some(delivery)
     }
 

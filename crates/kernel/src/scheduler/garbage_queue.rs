@@ -24,11 +24,13 @@ pub struct GarbageQueue {
     /// Empty whenever a batch is sealed.
     new_items: VecDeque<Garbage>,
     stored_count: u64,
+    /// The stored items after this many were postponed, for deliveries that have not ended yet.
+    unexamined_count: u64,
 }
 
 impl GarbageQueue {
     pub fn new(stored_count: u64) -> Self {
-        Self { new_items: VecDeque::new(), stored_count }
+        Self { new_items: VecDeque::new(), stored_count, unexamined_count: stored_count }
     }
 
     pub fn len(&self) -> u64 {
@@ -50,7 +52,7 @@ impl Kernel {
     }
 
     pub(crate) fn wake_garbage_task(&mut self) {
-        if self.garbage.stored_count > 0 {
+        if self.garbage.unexamined_count > 0 {
             let is_backlogged = self.is_garbage_backlogged();
             let class = if is_backlogged { WorkClass::Foreground } else { WorkClass::Garbage };
             self.wake_task(Task::for_shard(TaskKind::Garbage, class));
@@ -63,9 +65,13 @@ impl Kernel {
         let (end_ns, stored_count) =
             (self.store.get_cost_ns() + STEP_TIME_NS, self.garbage.stored_count);
         while let Some(garbage) = self.garbage.new_items.pop_front() {
-            match self.store.get_cost_ns() < end_ns && !self.is_garbage_postponed(&garbage) {
-                true => self.free_garbage(garbage),
-                false => self.store_garbage(garbage),
+            if self.is_garbage_postponed(&garbage) {
+                self.store_garbage(garbage);
+            } else if self.store.get_cost_ns() < end_ns {
+                self.free_garbage(garbage);
+            } else {
+                self.store_garbage(garbage);
+                self.garbage.unexamined_count = self.garbage.stored_count;
             }
         }
         if self.garbage.stored_count > stored_count {
@@ -75,8 +81,8 @@ impl Kernel {
     }
 
     pub(crate) fn run_garbage_step(&mut self) -> TaskState {
-        let mut postponed_count = 0;
-        while self.garbage.stored_count > postponed_count {
+        while self.garbage.unexamined_count > 0 {
+            self.garbage.unexamined_count -= 1;
             let index = pop_reusable_index(&mut self.store.get_header_mut().garbage);
             let garbage = index.and_then(|index| self.store.remove(GarbageKey(index)));
             let garbage = garbage.expect("garbage queue is dense");
@@ -84,7 +90,6 @@ impl Kernel {
             if self.is_garbage_postponed(&garbage) {
                 self.store.add_cost(POSTPONEMENT_COST_NS);
                 self.store_garbage(garbage);
-                postponed_count += 1;
             } else {
                 self.free_garbage(garbage);
             }
@@ -99,6 +104,7 @@ impl Kernel {
     /// Frees entries between two long deliveries of `component`, so that they cannot wait for ever.
     pub(crate) fn release_postponed_garbage(&mut self, component: HolderId) {
         if self.garbage.stored_count > 0 && !self.executions.yielded.contains_key(&component) {
+            self.garbage.unexamined_count = self.garbage.stored_count;
             self.scheduler.renew_step_budget(self.read_usage());
             self.run_garbage_step();
         }

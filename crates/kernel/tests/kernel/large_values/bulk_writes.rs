@@ -54,6 +54,13 @@ fn run_writer(guest: &mut Guest, event: Event) -> GuestResult {
                 guest.run_syscall(Syscall::SetTimer { delay_us: 0, handler, context })?;
             }
         }
+        "write_small" => {
+            for index in 0..2000_u16 {
+                let key = index.to_be_bytes().to_vec().into();
+                let record = to_record((index, "x".repeat(5000)));
+                guest.run_syscall(Syscall::PutEntry { collection, key, record })?;
+            }
+        }
         "fire" => rounds.push(read_round(&Record { schema_version: 1, value: arguments }, 200)),
         "read" => {
             let mut start = Vec::new();
@@ -95,7 +102,7 @@ fn start_writer() -> (Client, Spawned) {
     let mut config = vatwork_kernel::KernelConfig::default();
     config.body_sharing.spills_records = true;
     let mut client = Client::with_config(1, config);
-    let manifest = create_manifest(&["write", "read", "guess"], &["fire"], 1);
+    let manifest = create_manifest(&["write", "write_small", "read", "guess"], &["fire"], 1);
     let module = client.engine.register_module(manifest, run_writer);
     let writer = from_value(&client.try_spawn(1, module, ()).unwrap());
     (client, writer)
@@ -165,4 +172,14 @@ fn guest_cannot_use_the_name_of_a_spilled_body() {
         }
     }
     verify_round(&mut client, writer, 1);
+}
+
+#[test]
+fn shard_has_no_work_while_a_spilling_delivery_waits_for_replication() {
+    let (mut client, writer) = start_writer();
+    client.submit_command(create_call(writer.root, "write_small", ()));
+    client.run_until(|cluster| count_bodies(cluster) > 500);
+    (0..200).for_each(|_| client.run_slice(1));
+    let now = client.now.monotonic;
+    assert!(client.get_shard(1).kernel.get_work_deadline().is_none_or(|time| time > now));
 }
