@@ -208,6 +208,11 @@ impl Kernel {
     fn send_comparison(&mut self, destination: ShardId, comparison: Comparison) {
         let expects_reply = matches!(comparison, Comparison::Query { .. });
         let payload = encode(&(COMPARISON_VERSION, comparison)).into();
-        self.outputs.push(Some(Output::Frame { destination, payload, expects_reply }));
+        self.outputs.push(Some(Output::Frame {
+            destination,
+            payload,
+            expects_reply,
+            is_background: false,
+        }));
     }
 }

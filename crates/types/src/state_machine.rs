@@ -82,6 +82,8 @@ pub enum Output {
         payload: Bytes,
         /// Whether `destination` will acknowledge the frame. If so, the host probes a silent peer.
         expects_reply: bool,
+        /// No caller waits for the frame, so the host can hold it longer to fill a packet.
+        is_background: bool,
     },
     /// Asks the host to fetch a module from the registry. The host retries until it has an answer.
     FetchModule(ModuleHash),

@@ -181,8 +181,7 @@ impl Host {
     ) {
         match output {
             Output::Response { reply_to, response } => self.send_response(now, reply_to, response),
-            Output::Frame { destination, payload, expects_reply } => {
-                let is_background = !expects_reply;
+            Output::Frame { destination, payload, expects_reply, is_background } => {
                 self.route_input(
                     now,
                     destination,

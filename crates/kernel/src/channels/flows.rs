@@ -16,7 +16,7 @@ use crate::{
     Kernel,
     identity::{HolderId, Identity, Message, Resolver, Sender},
     promises::get_outcome_bytes,
-    quota::{get_message_charge, get_value_bytes},
+    quota::{SPAWN_BYTES, get_message_charge, get_value_bytes},
     scheduler::{Task, TaskKind, TaskState, WorkClass},
     storage::{
         rows::push_index,
@@ -91,7 +91,8 @@ impl Flow {
 }
 
 pub fn get_message_bytes(message: &Message) -> u64 {
-    ITEM_BYTES + get_value_bytes(&message.arguments)
+    let fixed_bytes = if message.target == Identity::Spawner { SPAWN_BYTES } else { ITEM_BYTES };
+    fixed_bytes + get_value_bytes(&message.arguments)
 }
 
 pub fn get_result_bytes(outcome: &Outcome<Identity>) -> u64 {

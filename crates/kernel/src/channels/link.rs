@@ -6,7 +6,7 @@ use bytes::Bytes;
 use vatwork_types::MonotonicTime;
 
 use super::{
-    deferral::{MAX_DEFERRABLE_SEGMENT_LENGTH, count_deferrable_events},
+    deferral::{MAX_DEFERRABLE_SEGMENT_LENGTH, count_deferrable_events, is_deferrable},
     frame::{Item, Signals},
     window::{Share, Window},
 };
@@ -87,6 +87,8 @@ pub struct Link {
     awaited_inbound_end: Option<u64>,
     /// For the next frame.
     signals: Signals,
+    /// A caller may wait for something that is not sent yet.
+    has_foreground_work: bool,
 }
 
 impl Link {
@@ -97,7 +99,7 @@ impl Link {
             for window in &mut link.windows {
                 window.reserve_bytes(last_sequence, None, byte_count);
             }
-            link.prompt_ack_end = link.outbox.end;
+            (link.prompt_ack_end, link.has_foreground_work) = (link.outbox.end, true);
         }
         link
     }
@@ -156,6 +158,8 @@ impl Link {
         *chunk_bytes += item.get_chunk_bytes();
         summary.senders.extend(sender.filter(|sender| summary.senders.last() != Some(sender)));
         *deferrable_item_count += count_deferrable_events(item);
+        self.has_foreground_work |=
+            !(item.is_lazy() || is_deferrable(item) || matches!(item, Item::Charge(..)));
         payload.len() - previous_length
     }
 
@@ -242,6 +246,7 @@ impl Link {
     /// Treats every segment in transit as lost. Returns whether there was one.
     pub fn restart_transmission(&mut self) -> bool {
         let had_segments = !self.in_transit.is_empty();
+        self.has_foreground_work |= had_segments;
         self.in_transit.clear();
         (self.in_transit_bytes, self.retransmit_time) = (0, None);
         had_segments
@@ -275,6 +280,13 @@ impl Link {
 
     pub fn is_busy(&self) -> bool {
         self.unacknowledged_bytes >= BUSY_LINK_BYTES
+    }
+
+    /// Whether no caller waits for the frame that was just built.
+    pub fn end_frame(&mut self) -> bool {
+        let is_background = !self.has_foreground_work;
+        self.has_foreground_work &= self.can_transmit();
+        is_background
     }
 
     pub fn get_signals_mut(&mut self) -> &mut Signals {

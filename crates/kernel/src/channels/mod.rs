@@ -247,7 +247,13 @@ impl Kernel {
             self.channels.lazy_peers.remove(&peer);
             let frame = self.build_frame(peer);
             let (payload, expects_reply) = (frame.to_bytes(), frame.expects_reply());
-            self.outputs.push(Some(Output::Frame { destination: peer, payload, expects_reply }));
+            let is_background = self.channels.get_link_mut(peer).end_frame();
+            self.outputs.push(Some(Output::Frame {
+                destination: peer,
+                payload,
+                expects_reply,
+                is_background,
+            }));
         }
     }
 
