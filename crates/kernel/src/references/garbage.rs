@@ -8,7 +8,7 @@ use crate::{
     identity::HolderId,
     names::has_ended,
     storage::{
-        KeyRange,
+        Key, KeyRange,
         rows::{Collection, Garbage, RecordRole, Referent},
         schema::{ElementKey, EntryKey, ResultKey},
     },
@@ -77,8 +77,13 @@ impl Kernel {
     }
 
     fn free_elements(&mut self, holder: HolderId, collection: Collection, mut range: KeyRange) {
-        for (key, record) in self.store.scan_bounded_page::<ElementKey>(&mut range, PAGE_ROW_COUNT)
-        {
+        let page = self.store.scan_bounded_page::<ElementKey>(&mut range, PAGE_ROW_COUNT);
+        for (index, (key, record)) in page.into_iter().enumerate() {
+            // A row can hold thousands of names, so the page may end early.
+            if index > 0 && !record.value.slots.is_empty() && !self.has_step_budget() {
+                range.start = key.to_bytes();
+                break;
+            }
             self.recount_record(holder, collection.get_element_role(&key.3), Some(&record), None);
             self.store.delete(key);
         }

@@ -20,6 +20,8 @@ use crate::{
 
 const PAGE_ROW_COUNT: usize = 256;
 const MAX_LOADED_COUNT: usize = 4096;
+/// Most due timers that wait in memory for their components' tasks.
+const MAX_HELD_COUNT: usize = 65_536;
 /// Keeps the deadline of a very long timer within the range of the host's clock.
 const MAX_SLEEP: Duration = Duration::from_secs(3600);
 
@@ -134,13 +136,15 @@ impl Kernel {
         Some(self.clock.to_monotonic(time_us).clamp(now, now + MAX_SLEEP))
     }
 
+    /// Each component fires its timers in a task of its own, so another's need only be read first.
     pub(crate) fn run_alarm_step(&mut self) -> TaskState {
         // Early frames may hold messages that were sent in time while the shard had no leader.
         while self.is_serving()
-            && let Some(id) = self.pop_due_alarm()
+            && let Some(id @ (_, holder, _)) = self.pop_due_alarm()
         {
-            if !self.hold_timer(id) {
-                self.fire_alarm(id);
+            match holder.is_session {
+                true => self.fire_alarm(id),
+                false => self.hold_timer(id),
             }
             if !self.has_step_budget() {
                 return TaskState::Ready;
@@ -166,7 +170,8 @@ impl Kernel {
             index.load_first_alarms(&mut self.store);
             index.loaded.first().copied().filter(|(time_us, ..)| *time_us <= now_us)
         });
-        let id @ (_, holder, _) = component_alarm.into_iter().chain(session_alarm).min()?;
+        let has_room = self.alarms.settlement_barrier.get_held_timer_count() < MAX_HELD_COUNT;
+        let id @ (_, holder, _) = component_alarm.filter(|_| has_room).or(session_alarm)?;
         self.alarms.get_index_mut(holder).loaded.take(&id)
     }
 }

@@ -59,11 +59,16 @@ pub struct SettlementBarrier {
     reaches: BTreeSet<(Reach, u64, PromiseId)>,
     /// In order. No queue is empty.
     held_timers: FxHashMap<HolderId, VecDeque<HeldTimer>>,
+    held_timer_count: usize,
     /// The origin that the first held timer of a component waits for.
     waiting_components: BTreeSet<(u64, HolderId)>,
 }
 
 impl SettlementBarrier {
+    pub fn get_held_timer_count(&self) -> usize {
+        self.held_timer_count
+    }
+
     pub fn find_oldest_origin(&self, origin_end: u64) -> Option<u64> {
         self.cascade_sizes.keys().next().copied().filter(|origin| *origin < origin_end)
     }
@@ -130,15 +135,10 @@ impl Kernel {
         }
     }
 
-    /// Returns false if the due `alarm` can fire at once. Otherwise its component's task fires it.
-    pub(super) fn hold_timer(&mut self, alarm @ (_, component, _): AlarmId) -> bool {
+    /// Hands the due `alarm` to its component's task.
+    pub(super) fn hold_timer(&mut self, alarm @ (_, component, _): AlarmId) {
         let barrier = &mut self.alarms.settlement_barrier;
-        let is_unobstructed = barrier.settlements.is_empty()
-            && !barrier.held_timers.contains_key(&component)
-            && self.deferred.count_messages(component) == 0;
-        if is_unobstructed || component.is_session {
-            return false;
-        }
+        barrier.held_timer_count += 1;
         let (origin_end, arrival_end) =
             (self.settlements.get_origin_end(), self.deferred.get_arrival_end());
         let timers = barrier.held_timers.entry(component).or_default();
@@ -146,7 +146,6 @@ impl Kernel {
         if timers.len() == 1 {
             self.wake_task(get_timer_task(component));
         }
-        true
     }
 
     pub(crate) fn run_held_timer_step(&mut self, component: HolderId) -> TaskState {
@@ -167,6 +166,7 @@ impl Kernel {
         }
         let timers = barrier.held_timers.get_mut(&component).expect("a timer is held");
         timers.pop_front();
+        barrier.held_timer_count -= 1;
         let has_more = !timers.is_empty();
         if !has_more {
             barrier.held_timers.remove(&component);

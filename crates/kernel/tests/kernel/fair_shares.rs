@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use vatwork_abi::{codec::Slot, *};
+use vatwork_types::state_machine::{LeaderStateMachine, SliceBudget};
 
-use crate::support::*;
+use crate::{channels::read_log, support::*};
 
 /// `write` replaces its root's record by that many bytes, and `loop` calls itself for ever, after
 /// yielding that many times. `flood` sends 2,000 `spin` messages, each of which yields once if told to.
@@ -104,4 +105,56 @@ fn call_is_served_in_the_next_round_beside_more_looping_components_than_fit_in_o
             1
         );
     }
+}
+
+#[test]
+fn timer_does_not_wait_for_the_earlier_timers_of_another_component_to_fire() {
+    let mut client = Client::new(1);
+    let [offender, bystander] = [1, 1].map(|shard| client.spawn_service(shard).root);
+    client.call_method::<()>(offender, "set_timers", vec![1_000_000; 20_000]);
+    client.call_method::<()>(bystander, "set_timers", [1_000_000]);
+    client.advance_time(Duration::from_secs(2));
+    assert!((0..1000).any(|_| !read_log(&mut client, bystander).is_empty()));
+    let statistics = client.get_statistics(1);
+    let fired_count = statistics.notification_count + statistics.queued_event_count;
+    assert!(fired_count < 15_000, "fired_count={fired_count}");
+}
+
+#[test]
+fn dropped_collection_of_many_names_is_freed_in_short_steps() {
+    let mut client = Client::new(1);
+    let manifest = create_manifest(&["fill", "drop"], &[], 1);
+    let module = client.engine.register_module(manifest, |guest, event| {
+        let mut collection = None;
+        if matches!(event, Event::Message { method, .. } if method == "fill") {
+            let schema = Some("entry".into());
+            let name = guest.obtain_name(Syscall::CreateCollection {
+                durability: Durability::Durable,
+                schema,
+            })?;
+            for index in 0..64u8 {
+                let promises = (0..100).map(|_| create_promise(guest).map(|(name, _)| Slot(name)));
+                let record = to_record(promises.collect::<GuestResult<Vec<_>>>()?);
+                let key = vec![index].into();
+                guest.run_syscall(Syscall::PutEntry { collection: name, key, record })?;
+            }
+            collection = Some(Slot(name));
+        }
+        let record = to_record(collection);
+        guest.run_syscall(Syscall::WriteObject { object: guest.root, record })?;
+        Ok(Completion::Return(Value::null()))
+    });
+    let root = from_value::<services::Spawned>(&client.try_spawn(1, module, ()).unwrap()).root;
+    client.call_method::<()>(root, "fill", ());
+    client.run_until_idle();
+    client.get_shard(1).kernel.release_caches();
+    client.submit_command(create_call(root, "drop", ()));
+    for _ in 0..30 {
+        let now = client.now;
+        let report = client.get_shard(1).kernel.run_slice(now, SliceBudget::TURN);
+        let cost = report.foreground_cost + report.background_cost;
+        assert!(cost < Duration::from_millis(4), "report={report:?}");
+    }
+    client.run_until_idle();
+    assert_eq!(client.inspect_owner(root).tables.import_count, 0);
 }
