@@ -69,9 +69,7 @@ impl Kernel {
         if transaction.get_staged_bytes() <= sharing.max_unspilled_bytes {
             return false;
         }
-        let min_record_bytes =
-            if sharing.spills_records { sharing.min_body_bytes } else { usize::MAX };
-        let remaining_records = changes.list_large_records(min_record_bytes);
+        let remaining_records = changes.list_large_records(sharing.min_body_bytes);
         if !remaining_records.is_empty() || !changes.bodies.is_empty() {
             let spill = Spill { remaining_records, body_names: FxHashSet::default() };
             transaction.spill = Some(Box::new(spill));

@@ -47,6 +47,7 @@ impl Simulation {
         };
         if seed % 3 == 1 {
             (config.body_sharing.min_body_bytes, config.body_sharing.chunk_bytes) = (1, 16);
+            config.body_sharing.max_unspilled_bytes = seed as usize % 2 * 100_000;
         }
         let mut client = Client::with_config(SHARD_COUNT, config);
         let observations = Rc::<RefCell<Observations>>::default();

@@ -36,19 +36,13 @@ pub struct BodySharing {
     pub chunk_bytes: u32,
     /// A delivery that has staged more stores its large bodies before it commits.
     pub max_unspilled_bytes: usize,
-    pub spills_records: bool,
 }
 
 impl Default for BodySharing {
     fn default() -> Self {
         // A delivery with one body of any size commits at once.
         let max_unspilled_bytes = MAX_BODY_BYTES + (64 << 10);
-        Self {
-            min_body_bytes: 4 << 10,
-            chunk_bytes: 64 << 10,
-            max_unspilled_bytes,
-            spills_records: false,
-        }
+        Self { min_body_bytes: 4 << 10, chunk_bytes: 64 << 10, max_unspilled_bytes }
     }
 }
 

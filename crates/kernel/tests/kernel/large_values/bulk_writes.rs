@@ -99,9 +99,7 @@ fn run_writer(guest: &mut Guest, event: Event) -> GuestResult {
 }
 
 fn start_writer() -> (Client, Spawned) {
-    let mut config = vatwork_kernel::KernelConfig::default();
-    config.body_sharing.spills_records = true;
-    let mut client = Client::with_config(1, config);
+    let mut client = Client::new(1);
     let manifest = create_manifest(&["write", "write_small", "read", "guess"], &["fire"], 1);
     let module = client.engine.register_module(manifest, run_writer);
     let writer = from_value(&client.try_spawn(1, module, ()).unwrap());
