@@ -50,17 +50,10 @@ pub struct KernelConfig {
     /// What one sender can have queued for one target. A channel's windows are parts of it.
     pub flow_credit_bytes: u64,
 
-    /// Client commands are refused while their target has this many queued events.
-    pub max_component_queue_length: u64,
-    /// Client commands to a busy component are refused while the shard has this many queued
-    /// events.
-    pub max_shard_queue_length: u64,
-    /// A message that would wait for more turns than this slows the clients upstream of its sender.
-    pub congestion_turn_count: u64,
-    /// The shard is overloaded once messages have waited longer than `max_queue_delay` throughout
-    /// `max_burst_duration`. It then refuses the calls that cause such delays.
-    pub max_queue_delay: Duration,
-    pub max_burst_duration: Duration,
+    /// Most messages that a client can pipeline on one promise.
+    pub max_promise_queue_length: u64,
+    /// A client's call is refused once the queues that it would join hold this much in sum.
+    pub queue_budget_bytes: u64,
     /// Quota: the messages that one sender can queue at one component before it is throttled.
     pub sender_queue_quota: u64,
     /// How long a sender pauses for each message above its quota. Zero disables throttling.
@@ -101,11 +94,8 @@ impl Default for KernelConfig {
             lazy_frame_delay: Duration::from_millis(100),
             retransmit_timeout: Duration::from_millis(400),
             flow_credit_bytes: 1 << 20,
-            max_component_queue_length: 16_384,
-            max_shard_queue_length: 65_536,
-            congestion_turn_count: 4096,
-            max_queue_delay: Duration::from_millis(100),
-            max_burst_duration: vatwork_types::burst::MAX_BURST_DURATION,
+            max_promise_queue_length: 16_384,
+            queue_budget_bytes: 24 << 20,
             sender_queue_quota: 4096,
             throttle_delay: Duration::from_micros(500),
             max_rejection_backoff: Duration::from_secs(1),

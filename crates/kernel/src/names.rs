@@ -7,6 +7,7 @@
 //! A local name's `counter` is `lifetime << 44 | serial`. The lifetime is the incarnation that a
 //! transient object or a resolver belongs to, and 0 otherwise. An abandoned object is therefore
 //! recognised from its name alone, and the sweeper leaves no row behind for it.
+//! A session has no incarnations, so its names hold their order group in those bits.
 
 use rustc_hash::FxHashMap;
 use vatwork_abi::{Incarnation, LocalName, NameKind};
@@ -14,7 +15,7 @@ use vatwork_types::ShardId;
 
 use crate::identity::{HolderId, PromiseId};
 
-const SERIAL_BITS: u32 = 44;
+const SERIAL_BITS: u32 = vatwork_types::session::ORDER_GROUP_SHIFT;
 /// A new epoch starts here, which leaves 2^43 names for the time that it takes to commit.
 const RENEWAL_SERIAL: u64 = 1 << (SERIAL_BITS - 1);
 /// Bounds the table of serials at about 2 MiB. See `journal/repeated-runs.md`.

@@ -31,6 +31,23 @@ pub const REJECTION_PAGE_LENGTH: u64 = 64;
 
 // Many shards get their pages at the same time.
 const _: () = assert!(RETRY_WINDOW_LENGTH >= 64 * REJECTION_PAGE_LENGTH);
+/// Admission refuses a method for at most this long before it lets a call measure its queues again.
+pub const MAX_REFUSAL_DURATION: Duration = Duration::from_secs(1);
+/// For how long a method that has sent to an overloaded queue is expected to do so again.
+pub const FEEDER_LIFETIME: Duration = Duration::from_secs(10);
+/// A new leader treats a queue of this length as overloaded from the start.
+pub const MIN_INHERITED_QUEUE_LENGTH: u64 = 256;
+/// What a stored message adds to a call's `QueueState::byte_count`: for being in the call's target,
+/// and in addition for being in the call's own lane. Its body counts toward a storage quota instead.
+pub const INBOX_MESSAGE_BYTES: u64 = 256;
+pub const LANE_MESSAGE_BYTES: u64 = 1280;
+/// The delivery time that pays for serving one request ahead of its turn, and for each of its bytes.
+/// That costs about a tenth as much, which bounds what acknowledgements and refusals can displace.
+pub const EARLY_REQUEST_NS: u64 = 100_000;
+pub const EARLY_REQUEST_BYTE_NS: u64 = 50;
+pub const MAX_REQUEST_CREDIT_NS: u64 = 32 * EARLY_REQUEST_NS;
+
+const _: () = assert!(FEEDER_LIFETIME.as_millis() > 2 * MAX_REFUSAL_DURATION.as_millis());
 // Both limits of a step give it about the same cost.
 const _: () = assert!((STEP_BYTES * BYTE_COST_NS).abs_diff(STEP_TIME_NS) < STEP_TIME_NS / 2);
 // A window holds several steps, so that they overlap with their commits.

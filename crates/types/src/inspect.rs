@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use vatwork_abi::{Incarnation, LocalName, LogLevel, Manifest, ModuleHash, Value};
 
-use crate::{ComponentId, SessionId, TokenId, TraceId};
+use crate::{ComponentId, SessionId, TokenId, TraceId, overload::Cause};
 
 /// Each variant is answered by the [`Report`] variant of the same name. Lists are paged: pass the
 /// last element's identifier as `after`, until a page is empty.
@@ -120,6 +120,9 @@ pub struct ShardStatistics {
     pub upgrade_count: u64,
     pub upgrade_rejection_count: u64,
     pub overload_refusal_count: u64,
+    /// The same by cause, without the causes that have not occurred.
+    #[serde(default)]
+    pub overload_refusal_counts: BTreeMap<Cause, u64>,
     /// Of `message_count`, those sent in response to a rejection.
     pub retry_count: u64,
     /// Rejections withheld by back-off.
@@ -135,6 +138,13 @@ pub struct ShardStatistics {
     pub pending_sweep_count: u64,
     /// What each component can use at present. It falls as the replicas' disks fill.
     pub storage_quota_bytes: u64,
+}
+
+impl ShardStatistics {
+    pub fn count_refusal(&mut self, cause: Cause) {
+        self.overload_refusal_count += 1;
+        *self.overload_refusal_counts.entry(cause).or_default() += 1;
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -91,6 +91,14 @@ fn compare_session_sums(shard: ShardId, reader: &dyn StateReader) -> Vec<String>
         }
     });
     let mut mismatches = describe_differences("result_bytes", differences);
+    visit_rows(reader, |SequenceBitsKey(holder, index), bits| {
+        let session = reader.get(&SessionKey(holder).to_bytes()).map(|row| decode::<Session>(&row));
+        let end = 64 * index + u64::from(u64::BITS - bits.leading_zeros());
+        if session.is_none_or(|session| end <= session.next_sequence + 1) {
+            let session = holder.to_session(shard);
+            mismatches.push(format!("session={session} has stale sequence_bits at index={index}"));
+        }
+    });
     let mut stored_accounts = BTreeMap::new();
     visit_rows(reader, |ClientAccountKey(client), row| stored_accounts.extend([(client, row)]));
     if stored_accounts != accounts {

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use vatwork_abi::{Outcome, Value};
 
 use crate::{
+    flow_control::downstream::{Level, LevelKey},
     identity::{HolderId, Identity, Message, PromiseId, iter_outcome_slots},
     lifecycle::rejections::RejectionPage,
     promises::{
@@ -144,8 +145,8 @@ pub struct Signals {
     pub quota_queries: Vec<HolderId>,
     /// The sender and weight of each message that arrived above its quota.
     pub throttled_senders: Vec<(HolderId, u32)>,
-    /// The holder and weight of each mark of [`crate::flow_control::congestion`].
-    pub marked_senders: Vec<(HolderId, u8)>,
+    /// See [`crate::flow_control::downstream`].
+    pub levels: BTreeMap<LevelKey, Level>,
     pub trees: Vec<TreeSignal>,
 }
 

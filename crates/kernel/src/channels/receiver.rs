@@ -30,8 +30,10 @@ impl Kernel {
         if frame.signals.has_gap {
             self.channels.restart_transmission(peer);
         }
-        for (sender, weight) in frame.signals.marked_senders {
-            self.add_congestion_mark(sender, weight);
+        for (key, level) in frame.signals.levels {
+            if key.0.component.shard == peer {
+                self.downstream.set_level(key, level, self.now.monotonic);
+            }
         }
         for (sender, weight) in frame.signals.throttled_senders {
             self.add_throttle_delay(sender, weight);

@@ -3,6 +3,7 @@
 
 use crate::{
     Kernel,
+    flow_control::requests::count_foreground_messages,
     identity::{HolderId, Message},
     quota::get_message_charge,
     scheduler::LaneClass,
@@ -59,7 +60,8 @@ impl Kernel {
             self.scheduler.open_inbox(component, || self.store.get_owners(component));
             let bounds = self.store.get(LaneKey(component, lane)).expect("lane was just loaded");
             let length = (bounds.events.end - bounds.events.start) as i64;
-            self.overload.inherit_lane(component, lane, &bounds.events);
+            let message_count = count_foreground_messages(lane, bounds);
+            self.admission.inherit_lane(component, message_count, self.now.monotonic);
             self.scheduler.update_lane(
                 component,
                 lane,
@@ -87,12 +89,15 @@ impl Kernel {
         let is_retry = message.is_some_and(|message| message.retry.length > 0);
         self.scheduler.open_inbox(component, || self.store.get_owners(component));
         let bounds = self.store.get_slot(LaneKey(component, lane)).get_or_insert_default();
-        let old_class = classify_lane(lane, bounds);
+        let (old_class, old_count) =
+            (classify_lane(lane, bounds), count_foreground_messages(lane, bounds));
         let index = push_index(&mut bounds.events);
         if !is_retry {
             bounds.foreground_end = index + 1;
         }
         self.scheduler.update_lane(component, lane, (old_class, classify_lane(lane, bounds)), 1);
+        let new_count = count_foreground_messages(lane, bounds);
+        self.admission.update_lane(component, (old_count, new_count), self.now.monotonic);
         let lane_length = index + 1 - bounds.events.start;
         match lane {
             Lane::Timers => self.order_timer(component, index),
@@ -100,7 +105,7 @@ impl Kernel {
         }
         if let Some(message) = message {
             self.enforce_sender_quota(component, message, lane_length);
-            self.signal_congestion(component, lane, index, message);
+            self.signal_levels(component, new_count, message);
             self.add_charge(get_message_charge(message));
         }
         self.store.insert(EventKey(component, lane, index), event);
@@ -111,11 +116,13 @@ impl Kernel {
             self.store.get_component_mut(component).trapped_lane = None;
         }
         let bounds = self.store.get_mut(LaneKey(component, lane)).expect("lane is not empty");
-        let old_class = classify_lane(lane, bounds);
+        let (old_class, old_count) =
+            (classify_lane(lane, bounds), count_foreground_messages(lane, bounds));
         let index = bounds.events.next().expect("stored lane is not empty");
         let new_class = classify_lane(lane, bounds);
         self.scheduler.update_lane(component, lane, (old_class, new_class), -1);
-        self.overload.finish_sample(component, lane, index);
+        let new_count = count_foreground_messages(lane, bounds);
+        self.admission.update_lane(component, (old_count, new_count), self.now.monotonic);
         if new_class.is_none() {
             self.store.delete(LaneKey(component, lane));
             if lane == Lane::Timers {

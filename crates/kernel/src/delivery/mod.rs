@@ -249,6 +249,7 @@ impl Kernel {
         let rejection = match result {
             Ok(transaction) => {
                 let event = self.pop_event(component, lane);
+                self.record_feeder(component, &event, &transaction);
                 self.commit_transaction(transaction);
                 return self.release_event(component, event);
             }

@@ -1,4 +1,4 @@
-//! Throttles the senders of excess work: refusal at ingress, sender quotas and rejection back-off.
+//! Throttles the senders of excess work: sender quotas and rejection back-off.
 //!
 //! A throttled component's own inbox grows, which throttles its senders in turn, until clients are
 //! refused. Every delay is capped, so a cycle of components cannot deadlock.
@@ -10,15 +10,15 @@ use vatwork_types::{ComponentId, MonotonicTime};
 
 use crate::{
     Kernel,
-    channels::flows::{Destination, Flow, ITEM_BYTES},
     flow_control::pruning::Pruner,
-    identity::{HolderId, Identity, Message, RetryChain, Sender},
+    identity::{HolderId, Message, RetryChain, Sender},
     storage::rows::Lane,
 };
 
 const MAX_THROTTLE_PAUSE: Duration = Duration::from_secs(1);
 /// A queue this short is not the cause of an overload.
 const SHORT_QUEUE_LENGTH: u64 = 64;
+const FULL_INBOX_LENGTH: u64 = 16_384;
 /// A message counts once more toward its sender's quota for each multiple of this in its size.
 const QUOTA_UNIT_BYTES: usize = 4096;
 /// A call and this many retries of it are rejected without delay.
@@ -89,33 +89,6 @@ impl Kernel {
         self.store.get_unapplied_bytes() > self.config.max_unapplied_bytes
     }
 
-    /// Whether a client's message to `target` is to be refused. Administration never is.
-    pub(crate) fn is_target_overloaded(&mut self, session: HolderId, target: Identity) -> bool {
-        let component_limit = self.config.max_component_queue_length;
-        match target {
-            Identity::Object(_) | Identity::Promise(_) if self.is_disk_exhausted() => true,
-            Identity::Object(object) if object.owner.shard == self.shard => {
-                let length = self.scheduler.get_queue_length(object.owner.into());
-                let is_shard_full =
-                    self.scheduler.get_total_queue_length() >= self.config.max_shard_queue_length;
-                length >= component_limit
-                    || (is_shard_full && length >= SHORT_QUEUE_LENGTH)
-                    || self.congestion_marks.take_refusal(object.owner.into(), self.now.monotonic)
-            }
-            Identity::Object(object) => {
-                let (peer, destination) =
-                    (object.owner.shard, Destination::Component(object.owner.into()));
-                let backlog = self.get_flow_backlog(Flow { sender: session, peer, destination });
-                backlog.is_some_and(|(byte_count, _)| byte_count > component_limit * ITEM_BYTES)
-            }
-            Identity::Promise(promise) => {
-                let messages = &self.store.get_promise(promise).messages;
-                messages.end - messages.start >= component_limit
-            }
-            _ => false,
-        }
-    }
-
     /// The sender of `message` now has `lane_length` messages queued at `component`. They are
     /// assumed to have its size.
     pub(crate) fn enforce_sender_quota(
@@ -127,7 +100,7 @@ impl Kernel {
         let (sender, weight) = (message.sender, get_message_weight(message));
         let exceeds_quota = lane_length * u64::from(weight) > self.config.sender_queue_quota;
         let fills_inbox = lane_length > SHORT_QUEUE_LENGTH
-            && self.scheduler.get_queue_length(component) > self.config.max_component_queue_length;
+            && self.scheduler.get_queue_length(component) > FULL_INBOX_LENGTH;
         // A session of this shard is refused at ingress instead.
         let is_local_session = sender.shard == self.shard && sender.holder.is_session;
         if (exceeds_quota || fills_inbox) && !is_local_session {

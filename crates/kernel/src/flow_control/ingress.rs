@@ -1,210 +1,306 @@
-//! Clients' requests that wait in memory until the shard can deliver them.
+//! Clients' requests that wait in memory until their target can take them.
 //!
 //! A call that is delivered in the batch that admits it writes only its effects. One that stays in
 //! an inbox also writes and later deletes its message, promise and pending result, which triples its
-//! cost. So a busy shard admits requests no faster than it delivers them, and sessions take turns.
-//! A waiting request is unacknowledged, so losing it is safe. See `journal/ingress-queue.md`.
+//! cost. So each request waits for a turn of its *owner*, normally its target, and the sessions
+//! that call one target take turns. A waiting request is unacknowledged, so losing it is safe.
+//! See `journal/ingress-queue.md`.
 
-use std::{collections::VecDeque, time::Duration};
+use std::collections::VecDeque;
 
 use rustc_hash::FxHashMap;
 use vatwork_types::{
-    SessionId, TokenId,
-    request::{Principal, ReplyAddress, Response, ShardRequest},
-    session::{CommandId, SessionOperation},
+    ComponentId, MonotonicTime, SessionId, TokenId,
+    request::{Principal, ReplyAddress, ShardRequest},
 };
 
 use crate::{
-    Kernel,
-    session::{OVERLOADED, RequestContext},
+    identity::HolderId,
+    tuning::{EARLY_REQUEST_NS, MAX_REQUEST_CREDIT_NS},
 };
 
-/// Requests admitted in each slice however busy the shard is.
-const GUARANTEED_REQUEST_COUNT: usize = 8;
-/// A request counts once more for each multiple of this in its payload, which an inbox row repeats.
-const BYTES_PER_CREDIT: usize = 2 << 10;
-/// Fewer runnable components than this do not delay a request to an idle one.
-const MAX_RUNNABLE_COMPONENT_COUNT: usize = 8;
-/// Beyond this, only sessions with short queues are accepted, and beyond twice this, none.
-const MAX_WAITING_BYTES: usize = 8 << 20;
-const SHORT_QUEUE_BYTES: usize = 32 << 10;
-/// A session with a shorter queue does not cause an overload, so its calls are not shed.
-const SHORT_QUEUE_LENGTH: usize = 8;
-/// Shedding a cheap call costs nearly as much as delivering it, so it cannot shorten the queue. It
-/// only tells the client to send less, and more of it in a slice would displace deliveries.
-const MAX_OVERDUE_REQUEST_COUNT: usize = 24;
-/// After a slice that admitted more requests than this, the calls are cheap, and one is shed.
-const CHEAP_SLICE_REQUEST_COUNT: usize = 2 * MAX_OVERDUE_REQUEST_COUNT;
+/// Which of its session's requests must be served before a request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Order {
+    /// Only the earlier ones for its target, or without a target if it has none.
+    Unordered,
+    /// Those, and the earlier ones with the order `Session`.
+    Target,
+    /// All earlier ones that are not `Unordered`.
+    Session,
+}
 
-/// The token keeps others from filling a session's queue with requests that it will refuse.
-type QueueKey = (TokenId, Option<SessionId>);
+#[derive(Clone, Copy, Debug)]
+pub struct Route {
+    /// Whose turn the request takes: its target if that is local, and otherwise its session.
+    pub owner: HolderId,
+    /// Set for a message to a component.
+    pub target: Option<ComponentId>,
+    pub order: Order,
+}
 
 pub struct WaitingRequest {
     pub reply_to: ReplyAddress,
     pub principal: Principal,
     pub request: ShardRequest,
+    pub route: Route,
+    pub arrival_time: MonotonicTime,
 }
 
+/// The token keeps others from filling a session's queue with requests that it will refuse.
+type Source = (TokenId, Option<SessionId>);
+type LaneKey = (HolderId, Source, Option<ComponentId>);
+
 impl WaitingRequest {
-    fn get_queue_key(&self) -> QueueKey {
+    fn get_source(&self) -> Source {
         match self.request {
             ShardRequest::Session { session, .. } => (self.principal.token, Some(session)),
             _ => (self.principal.token, None),
         }
     }
 
-    fn get_operation(&self) -> Option<&SessionOperation> {
-        let ShardRequest::Session { operation, .. } = &self.request else { return None };
-        Some(operation)
+    fn get_lane_key(&self) -> LaneKey {
+        (self.route.owner, self.get_source(), self.route.target)
     }
 
-    fn get_credit_cost(&self) -> usize {
-        1 + self.request.get_payload_size() / BYTES_PER_CREDIT
-    }
-
-    fn estimate_size(&self) -> usize {
-        size_of::<Self>() + self.request.get_payload_size()
+    fn estimate_size(&self) -> u64 {
+        (size_of::<Self>() + self.request.get_payload_size()) as u64
     }
 }
 
 #[derive(Default)]
-struct SessionQueue {
-    /// Each with the busy time of its arrival, unless it found the queue empty. Such a request is
-    /// never overdue, so a batch that is resent after each refusal makes progress.
-    requests: VecDeque<(WaitingRequest, Option<Duration>)>,
-    byte_count: usize,
+struct RequestQueue {
+    requests: VecDeque<Box<WaitingRequest>>,
+    byte_count: u64,
 }
 
-impl SessionQueue {
-    /// A discard overtakes commands that it cannot affect. If it waited, its results would stay long
-    /// enough for every replica to write them to its state store.
-    fn can_be_overtaken_by(&self, request: &WaitingRequest) -> bool {
-        let Some(SessionOperation::DiscardResults(ranges)) = request.get_operation() else {
-            return false;
-        };
-        let end = ranges.iter().map(|range| range.end).max().unwrap_or(0);
-        self.requests.iter().all(|(request, _)| {
-            matches!(request.get_operation(),
-                Some(SessionOperation::Submit { id: CommandId::Sequence(sequence), .. })
-                    if *sequence >= end)
-        })
+impl RequestQueue {
+    fn push_request(&mut self, request: Box<WaitingRequest>) {
+        self.byte_count += request.estimate_size();
+        self.requests.push_back(request);
+    }
+
+    fn pop_request_if(
+        &mut self,
+        accepts: impl FnOnce(&WaitingRequest) -> bool,
+    ) -> Option<Box<WaitingRequest>> {
+        let request = self.requests.pop_front_if(|request| accepts(request))?;
+        self.byte_count -= request.estimate_size();
+        Some(request)
     }
 }
 
+/// Keeps a session's requests out of the lanes until their [`Order`] allows them in.
+#[derive(Default)]
+struct Gate {
+    held: RequestQueue,
+    /// The requests in lanes, and whether that is one with the order `Session`.
+    passed_count: usize,
+    is_exclusive: bool,
+}
+
+impl Gate {
+    fn try_pass(passed_count: &mut usize, is_exclusive: &mut bool, order: Order) -> bool {
+        let is_open = *passed_count == 0 || !(*is_exclusive || order == Order::Session);
+        if is_open {
+            (*passed_count, *is_exclusive) = (*passed_count + 1, order == Order::Session);
+        }
+        is_open
+    }
+}
+
+#[derive(Default)]
+struct OwnerQueue {
+    /// Its lanes, in the order of their turns.
+    turns: VecDeque<LaneKey>,
+    byte_count: u64,
+    /// The time that its deliveries have earned for refusing requests because of their wait here.
+    credit_ns: u64,
+}
+
+/// Its maps have only non-empty entries.
 #[derive(Default)]
 pub struct Ingress {
-    /// Only non-empty queues.
-    queues: FxHashMap<QueueKey, SessionQueue>,
-    /// The keys of `queues`, in the order of their turns.
-    turns: VecDeque<QueueKey>,
-    /// The number of requests that have left `queues`.
+    gates: FxHashMap<Source, Gate>,
+    lanes: FxHashMap<LaneKey, RequestQueue>,
+    owners: FxHashMap<HolderId, OwnerQueue>,
+    /// The owners whose first request has passed its gate since [`Self::pop_new_owner`].
+    new_owners: VecDeque<HolderId>,
+    byte_count: u64,
     popped_count: u64,
-    byte_count: usize,
-    /// What is left of [`GUARANTEED_REQUEST_COUNT`].
-    credit: usize,
-    /// The requests admitted in this slice, and how many more may be treated as overdue.
-    admitted_count: usize,
-    overdue_allowance: usize,
-    /// The last admitted request joined an inbox that already had events, or was large. Large
-    /// requests are admitted one at a time, because one left over from a slice goes into the log.
-    is_paused: bool,
 }
 
 impl Ingress {
-    pub fn is_empty(&self) -> bool {
-        self.turns.is_empty()
-    }
-
-    /// A number that changes whenever a waiting request is admitted. `None` if none waits.
+    /// A number that changes whenever a waiting request is served. `None` if none waits.
     pub fn get_head(&self) -> Option<u64> {
-        (!self.is_empty()).then_some(self.popped_count)
+        (!self.owners.is_empty()).then_some(self.popped_count)
     }
 
-    pub fn begin_slice(&mut self) {
-        self.credit = GUARANTEED_REQUEST_COUNT;
-        let is_cheap = std::mem::take(&mut self.admitted_count) > CHEAP_SLICE_REQUEST_COUNT;
-        self.overdue_allowance = if is_cheap { 1 } else { MAX_OVERDUE_REQUEST_COUNT };
+    pub fn has_requests(&self, owner: HolderId) -> bool {
+        self.owners.contains_key(&owner)
     }
 
-    fn has_capacity(&self, key: QueueKey) -> bool {
-        self.byte_count < MAX_WAITING_BYTES
-            || (self.byte_count < 2 * MAX_WAITING_BYTES
-                && self.queues.get(&key).is_none_or(|queue| queue.byte_count < SHORT_QUEUE_BYTES))
+    pub fn pop_new_owner(&mut self) -> Option<HolderId> {
+        self.new_owners.pop_front()
     }
 
-    fn push_request(&mut self, request: WaitingRequest, arrival_time: Duration) {
-        let (key, size) = (request.get_queue_key(), request.estimate_size());
-        let queue = self.queues.entry(key).or_default();
-        let is_first = queue.requests.is_empty();
-        if is_first {
-            self.turns.push_back(key);
+    pub fn add_credit(&mut self, owner: HolderId, earned_ns: u64) {
+        if let Some(queue) = self.owners.get_mut(&owner) {
+            queue.credit_ns = (queue.credit_ns + earned_ns).min(MAX_REQUEST_CREDIT_NS);
         }
-        match queue.can_be_overtaken_by(&request) {
-            true => queue.requests.push_front((request, None)),
-            false => queue.requests.push_back((request, (!is_first).then_some(arrival_time))),
-        }
-        queue.byte_count += size;
-        self.byte_count += size;
     }
 
-    /// Also returns the arrival time, unless the rest of the session's queue is short.
-    fn pop_request(&mut self) -> Option<(WaitingRequest, Option<Duration>)> {
-        let key = self.turns.pop_front()?;
-        self.popped_count += 1;
-        let queue = self.queues.get_mut(&key).expect("each turn has a queue");
-        let (request, arrival_time) = queue.requests.pop_front().expect("no queue is empty");
+    pub fn spend_credit(&mut self, owner: HolderId) {
+        if let Some(queue) = self.owners.get_mut(&owner) {
+            queue.credit_ns = queue.credit_ns.saturating_sub(EARLY_REQUEST_NS);
+        }
+    }
+
+    /// The sum of the bytes in the shard's, the owner's and the session's queue that `request` would join.
+    pub fn count_bytes_ahead(&self, request: &WaitingRequest) -> u64 {
+        let held_bytes =
+            self.gates.get(&request.get_source()).map_or(0, |gate| gate.held.byte_count);
+        let owner_bytes = self.owners.get(&request.route.owner).map_or(0, |queue| queue.byte_count);
+        let lane_bytes = self.lanes.get(&request.get_lane_key()).map_or(0, |lane| lane.byte_count);
+        self.byte_count + (owner_bytes + held_bytes) + (lane_bytes + held_bytes)
+    }
+
+    /// At least [`Self::count_bytes_ahead`] of any request.
+    pub fn get_max_bytes_ahead(&self) -> u64 {
+        3 * self.byte_count
+    }
+
+    pub fn push_request(&mut self, request: Box<WaitingRequest>) {
+        self.byte_count += request.estimate_size();
+        let order = request.route.order;
+        if order != Order::Unordered {
+            let Gate { held, passed_count, is_exclusive } =
+                self.gates.entry(request.get_source()).or_default();
+            if !held.requests.is_empty() || !Gate::try_pass(passed_count, is_exclusive, order) {
+                return held.push_request(request);
+            }
+        }
+        self.join_lane(request);
+    }
+
+    fn join_lane(&mut self, request: Box<WaitingRequest>) {
+        let (key, owner) = (request.get_lane_key(), request.route.owner);
+        let queue = self.owners.entry(owner).or_insert_with(|| {
+            self.new_owners.push_back(owner);
+            OwnerQueue::default()
+        });
+        let lane = self.lanes.entry(key).or_default();
+        if lane.requests.is_empty() {
+            queue.turns.push_back(key);
+        }
+        queue.byte_count += request.estimate_size();
+        lane.push_request(request);
+    }
+
+    /// Takes the owner's next request if `accepts` agrees, and also returns whether the owner has
+    /// the credit for a refusal. The caller must serve the request at once.
+    pub fn pop_request_if(
+        &mut self,
+        owner: HolderId,
+        accepts: impl FnOnce(&WaitingRequest) -> bool,
+    ) -> Option<(Box<WaitingRequest>, bool)> {
+        let queue = self.owners.get_mut(&owner)?;
+        let key = queue.turns[0];
+        let lane = self.lanes.get_mut(&key).expect("each turn has a lane");
+        let request = lane.pop_request_if(accepts)?;
         queue.byte_count -= request.estimate_size();
-        self.byte_count -= request.estimate_size();
-        let is_long =
-            queue.requests.len() >= SHORT_QUEUE_LENGTH || queue.byte_count >= SHORT_QUEUE_BYTES;
-        match queue.requests.is_empty() {
-            true => drop(self.queues.remove(&key)),
-            false => self.turns.push_back(key),
+        if lane.requests.is_empty() {
+            queue.turns.pop_front();
+            self.lanes.remove(&key);
+        } else {
+            queue.turns.rotate_left(1);
         }
-        Some((request, arrival_time.filter(|_| is_long)))
+        let (is_empty, has_credit) = (queue.turns.is_empty(), queue.credit_ns >= EARLY_REQUEST_NS);
+        self.byte_count -= request.estimate_size();
+        self.popped_count += 1;
+        if request.route.order != Order::Unordered {
+            self.open_gate(request.get_source());
+        }
+        // The gate may have added a request, which keeps the owner's credit.
+        if is_empty && self.owners[&owner].turns.is_empty() {
+            self.owners.remove(&owner);
+        }
+        Some((request, has_credit))
+    }
+
+    /// One of the requests that the gate has passed has left its lane.
+    fn open_gate(&mut self, source: Source) {
+        let mut left_count = 1;
+        loop {
+            let Gate { held, passed_count, is_exclusive } =
+                self.gates.get_mut(&source).expect("the request passed its gate");
+            *passed_count -= std::mem::take(&mut left_count);
+            match held.pop_request_if(|request| {
+                Gate::try_pass(passed_count, is_exclusive, request.route.order)
+            }) {
+                Some(request) => self.join_lane(request),
+                None if *passed_count == 0 => return drop(self.gates.remove(&source)),
+                None => return,
+            }
+        }
     }
 }
 
-impl Kernel {
-    pub(crate) fn receive_request(&mut self, request: WaitingRequest) {
-        if self.ingress.credit > 0 && self.ingress.is_empty() && request.get_credit_cost() == 1 {
-            self.admit_request(request, false);
-        } else if self.ingress.has_capacity(request.get_queue_key()) {
-            self.ingress.push_request(request, self.overload.get_busy_time());
-        } else {
-            self.statistics.overload_refusal_count += 1;
-            self.send_response(request.reply_to, Response::Refused(OVERLOADED));
+#[cfg(test)]
+mod tests {
+    use vatwork_types::{
+        ClientId, NodeId, ShardId,
+        session::{RequestOptions, SessionOperation},
+    };
+
+    use super::*;
+
+    fn get_owner(counter: u64) -> HolderId {
+        HolderId { counter, ..HolderId::KERNEL }
+    }
+
+    /// Takes the session, the target and the order of each request. Its index is its ID.
+    fn create_ingress(requests: &[(u64, u64, Order)]) -> Ingress {
+        let mut ingress = Ingress::default();
+        for (request_id, &(session, target, order)) in (0..).zip(requests) {
+            let (owner, session) = (get_owner(target), get_owner(session).to_session(ShardId(1)));
+            let (options, operation) = (RequestOptions::default(), SessionOperation::KeepAlive);
+            ingress.push_request(Box::new(WaitingRequest {
+                reply_to: ReplyAddress { node: NodeId(1), connection_id: 1, request_id },
+                principal: Principal { token: TokenId(1), client: ClientId(1), is_operator: false },
+                request: ShardRequest::Session { session, options, operation },
+                route: Route { owner, target: Some(owner.to_component(ShardId(1))), order },
+                arrival_time: MonotonicTime::default(),
+            }));
         }
+        ingress
     }
 
-    /// Admits waiting requests for as long as their deliveries would follow promptly.
-    pub(crate) fn admit_requests(&mut self, end_ns: u64) {
-        while !self.ingress.is_empty()
-            && self.should_admit(end_ns)
-            && let Some((request, arrival_time)) = self.ingress.pop_request()
-        {
-            let is_overdue = arrival_time.is_some_and(|time| self.check_queue_delay(time))
-                && self.ingress.overdue_allowance > 0;
-            self.ingress.overdue_allowance -= usize::from(is_overdue);
-            self.ingress.admitted_count += 1;
-            self.admit_request(request, is_overdue);
+    fn pop_all_requests(ingress: &mut Ingress, target: u64) -> Vec<u64> {
+        let requests = std::iter::from_fn(|| ingress.pop_request_if(get_owner(target), |_| true));
+        requests.map(|(request, _)| request.reply_to.request_id).collect()
+    }
+
+    #[test]
+    fn sessions_take_turns_and_no_target_waits_for_another() {
+        use Order::Target;
+        let mut ingress =
+            create_ingress(&[(1, 1, Target), (1, 1, Target), (1, 2, Target), (2, 1, Target)]);
+        assert_eq!(pop_all_requests(&mut ingress, 2), [2]);
+        assert_eq!(pop_all_requests(&mut ingress, 1), [0, 3, 1]);
+        assert_eq!((ingress.get_head(), ingress.byte_count, ingress.gates.len()), (None, 0, 0));
+    }
+
+    #[test]
+    fn request_with_the_order_of_its_session_separates_the_earlier_from_the_later() {
+        use Order::{Session, Target, Unordered};
+        let requests = [(1, Target), (2, Session), (1, Target), (3, Target), (3, Unordered)];
+        let mut ingress = create_ingress(&requests.map(|(target, order)| (1, target, order)));
+        let turns: [(u64, &[u64]); 7] =
+            [(3, &[4]), (2, &[]), (1, &[0]), (3, &[]), (2, &[1]), (3, &[3]), (1, &[2])];
+        for (target, expected) in turns {
+            assert_eq!(pop_all_requests(&mut ingress, target), expected);
         }
-    }
-
-    fn should_admit(&self, end_ns: u64) -> bool {
-        let has_capacity = match self.scheduler.count_foreground_components() {
-            0 => true,
-            count => count < MAX_RUNNABLE_COMPONENT_COUNT && !self.ingress.is_paused,
-        };
-        self.ingress.credit > 0 || (has_capacity && self.read_clock_ns() < end_ns)
-    }
-
-    fn admit_request(&mut self, request: WaitingRequest, is_overdue: bool) {
-        let cost = request.get_credit_cost();
-        let WaitingRequest { reply_to, principal, request } = request;
-        let backlog_length = self.scheduler.get_backlog_length();
-        self.ingress.credit = self.ingress.credit.saturating_sub(cost);
-        self.serve_request(RequestContext { reply_to, principal, is_overdue }, request);
-        self.ingress.is_paused = cost > 1 || self.scheduler.get_backlog_length() > backlog_length;
+        assert_eq!((ingress.get_head(), ingress.byte_count, ingress.gates.len()), (None, 0, 0));
     }
 }

@@ -2,13 +2,14 @@
 //!
 //! | Module | Trigger | Effect |
 //! |---|---|---|
-//! | `ingress` | The shard is busy. | Clients' requests wait in memory, unacknowledged. |
-//! | `overload` | Queue delays stay above a limit. | The calls that cause them are refused. |
-//! | `congestion` | An inner component's queue is long. | The clients upstream of it are refused. |
+//! | `ingress` | A target is busy. | Clients' requests for it wait in memory, unacknowledged. |
+//! | `admission` | A queue's delay stays excessive, or its bytes reach the budget. | Its clients are refused. |
+//! | `downstream` | That queue's senders are components. | The calls that feed it are refused. |
 //! | `backpressure` | A queue or a chain of retries exceeds a limit. | Its sender is refused or paused. |
 
+pub mod admission;
 pub mod backpressure;
-pub mod congestion;
+pub mod downstream;
 pub mod ingress;
-pub mod overload;
 mod pruning;
+pub mod requests;

@@ -21,10 +21,7 @@ use crate::{
     channels::{Channels, deferral::DeferredSegments},
     delivery::executions::Executions,
     flow_control::{
-        backpressure::Backpressure,
-        congestion::CongestionMarks,
-        ingress::{Ingress, WaitingRequest},
-        overload::OverloadDetector,
+        admission::Admission, backpressure::Backpressure, downstream::Downstream, ingress::Ingress,
     },
     forced_recovery::ForcedRecovery,
     identity::HolderId,
@@ -58,10 +55,11 @@ pub struct Kernel {
     cache_account: CacheAccount,
     pub(crate) names: NameAllocator,
 
+    pub(crate) admission: Admission,
     pub(crate) alarms: Alarms,
     pub(crate) backpressure: Backpressure,
     pub(crate) channels: Channels,
-    pub(crate) congestion_marks: CongestionMarks,
+    pub(crate) downstream: Downstream,
     pub(crate) deferred: DeferredSegments,
     pub(crate) directory: ShardDirectory,
     pub(crate) disk_limits: DiskLimits,
@@ -69,7 +67,6 @@ pub struct Kernel {
     pub(crate) forced_recovery: Option<ForcedRecovery>,
     pub(crate) ingress: Ingress,
     pub(crate) modules: Modules,
-    pub(crate) overload: OverloadDetector,
     pub(crate) restore_hook_scan: RestoreHookScan,
     pub(crate) scheduler: Scheduler,
     pub(crate) sessions: Sessions,
@@ -132,6 +129,7 @@ impl Kernel {
             garbage: GarbageQueue::new(header.garbage.end - header.garbage.start),
             cache_account: CacheAccount::new(config.cache_usage.clone()),
             channels: Channels::new(config.lazy_frame_delay),
+            admission: Admission::new(config.queue_budget_bytes),
             shard,
             config,
             engine,
@@ -140,14 +138,13 @@ impl Kernel {
             names: NameAllocator::default(),
             alarms: Alarms::default(),
             backpressure: Backpressure::default(),
-            congestion_marks: CongestionMarks::default(),
+            downstream: Downstream::default(),
             deferred: DeferredSegments::default(),
             directory: ShardDirectory::new(seed),
             disk_limits: DiskLimits::default(),
             executions: Executions::default(),
             ingress: Ingress::default(),
             modules: Modules::default(),
-            overload: OverloadDetector::default(),
             restore_hook_scan: RestoreHookScan::default(),
             scheduler: Scheduler::default(),
             sessions: Sessions::default(),
@@ -212,7 +209,7 @@ impl Kernel {
             };
             return self.send_response(reply_to, Response::Refused(error));
         }
-        self.receive_request(WaitingRequest { reply_to, principal, request });
+        self.receive_request(reply_to, principal, request);
     }
 
     /// Handles the payload of an [`Output::Frame`] of the shard `source`.

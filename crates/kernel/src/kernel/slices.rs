@@ -25,7 +25,7 @@ impl Kernel {
             return self.commit_deadline.or(query_time);
         }
         let now = self.now.monotonic;
-        if !self.ingress.is_empty() || self.garbage.has_new_items() {
+        if self.garbage.has_new_items() {
             return Some(now);
         }
         let deadlines = self.list_polled_tasks().map(|(_, deadline)| deadline);
@@ -35,7 +35,6 @@ impl Kernel {
     /// Runs steps until each class has either no work or no budget left.
     fn run_steps(&mut self, budget: SliceBudget) -> SliceReport {
         let (mut totals, mut report) = (self.read_usage(), SliceReport::default());
-        let admission_end_ns = totals.time_ns + budget.foreground.as_nanos() as u64 / 8 * 7;
         let max_turn_count =
             self.scheduler.get_turn_count().saturating_add(self.config.max_slice_event_count);
         while self.scheduler.get_turn_count() < max_turn_count && self.unmeasured_pause.is_none() {
@@ -47,9 +46,6 @@ impl Kernel {
                 (false, true) => &WorkClass::BACKGROUND,
                 (false, false) => break,
             };
-            if has_foreground_budget {
-                self.admit_requests(admission_end_ns);
-            }
             let Some(step) = self.scheduler.begin_step(classes, totals) else { break };
             let task = step.task;
             let state = self.run_task_step(task);
@@ -96,8 +92,6 @@ impl LeaderStateMachine for Kernel {
         if self.names.needs_new_epoch() && self.epoch_batch_number.is_none() {
             self.propose_epoch();
         }
-        self.overload.begin_slice(now.monotonic);
-        self.ingress.begin_slice();
         self.run_clock_checkpoint();
         self.free_new_garbage();
         for (task, deadline) in self.list_polled_tasks() {
@@ -107,9 +101,6 @@ impl LeaderStateMachine for Kernel {
         }
         self.scheduler.begin_slice(now.monotonic);
         let report = self.run_steps(budget);
-        if !self.scheduler.has_work(&[WorkClass::Foreground]) && self.ingress.is_empty() {
-            self.overload.handle_idle_shard();
-        }
         self.evict_rows();
         report
     }

@@ -55,6 +55,7 @@ impl Kernel {
                 self.poll_modules();
                 TaskState::Idle
             }
+            TaskKind::Requests => self.run_request_step(task.owner),
             TaskKind::RestoreHookScan => {
                 self.scan_restore_hooks();
                 TaskState::from_deadline(self.restore_hook_scan.get_deadline())

@@ -154,7 +154,6 @@ impl Kernel {
         self.names.remove_holder(holder);
         self.disk_limits.remove_holder(holder);
         self.backpressure.remove_holder(holder);
-        self.congestion_marks.remove_holder(holder);
         // The new jobs cover the ranges of the unfinished ones, except where only a job's cursor
         // tells which resolvers are rejected.
         let (rejection_count, cleanup_count) = self.count_unswept_rows(holder);

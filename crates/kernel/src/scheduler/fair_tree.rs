@@ -27,6 +27,7 @@ impl<K> Default for FairTree<K> {
 }
 
 impl<K: Copy + Eq + Hash> FairTree<K> {
+    #[cfg(test)]
     pub fn len(&self) -> usize {
         self.leaf_count
     }
@@ -97,14 +98,6 @@ impl<K: Copy + Eq + Hash> FairTree<K> {
             Member::Descendants(root) => self.descendants.get_mut(&root)?.select_next(),
         }
     }
-
-    /// The inverse of the share of a leaf with `owners`, while the tree stays as it is.
-    pub fn get_period(&self, owners: &[ComponentId]) -> u64 {
-        let inner_period = owners
-            .split_first()
-            .and_then(|(root, owners)| Some(self.descendants.get(root)?.get_period(owners)));
-        inner_period.unwrap_or(1).saturating_mul(self.members.len() as u64)
-    }
 }
 
 #[cfg(test)]
@@ -121,7 +114,6 @@ mod tests {
         let get_owners = |leaf: usize| &owners[..leaf.min(2)];
         let mut tree = FairTree::default();
         (0..12).for_each(|leaf| assert!(tree.insert(leaf, get_owners(leaf))));
-        assert_eq!([0, 1, 2].map(|leaf| tree.get_period(get_owners(leaf))), [2, 4, 40]);
 
         let mut turn_counts = [0; 12];
         for _ in 0..40 {
@@ -133,6 +125,6 @@ mod tests {
 
         (1..12).for_each(|leaf| assert!(tree.remove(leaf, get_owners(leaf))));
         assert!(!tree.remove(1, get_owners(1)));
-        assert_eq!((tree.len(), tree.get_period(&[])), (1, 1));
+        assert_eq!((tree.len(), tree.members.len()), (1, 1));
     }
 }

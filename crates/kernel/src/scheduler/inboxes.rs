@@ -165,19 +165,6 @@ impl Scheduler {
         self.wake_times.insert((time, component));
     }
 
-    pub fn is_runnable(&self, component: HolderId) -> bool {
-        self.inboxes.get(&component).is_some_and(|inbox| inbox.readiness.contains(&true))
-    }
-
-    pub fn count_foreground_components(&self) -> usize {
-        self.count_runnable_tasks(WorkClass::Foreground)
-    }
-
-    /// The number of events that share an inbox with an earlier one.
-    pub fn get_backlog_length(&self) -> u64 {
-        self.event_count - self.inboxes.len() as u64
-    }
-
     pub fn is_delivery_ready(&self, component: HolderId, class: WorkClass) -> bool {
         self.inboxes.get(&component).is_some_and(|inbox| inbox.readiness[class as usize])
     }
@@ -240,17 +227,6 @@ impl Scheduler {
 
     pub fn get_queue_length(&self, component: HolderId) -> u64 {
         self.inboxes.get(&component).map_or(0, |inbox| inbox.event_count)
-    }
-
-    /// At most how many turns of the shard it takes to empty the component's inbox. 0 if only
-    /// background work is queued there, or if the component is blocked.
-    pub fn estimate_turn_count(&self, component: HolderId) -> u64 {
-        let inbox = self.inboxes.get(&component);
-        let inbox = inbox.filter(|inbox| inbox.readiness[WorkClass::Foreground as usize]);
-        inbox.map_or(0, |inbox| {
-            let period = self.run_queue.get_period(WorkClass::Foreground, &inbox.owners);
-            inbox.event_count.saturating_mul(period.max(1))
-        })
     }
 
     pub fn get_total_queue_length(&self) -> u64 {

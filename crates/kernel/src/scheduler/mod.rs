@@ -72,11 +72,6 @@ impl Scheduler {
         classes.iter().any(|class| self.run_queue.has_work(*class))
     }
 
-    /// The running task is not among them.
-    pub fn count_runnable_tasks(&self, class: WorkClass) -> usize {
-        self.run_queue.count_runnable_tasks(class)
-    }
-
     pub fn get_deadline(&self, now: MonotonicTime) -> Option<MonotonicTime> {
         if self.has_work(&WorkClass::ALL) {
             return Some(now);

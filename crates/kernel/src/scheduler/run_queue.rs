@@ -97,15 +97,6 @@ impl RunQueue {
         !queue.tasks.is_empty() || !queue.postponed_tasks.is_empty()
     }
 
-    pub fn count_runnable_tasks(&self, class: WorkClass) -> usize {
-        self.classes[class as usize].tasks.len()
-    }
-
-    /// See [`FairTree::get_period`].
-    pub fn get_period(&self, class: WorkClass, owners: &[ComponentId]) -> u64 {
-        self.classes[class as usize].tasks.get_period(owners)
-    }
-
     /// Removes the next task of `classes`, for a step that [`Self::charge_step`] ends.
     pub fn pop_task(&mut self, classes: &[WorkClass]) -> Option<(Task, Owners)> {
         let candidates = classes.iter().copied().filter(|class| self.has_work(*class));
@@ -115,7 +106,7 @@ impl RunQueue {
             let debt = &mut self.classes[class as usize].debt;
             *debt = debt.saturating_sub(min_debt);
         }
-        if self.count_runnable_tasks(class) == 0 {
+        if self.classes[class as usize].tasks.is_empty() {
             self.resume_postponed_tasks(class);
         }
         let task = self.classes[class as usize].tasks.get_first()?;

@@ -37,6 +37,8 @@ pub enum TaskKind {
     /// Due timers that may have to follow a settlement or a deferred segment.
     HeldTimers,
     Modules,
+    /// Clients' requests that wait for the owner's turn.
+    Requests,
     RestoreHookScan,
     SessionReview,
     Settlements,

@@ -9,23 +9,24 @@ use vatwork_abi::{
 };
 use vatwork_types::{
     TraceId,
+    overload::Cause,
     request::{Principal, ReplyAddress, RequestError},
     session::{Command, CommandId, RequestOptions},
 };
 
 use self::fingerprint::{compute_fingerprint, is_same_command};
 use super::{
-    OVERLOADED, RequestContext, create_invalid_error, quota::QuotaVerdict,
-    results::create_stale_target_error,
+    RequestContext, create_invalid_error, quota::QuotaVerdict, results::create_stale_target_error,
 };
 use crate::{
     Kernel,
     delivery::routing::create_plain_value,
+    flow_control::admission::{Refusal, Verdict},
     identity::{
         HolderId, Identity, Message, PromiseId, Resolver, ResolverRole, RetryChain, Sender,
     },
     storage::{
-        rows::{CommandResult, CommandState, Subscriber},
+        rows::{CommandResult, CommandState, Session, Subscriber},
         schema::{PromiseKey, ResultKey},
     },
     transaction::{check_limit, check_method_name, check_name_kind, check_value_size},
@@ -33,6 +34,7 @@ use crate::{
 
 /// A session with this many undiscarded results is refused further numbered commands.
 const MAX_RESULT_COUNT: u64 = 1 << 24;
+const STORAGE_REFUSAL: RequestError = RequestError::from_overload(Cause::SessionStorage, 20);
 
 /// A validated command. Its identities have no counts yet.
 enum Action {
@@ -79,13 +81,14 @@ impl Action {
 impl Kernel {
     pub(super) fn submit_command(
         &mut self,
-        RequestContext { reply_to, principal, is_overdue }: RequestContext,
+        context: RequestContext,
         session: HolderId,
         options: RequestOptions,
         id: CommandId,
         trace: TraceId,
         command: Command,
     ) -> Result<(), RequestError> {
+        let RequestContext { reply_to, principal, .. } = context;
         let is_stale = options.is_target_cached && self.has_ended_target(session, &command);
         let fingerprint = compute_fingerprint(&id, &command, trace);
         // A key belongs to one component, so a stored one must not answer a new request, which is
@@ -96,7 +99,7 @@ impl Kernel {
                 return Err(create_stale_target_error());
             }
         }
-        if self.is_resend(reply_to, session, &id, fingerprint)? {
+        if self.is_resend(reply_to, session, &id, options.predecessor, fingerprint)? {
             return self.repeat_result(reply_to, session, id);
         }
         let action = match is_stale {
@@ -107,12 +110,12 @@ impl Kernel {
                 .unwrap_or_else(|message| Action::Refuse(CommandState::Invalid(message))),
         };
         let action = self.apply_quotas(session, &id, action)?;
-        let action = self.apply_backpressure(session, &id, action, is_overdue)?;
-        if let CommandId::Sequence(_) = id {
+        let action = self.apply_admission(context, session, &id, action)?;
+        if let CommandId::Sequence(sequence) = id {
+            self.consume_sequence(session, sequence);
             self.sessions.get_activity(session).writers.record_admission(reply_to);
         }
         let row = self.get_session_mut(session);
-        row.next_sequence += u64::from(matches!(id, CommandId::Sequence(_)));
         row.result_count += 1;
         let result_count = row.result_count;
         self.charge_count(session, result_count);
@@ -139,13 +142,15 @@ impl Kernel {
         source: ReplyAddress,
         session: HolderId,
         id: &CommandId,
+        predecessor: Option<u64>,
         fingerprint: [u8; 8],
     ) -> Result<bool, RequestError> {
-        let expected = self.get_session(session).next_sequence;
         match id {
-            CommandId::Sequence(sequence) if *sequence == expected => return Ok(false),
-            CommandId::Sequence(sequence) if (1..expected).contains(sequence) => {}
-            CommandId::Sequence(_) => return Err(RequestError::OutOfSequence { expected }),
+            CommandId::Sequence(sequence) => {
+                if !self.check_sequence(session, *sequence, predecessor)? {
+                    return Ok(false);
+                }
+            }
             CommandId::Key(key) => {
                 check_limit("idempotency_key_bytes", key.len(), MAX_KEY_BYTES)
                     .map_err(create_invalid_error)?;
@@ -179,7 +184,7 @@ impl Kernel {
         }
         match self.judge_command(session, id) {
             QuotaVerdict::Admit => Ok(action),
-            QuotaVerdict::Wait => Err(OVERLOADED),
+            QuotaVerdict::Wait => Err(STORAGE_REFUSAL),
             QuotaVerdict::Refuse(message) if is_keyed => Err(create_invalid_error(message)),
             QuotaVerdict::Refuse(message) => Ok(Action::Refuse(CommandState::Invalid(message))),
         }
@@ -192,54 +197,34 @@ impl Kernel {
         self.get_held_identity(session, *target).is_ok_and(|target| self.has_ended_owner(target))
     }
 
-    fn apply_backpressure(
+    fn apply_admission(
         &mut self,
+        RequestContext { principal, ingress_delay, .. }: RequestContext,
         session: HolderId,
         id: &CommandId,
         action: Action,
-        is_overdue: bool,
     ) -> Result<Action, RequestError> {
-        let can_store_result = !self.is_replication_congested()
-            && (matches!(id, CommandId::Key(_))
-                || self.get_session(session).result_count < MAX_RESULT_COUNT);
-        if can_store_result && !self.has_overloaded_target(session, &action, is_overdue) {
-            return Ok(action);
+        let &Session { result_count, sheds_load, .. } = self.get_session(session);
+        let is_numbered = matches!(id, CommandId::Sequence(_));
+        if is_numbered && result_count >= MAX_RESULT_COUNT {
+            return Err(STORAGE_REFUSAL);
         }
-        self.statistics.overload_refusal_count += 1;
-        // A refusal stored under an idempotency key would also answer every retry.
-        let is_shed = can_store_result
-            && matches!(id, CommandId::Sequence(_))
-            && self.get_session(session).sheds_load;
-        if is_shed { Ok(Action::Refuse(CommandState::Shed)) } else { Err(OVERLOADED) }
-    }
-
-    fn has_overloaded_target(
-        &mut self,
-        session: HolderId,
-        action: &Action,
-        is_overdue: bool,
-    ) -> bool {
-        let Some(message) = action.get_message() else {
-            return matches!(action, Action::Watch(_)) && self.is_disk_exhausted();
+        let verdict = match action.get_message() {
+            Some(message) => self.decide_admission(message, ingress_delay, sheds_load),
+            None if matches!(action, Action::Watch(_)) && self.is_disk_exhausted() => {
+                Verdict::Refuse(Refusal::from_cause(Cause::DiskSpace))
+            }
+            None => Verdict::Admit,
         };
-        // The queue of another shard's component is known only through that shard's throttling.
-        let is_remote =
-            matches!(message.target, Identity::Object(object) if object.owner.shard != self.shard);
-        self.is_target_overloaded(session, message.target)
-            || (self.is_message_overdue(message, is_overdue)
-                && self.get_session(session).sheds_load)
-            || (is_remote && self.backpressure.check_pause(session, self.now.monotonic).is_some())
-            || (is_remote && self.congestion_marks.take_refusal(session, self.now.monotonic))
-    }
-
-    /// Whether the session's messages wait too long, at the ingress or in the target's inbox.
-    fn is_message_overdue(&mut self, message: &Message, is_request_overdue: bool) -> bool {
-        let Identity::Object(object) = message.target else { return false };
-        if is_request_overdue || object.owner.shard != self.shard {
-            return is_request_overdue;
+        match verdict {
+            Verdict::Admit => Ok(action),
+            Verdict::Refuse(refusal) if is_numbered && sheds_load => {
+                self.statistics.count_refusal(refusal.overload.cause);
+                Ok(Action::Refuse(CommandState::Overloaded(refusal.get_overload_for(principal))))
+            }
+            // A refusal stored under an idempotency key would also answer every retry.
+            Verdict::Refuse(refusal) => Err(refusal.to_error(principal)),
         }
-        let lane = self.select_message_lane(object.owner.into(), message);
-        self.measure_lane_overload(object.owner.into(), lane) > 0
     }
 
     fn get_identity_of_kind(
@@ -347,7 +332,7 @@ impl Kernel {
             return Ok(());
         }
         let length = row.messages.end - row.messages.start + 1;
-        check_limit("promise_queue_length", length, self.config.max_component_queue_length)
+        check_limit("promise_queue_length", length, self.config.max_promise_queue_length)
     }
 
     /// Fills in `result`, and returns the message that is left to send.

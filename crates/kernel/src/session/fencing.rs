@@ -81,6 +81,7 @@ impl Kernel {
         }
         if self.get_session_details(session).owner == previous_owner {
             self.get_session_details_mut(session).owner = process;
+            self.close_sequence_gaps(session);
         }
         Ok(self.describe_session(session))
     }

@@ -87,6 +87,7 @@ impl Kernel {
             && self.get_session_details(session).owner != process
         {
             self.get_session_details_mut(session).owner = process;
+            self.close_sequence_gaps(session);
         }
         Some(session)
     }
@@ -127,7 +128,7 @@ impl Kernel {
     }
 
     /// Finds a session, ended or not, by its first or its current ID.
-    fn find_session(&mut self, id: SessionId) -> Option<HolderId> {
+    pub(super) fn find_session(&mut self, id: SessionId) -> Option<HolderId> {
         if id.shard != self.shard {
             return None;
         }
@@ -299,6 +300,7 @@ impl Kernel {
         };
         if is_ending {
             self.fail_pending_replies(session);
+            self.close_sequence_gaps(session);
             let sequences = 0..self.get_session(session).next_sequence;
             self.queue_discard(session, sequences);
         }
@@ -307,6 +309,7 @@ impl Kernel {
 
     pub(super) fn close_session(&mut self, session: HolderId) {
         self.fail_pending_replies(session);
+        self.close_sequence_gaps(session);
         let row = self.store.remove(SessionKey(session)).expect("session is open");
         self.cancel_alarm(session, row.alarm);
         let details = self.store.get_mut(SessionDetailsKey(session)).map(|details| {

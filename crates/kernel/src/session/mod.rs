@@ -8,7 +8,10 @@ mod listing;
 mod order;
 mod quota;
 mod results;
+mod sequences;
 mod tokens;
+
+use std::time::Duration;
 
 use lifecycle::SessionSettings;
 use results::PendingReply;
@@ -17,7 +20,6 @@ use vatwork_abi::{LocalName, NameKind};
 use vatwork_types::{
     MonotonicTime, SessionId,
     hashing::SeededHashMap,
-    overload::Cause,
     request::{Principal, ReplyAddress, RequestError, Response, ShardRequest},
     session::{Capability, CommandId, RequestOptions, SessionOperation},
 };
@@ -33,7 +35,6 @@ use crate::{
     transaction::describe_unknown_name,
 };
 
-pub const OVERLOADED: RequestError = RequestError::from_overload(Cause::QueueBytes, 20);
 const REQUEST_COST_NS: u64 = 500;
 
 /// The volatile state of a shard's sessions.
@@ -68,8 +69,8 @@ impl Sessions {
 pub struct RequestContext {
     pub reply_to: ReplyAddress,
     pub principal: Principal,
-    /// The request has waited too long at the ingress of an overloaded shard.
-    pub is_overdue: bool,
+    /// The part of its wait at the ingress that can get it refused.
+    pub ingress_delay: Duration,
 }
 
 fn require_operator(principal: Principal, action: &str) -> Result<(), RequestError> {
@@ -104,6 +105,9 @@ impl Kernel {
                 .and_then(|()| self.answer_query(query))
                 .map(|report| Some(Response::Report(Box::new(report)))),
         };
+        if let Some(overload) = result.as_ref().err().and_then(RequestError::get_overload) {
+            self.statistics.count_refusal(overload.cause);
+        }
         if let Some(result) = result.transpose() {
             self.send_response(reply_to, result.unwrap_or_else(Response::Refused));
         }
@@ -218,8 +222,8 @@ impl Kernel {
     /// Returns the session's name for `identity`, which it then holds until it releases it.
     fn hold_identity(&mut self, session: HolderId, identity: Identity) -> LocalName {
         let Some(&name) = self.store.get(ImportNameKey(identity, session)) else {
-            let name =
-                self.names.allocate_name(session, identity.get_name_kind(), crate::names::DURABLE);
+            let order_group = sequences::compute_order_group(identity);
+            let name = self.names.allocate_name(session, identity.get_name_kind(), order_group);
             self.insert_import(session, name, identity, 1);
             let import_count = self.store.get_usage_mut(session).live.imports;
             self.charge_count(session, import_count);

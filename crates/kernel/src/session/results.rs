@@ -9,7 +9,7 @@ use vatwork_types::{
     session::CommandId,
 };
 
-use super::{OVERLOADED, create_invalid_error};
+use super::create_invalid_error;
 use crate::{
     Kernel,
     delivery::routing::create_failure,
@@ -25,10 +25,8 @@ use crate::{
     transaction::check_limit,
 };
 
-const LOAD_SHED: RequestError = RequestError::LoadShed {
-    retry_after_ms: 50,
-    overload: Overload::from_cause(Cause::TargetQueue),
-};
+const SHED_RETRY_DELAY_MS: u32 = 50;
+const COPY_REFUSAL: RequestError = RequestError::from_overload(Cause::NodeBuffers, 20);
 const MAX_DISCARD_RANGE_COUNT: usize = 1 << 16;
 /// Sequence numbers beyond this many in one request are discarded in the background.
 const MAX_IMMEDIATE_DISCARD_COUNT: u64 = 1 << 14;
@@ -40,6 +38,10 @@ const MAX_EARLIER_ADDRESS_COUNT: usize = 255;
 
 pub fn create_stale_target_error() -> RequestError {
     RequestError::NotFound { message: "the cached target has terminated or is lost".to_owned() }
+}
+
+fn create_shed_response(overload: Overload) -> Response {
+    Response::Refused(RequestError::LoadShed { retry_after_ms: SHED_RETRY_DELAY_MS, overload })
 }
 
 /// Where a pending command's `Settled` goes.
@@ -69,7 +71,7 @@ impl Kernel {
 
     fn check_copied_results(&self) -> Result<(), RequestError> {
         let (_, byte_count) = self.copied_results;
-        if byte_count > MAX_COPIED_RESULT_BYTES { Err(OVERLOADED) } else { Ok(()) }
+        if byte_count > MAX_COPIED_RESULT_BYTES { Err(COPY_REFUSAL) } else { Ok(()) }
     }
 
     fn send_result_copy(&mut self, reply_to: ReplyAddress, response: Response) {
@@ -136,7 +138,8 @@ impl Kernel {
         let final_response = match &result.state {
             CommandState::Pending(_) => None,
             CommandState::Done => Some(Response::Done),
-            CommandState::Shed => Some(Response::Refused(LOAD_SHED)),
+            CommandState::Shed => Some(create_shed_response(Overload::from_cause(Cause::Unknown))),
+            CommandState::Overloaded(overload) => Some(create_shed_response(*overload)),
             CommandState::StaleTarget => Some(Response::Refused(create_stale_target_error())),
             CommandState::Settled(outcome) => Some(Response::Settled(outcome.clone())),
             CommandState::SettledWithBodies(outcome) => {
@@ -253,10 +256,10 @@ impl Kernel {
     ) -> Result<(), RequestError> {
         check_limit("range_count", ranges.len(), MAX_DISCARD_RANGE_COUNT)
             .map_err(create_invalid_error)?;
-        let next_sequence = self.get_session(session).next_sequence;
+        let sequence_end = self.get_sequence_end(session);
         let mut immediate_count = 0;
         for range in ranges {
-            let mut sequences = range.start..range.end.min(next_sequence);
+            let mut sequences = range.start..range.end.min(sequence_end);
             while immediate_count < MAX_IMMEDIATE_DISCARD_COUNT
                 && let Some(sequence) = sequences.next_back()
             {

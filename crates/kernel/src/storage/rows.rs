@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use vatwork_abi::{Incarnation, LocalName, ModuleHash, Outcome, Record, SchemaOwner};
 use vatwork_types::{
     ClientId, ComponentId, ProcessId, ShardId, TokenId, TraceId, inspect::DeadLetter,
-    session::CommandId,
+    overload::Overload, session::CommandId,
 };
 
 use super::KeyRange;
@@ -406,6 +406,8 @@ pub struct SessionDetails {
     pub result_bytes: u64,
     /// Its part of [`ClientAccount::byte_count`].
     pub charged_bytes: u64,
+    /// One past the highest command that was admitted ahead of [`Session::next_sequence`].
+    pub sequence_end: u64,
 }
 
 impl SessionDetails {
@@ -420,6 +422,7 @@ impl SessionDetails {
             owner,
             result_bytes,
             charged_bytes,
+            sequence_end: 0,
         }
     }
 }
@@ -447,9 +450,11 @@ pub enum CommandState {
     Done,
     Settled(Outcome),
     Invalid(String),
+    /// Only format version 1 writes this.
     Shed,
     /// Refused because of `RequestOptions::is_target_cached`.
     StaleTarget,
+    Overloaded(Overload),
     /// Like `Settled`, with a count of at least one shared body.
     SettledWithBodies(Outcome<ResultSlot>),
 }

@@ -211,6 +211,9 @@ define_tables! {
     37 Lazy client_sessions: ClientSessionKey(client: ClientId, key: String) => HolderId;
     /// Finds a session that had ended by the ID under which it was opened again.
     38 Lazy session_aliases: SessionAliasKey(id: HolderId) => HolderId;
+    /// Of the 64 sequence numbers from `64 * index`, those that are admitted ahead of the session's
+    /// `next_sequence`. Lower bits have no meaning.
+    66 Lazy sequence_bits: SequenceBitsKey(session: HolderId, index: u64) => u64;
     /// The sums over each client's sessions.
     39 Lazy client_accounts: ClientAccountKey(client: ClientId) => ClientAccount;
 

@@ -235,6 +235,21 @@ impl Transaction {
         }
     }
 
+    pub fn iter_messages(&self) -> impl Iterator<Item = &Message> {
+        self.changes.effects.iter().filter_map(|effect| match effect {
+            Effect::Send(message) => Some(&**message),
+            _ => None,
+        })
+    }
+
+    /// The handlers of its new watchers and timers.
+    pub fn iter_scheduled_handlers(&self) -> impl Iterator<Item = SchemaIndex> {
+        self.changes.effects.iter().filter_map(|effect| match effect {
+            Effect::Watch { handler, .. } => Some(*handler),
+            _ => None,
+        })
+    }
+
     pub fn get_holder(&self) -> HolderId {
         self.component.into()
     }

@@ -129,11 +129,7 @@ struct Scenario {
 
 impl Scenario {
     fn new() -> Self {
-        let config = KernelConfig {
-            max_slice_event_count: 1,
-            max_queue_delay: Duration::from_secs(3600),
-            ..Default::default()
-        };
+        let config = KernelConfig { max_slice_event_count: 1, ..Default::default() };
         let mut client = Client::with_config(2, config);
         let manifest = create_manifest(&METHODS, &["record", "retry"], 1);
         let module = client.engine.register_module(manifest, run_recorder);

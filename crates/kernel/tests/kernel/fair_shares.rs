@@ -80,14 +80,14 @@ fn sender_of_expensive_messages_leaves_half_of_an_inbox_to_another() {
 fn writer_waits_for_its_commits_while_a_bystander_is_served() {
     const VALUE_BYTES: usize = 100_000;
     let (mut client, [writer, bystander]) = spawn_loads();
-    let request_ids =
-        [(); 400].map(|()| client.submit_command(create_call(writer, "write", VALUE_BYTES)));
+    let request_ids = [(); 400]
+        .map(|()| client.submit_unordered_command(create_call(writer, "write", VALUE_BYTES)));
     let initial_count = client.get_statistics(1).message_count;
     (0..400).for_each(|_| client.run_slice(1));
     let write_count = client.get_statistics(1).message_count - initial_count;
     assert!(write_count as usize * VALUE_BYTES < 1 << 20, "write_count={write_count}");
 
-    client.submit_command(create_call(bystander, "write", 1));
+    client.submit_unordered_command(create_call(bystander, "write", 1));
     client.run_slice(1);
     assert_eq!(client.get_statistics(1).message_count, initial_count + write_count + 1);
     client.run_until_idle();

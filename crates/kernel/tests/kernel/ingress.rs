@@ -60,7 +60,7 @@ fn discard_overtakes_only_commands_that_it_cannot_affect() {
         assert_eq!(response, Response::Done);
 
         let has_overtaken = client.find_final_response(calls[3000]).is_none();
-        assert_eq!(has_overtaken, !has_fetch && queued_result_count == 0);
+        assert_eq!(has_overtaken, queued_result_count == 0);
         assert!(
             queued_fetch.is_none_or(|request_id| client.wait_for_response(request_id) == expected)
         );

@@ -1,5 +1,6 @@
 //! Tests of several kernels connected in memory, running native guests.
 
+mod admission;
 mod cache_budget;
 mod channels;
 mod clients;
@@ -10,7 +11,6 @@ mod forced_recovery;
 mod garbage_collection;
 mod ingress;
 mod large_values;
-mod load_shedding;
 mod lost_shards;
 mod overload;
 mod progress;

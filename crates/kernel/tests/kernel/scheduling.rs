@@ -88,6 +88,8 @@ fn one_senders_flood_does_not_delay_another_sender() {
     let mut client = Client::new(1);
     let [flooder, target] = [1, 1].map(|shard| client.spawn_service(shard).root);
     client.call_method::<()>(flooder, "flood", (target, 4000));
+    // The target first gets the time that it spent waiting for the flooder's long step.
+    client.run_round();
     assert_eq!(count_call_rounds(&mut client, target), 1);
     assert!(client.get_statistics(1).queued_event_count > 3000);
 }

@@ -8,6 +8,9 @@ use vatwork_types::{ClientId, TokenId, TraceId, request::*, session::*};
 
 use crate::support::*;
 
+/// What each of a session's queued calls takes of `queue_budget_bytes`.
+const QUEUED_CALL_BYTES: u64 = 1536;
+
 fn submit_with_id(client: &mut Client, id: CommandId, command: Command) -> Response {
     client.run_operation(SessionOperation::Submit { id, trace: TraceId(0), command })
 }
@@ -170,7 +173,7 @@ fn released_name_of_a_keyed_result_lasts_until_the_result_expires() {
 fn full_queue_refuses_its_callers_but_not_others_or_its_admin() {
     let mut client = Client::with_config(
         1,
-        KernelConfig { max_component_queue_length: 10, ..Default::default() },
+        KernelConfig { queue_budget_bytes: 10 * QUEUED_CALL_BYTES, ..Default::default() },
     );
     let (suspended, bystander) = (client.spawn_service(1), client.spawn_service(1).root);
     client.call_method::<()>(suspended.admin, SUSPEND, ());
@@ -188,7 +191,7 @@ fn full_queue_refuses_its_callers_but_not_others_or_its_admin() {
 
 #[test]
 fn full_queue_of_an_unsettled_promise_fails_the_call_and_blocks_no_later_command() {
-    let config = KernelConfig { max_component_queue_length: 3, ..Default::default() };
+    let config = KernelConfig { max_promise_queue_length: 3, ..Default::default() };
     let mut client = Client::with_config(1, config);
     let service = client.spawn_service(1);
     client.call_method::<()>(service.admin, SUSPEND, ());
@@ -238,7 +241,7 @@ fn jump_of_the_wall_clock_does_not_expire_an_idempotency_key() {
 
 #[test]
 fn shed_call_delays_no_later_command_and_is_never_delivered() {
-    let config = KernelConfig { max_component_queue_length: 1, ..Default::default() };
+    let config = KernelConfig { queue_budget_bytes: QUEUED_CALL_BYTES, ..Default::default() };
     let mut client = Client::with_config(1, config);
     let request = ShardRequest::OpenSession {
         key: "shed".into(),

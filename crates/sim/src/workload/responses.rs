@@ -80,7 +80,7 @@ impl Workload {
                 _,
                 Response::Refused(RequestError::Invalid { message }),
             ) if message.starts_with("promise_queue_length=") => {
-                let queue_limit = self.scenario.kernel.max_component_queue_length;
+                let queue_limit = self.scenario.kernel.max_promise_queue_length;
                 self.handle_refusal(submission.as_ref(), is_accepted, Some(queue_limit));
             }
             (

@@ -135,6 +135,19 @@ impl Client {
         self.send_operation(SessionOperation::Submit { id, trace, command })
     }
 
+    /// Like [`Self::submit_command`], for a command that follows no earlier one.
+    pub fn submit_unordered_command(&mut self, command: Command) -> u64 {
+        let (id, trace) = (CommandId::Sequence(self.next_sequence), TraceId(self.next_sequence));
+        self.next_sequence += 1;
+        let options = RequestOptions { predecessor: Some(0), ..Default::default() };
+        let (session, operation) = (self.session, SessionOperation::Submit { id, trace, command });
+        self.cluster.send_request(
+            1,
+            OPERATOR,
+            ShardRequest::Session { session, options, operation },
+        )
+    }
+
     pub fn run_command(&mut self, command: Command) -> Response {
         let request_id = self.submit_command(command);
         self.wait_for_response(request_id)

@@ -1,0 +1,275 @@
+//! Connects the ingress, admission and downstream levels to the rest of the kernel.
+
+use std::time::Duration;
+
+use vatwork_types::{
+    overload::{Cause, Overload},
+    request::{Principal, ReplyAddress, RequestError, Response, ShardRequest},
+};
+
+use super::{
+    admission::{Admission, QueueState, Refusal, Verdict},
+    downstream::{Endpoint, EntryPoint, Level, MethodId},
+    ingress::WaitingRequest,
+};
+use crate::{
+    Kernel,
+    channels::flows::Flow,
+    identity::{HolderId, Identity, Message},
+    scheduler::{Task, TaskKind, TaskState, WorkClass},
+    session::RequestContext,
+    storage::{
+        rows::{Event, Lane, LaneBounds},
+        schema::{LaneKey, WatcherKey},
+    },
+    transaction::Transaction,
+    tuning::{EARLY_REQUEST_BYTE_NS, EARLY_REQUEST_NS, LANE_MESSAGE_BYTES, MAX_REQUEST_CREDIT_NS},
+};
+
+const MIN_RETRY_DELAY_MS: u32 = 20;
+
+impl Refusal {
+    pub fn from_cause(cause: Cause) -> Self {
+        Self { overload: Overload::from_cause(cause), duration: Duration::ZERO }
+    }
+
+    /// Only operators can identify components.
+    pub fn get_overload_for(self, principal: Principal) -> Overload {
+        Overload {
+            component: self.overload.component.filter(|_| principal.is_operator),
+            ..self.overload
+        }
+    }
+
+    pub fn to_error(self, principal: Principal) -> RequestError {
+        let retry_after_ms = (self.duration.as_millis() as u32).max(MIN_RETRY_DELAY_MS);
+        RequestError::Overloaded { retry_after_ms, overload: self.get_overload_for(principal) }
+    }
+}
+
+/// `None` for administration, which is never refused, and for a message to a promise.
+fn get_endpoint(message: &Message) -> Option<Endpoint> {
+    let Identity::Object(object) = message.target else { return None };
+    Some(Endpoint { component: object.owner, method: MethodId::from_name(&message.method) })
+}
+
+impl Kernel {
+    pub(crate) fn receive_request(
+        &mut self,
+        reply_to: ReplyAddress,
+        principal: Principal,
+        request: ShardRequest,
+    ) {
+        let (route, arrival_time) = (self.route_request(principal, &request), self.now.monotonic);
+        let request =
+            Box::new(WaitingRequest { reply_to, principal, request, route, arrival_time });
+        if self.ingress.get_max_bytes_ahead() >= self.config.queue_budget_bytes {
+            let byte_count = self.ingress.count_bytes_ahead(&request);
+            let state = QueueState { target: route.target, byte_count, ..QueueState::default() };
+            if let Verdict::Refuse(refusal) = self.admission.decide(&state) {
+                self.statistics.count_refusal(refusal.overload.cause);
+                return self
+                    .send_response(reply_to, Response::Refused(refusal.to_error(principal)));
+            }
+        }
+        if route.target.is_some() {
+            self.admission.add_request(route.owner, arrival_time);
+        }
+        self.ingress.push_request(request);
+        self.wake_request_owners();
+    }
+
+    fn wake_request_owners(&mut self) {
+        while let Some(owner) = self.ingress.pop_new_owner() {
+            self.wake_task(Task::new(TaskKind::Requests, owner, WorkClass::Foreground));
+        }
+    }
+
+    /// Serves one request of `owner`, and runs one of its deliveries. A slow delivery also pays for
+    /// serving further requests early, so that their acknowledgement does not wait for their turn.
+    pub(crate) fn run_request_step(&mut self, owner: HolderId) -> TaskState {
+        let start_ns = self.read_clock_ns();
+        if self.serve_next_request(owner, |_| true) == Some(true) {
+            self.run_next_delivery(owner, WorkClass::Foreground);
+            let mut earned_ns = (self.read_clock_ns() - start_ns).min(MAX_REQUEST_CREDIT_NS);
+            self.ingress.add_credit(owner, earned_ns);
+            while earned_ns >= EARLY_REQUEST_NS {
+                let pay_for_request = |request: &WaitingRequest| {
+                    let byte_count = request.request.get_payload_size() as u64;
+                    let rest_ns = earned_ns
+                        .checked_sub(EARLY_REQUEST_NS + byte_count * EARLY_REQUEST_BYTE_NS);
+                    rest_ns.map(|rest_ns| earned_ns = rest_ns).is_some()
+                };
+                if self.serve_next_request(owner, pay_for_request).is_none() {
+                    break;
+                }
+            }
+        }
+        self.wake_request_owners();
+        TaskState::from_readiness(self.ingress.has_requests(owner))
+    }
+
+    /// Returns whether the request escaped refusal for overload. `None` if there is none that
+    /// `accepts` agrees to.
+    fn serve_next_request(
+        &mut self,
+        owner: HolderId,
+        accepts: impl FnOnce(&WaitingRequest) -> bool,
+    ) -> Option<bool> {
+        let (request, has_credit) = self.ingress.pop_request_if(owner, accepts)?;
+        let WaitingRequest { reply_to, principal, request, route, arrival_time } = *request;
+        let now = self.now.monotonic;
+        // Refusing a cheap call costs nearly as much as delivering it, so it cannot shorten the
+        // queue. It only tells the client to send less, and must not displace deliveries.
+        let ingress_delay =
+            if has_credit { now.duration_since(arrival_time) } else { Duration::ZERO };
+        let refusal_count = self.statistics.overload_refusal_count;
+        self.serve_request(RequestContext { reply_to, principal, ingress_delay }, request);
+        if route.target.is_some() {
+            self.admission.remove_request(owner, now);
+        }
+        let is_refused = self.statistics.overload_refusal_count > refusal_count;
+        if is_refused {
+            self.ingress.spend_credit(owner);
+        }
+        Some(!is_refused)
+    }
+
+    /// Decides about a message of a session of this shard. One that sheds no load accepts any delay
+    /// in its own lane, which delays no other sender.
+    pub(crate) fn decide_admission(
+        &mut self,
+        message: &Message,
+        ingress_delay: Duration,
+        sheds_load: bool,
+    ) -> Verdict {
+        let (session, now) = (message.sender.holder, self.now.monotonic);
+        let target = match message.target {
+            Identity::Object(_) | Identity::Promise(_) if self.is_disk_exhausted() => {
+                return Verdict::Refuse(Refusal::from_cause(Cause::DiskSpace));
+            }
+            Identity::Object(object) => object.owner,
+            Identity::Promise(promise) => {
+                // An unsettled promise may never drain, so its full queue is a definite error instead.
+                let row = self.store.get_promise(promise);
+                let length =
+                    if row.outcome.is_some() { row.messages.end - row.messages.start } else { 0 };
+                let byte_count = length * LANE_MESSAGE_BYTES;
+                return self.admission.decide(&QueueState { byte_count, ..QueueState::default() });
+            }
+            _ => return Verdict::Admit,
+        };
+        let endpoint = self.downstream.has_levels(now).then(|| get_endpoint(message)).flatten();
+        let (mut state, level);
+        if target.shard == self.shard {
+            let lane = self.select_message_lane(target.into(), message);
+            let bounds = self.store.get(LaneKey(target.into(), lane));
+            let lane_length = bounds.map_or(0, |bounds| count_foreground_messages(lane, bounds));
+            state = self.admission.describe_queue(target.into(), lane_length);
+            level = endpoint.and_then(|endpoint| {
+                self.downstream.find_fed_level(target.into(), endpoint.method, now)
+            });
+        } else {
+            state = self.admission.describe_queue(session, 0);
+            state.byte_count += self
+                .get_flow_backlog(Flow::from_message(target.shard, message))
+                .map_or(0, |(byte_count, _)| byte_count);
+            level =
+                endpoint.and_then(|endpoint| self.downstream.find_level(session, endpoint, now));
+        }
+        let applies =
+            |refusal: &Refusal| sheds_load || refusal.overload.cause != Cause::TargetQueue;
+        self.admission.decide(&QueueState {
+            target: Some(target),
+            delay: state.delay + ingress_delay,
+            is_overloaded: state.is_overloaded && sheds_load,
+            downstream: level.map(Level::to_refusal).filter(applies),
+            byte_count: state.byte_count,
+        })
+    }
+
+    /// `message` has joined the inbox of `component`, where its lane now has `lane_length`
+    /// foreground messages. Tells its sender's shard if admission would refuse the next one.
+    pub(crate) fn signal_levels(
+        &mut self,
+        component: HolderId,
+        lane_length: u64,
+        message: &Message,
+    ) {
+        let (sender, now) = (message.sender, self.now.monotonic);
+        if message.retry.length > 0 || (sender.shard == self.shard && sender.holder.is_session) {
+            return;
+        }
+        let find_level = |admission: &Admission, lane_length| {
+            let target = Some(component.to_component(self.shard));
+            match admission
+                .decide(&QueueState { target, ..admission.describe_queue(component, lane_length) })
+            {
+                Verdict::Admit => None,
+                Verdict::Refuse(refusal) => Some(Level::from_refusal(refusal)),
+            }
+        };
+        let own_level = find_level(&self.admission, lane_length);
+        if own_level.is_none() && !self.downstream.has_levels(now) {
+            return;
+        }
+        let Some(endpoint) = get_endpoint(message) else { return };
+        // Among thousands of senders each lane is short, and even an empty one waits too long.
+        let common_level = own_level.and_then(|_| find_level(&self.admission, 0));
+        let fed_level = self.downstream.find_fed_level(component, endpoint.method, now);
+        let own_level = own_level.filter(|_| lane_length > 1 || common_level.is_none());
+        for (holder, level) in
+            [(Some(sender.holder), own_level), (None, fed_level.or(common_level))]
+        {
+            match level {
+                Some(level) if sender.shard == self.shard => {
+                    self.downstream.set_level((endpoint, holder), level, now)
+                }
+                Some(level) => {
+                    _ = self
+                        .channels
+                        .get_signals_mut(sender.shard)
+                        .levels
+                        .insert((endpoint, holder), level)
+                }
+                None => {}
+            }
+        }
+    }
+
+    /// Learns which endpoints the method or handler of `event` feeds, from its uncommitted delivery.
+    pub(crate) fn record_feeder(
+        &mut self,
+        component: HolderId,
+        event: &Event,
+        transaction: &Transaction,
+    ) {
+        let now = self.now.monotonic;
+        if !self.downstream.has_levels(now) {
+            return;
+        }
+        let entry_point = match event {
+            Event::Message(message) => EntryPoint::Method(MethodId::from_name(&message.method)),
+            Event::Notification { watcher, .. } => {
+                let Some(watcher) = self.store.get(WatcherKey(component, *watcher)) else { return };
+                EntryPoint::Handler(watcher.handler.0)
+            }
+            Event::Migration(_) => return,
+        };
+        let messages = transaction.iter_messages().filter(|message| message.retry.length == 0);
+        for endpoint in messages.filter_map(get_endpoint) {
+            self.downstream.record_message(component, entry_point, endpoint, now);
+        }
+        for handler in transaction.iter_scheduled_handlers() {
+            self.downstream.record_continuation(component, entry_point, handler.0, now);
+        }
+    }
+}
+
+/// The retries ahead of a foreground message count, because it waits for them.
+pub fn count_foreground_messages(lane: Lane, bounds: &LaneBounds) -> u64 {
+    match lane {
+        Lane::Messages(_) => bounds.foreground_end.saturating_sub(bounds.events.start),
+        _ => 0,
+    }
+}

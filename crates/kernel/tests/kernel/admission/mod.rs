@@ -1,0 +1,7 @@
+//! Admission as an application sees it: the Rust client against kernels, in simulated time.
+
+mod load;
+mod overload;
+mod sequences;
+mod simulation;
+mod tolerance;
