@@ -27,6 +27,9 @@ use vatwork_types::{
 const STATE_OPTIONS: StateOptions =
     StateOptions { cache_bytes: 48 << 20, memtable_bytes: 16 << 20 };
 const WRITE_BUFFER_BYTES: usize = 2 << 20;
+/// A worker collects background work for several turns before it seals a batch.
+const BATCH_BUDGET: SliceBudget =
+    SliceBudget { background: Duration::from_millis(3), ..SliceBudget::TURN };
 
 pub struct Node {
     pub kernels: BTreeMap<ShardId, Kernel>,
@@ -77,7 +80,7 @@ impl Node {
         let committed = std::mem::take(&mut self.uncommitted);
         for (shard, kernel) in &mut self.kernels {
             if kernel.get_next_deadline().is_some_and(|deadline| deadline <= now.monotonic) {
-                kernel.run_slice(now, SliceBudget::TURN);
+                kernel.run_slice(now, BATCH_BUDGET);
             }
             self.uncommitted.extend(kernel.take_batch(now).map(|batch| (*shard, batch)));
         }
