@@ -147,15 +147,15 @@ impl Kernel {
             self.deferred.push_segment(peer, owner, items);
             return self.wake_task(Task::new(TaskKind::DeferredSegments, owner, WorkClass::Retry));
         }
-        while self.apply_deferred_segment(peer) {}
-        self.apply_segment(peer, items);
+        while self.apply_deferred_segment(peer, None) {}
+        self.apply_segment(peer, items, None);
     }
 
-    /// Applies one segment. The next waits for the deliveries of this one.
+    /// Applies one segment. The next waits for the events of this one that have joined an inbox.
     pub(crate) fn run_deferred_segment_step(&mut self, owner: HolderId) -> TaskState {
         let event_count = self.scheduler.get_total_queue_length();
         while let Some(peer) = pop_element(&mut self.deferred.turns, owner)
-            && !self.apply_deferred_segment(peer)
+            && !self.apply_deferred_segment(peer, Some(owner))
         {}
         self.run_settlements(STEP_TIME_NS);
         match self.deferred.turns.contains_key(&owner) {
@@ -165,8 +165,12 @@ impl Kernel {
     }
 
     /// Applies the oldest deferred segment of `peer`. Returns false if it has none.
-    pub(crate) fn apply_deferred_segment(&mut self, peer: ShardId) -> bool {
+    pub(crate) fn apply_deferred_segment(
+        &mut self,
+        peer: ShardId,
+        task_owner: Option<HolderId>,
+    ) -> bool {
         let items = self.deferred.pop_segment(peer);
-        items.map(|items| self.apply_segment(peer, items)).is_some()
+        items.map(|items| self.apply_segment(peer, items, task_owner)).is_some()
     }
 }

@@ -82,7 +82,13 @@ impl Kernel {
         }
     }
 
-    pub(crate) fn apply_segment(&mut self, peer: ShardId, items: Vec<Item>) {
+    /// While its step has budget, the messages to `task_owner` are delivered at once.
+    pub(crate) fn apply_segment(
+        &mut self,
+        peer: ShardId,
+        items: Vec<Item>,
+        mut task_owner: Option<HolderId>,
+    ) {
         let channel = self.get_channel_mut(peer);
         channel.next_inbound_sequence += 1;
         let applied_end = channel.next_inbound_sequence;
@@ -91,7 +97,15 @@ impl Kernel {
             false => self.channels.schedule_lazy_frame(peer, self.now.monotonic),
         }
         self.channels.set_producer(HolderId::KERNEL);
-        items.into_iter().for_each(|item| self.receive_item(peer, item));
+        for item in items {
+            match task_owner.filter(|_| item.get_message().is_some()) {
+                Some(owner) => {
+                    self.bypass_inbox(owner, |kernel| kernel.receive_item(peer, item));
+                    task_owner.take_if(|_| !self.has_step_budget());
+                }
+                None => self.receive_item(peer, item),
+            }
+        }
     }
 
     fn receive_item(&mut self, peer: ShardId, item: Item) {

@@ -32,6 +32,7 @@ impl Kernel {
     }
 
     pub(crate) fn park_delivery(&mut self, component: HolderId, delivery: ActiveDelivery) {
+        self.close_bypass();
         if self.has_free_execution_slot() {
             self.scheduler.set_executing(component, true);
             self.executions.yielded.insert(component, delivery);

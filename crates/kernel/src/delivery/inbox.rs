@@ -1,6 +1,8 @@
 //! The durable queues of events that await delivery. An event stays at the head of its lane until
 //! its delivery has ended, so a crash or a suspension loses nothing.
 
+mod bypass;
+
 use crate::{
     Kernel,
     flow_control::requests::count_foreground_messages,
@@ -35,6 +37,9 @@ impl Store {
     }
 
     pub fn peek_event(&mut self, component: HolderId, lane: Lane) -> &Event {
+        if self.inbox_bypass.get_event(component, lane).is_some() {
+            return self.inbox_bypass.get_event(component, lane).expect("event was just found");
+        }
         let key = self.get_head_key(component, lane);
         self.get(key).expect("lane is dense")
     }
@@ -85,6 +90,7 @@ impl Kernel {
     }
 
     pub(crate) fn push_event(&mut self, component: HolderId, lane: Lane, event: Event) {
+        let Some(event) = self.offer_bypass(component, lane, event) else { return };
         let message = if let Event::Message(message) = &event { Some(message) } else { None };
         let is_retry = message.is_some_and(|message| message.retry.length > 0);
         self.scheduler.open_inbox(component, || self.store.get_owners(component));
@@ -112,6 +118,15 @@ impl Kernel {
     }
 
     pub(crate) fn pop_event(&mut self, component: HolderId, lane: Lane) -> Event {
+        let event = self.take_bypassed_event(component, lane);
+        let event = event.unwrap_or_else(|| self.pop_stored_event(component, lane));
+        if matches!(&event, Event::Message(message) if message.retry.length > 0) {
+            self.record_served_retry(component);
+        }
+        event
+    }
+
+    fn pop_stored_event(&mut self, component: HolderId, lane: Lane) -> Event {
         if self.store.get_component(component).trapped_lane == Some(lane) {
             self.store.get_component_mut(component).trapped_lane = None;
         }
@@ -132,9 +147,6 @@ impl Kernel {
         let event = self.store.remove(EventKey(component, lane, index)).expect("lane is dense");
         if let Event::Message(message) = &event {
             self.remove_charge(get_message_charge(message));
-            if message.retry.length > 0 {
-                self.record_served_retry(component);
-            }
         }
         event
     }

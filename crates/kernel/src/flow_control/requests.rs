@@ -89,8 +89,12 @@ impl Kernel {
     /// serving further requests early, so that their acknowledgement does not wait for their turn.
     pub(crate) fn run_request_step(&mut self, owner: HolderId) -> TaskState {
         let start_ns = self.read_clock_ns();
-        if self.serve_next_request(owner, |_| true) == Some(true) {
-            self.run_next_delivery(owner, WorkClass::Foreground);
+        let (is_admitted, has_had_turn) =
+            self.bypass_inbox(owner, |kernel| kernel.serve_next_request(owner, |_| true));
+        if is_admitted == Some(true) {
+            if !has_had_turn {
+                self.run_next_delivery(owner, WorkClass::Foreground);
+            }
             let mut earned_ns = (self.read_clock_ns() - start_ns).min(MAX_REQUEST_CREDIT_NS);
             self.ingress.add_credit(owner, earned_ns);
             while earned_ns >= EARLY_REQUEST_NS {

@@ -184,7 +184,19 @@ impl Scheduler {
         lane
     }
 
-    /// The number of calls of [`Self::select_lane`].
+    /// Whether nothing has to precede a delivery from one of the component's other lanes.
+    pub fn can_begin_event(&self, component: HolderId) -> bool {
+        self.inboxes.get(&component).is_none_or(|inbox| {
+            !(inbox.is_executing || inbox.are_events_blocked || inbox.is_admin_ready())
+        })
+    }
+
+    /// For a turn whose event has bypassed the inbox.
+    pub fn count_turn(&mut self) {
+        self.turn_count += 1;
+    }
+
+    /// The number of turns that have begun.
     pub fn get_turn_count(&self) -> usize {
         self.turn_count
     }

@@ -8,6 +8,7 @@ mod cache;
 pub mod conversions;
 mod counts;
 mod empty_ranges;
+mod inbox_bypass;
 mod key;
 mod key_filter;
 #[cfg(test)]
@@ -20,6 +21,7 @@ use std::{collections::VecDeque, fmt::Debug, hash::Hash, ops::ControlFlow};
 use budget::compute_table_limit;
 pub use budget::{CacheAccount, CacheUsage};
 use cache::{Access, Backend, TableCache};
+pub use inbox_bypass::InboxBypass;
 pub use key::{KeyPart, KeyRange};
 use key_filter::KeyFilters;
 use rows::{Component, Promise, ShardHeader, Status, Usage};
@@ -80,6 +82,7 @@ pub struct Store {
     caches: Caches,
     backend: Backend,
     pub empty_ranges: empty_ranges::EmptyRanges,
+    pub inbox_bypass: InboxBypass,
     pub key_filters: KeyFilters,
     pub body_sharing: BodySharing,
     /// The total of [`Self::count_copy`], now and when every change was last encoded.
@@ -95,6 +98,7 @@ impl Store {
     pub fn new(reader: Box<dyn StateReader>) -> Self {
         Self {
             empty_ranges: Default::default(),
+            inbox_bypass: InboxBypass::Closed,
             caches: Caches::default(),
             backend: Backend::new(Overlay::new(reader)),
             key_filters: KeyFilters::default(),

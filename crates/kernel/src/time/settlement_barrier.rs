@@ -155,7 +155,7 @@ impl Kernel {
             return TaskState::Idle;
         };
         if let Some(peer) = self.deferred.find_sending_peer(component, arrival_end) {
-            self.apply_deferred_segment(peer);
+            self.apply_deferred_segment(peer, None);
             return TaskState::Ready;
         }
         let origin = self.find_preceding_origin(component, origin_end);

@@ -270,9 +270,43 @@ fn unserved_retries_stay_within_the_window_and_are_not_stored() {
                 unserved_count <= RETRY_WINDOW_LENGTH / 2 * 3,
                 "unserved_count={unserved_count}"
             );
-            assert!(statistics.queued_event_count <= 32, "{statistics:?}");
+            assert!(statistics.queued_event_count <= 16, "{statistics:?}");
         }
     }
+}
+
+#[test]
+fn retries_that_yield_or_trap_as_they_arrive_are_each_delivered_once() {
+    let mut client = Client::new(2);
+    let manifest = create_manifest(&["subscribe"], &[], 1);
+    let module = client.engine.register_module(manifest, |guest, event| {
+        match event {
+            Event::Start { .. } => guest.write_root((0, Vec::<Slot>::new()))?,
+            Event::Message { record, .. } => {
+                let (count, mut resolvers): (u64, Vec<Slot>) = from_value(&record.value);
+                if count % 5 == 2 {
+                    guest.yield_thread()?;
+                }
+                if count == 30 && guest.incarnation == 2 {
+                    return Err(Interrupt::Trap("requested".into()));
+                }
+                resolvers.push(Slot(guest.obtain_name(Syscall::TakeResolver)?));
+                guest.write_root((count + 1, resolvers))?;
+            }
+            _ => {}
+        }
+        Ok(Completion::Return(Value::null()))
+    });
+    let hub: Spawned = from_value(&client.try_spawn(1, module, ()).unwrap());
+    let waiter = client.spawn_service(2).root;
+    let calls = Calls { target: hub.root, method: "subscribe".into(), count: 31, retry_count: 1 };
+    client.call_method::<()>(waiter, "call_many", calls);
+    client.run_until_idle();
+    client.call_method::<UpgradeReport>(hub.admin, UPGRADE, create_upgrade(module, ()));
+    client.run_until(|cluster| cluster.get_statistics(1).trap_count == 1);
+    assert_eq!(client.get_statistics(1).retry_count, 31);
+    assert_eq!(client.inspect_owner(hub.root).tables.decided_promise_count, 30);
+    client.audit_state();
 }
 
 #[test]
