@@ -16,6 +16,12 @@ pub const BYTE_COST_NS: u64 = 3;
 /// A spawn tree's tasks wait while it has written this much that is not yet applied. That much
 /// precedes another owner's commit, and the tree writes at most that much in each round trip.
 pub const WRITE_WINDOW_BYTES: u64 = 512 << 10;
+/// For steps that write at least this much, the window is measured instead. It is between
+/// [`STEP_BYTES`] and the maximum, which lets a delivery with one body of any size commit at once.
+pub const BULK_STEP_BYTES: u64 = STEP_BYTES / 4;
+pub const MAX_BULK_WINDOW_BYTES: u64 = vatwork_abi::limits::MAX_BODY_BYTES as u64 + STEP_BYTES;
+/// Bulk data may delay a commit by this long, or by half of its usual latency if that is more.
+pub const MIN_BULK_DELAY: std::time::Duration = std::time::Duration::from_millis(3);
 
 /// While several classes have work, each one's share of the time is the inverse of its factor here.
 /// The order is that of [`WorkClass`](crate::scheduler::WorkClass).

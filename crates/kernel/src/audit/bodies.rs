@@ -61,7 +61,8 @@ fn check_body(reader: &dyn StateReader, body: BodyId, row: &StoredBody) -> Optio
     if !is_counted && row.sources.is_empty() {
         Some("has no use, but nothing will free it")
     } else if row.stored_chunk_count < body.get_chunk_count() {
-        is_counted.then_some("is in use, but incomplete")
+        // The one use is the import of a delivery that is spilling it.
+        (row.use_count > 1 || row.segment_count > 0).then_some("is in use, but incomplete")
     } else {
         (hash_content(&bytes) != body.content_hash).then_some("differs from its hash")
     }

@@ -199,7 +199,7 @@ impl Kernel {
         };
         self.store.add_cost(fuel_used.min(self.config.execution_limits.slice_fuel) / FUEL_PER_NS);
         if matches!((&result, &delivery.purpose), (Ok(None), Purpose::Event))
-            && self.begin_spill(&mut delivery.transaction)
+            && self.begin_spill(&mut delivery.transaction, output_bytes)
         {
             return self.park_delivery(component, ActiveDelivery { execution: None, ..delivery });
         }

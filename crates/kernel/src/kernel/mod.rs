@@ -81,9 +81,6 @@ pub struct Kernel {
     /// The number and outputs of the unsealed batch. `None` is a withdrawn output.
     pub(crate) batch_number: u64,
     pub(crate) outputs: Vec<Option<Output>>,
-    /// The last batch whose outputs copy a stored result, and the bytes of such copies since no
-    /// such batch was pending.
-    pub(crate) copied_results: (u64, usize),
     /// The unsealed batch is to be committed even if it has no outputs.
     pub(crate) is_commit_due: bool,
     commit_deadline: Option<MonotonicTime>,
@@ -106,6 +103,7 @@ impl Kernel {
         now: Now,
     ) -> Self {
         let mut store = Store::new(reader);
+        store.body_sharing = config.body_sharing;
         let is_new = store.load_table::<HeaderKey>().is_empty();
         store.load_table::<EpochFenceKey>();
         let header = store.get_header_mut();
@@ -155,7 +153,6 @@ impl Kernel {
             unmeasured_pause: None,
             batch_number: 1,
             outputs: Vec::new(),
-            copied_results: (0, 0),
             is_commit_due: false,
             commit_deadline: Some(now.monotonic),
             generation,

@@ -124,6 +124,14 @@ impl LeaderStateMachine for Kernel {
         (self.is_commit_due, self.commit_deadline) = (false, None);
         self.schedule_remaining_frames();
         let write_set = self.store.seal_batch(number);
+        if !write_set.is_empty() {
+            let unapplied_bytes = self.store.get_unapplied_bytes() as u64;
+            self.scheduler.get_bulk_window_mut().record_batch(
+                number,
+                now.monotonic,
+                unapplied_bytes,
+            );
+        }
         self.evict_rows();
         Some(Batch { number, write_set, outputs: self.outputs.drain(..).flatten().collect() })
     }
@@ -131,10 +139,8 @@ impl LeaderStateMachine for Kernel {
     fn handle_applied(&mut self, now: Now, batch_number: u64) {
         self.set_time(now);
         self.store.handle_applied(batch_number);
+        self.scheduler.get_bulk_window_mut().handle_applied(batch_number, now.monotonic);
         self.scheduler.release_batches(0..=batch_number);
-        if self.copied_results.0 <= batch_number {
-            self.copied_results = (0, 0);
-        }
         if self.epoch_batch_number.take_if(|number| *number <= batch_number).is_some() {
             self.names = NameAllocator::new(self.store.get_header_mut().epoch);
             self.store.delete(ConfirmedEpochKey(()));

@@ -5,6 +5,7 @@
 //! owners of a class [by their ancestry](FairTree), and between the senders of one inbox.
 //! See `docs/scheduling.md` and `journal/scheduler.md`.
 
+mod bulk_window;
 mod fair_tree;
 mod garbage_queue;
 mod inboxes;
@@ -14,6 +15,7 @@ mod write_windows;
 
 use std::{collections::BTreeSet, ops::RangeInclusive};
 
+pub use bulk_window::BulkWindow;
 pub use fair_tree::FairTree;
 pub use garbage_queue::GarbageQueue;
 use inboxes::Inbox;
@@ -99,6 +101,14 @@ impl Scheduler {
 
     pub fn renew_step_budget(&mut self, totals: ResourceUsage) {
         self.step_start = totals;
+    }
+
+    pub fn get_bulk_window(&self) -> &BulkWindow {
+        &self.write_windows.bulk_window
+    }
+
+    pub fn get_bulk_window_mut(&mut self) -> &mut BulkWindow {
+        &mut self.write_windows.bulk_window
     }
 
     pub fn has_step_budget(&self, totals: ResourceUsage) -> bool {

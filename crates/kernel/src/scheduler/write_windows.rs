@@ -8,8 +8,12 @@ use std::collections::{BTreeMap, VecDeque, hash_map::Entry};
 use rustc_hash::FxHashMap;
 use vatwork_types::ComponentId;
 
-use super::Task;
-use crate::{identity::HolderId, trees::Owners, tuning::WRITE_WINDOW_BYTES};
+use super::{BulkWindow, Task};
+use crate::{
+    identity::HolderId,
+    trees::Owners,
+    tuning::{BULK_STEP_BYTES, WRITE_WINDOW_BYTES},
+};
 
 /// The root of a spawn tree, or a session. Roots of different shards can have the same value, by a
 /// coincidence of their random epochs, and then share a window.
@@ -23,6 +27,7 @@ struct Charge {
 
 #[derive(Default)]
 pub struct WriteWindows {
+    pub bulk_window: BulkWindow,
     /// The sums of `charges`.
     unapplied_bytes: FxHashMap<Root, u64>,
     charges: VecDeque<Charge>,
@@ -46,6 +51,11 @@ impl WriteWindows {
         if byte_count == 0 || root == HolderId::KERNEL {
             return false;
         }
+        // Bulk data fills the window when it reaches the measured size, whether smaller or larger.
+        let byte_count = match byte_count >= BULK_STEP_BYTES {
+            true => byte_count * WRITE_WINDOW_BYTES / self.bulk_window.get_byte_count(),
+            false => byte_count,
+        };
         match self.charges.back_mut() {
             Some(last) if (last.batch_number, last.root) == (batch_number, root) => {
                 last.byte_count += byte_count;
@@ -107,10 +117,11 @@ mod tests {
     fn full_window_holds_its_tree_until_enough_is_applied_and_no_other() {
         let (mut windows, owners) = (WriteWindows::default(), Owners::default());
         let [root, child, bystander] = [1, 2, 3].map(create_task);
+        let half_bytes = windows.bulk_window.get_byte_count() / 2;
         let ancestors = [root.owner.to_component(ShardId(1))];
         assert!(!windows.add_bytes((root, &[]), 1, 1));
-        assert!(!windows.add_bytes((child, &ancestors), WRITE_WINDOW_BYTES / 2, 2));
-        assert!(windows.add_bytes((child, &ancestors), WRITE_WINDOW_BYTES / 2, 3));
+        assert!(!windows.add_bytes((child, &ancestors), half_bytes, 2));
+        assert!(windows.add_bytes((child, &ancestors), half_bytes, 3));
         assert!(windows.hold_task(root, &owners));
         assert!(!windows.hold_task(bystander, &owners));
 

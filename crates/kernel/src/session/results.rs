@@ -70,15 +70,13 @@ impl Kernel {
     }
 
     fn check_copied_results(&self) -> Result<(), RequestError> {
-        let (_, byte_count) = self.copied_results;
+        let byte_count = self.store.get_pending_response_bytes();
         if byte_count > MAX_COPIED_RESULT_BYTES { Err(COPY_REFUSAL) } else { Ok(()) }
     }
 
     fn send_result_copy(&mut self, reply_to: ReplyAddress, response: Response) {
         if let Response::Settled(outcome) = &response {
-            let (batch_number, byte_count) = &mut self.copied_results;
-            *batch_number = self.batch_number;
-            *byte_count += get_outcome_size(outcome) as usize;
+            self.store.count_response(get_outcome_size(outcome) as usize);
         }
         self.send_response(reply_to, response);
     }
@@ -172,7 +170,6 @@ impl Kernel {
 
     fn create_inlined_response(&mut self, mut outcome: Outcome<ResultSlot>) -> Response {
         self.store.inline_outcome(&mut outcome);
-        self.store.count_response(get_outcome_size(&outcome) as usize);
         Response::Settled(map_outcome(outcome, |slot| *slot.as_name().expect("it is inlined")))
     }
 
@@ -199,6 +196,7 @@ impl Kernel {
             let response = match &state {
                 CommandState::Settled(outcome) => Response::Settled(outcome.clone()),
                 CommandState::SettledWithBodies(outcome) => {
+                    self.store.count_response(get_outcome_size(outcome) as usize);
                     self.create_inlined_response(outcome.clone())
                 }
                 CommandState::Invalid(message) => {

@@ -1,14 +1,19 @@
-//! Stores the large bodies of a finished transaction ahead of its commit, a few in each step.
+//! Stores the large bodies of a finished transaction ahead of its commit, a chunk in each step.
 //!
 //! A commit is atomic, and every later one of the shard waits for its replication. Spilled bodies are
 //! ordinary writes of the component's steps instead, which the scheduler paces, and the commit only
 //! names them. The delivery stays parked meanwhile, as if it had yielded. See `journal/shared-values.md`.
 
+use bytes::Bytes;
 use rustc_hash::FxHashSet;
 use vatwork_abi::{LocalName, Record};
 
 use super::{Changes, Effect, Transaction};
-use crate::{Kernel, names::is_root};
+use crate::{
+    Kernel,
+    names::is_root,
+    references::bodies::{BodyId, records::refer_to_body},
+};
 
 /// Where a staged record is.
 enum RecordIndex {
@@ -18,7 +23,10 @@ enum RecordIndex {
     Context(usize),
 }
 
+#[derive(Default)]
 pub struct Spill {
+    /// The body whose chunks are being stored.
+    open_body: Option<(BodyId, Bytes)>,
     remaining_records: Vec<RecordIndex>,
     /// The imports that keep the spilled bodies until the commit.
     body_names: FxHashSet<LocalName>,
@@ -63,40 +71,58 @@ impl Transaction {
 }
 
 impl Kernel {
-    /// Returns whether `transaction`, which is ready to commit, has to spill first.
-    pub(crate) fn begin_spill(&self, transaction: &mut Transaction) -> bool {
+    /// Returns whether `transaction`, which is ready to commit, has to spill first. The guest's result
+    /// had `output_bytes`.
+    pub(crate) fn begin_spill(&self, transaction: &mut Transaction, output_bytes: usize) -> bool {
         let (sharing, changes) = (self.store.body_sharing, &transaction.changes);
-        if transaction.get_staged_bytes() <= sharing.max_unspilled_bytes {
+        let window_bytes = self.scheduler.get_bulk_window().get_byte_count() as usize;
+        if transaction.get_staged_bytes() + output_bytes
+            <= sharing.max_unspilled_bytes.min(window_bytes)
+        {
             return false;
         }
         let remaining_records = changes.list_large_records(sharing.min_body_bytes);
-        if !remaining_records.is_empty() || !changes.bodies.is_empty() {
-            let spill = Spill { remaining_records, body_names: FxHashSet::default() };
-            transaction.spill = Some(Box::new(spill));
+        if remaining_records.is_empty() && changes.bodies.is_empty() {
+            return false;
         }
-        transaction.spill.is_some()
+        transaction.spill = Some(Box::new(Spill { remaining_records, ..Spill::default() }));
+        transaction.staged_bytes += output_bytes;
+        true
     }
 
     /// Returns whether `transaction` can commit.
     pub(crate) fn run_spill_step(&mut self, transaction: &mut Transaction) -> bool {
-        let component = transaction.get_holder();
-        let Transaction { changes, spill, shared_bytes, .. } = transaction;
-        let spill = spill.as_mut().expect("the spill has begun");
         loop {
-            let name = if let Some((body, bytes)) = changes.bodies.pop_first() {
-                *shared_bytes += bytes.len();
-                self.import_body(component, body, bytes)
-            } else if let Some(index) = spill.remaining_records.pop() {
-                let record = changes.find_record_mut(&index).expect("listed record is staged");
-                *shared_bytes += record.value.body.len();
-                self.spill_record(component, record)
-            } else {
-                return true;
-            };
-            spill.body_names.insert(name);
+            let open_body = transaction.spill.as_ref().and_then(|spill| spill.open_body.as_ref());
+            match open_body.map_or(0, |(body, bytes)| self.store.append_missing_chunk(*body, bytes))
+            {
+                0 if !self.open_next_body(transaction) => return true,
+                byte_count => self.store.count_copy(byte_count),
+            }
             if !self.has_step_budget() {
                 return false;
             }
         }
+    }
+
+    /// Returns false if no body is left.
+    fn open_next_body(&mut self, transaction: &mut Transaction) -> bool {
+        let Transaction { component, changes, spill, shared_bytes, .. } = transaction;
+        let spill = spill.as_mut().expect("the spill has begun");
+        let (body, bytes, record) = if let Some((body, bytes)) = changes.bodies.pop_first() {
+            (body, bytes, None)
+        } else if let Some(index) = spill.remaining_records.pop() {
+            let record = changes.find_record_mut(&index).expect("listed record is staged");
+            let bytes = std::mem::take(&mut record.value.body);
+            (self.store.identify_body(component, &bytes), bytes, Some(record))
+        } else {
+            return false;
+        };
+        let name = self.import_body((*component).into(), body);
+        record.into_iter().for_each(|record| refer_to_body(record, body, name));
+        *shared_bytes += bytes.len();
+        spill.body_names.insert(name);
+        spill.open_body = Some((body, bytes.into()));
+        true
     }
 }

@@ -112,21 +112,18 @@ struct Root {
 }
 
 pub fn encode_script(script: Script) -> Value {
-    encode_padded_script(script, 0)
-}
-
-fn encode_padded_script(script: Script, padding_bytes: usize) -> Value {
-    to_value(Request { script, padding: create_blob(padding_bytes) })
-}
-
-fn create_blob(byte_count: usize) -> ByteBuf {
-    vec![1; byte_count].into()
+    to_value(Request { script, padding: ByteBuf::new() })
 }
 
 pub fn register_module(engine: &NativeEngine, progress_count: Rc<Cell<u64>>) -> ModuleHash {
     engine.register_module(create_manifest(&[RUN], &[RUN], 1), move |guest, event| {
-        let mut interpreter =
-            Interpreter { guest, progress_count: 0, result: Value::null(), entry_index: 0 };
+        let mut interpreter = Interpreter {
+            guest,
+            progress_count: 0,
+            result: Value::null(),
+            entry_index: 0,
+            blob_count: 0,
+        };
         let request = match event {
             Event::Start { arguments } => interpreter.initialize_root().map(|()| arguments)?,
             Event::Message { arguments, .. } => arguments,
@@ -144,6 +141,7 @@ struct Interpreter<'a, 'b> {
     progress_count: u64,
     result: Value,
     entry_index: u64,
+    blob_count: u32,
 }
 
 impl Interpreter<'_, '_> {
@@ -151,6 +149,14 @@ impl Interpreter<'_, '_> {
     fn run_syscall(&mut self, syscall: Syscall) -> GuestResult<SyscallResult> {
         let result = self.guest.run_syscall(syscall)?;
         if self.guest.is_yield_requested { Err(Interrupt::Yield) } else { Ok(result) }
+    }
+
+    /// Each blob differs, because the kernel stores equal ones once.
+    fn create_blob(&mut self, byte_count: usize) -> ByteBuf {
+        self.blob_count += 1;
+        let mut blob = [self.guest.execution_id, self.blob_count].map(u32::to_le_bytes).concat();
+        blob.resize(byte_count, 1);
+        blob.into()
     }
 
     fn obtain_name(&mut self, syscall: Syscall) -> GuestResult<LocalName> {
@@ -203,7 +209,8 @@ impl Interpreter<'_, '_> {
                 self.send_message(self.guest.root, RUN, next, ReplyMode::OneWay)?;
             }
             Step::Send { targets, script, padding_bytes } => {
-                let arguments = encode_padded_script(script, padding_bytes);
+                let arguments =
+                    to_value(Request { script, padding: self.create_blob(padding_bytes) });
                 self.send_message(select_target(&targets).0, RUN, arguments, ReplyMode::OneWay)?;
             }
             Step::Call { targets, script, count } => {
@@ -234,8 +241,11 @@ impl Interpreter<'_, '_> {
                 let context = create_context(script);
                 self.run_syscall(Syscall::SetTimer { delay_us, handler: RUN.into(), context })?;
             }
-            Step::Return { byte_count } => self.result = to_value(create_blob(byte_count)),
-            Step::PutEntry { byte_count } => self.put_entry(create_blob(byte_count))?,
+            Step::Return { byte_count } => self.result = to_value(self.create_blob(byte_count)),
+            Step::PutEntry { byte_count } => {
+                let blob = self.create_blob(byte_count);
+                self.put_entry(blob)?
+            }
             Step::DropEntries => {
                 let root = Root { entries: self.create_collection()?, ..self.read_root()? };
                 self.guest.write_root(root)?;
@@ -255,11 +265,9 @@ impl Interpreter<'_, '_> {
                 self.resolve_promise(resolver, resolution)?;
             }
             Step::ResolveSharedPromise { byte_count } => {
+                let blob = self.create_blob(byte_count);
                 let resolver = self.read_root()?.shared_resolver.0;
-                self.resolve_promise(
-                    resolver,
-                    Resolution::Fulfill(to_value(create_blob(byte_count))),
-                )?;
+                self.resolve_promise(resolver, Resolution::Fulfill(to_value(blob)))?;
             }
             Step::GiveObjects { holder, count } => {
                 let create_object = |_| {

@@ -34,15 +34,14 @@ pub struct BodySharing {
     pub min_body_bytes: usize,
     /// The size of a stored row and of a channel item. At least 1.
     pub chunk_bytes: u32,
-    /// A delivery that has staged more stores its large bodies before it commits.
+    /// A delivery whose large bodies exceed this, or the measured window for bulk data, stores them
+    /// before it commits.
     pub max_unspilled_bytes: usize,
 }
 
 impl Default for BodySharing {
     fn default() -> Self {
-        // A delivery with one body of any size commits at once.
-        let max_unspilled_bytes = MAX_BODY_BYTES + (64 << 10);
-        Self { min_body_bytes: 4 << 10, chunk_bytes: 64 << 10, max_unspilled_bytes }
+        Self { min_body_bytes: 4 << 10, chunk_bytes: 64 << 10, max_unspilled_bytes: usize::MAX }
     }
 }
 
@@ -198,7 +197,7 @@ impl Store {
         Some((body, bytes))
     }
 
-    fn identify_body(&mut self, origin: &impl Serialize, bytes: &[u8]) -> BodyId {
+    pub fn identify_body(&mut self, origin: &impl Serialize, bytes: &[u8]) -> BodyId {
         self.add_cost(bytes.len() as u64 / HASHED_BYTES_PER_NS);
         BodyId {
             content_hash: hash_content(bytes),
@@ -246,7 +245,7 @@ impl Store {
         visit_outcome_values(outcome, |value| _ = self.inline_body(value));
     }
 
-    /// Does nothing unless `index` is the first missing one. Creates the row of `body` if needed.
+    /// Stores `chunk` if `index` is the first missing one. Creates the row of `body` if needed.
     fn append_chunk(&mut self, body: BodyId, index: u32, chunk: Bytes) {
         let row = self.get_slot(BodyKey(body)).get_or_insert_default();
         if index == row.stored_chunk_count {
@@ -256,13 +255,22 @@ impl Store {
         }
     }
 
+    /// Stores the first missing chunk of a held `body`, and returns its size. 0 if none is missing.
+    pub fn append_missing_chunk(&mut self, body: BodyId, bytes: &Bytes) -> usize {
+        let index = self.get_body_mut(body).stored_chunk_count;
+        let (offset, length) =
+            (index as usize * body.chunk_bytes as usize, body.get_chunk_length(index));
+        if length > 0 {
+            self.append_chunk(body, index, bytes.slice(offset..offset + length));
+        }
+        length
+    }
+
     /// Adds one use of `body`, whose `bytes` may be stored already in whole or in part.
     pub fn insert_body(&mut self, body: BodyId, bytes: Vec<u8>) {
-        let mut bytes = Bytes::from(bytes);
-        for index in 0..body.get_chunk_count() {
-            self.append_chunk(body, index, bytes.split_to(body.get_chunk_length(index)));
-        }
-        self.get_body_mut(body).use_count += 1;
+        self.get_slot(BodyKey(body)).get_or_insert_default().use_count += 1;
+        let bytes = Bytes::from(bytes);
+        while self.append_missing_chunk(body, &bytes) > 0 {}
     }
 
     fn get_body_mut(&mut self, body: BodyId) -> &mut StoredBody {

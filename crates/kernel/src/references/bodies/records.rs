@@ -11,7 +11,11 @@ use crate::{
     Kernel,
     identity::{HolderId, Identity},
     names::{MAX_INCARNATION, get_lifetime},
-    storage::{Store, decode, encode, rows::Garbage, schema::ImportNameKey},
+    storage::{
+        Store, decode, encode,
+        rows::Garbage,
+        schema::{BodyKey, ImportNameKey},
+    },
 };
 
 /// A real collection's name is always durable.
@@ -48,35 +52,24 @@ impl Store {
     }
 }
 
+/// Makes a staged `record`, whose bytes have been taken, refer to `body` through its import `name`.
+pub fn refer_to_body(record: &mut Record, body: BodyId, name: LocalName) {
+    record.value.body = encode(&body);
+    record.value.slots.push(name);
+}
+
 impl Kernel {
-    /// Stores `body`, and returns the name under which `component` imports it. Unless a record comes to
-    /// hold that name, the import is garbage, so a crash leaves nothing behind.
-    pub(crate) fn import_body(
-        &mut self,
-        component: HolderId,
-        body: BodyId,
-        bytes: Vec<u8>,
-    ) -> LocalName {
+    /// Returns the name under which `component` imports `body`, whose chunks the caller then stores.
+    /// Unless a record comes to hold that name, the import is garbage, so a crash leaves nothing behind.
+    pub(crate) fn import_body(&mut self, component: HolderId, body: BodyId) -> LocalName {
         let identity = Identity::Body(body);
         if let Some(&name) = self.store.get(ImportNameKey(identity, component)) {
             return name;
         }
         let name = self.names.allocate_name(component, NameKind::Collection, MAX_INCARNATION);
-        self.store.count_copy(bytes.len());
-        self.store.insert_body(body, bytes);
+        self.store.get_slot(BodyKey(body)).get_or_insert_default();
         self.insert_import(component, name, identity, 0);
-        self.adjust_body(body, -1);
         self.queue_garbage(Garbage::Entry(component, name));
-        name
-    }
-
-    /// Moves the body of a staged `record` to the store. Returns the name that it appends.
-    pub(crate) fn spill_record(&mut self, component: HolderId, record: &mut Record) -> LocalName {
-        let bytes = std::mem::take(&mut record.value.body);
-        let body = self.store.identify_body(&component.to_component(self.shard), &bytes);
-        let name = self.import_body(component, body, bytes);
-        record.value.body = encode(&body);
-        record.value.slots.push(name);
         name
     }
 }

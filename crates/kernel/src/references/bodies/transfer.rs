@@ -117,7 +117,6 @@ impl Store {
 
 impl Kernel {
     pub(crate) fn load_body_transfers(&mut self) {
-        self.store.body_sharing = self.config.body_sharing;
         for BodyTransferKey(body, peer) in self.store.load_table() {
             self.channels.get_transfer_timeouts().restart_timeout(body, peer, self.now.monotonic);
         }

@@ -124,8 +124,8 @@ fn bystander_commits_between_the_small_batches_of_a_bulk_delivery() {
             let start_bytes = client.traffic.write_bytes;
             client.call_method::<u64>(bystander, "add", 1);
             let write_bytes = client.traffic.write_bytes - start_bytes;
-            assert!(write_bytes < 4 * RECORD_BYTES as u64, "write_bytes={write_bytes}");
-            interleaved_count += u8::from(write_bytes > RECORD_BYTES as u64);
+            assert!(write_bytes < 3 * RECORD_BYTES as u64, "write_bytes={write_bytes}");
+            interleaved_count += u8::from(write_bytes > 50_000);
         }
         assert!(interleaved_count >= RECORD_COUNT / 2, "interleaved_count={interleaved_count}");
         verify_round(&mut client, writer, round);
