@@ -1,14 +1,22 @@
 """The resend rules that a real cluster triggers only by chance."""
 
-from vatwork._dispatcher import FETCH_INTERVAL_S, WINDOW_SIZE, Dispatcher, Submission
+from vatwork._dispatcher import (
+    FETCH_INTERVAL_S,
+    MAX_IN_FLIGHT_COUNT,
+    Dispatcher,
+    SpecialLane,
+    Submission,
+)
 from vatwork.v1.gateway_pb2 import Request, Response, ServerFrame
 
+LANE_CAPACITY = MAX_IN_FLIGHT_COUNT // 2
 
-def create_dispatcher(command_count):
+
+def create_dispatcher(lanes):
     dispatcher = Dispatcher()
-    for sequence in range(1, command_count + 1):
+    for sequence, lane in enumerate(lanes, start=1):
         request = Request(session={"submit": {"id": {"sequence": sequence}}})
-        dispatcher.add_submission(Submission(request, shard=1))
+        dispatcher.add_submission(Submission(request, shard=1, lane=lane))
     return dispatcher
 
 
@@ -23,31 +31,47 @@ def deliver_response(dispatcher, now, **fields):
 
 
 def test_overload_resends_in_order_after_the_delay_and_stale_refusals_are_ignored():
-    dispatcher = create_dispatcher(3)
-    dispatcher.add_submission(Submission(Request(), shard=1, is_barrier=True))
+    dispatcher = create_dispatcher([1] * 3)
+    dispatcher.add_submission(Submission(Request(), shard=1, lane=SpecialLane.AFTER_ACKS))
     assert take_attempts(dispatcher, 0) == [(1, 1), (2, 2), (3, 3)]
     deliver_response(dispatcher, 0, request_id=1, accepted={})
     deliver_response(dispatcher, 0, request_id=2, refused={"overloaded_retry_after_ms": 500})
     assert take_attempts(dispatcher, 0.4) == []
-    assert dispatcher.get_deadline() == 0.5
+    assert dispatcher.get_deadline(0.4) == 0.5
     assert take_attempts(dispatcher, 0.5) == [(4, 2), (5, 3)]
     deliver_response(dispatcher, 0.5, request_id=3, refused={"out_of_sequence_expected": 2})
     assert take_attempts(dispatcher, 1) == []
 
 
 def test_route_reset_resends_one_window_of_its_shard():
-    dispatcher = create_dispatcher(1000)
+    dispatcher = create_dispatcher([1] * 1000)
     take_attempts(dispatcher, 0)
-    for shard, expected_sequences in [(2, []), (1, list(range(1, WINDOW_SIZE + 1)))]:
+    for shard, expected_sequences in [(2, []), (1, list(range(1, LANE_CAPACITY + 1)))]:
         dispatcher.handle_frame(ServerFrame(route_updates=[{"shard": shard, "is_reset": True}]), 0)
         assert [sequence for _, sequence in take_attempts(dispatcher, 1)] == expected_sequences
 
 
 def test_saved_command_is_fetched_periodically_and_silence_is_a_stall():
-    dispatcher = create_dispatcher(1)
+    dispatcher = create_dispatcher([1])
     take_attempts(dispatcher, 0)
     deliver_response(dispatcher, 0, request_id=1, accepted={})
     assert not dispatcher.is_stalled(100)
     [request] = dispatcher.take_requests(FETCH_INTERVAL_S)
     assert request.session.fetch.sequence == 1
     assert dispatcher.is_stalled(100)
+
+
+def test_neither_the_backlog_nor_the_refusal_of_one_target_delays_another():
+    dispatcher = create_dispatcher([1] * 1000 + [2])
+    attempts = take_attempts(dispatcher, 0)
+    assert [sequence for _, sequence in attempts[:3]] == [1, 1001, 2]
+    deliver_response(dispatcher, 0, request_id=1, refused={"overloaded_retry_after_ms": 500})
+    request = Request(session={"submit": {"id": {"sequence": 1002}}})
+    dispatcher.add_submission(Submission(request, shard=1, lane=2))
+    assert [sequence for _, sequence in take_attempts(dispatcher, 0.1)] == [1002]
+
+
+def test_message_to_a_promise_is_sent_after_every_earlier_command_and_before_every_later():
+    dispatcher = create_dispatcher([1, 1, 1, SpecialLane.SESSION, 2])
+    attempts = [attempt for _ in range(3) for attempt in take_attempts(dispatcher, 0)]
+    assert [sequence for _, sequence in attempts] == [1, 2, 3, 4, 5]

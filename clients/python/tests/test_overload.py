@@ -1,31 +1,71 @@
 """Refusals for overload."""
 
 import contextlib
+from collections import deque
 
 import pytest
 
 from vatwork import errors
-from vatwork._limiter import ClientBudget, Limiter
+from vatwork._window import MAX_QUEUE_DELAY_S, ClientBudget, Windows
 
 
-def acquire_all_permits(limiter, now, target):
-    permits = []
+def acquire_all_permits(windows, now, order_group, method="add"):
+    permits, window = [], windows.get_window(now, order_group, method)
     with contextlib.suppress(errors.OverloadedError):
         while True:
-            limiter.check_capacity(now, target)
-            permits.append(limiter.issue_permit(now, target, 0))
+            window.check_capacity(now)
+            permits.append(window.issue_permit(now, 0))
     return permits
 
 
-def test_refusals_cut_the_limit_once_and_leave_capacity_for_another_target():
-    limiter = Limiter(ClientBudget())
-    permits = acquire_all_permits(limiter, 0, "flooded")
-    assert len(permits) == 16_384
+def test_refusals_cut_the_limit_once_and_only_for_their_target_and_method():
+    windows, overload = Windows(ClientBudget(), sheds_load=True), errors.Overload("target_queue")
+    permits = acquire_all_permits(windows, 0, 1)
+    assert len(permits) == 32_768
     for permit in permits:
-        limiter.report_overload(permit, 0)
-        limiter.release_permit(permit, is_answered=True)
-    assert len(acquire_all_permits(limiter, 0, "flooded")) == 12_288
-    assert acquire_all_permits(limiter, 0, "other")
+        permit.report_overload(0, overload, 0)
+        permit.release(is_answered=True)
+    assert len(acquire_all_permits(windows, 0, 1)) == 24_576
+    with pytest.raises(errors.OverloadedError) as refusal:
+        windows.get_window(0, 1, "add").check_capacity(0)
+    assert refusal.value.overload == overload
+    assert acquire_all_permits(windows, 0, 1, "read")
+    assert acquire_all_permits(windows, 0, 2)
+
+
+@pytest.mark.parametrize(("offered_count", "stall_ms"), [(30, range(0)), (7, range(1000, 2500))])
+def test_queue_in_the_client_is_kept_short_and_a_stall_refuses_nothing(offered_count, stall_ms):
+    """A link sends 10 messages in 10 ms, except in `stall_ms`."""
+    window = Windows(ClientBudget(), sheds_load=True).get_window(0, 1, "add")
+    queue, refusal_count, delays_s = deque(), 0, []
+    for time_ms in range(0, 10_000, 10):
+        now = time_ms / 1000
+        for _ in range(offered_count):
+            try:
+                window.check_capacity(now)
+                queue.append(window.issue_permit(now, 0))
+            except errors.OverloadedError:
+                refusal_count += 1
+        for _ in range(0 if time_ms in stall_ms else min(10, len(queue))):
+            permit = queue.popleft()
+            permit.report_attempt(now)
+            permit.release(is_answered=True)
+            delays_s.append(now - permit.entry_time)
+    assert (refusal_count > 0) == (offered_count > 10)
+    assert len(delays_s) == 1000 * min(offered_count, 10)
+    assert max(delays_s[-1000:]) < 2 * MAX_QUEUE_DELAY_S
+
+
+def test_session_that_sheds_no_load_reaches_other_targets_beside_a_full_queue(cluster, client):
+    names = [cluster.deploy_component("counter_v1") for _ in range(2)]
+    with client.open_session(shard=client.find_shard(names[0]), sheds_load=False) as session:
+        counter, bystander = map(session.import_name, names)
+        cluster.run_command("suspend", names[0])
+        calls = [counter.start_call("increment", amount=1) for _ in range(18_000)]
+        calls[16_383].wait_for_ack()
+        assert [bystander.call("increment", amount=1) for _ in range(3)] == [1, 2, 3]
+        cluster.run_command("resume", names[0])
+        assert [call.wait_for_result() for call in calls] == list(range(1, 18_001))
 
 
 def test_excess_calls_are_refused_and_only_the_others_run_in_order(cluster, client):
@@ -47,8 +87,9 @@ def test_excess_calls_are_refused_and_only_the_others_run_in_order(cluster, clie
                 except errors.OverloadedError as refusal:
                     retry_delays.append(refusal.retry_after_s)
         assert min(retry_delays) > 0
-        with pytest.raises(errors.OverloadedError):
+        with pytest.raises(errors.OverloadedError) as full_queue:
             counter.call_with_key("key", "increment", amount=1)
+        assert full_queue.value.overload.cause == "queue_bytes"
         with client.open_session(shard=1) as other_session:
             assert other_session.import_name(bystander_name).call("increment", amount=1) == 1
 

@@ -2,6 +2,9 @@
 
 Every attempt has its own request ID and responses to earlier attempts are ignored. That loses
 nothing: the cluster answers a repeated request with the stored response.
+
+Each target of a session has a lane, and the lanes take turns, so a call never waits for another
+target's. A lane sends in submission order, and resends from its oldest request.
 """
 
 import itertools
@@ -10,20 +13,37 @@ from collections import deque
 from collections.abc import Callable, Hashable, Iterator
 from concurrent.futures import Future
 from dataclasses import dataclass, field
+from enum import Enum, auto
 
 from vatwork import errors
-from vatwork._limiter import Permit
+from vatwork._window import Permit
 from vatwork.v1.gateway_pb2 import Refusal, Request, Response, ServerFrame
-from vatwork.v1.session_pb2 import SessionRequest
+from vatwork.v1.session_pb2 import AllocatedId, SessionRequest
 
-WINDOW_SIZE = 256
+# For a session's requests in flight. A lane can take only as much as remains free.
+MAX_IN_FLIGHT_COUNT = 512
 RESET_DELAY_S = 0.05
 MIN_ACK_TIMEOUT_S = 2.0
 MAX_ACK_TIMEOUT_S = 32.0
 # Fetching saved commands again detects a silent node, and recovers an outcome that a delayed
 # earlier attempt has redirected.
 FETCH_INTERVAL_S = 5.0
+OVERLOAD_REFUSAL_KINDS = ("overloaded_retry_after_ms", "load_shed_retry_after_ms")
 RESEND_REFUSAL_KINDS = ("overloaded_retry_after_ms", "out_of_sequence_expected")
+
+
+class SpecialLane(Enum):
+    SESSION = auto()
+    """Follows every earlier command, and precedes every later one."""
+    AFTER_ACKS = auto()
+    """Sent only after every earlier submission is acknowledged."""
+    UNORDERED = auto()
+    FETCHES = auto()
+
+
+LaneKey = SpecialLane | int
+"""A number is an order group, or 0 for the commands that are not messages."""
+UNORDERED_LANES = (SpecialLane.UNORDERED, SpecialLane.FETCHES)
 
 
 @dataclass(eq=False, slots=True)
@@ -31,9 +51,9 @@ class Submission:
     request: Request
     shard: int
     queue_key: Hashable = None
-    """Submissions with equal `shard` and `queue_key` are sent, and resent, in order."""
-    is_barrier: bool = False
-    """Sent only after every earlier submission of its queue is acknowledged."""
+    """Submissions with equal `shard`, `queue_key` and `lane` are sent, and resent, in order."""
+    lane: LaneKey = SpecialLane.UNORDERED
+    serial_number: int = 0
     on_answer: Callable[[], None] = lambda: None
     """Called at the last response, before any waiter can observe it."""
     permit: Permit | None = None
@@ -66,7 +86,8 @@ class Submission:
     def can_be_withdrawn(self) -> bool:
         """An earlier attempt could still arrive, and a numbered command would leave a gap."""
         is_keyed = self.request.session.submit.id.HasField("key")
-        return is_keyed and self.permit is not None and self.attempt_count == 1
+        sheds_load = self.permit is not None and self.permit.window.sheds_load
+        return is_keyed and sheds_load and self.attempt_count == 1
 
     def set_error(self, error: errors.VatworkError) -> None:
         self.outcome = error
@@ -81,42 +102,82 @@ class Submission:
         return self.outcome is not None or (self.is_acknowledged and not needs_outcome)
 
 
-@dataclass
-class RequestQueue:
-    """The unanswered submissions of one session. The dictionaries are keyed by request ID."""
-
+@dataclass(slots=True)
+class Lane:
     unsent: deque[Submission] = field(default_factory=deque)
     unacknowledged: dict[int, Submission] = field(default_factory=dict)
-    accepted: dict[int, Submission] = field(default_factory=dict)
+    """By request ID."""
     resume_time: float = -math.inf
+
+    def has_earlier_unsent(self, submission: Submission) -> bool:
+        return bool(self.unsent) and self.unsent[0].serial_number < submission.serial_number
+
+    def has_earlier_attempt(self, submission: Submission) -> bool:
+        oldest = next(iter(self.unacknowledged.values()), submission)
+        return oldest.serial_number < submission.serial_number
+
+
+@dataclass
+class RequestQueue:
+    """The unanswered submissions of one session."""
+
+    lanes: dict[LaneKey, Lane] = field(default_factory=dict)
+    in_flight_count: int = 0
+    accepted: dict[int, Submission] = field(default_factory=dict)
+    """By request ID."""
     fetch_time: float = math.inf
     ack_deadline: float = math.inf
     ack_timeout_s: float = MIN_ACK_TIMEOUT_S
 
-    def can_send(self) -> bool:
-        window_size = 1 if self.unsent and self.unsent[0].is_barrier else WINDOW_SIZE
-        return bool(self.unsent) and len(self.unacknowledged) < window_size
+    def add_submission(self, submission: Submission) -> None:
+        if submission.lane not in self.lanes:
+            self.lanes[submission.lane] = Lane()
+        self.lanes[submission.lane].unsent.append(submission)
+
+    def can_send(self, lane: Lane, now: float) -> bool:
+        """Ignores `lane.resume_time`."""
+        own_count = len(lane.unacknowledged)
+        if not lane.unsent or self.in_flight_count + own_count >= MAX_IN_FLIGHT_COUNT:
+            return False
+        head = lane.unsent[0]
+        if head.lane in UNORDERED_LANES:
+            return True
+        if head.lane is SpecialLane.AFTER_ACKS:
+            return not any(
+                other.has_earlier_unsent(head) or other.has_earlier_attempt(head)
+                for other in self.lanes.values()
+            )
+        keys = self.lanes if head.lane is SpecialLane.SESSION else (SpecialLane.SESSION,)
+        for key in keys:
+            other = self.lanes.get(key)
+            if other and key not in UNORDERED_LANES and other.has_earlier_unsent(head):
+                return False
+        return head.permit is None or head.permit.can_send(now, own_count)
 
     def restart_ack_timeout(self, now: float) -> None:
-        self.ack_deadline = now + self.ack_timeout_s if self.unacknowledged else math.inf
+        self.ack_deadline = now + self.ack_timeout_s if self.in_flight_count else math.inf
 
-    def get_deadline(self) -> float:
-        send_time = self.resume_time if self.can_send() else math.inf
-        return min(send_time, self.fetch_time, self.ack_deadline)
+    def get_deadline(self, now: float) -> float:
+        send_times = (lane.resume_time for lane in self.lanes.values() if self.can_send(lane, now))
+        return min(self.fetch_time, self.ack_deadline, *send_times)
 
 
 class Dispatcher:
     def __init__(self) -> None:
         self._queues: dict[tuple[int, Hashable], RequestQueue] = {}
-        self._queues_by_request_id: dict[int, RequestQueue] = {}
+        self._queues_by_request_id: dict[int, tuple[RequestQueue, Submission]] = {}
         self._request_ids = itertools.count(1)
+        self._serial_numbers = itertools.count(1)
 
     def add_submission(self, submission: Submission) -> None:
+        submission.serial_number = next(self._serial_numbers)
         key = (submission.shard, submission.queue_key)
-        self._queues.setdefault(key, RequestQueue()).unsent.append(submission)
+        if key not in self._queues:
+            self._queues[key] = RequestQueue()
+        self._queues[key].add_submission(submission)
 
-    def get_deadline(self) -> float:
-        return min(map(RequestQueue.get_deadline, self._queues.values()), default=math.inf)
+    def get_deadline(self, now: float) -> float:
+        return min((queue.get_deadline(now) for queue in self._queues.values()), default=math.inf)
 
     def is_stalled(self, now: float) -> bool:
         """Returns whether an acknowledgement is overdue, so that another node should be used."""
@@ -126,11 +187,18 @@ class Dispatcher:
         """The caller must copy each request, because the next attempt changes its ID."""
         for key, queue in list(self._queues.items()):
             if queue.fetch_time <= now:
-                queue.unsent.extend(self._take_attempts(queue.accepted))
+                for submission in self._take_attempts(queue.accepted):
+                    queue.add_submission(submission)
                 queue.fetch_time = math.inf
-            while queue.resume_time <= now and queue.can_send():
-                yield self._start_attempt(queue, now)
-            if not (queue.unsent or queue.unacknowledged or queue.accepted):
+            turns = deque(lane for lane in queue.lanes.values() if lane.resume_time <= now)
+            while turns:
+                if queue.can_send(lane := turns.popleft(), now):
+                    turns.append(lane)
+                    yield self._start_attempt(queue, lane, now)
+            queue.lanes = {
+                key: lane for key, lane in queue.lanes.items() if lane.unsent or lane.unacknowledged
+            }
+            if not (queue.lanes or queue.accepted):
                 del self._queues[key]
 
     def handle_frame(self, frame: ServerFrame, now: float) -> None:
@@ -139,31 +207,34 @@ class Dispatcher:
         reset_shards = {update.shard for update in frame.route_updates if update.is_reset}
         for (shard, _), queue in self._queues.items():
             if shard in reset_shards:
-                self._rewind_queue(queue, now + RESET_DELAY_S)
-                queue.fetch_time = now
+                self._rewind_queue(queue, now, now + RESET_DELAY_S)
 
     def handle_stream_loss(self, now: float) -> None:
         for queue in self._queues.values():
             if queue.ack_deadline <= now:
                 queue.ack_timeout_s = min(2 * queue.ack_timeout_s, MAX_ACK_TIMEOUT_S)
-            self._rewind_queue(queue, now)
-            queue.fetch_time = now
+            self._rewind_queue(queue, now, now)
 
     def fail_submissions(self, error: errors.VatworkError) -> None:
         for queue in self._queues.values():
-            sent = [*queue.accepted.values(), *queue.unacknowledged.values()]
-            for submission in (*sent, *queue.unsent):
+            submissions = list(queue.accepted.values())
+            for lane in queue.lanes.values():
+                submissions += (*lane.unacknowledged.values(), *lane.unsent)
+            for submission in submissions:
                 submission.set_error(error)
         self._queues.clear()
 
-    def _start_attempt(self, queue: RequestQueue, now: float) -> Request:
-        submission = queue.unsent.popleft()
+    def _start_attempt(self, queue: RequestQueue, lane: Lane, now: float) -> Request:
+        submission = lane.unsent.popleft()
         submission.attempt_count += 1
         submission.request.request_id = request_id = next(self._request_ids)
-        self._queues_by_request_id[request_id] = queue
-        queue.unacknowledged[request_id] = submission
-        if len(queue.unacknowledged) == 1:
+        self._queues_by_request_id[request_id] = (queue, submission)
+        lane.unacknowledged[request_id] = submission
+        queue.in_flight_count += 1
+        if queue.in_flight_count == 1:
             queue.restart_ack_timeout(now)
+        if submission.permit:
+            submission.permit.report_attempt(now)
         return submission.request
 
     def _take_attempts(self, attempts: dict[int, Submission]) -> list[Submission]:
@@ -173,36 +244,46 @@ class Dispatcher:
         attempts.clear()
         return submissions
 
-    def _rewind_queue(self, queue: RequestQueue, resume_time: float) -> None:
-        if queue.unacknowledged:
-            queue.unsent.extendleft(reversed(self._take_attempts(queue.unacknowledged)))
-            queue.resume_time, queue.ack_deadline = resume_time, math.inf
+    def _rewind_queue(self, queue: RequestQueue, now: float, resume_time: float) -> None:
+        for lane in queue.lanes.values():
+            self._rewind_lane(queue, lane, resume_time)
+        queue.fetch_time = now
+
+    def _rewind_lane(self, queue: RequestQueue, lane: Lane, resume_time: float) -> None:
+        if lane.unacknowledged:
+            queue.in_flight_count -= len(lane.unacknowledged)
+            lane.unsent.extendleft(reversed(self._take_attempts(lane.unacknowledged)))
+            lane.resume_time = resume_time
+            if not queue.in_flight_count:
+                queue.ack_deadline = math.inf
 
     def _handle_response(self, response: Response, now: float) -> None:
         request_id = response.request_id
-        queue = self._queues_by_request_id.get(request_id)
-        if queue is None:
+        if request_id not in self._queues_by_request_id:
             return
+        queue, submission = self._queues_by_request_id[request_id]
         response_kind = response.WhichOneof("body")
         refusal_kind = response.refused.WhichOneof("kind") if response_kind == "refused" else None
-        attempts = queue.unacknowledged if request_id in queue.unacknowledged else queue.accepted
-        submission = attempts[request_id]
+        lane = None if request_id in queue.accepted else queue.lanes[submission.lane]
         permit = submission.permit
-        if permit and refusal_kind in ("overloaded_retry_after_ms", "load_shed_retry_after_ms"):
-            permit.limiter.report_overload(permit, now)
+        if permit and lane and refusal_kind in OVERLOAD_REFUSAL_KINDS:
+            overload = convert_overload(response.refused)
+            permit.report_overload(now, overload, len(lane.unacknowledged))
         if refusal_kind in RESEND_REFUSAL_KINDS and not submission.can_be_withdrawn():
             delay_s = response.refused.overloaded_retry_after_ms / 1000 or RESET_DELAY_S
-            self._rewind_queue(queue, now + delay_s)
+            # An accepted command is fetched again at the queue's `fetch_time`.
+            if lane:
+                self._rewind_lane(queue, lane, now + delay_s)
             return
-        del attempts[request_id]
+        del (lane.unacknowledged if lane else queue.accepted)[request_id]
+        queue.in_flight_count -= lane is not None
         if permit:
-            if not submission.is_acknowledged:
-                permit.limiter.report_ack(permit, now)
-            permit.limiter.release_permit(permit, is_answered=response_kind != "accepted")
+            permit.release(is_answered=response_kind != "accepted")
         queue.ack_timeout_s = MIN_ACK_TIMEOUT_S
         queue.restart_ack_timeout(now)
         if response_kind == "accepted":
             submission.request = create_fetch(submission.request)
+            submission.lane = SpecialLane.FETCHES
             queue.accepted[request_id] = submission
             queue.fetch_time = min(queue.fetch_time, now + FETCH_INTERVAL_S)
         else:
@@ -234,12 +315,21 @@ def publish_response(submission: Submission, response: Response) -> None:
     submission.wake_waiters()
 
 
+def convert_overload(refusal: Refusal) -> errors.Overload:
+    overload = refusal.overload
+    component = format_component_id(overload.component) if overload.HasField("component") else None
+    return errors.Overload(overload.cause or "unknown", component)
+
+
+def format_component_id(component: AllocatedId) -> str:
+    return f"c{component.shard}.{component.epoch}.{component.counter}"
+
+
 def convert_refusal(refusal: Refusal) -> errors.VatworkError:
     match refusal.WhichOneof("kind"):
-        case "overloaded_retry_after_ms":
-            return errors.OverloadedError(refusal.overloaded_retry_after_ms / 1000)
-        case "load_shed_retry_after_ms":
-            return errors.OverloadedError(refusal.load_shed_retry_after_ms / 1000)
+        case "overloaded_retry_after_ms" | "load_shed_retry_after_ms":
+            retry_after_ms = refusal.overloaded_retry_after_ms or refusal.load_shed_retry_after_ms
+            return errors.OverloadedError(retry_after_ms / 1000, convert_overload(refusal))
         case "unknown_session":
             return errors.UnknownSessionError("the session has expired or is closed")
         case "session_fenced":

@@ -84,7 +84,7 @@ class Driver:
                 for task in self.maintenance_tasks.copy():
                     task(now)
             self._stream.send_requests(self._dispatcher.take_requests(now))
-            deadline = min(maintenance_time, self._dispatcher.get_deadline())
+            deadline = min(maintenance_time, self._dispatcher.get_deadline(now))
             for event in self._take_events(max(0, deadline - now)):
                 self._handle_event(event)
             if self._dispatcher.is_stalled(time.monotonic()):

@@ -10,7 +10,7 @@ from typing import Self
 from vatwork._codec import check_identifier
 from vatwork._dispatcher import Submission
 from vatwork._driver import Driver
-from vatwork._limiter import ClientBudget, Limiter
+from vatwork._window import ClientBudget, Windows
 from vatwork.config import ClientConfig
 from vatwork.errors import SessionFencedError
 from vatwork.session import Session
@@ -94,8 +94,8 @@ class Client:
             take_over = TakeOver(previous_owner=opened.owner)
             request = SessionRequest(session=opened.session, process=process, take_over=take_over)
             opened = self._request_session(Request(session=request), shard)
-        limiter = Limiter(self._budget) if sheds_load else None
-        return Session(self._driver, opened, process, idle_timeout_s, limiter)
+        windows = Windows(self._budget, sheds_load)
+        return Session(self._driver, opened, process, idle_timeout_s, windows)
 
     def resolve_name(self, name: str) -> str:
         """Returns the ID of a named component, such as `c2.1.17`."""

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from dataclasses import dataclass
 from typing import TYPE_CHECKING, Any
 
 if TYPE_CHECKING:
@@ -64,15 +65,30 @@ class RefusedError(VatworkError):
     """The cluster did not perform the latest attempt of the request."""
 
 
+@dataclass(frozen=True)
+class Overload:
+    """The explanation of a refusal."""
+
+    cause: str = "unknown"
+    """What lacked capacity, such as `downstream_queue`. docs/overload.md lists the values."""
+    component: str | None = None
+    """The ID of the overloaded component, if there is one and the token is an operator's."""
+
+
 class OverloadedError(RefusedError):
     """This submission was not saved and will never be delivered.
 
     An earlier one with the same idempotency key may have been, so a retry keeps its key.
     """
 
-    def __init__(self, retry_after_s: float) -> None:
-        super().__init__(f"overloaded, so the message was not sent: retry_after_s={retry_after_s}")
+    def __init__(self, retry_after_s: float, overload: Overload | None = None) -> None:
         self.retry_after_s = retry_after_s
+        self.overload = overload = overload or Overload()
+        component_text = f" component={overload.component}" if overload.component else ""
+        super().__init__(
+            f"overloaded, so the message was not sent: cause={overload.cause}{component_text} "
+            f"retry_after_s={retry_after_s}"
+        )
 
 
 class InvalidRequestError(RefusedError):

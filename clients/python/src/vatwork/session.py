@@ -9,9 +9,9 @@ from collections.abc import Mapping
 from typing import Self
 
 from vatwork import _codec
-from vatwork._dispatcher import Submission
+from vatwork._dispatcher import LaneKey, SpecialLane, Submission, format_component_id
 from vatwork._driver import Driver
-from vatwork._limiter import Limiter, Permit
+from vatwork._window import Permit, Windows
 from vatwork.errors import (
     ClientClosedError,
     SessionFencedError,
@@ -26,6 +26,8 @@ from vatwork.v1.value_pb2 import Empty, LocalName
 
 KEEP_ALIVES_PER_IDLE_TIMEOUT = 5
 MAX_DISCARD_COUNT = 1 << 14
+# The bits of a name's counter below its order group. See docs/grpc.md.
+ORDER_GROUP_SHIFT = 44
 
 
 class Session:
@@ -37,10 +39,10 @@ class Session:
         opened: SessionOpened,
         process: int,
         idle_timeout_s: int,
-        limiter: Limiter | None,
+        windows: Windows,
     ) -> None:
         self._driver = driver
-        self._limiter = limiter
+        self._windows = windows
         self._trace_generator = random.Random()
         self._id = opened.session
         self._process = process
@@ -48,6 +50,9 @@ class Session:
         # Held while a command is queued, so that the queue is in sequence order.
         self._lock = threading.Lock()
         self._next_sequence = opened.next_sequence
+        # The last command of the session's lane, and of each order group since then.
+        self._session_sequence = 0
+        self._group_sequences: dict[int, int] = {}
         # The commands whose result has arrived and is not known to be discarded.
         self._answered_sequences: set[int] = set()
         self._keep_alive_interval_s = idle_timeout_s / KEEP_ALIVES_PER_IDLE_TIMEOUT
@@ -74,13 +79,13 @@ class Session:
         # The cluster keeps a name for as long as a stored result mentions it.
         for discard in self._create_discards():
             self._driver.perform_request(discard)
-        self._submit_command(Submit(release=release)).wait_for_result()
+        self._submit_command(Submit(release=release), SpecialLane.AFTER_ACKS).wait_for_result()
 
     def close(self) -> None:
         """Waits until every submitted call is saved, then frees the references and results."""
         self._driver.maintenance_tasks.discard(self._run_maintenance)
         submission = self._create_submission(SessionRequest(close=Empty(), process=self._process))
-        submission.is_barrier = True
+        submission.lane = SpecialLane.AFTER_ACKS
         # In these cases the session has ended, will expire or is another process's.
         with contextlib.suppress(
             UnknownSessionError, SessionFencedError, ClientClosedError, UnauthenticatedError
@@ -89,8 +94,7 @@ class Session:
 
     def _identify_name(self, name: LocalName) -> str:
         submission = self._create_submission(SessionRequest(identify=name))
-        component = self._driver.perform_request(submission).identified
-        return f"c{component.shard}.{component.epoch}.{component.counter}"
+        return format_component_id(self._driver.perform_request(submission).identified)
 
     def _submit_message(
         self,
@@ -101,11 +105,10 @@ class Session:
         is_one_way: bool = False,
         idempotency_key: str | None = None,
     ) -> Pending:
-        now, limiter = time.monotonic(), self._limiter
-        target_key = (target._epoch, target._counter)
-        if limiter:
-            limiter.check_capacity(now, target_key)
+        now, order_group = time.monotonic(), target._counter >> ORDER_GROUP_SHIFT
         _codec.check_identifier("method", method)
+        window = self._windows.get_window(now, order_group, method)
+        window.check_capacity(now)
         if idempotency_key is not None:
             _codec.check_identifier("idempotency_key", idempotency_key)
         # Filling in nested messages copies the arguments once; constructing them, at every level.
@@ -118,25 +121,41 @@ class Session:
         body_bytes = _codec.encode_value(
             self, arguments, invocation.arguments, is_canonical=idempotency_key is not None
         )
-        permit = limiter.issue_permit(now, target_key, body_bytes) if limiter else None
-        return self._submit_request(request, idempotency_key, permit)
+        # A name without an order group, such as a promise, may reach any component.
+        is_session_ordered = order_group == 0 and idempotency_key is None
+        lane = SpecialLane.SESSION if is_session_ordered else order_group
+        permit = window.issue_permit(now, body_bytes)
+        return self._submit_request(request, lane, idempotency_key, permit)
 
     def _create_submission(self, operation: SessionRequest) -> Submission:
         operation.session.CopyFrom(self._id)
         return Submission(Request(session=operation), self._id.shard, queue_key=self)
 
-    def _submit_command(self, command: Submit) -> Pending:
-        return self._submit_request(Request(session=SessionRequest(submit=command)), None, None)
+    def _submit_command(self, command: Submit, lane: LaneKey = 0) -> Pending:
+        request = Request(session=SessionRequest(submit=command))
+        return self._submit_request(request, lane, None, None)
+
+    def _set_predecessor(self, operation: SessionRequest, lane: LaneKey) -> None:
+        sequence = operation.submit.id.sequence
+        if lane is SpecialLane.SESSION:
+            self._session_sequence, self._group_sequences = sequence, {}
+        elif isinstance(lane, int):
+            operation.predecessor = self._group_sequences.get(lane, self._session_sequence)
+            self._group_sequences[lane] = sequence
+        else:
+            operation.predecessor = 0
 
     def _submit_request(
-        self, request: Request, idempotency_key: str | None, permit: Permit | None
+        self, request: Request, lane: LaneKey, idempotency_key: str | None, permit: Permit | None
     ) -> Pending:
         operation = request.session
         operation.session.CopyFrom(self._id)
         command = operation.submit
         # Below 2^53, so that every JSON parser reads it exactly. 0 means untraced.
         command.trace = trace = self._trace_generator.getrandbits(53) or 1
-        submission = Submission(request, self._id.shard, queue_key=self, permit=permit, trace=trace)
+        submission = Submission(
+            request, self._id.shard, queue_key=self, lane=lane, permit=permit, trace=trace
+        )
         command_id = command.id
         if idempotency_key is None:
             self._has_numbered_commands = True
@@ -146,6 +165,7 @@ class Session:
             with self._lock:
                 command_id.sequence = sequence = self._next_sequence
                 self._next_sequence += 1
+                self._set_predecessor(operation, lane)
                 submission.on_answer = lambda: self._answered_sequences.add(sequence)
                 self._driver.submit_request(submission)
         else:
@@ -168,7 +188,7 @@ class Session:
                 discard.ranges.add(start=sequence)
             discard.ranges[-1].end = sequence + 1
         submission = self._create_submission(
-            SessionRequest(discard_results=discard, process=self._process)
+            SessionRequest(discard_results=discard, process=self._process, predecessor=0)
         )
         submission.on_answer = lambda: self._answered_sequences.difference_update(sequences)
         return submission

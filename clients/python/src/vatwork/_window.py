@@ -1,0 +1,178 @@
+"""The client's one congestion control: a window for each method of each target of a session.
+
+A window has no limit until a sign of overload. Each sign cuts the limit, which grows back with
+time. A session that sheds load refuses the excess before it is encoded, numbered or sent, and any
+other session delays it. The rules are those of the Rust client.
+"""
+
+import math
+import threading
+from collections.abc import Hashable
+from dataclasses import dataclass, field
+
+from vatwork.errors import Overload, OverloadedError
+
+MAX_UNACKNOWLEDGED_BYTES = 128 << 20
+MESSAGE_OVERHEAD_BYTES = 2048
+MIN_LIMIT = 1
+REDUCTION_FACTOR = 0.75
+# A limit is multiplied by 2^(t^2) at t seconds after the last sign, so after this long it is void.
+LIMIT_LIFETIME_S = 5.0
+RETRY_DELAY_S = 0.05
+MIN_PRUNED_WINDOW_COUNT = 64
+MAX_QUEUE_DELAY_S = 0.1
+OBSERVATION_PERIOD_S = 0.5
+MAX_DEPARTURES_PER_SHRINK = 20
+OVERLOAD_EXPIRY_S = 3.0
+CLIENT_OVERLOAD = Overload("client_queue")
+
+
+class ClientBudget:
+    """Shared by a client's windows. Its lock guards them all."""
+
+    def __init__(self) -> None:
+        self.lock = threading.Lock()
+        self.unacknowledged_bytes = 0
+
+
+@dataclass(slots=True)
+class OverloadDetector:
+    """A queue is overloaded if its delay is excessive and it does not shrink for two periods."""
+
+    expiry_time: float = -math.inf
+    period_start_time: float | None = None
+    initial_length: int = 0
+    departure_count: int = 0
+    has_persisted: bool = False
+
+    def record_departure(self, now: float, delay_s: float, length: int) -> bool:
+        """Returns whether `delay_s` is excessive and the queue is overloaded."""
+        if delay_s <= MAX_QUEUE_DELAY_S:
+            self.period_start_time = None
+            return False
+        is_overloaded = now < self.expiry_time
+        self.departure_count += 1
+        start_time = self.period_start_time
+        if start_time is None or now - start_time >= OBSERVATION_PERIOD_S:
+            shrink_count = self.initial_length - length
+            persists = (
+                start_time is not None
+                and shrink_count * MAX_DEPARTURES_PER_SHRINK < self.departure_count
+            )
+            is_overloaded |= persists and self.has_persisted
+            self.period_start_time, self.has_persisted = now, persists
+            self.initial_length, self.departure_count = length, 0
+        if is_overloaded:
+            self.expiry_time = now + OVERLOAD_EXPIRY_S
+        return is_overloaded
+
+
+@dataclass(slots=True)
+class Window:
+    budget: ClientBudget
+    sheds_load: bool
+    unanswered_count: int = 0
+    unsent_count: int = 0
+    unacknowledged_bytes: int = 0
+    detector: OverloadDetector = field(default_factory=OverloadDetector)
+    reduction_time: float = -math.inf
+    growth_start_time: float = -math.inf
+    reduced_limit: float = math.inf
+    overload: Overload = CLIENT_OVERLOAD
+
+    def get_limit(self, now: float) -> float:
+        age_s = now - self.growth_start_time
+        return self.reduced_limit * math.exp2(age_s**2) if age_s < LIMIT_LIFETIME_S else math.inf
+
+    def check_capacity(self, now: float) -> None:
+        """Raises `OverloadedError` if the session sheds load and a message would exceed a limit."""
+        if not self.sheds_load:
+            return
+        if self.unanswered_count >= self.get_limit(now):
+            raise OverloadedError(RETRY_DELAY_S, self.overload)
+        if self.budget.unacknowledged_bytes + self.unacknowledged_bytes >= MAX_UNACKNOWLEDGED_BYTES:
+            raise OverloadedError(RETRY_DELAY_S, CLIENT_OVERLOAD)
+
+    def issue_permit(self, now: float, argument_bytes: int) -> "Permit":
+        byte_count = MESSAGE_OVERHEAD_BYTES + argument_bytes if self.sheds_load else 0
+        with self.budget.lock:
+            self.add_bytes(byte_count)
+            self.unanswered_count += 1
+            self.unsent_count += 1
+            return Permit(self, now, self.unanswered_count, byte_count)
+
+    def add_bytes(self, byte_count: int) -> None:
+        self.unacknowledged_bytes += byte_count
+        self.budget.unacknowledged_bytes += byte_count
+
+
+class Windows:
+    """The windows of one session."""
+
+    def __init__(self, budget: ClientBudget, sheds_load: bool) -> None:
+        self._budget = budget
+        self._sheds_load = sheds_load
+        self._windows: dict[Hashable, Window] = {}
+        self._retained_count = 0
+
+    def get_window(self, now: float, order_group: int, method: str) -> Window:
+        if window := self._windows.get((order_group, method)):
+            return window
+        with self._budget.lock:
+            if len(self._windows) > max(2 * self._retained_count, MIN_PRUNED_WINDOW_COUNT):
+                self._windows = {
+                    key: window
+                    for key, window in self._windows.items()
+                    if window.unanswered_count or window.get_limit(now) < math.inf
+                }
+                self._retained_count = len(self._windows)
+            window = Window(self._budget, self._sheds_load)
+            return self._windows.setdefault((order_group, method), window)
+
+
+@dataclass(slots=True)
+class Permit:
+    """Counts one message toward the limits of `window`. Only the driver's thread uses it."""
+
+    window: Window
+    entry_time: float
+    """That of the submission if the session sheds load, and otherwise of the last attempt."""
+    position: int
+    byte_count: int
+    is_sent: bool = False
+
+    def can_send(self, now: float, in_flight_count: int) -> bool:
+        return self.window.sheds_load or in_flight_count < self.window.get_limit(now)
+
+    def report_attempt(self, now: float) -> None:
+        """If no shard sees a queue, the wait for the first attempt is the only sign of overload."""
+        window = self.window
+        if not window.sheds_load:
+            self.entry_time = now
+        if not self.is_sent:
+            self.is_sent = True
+            with window.budget.lock:
+                window.unsent_count -= 1
+            if window.detector.record_departure(now, now - self.entry_time, window.unsent_count):
+                self.report_overload(now, CLIENT_OVERLOAD, 0)
+
+    def report_overload(self, now: float, overload: Overload, in_flight_count: int) -> None:
+        """A message that entered the window before the last cut only delays the limit's growth."""
+        window = self.window
+        old_limit, window.growth_start_time = window.get_limit(now), now
+        if min(self.entry_time, now - MAX_QUEUE_DELAY_S) <= window.reduction_time:
+            return
+        count = window.unanswered_count if window.sheds_load else in_flight_count
+        limit = min(old_limit, count) * REDUCTION_FACTOR
+        if window.sheds_load and now > self.entry_time:
+            # The delay is proportional to the position, so this one would have been acceptable.
+            limit = min(limit, self.position * MAX_QUEUE_DELAY_S / (now - self.entry_time))
+        window.reduced_limit, window.overload = max(limit, MIN_LIMIT), overload
+        window.reduction_time = now
+
+    def release(self, is_answered: bool) -> None:
+        """Releases the bytes of a saved message, and also the count of an answered one."""
+        with self.window.budget.lock:
+            self.window.add_bytes(-self.byte_count)
+            self.window.unanswered_count -= is_answered
+        self.byte_count = 0
