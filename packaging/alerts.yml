@@ -59,7 +59,7 @@ groups:
         for: 2m
         labels: { severity: warning }
         annotations:
-          summary: "Shard {{ $labels.shard }} refuses requests. `vatwork list --problems` shows the queues."
+          summary: "Shard {{ $labels.shard }} refuses requests with cause={{ $labels.cause }}. `vatwork list --problems` shows the queues."
       # A shard's counters start at zero with each leader, and `increase` misses what precedes the first
       # scrape. So the alerts on rare events also match a new series, and one whose epoch has changed.
       - alert: VatworkFalseChannelItems

@@ -164,17 +164,17 @@ tests:
   - name: a shard keeps refusing requests
     interval: 15s
     input_series:
-      - series: 'vatwork_shard_overload_refusal_count{job="vatwork", instance="a", shard="1"}'
+      - series: 'vatwork_shard_overload_refusal_count{job="vatwork", instance="a", shard="1", cause="target_queue"}'
         values: 0+10x30
-      - series: 'vatwork_shard_overload_refusal_count{job="vatwork", instance="a", shard="2"}'
+      - series: 'vatwork_shard_overload_refusal_count{job="vatwork", instance="a", shard="2", cause="target_queue"}'
         values: 0 10x30
     alert_rule_test:
       - eval_time: 4m
         alertname: VatworkShardOverloaded
         exp_alerts:
-          - exp_labels: { severity: warning, job: vatwork, instance: a, shard: 1 }
+          - exp_labels: { severity: warning, job: vatwork, instance: a, shard: 1, cause: target_queue }
             exp_annotations:
-              summary: "Shard 1 refuses requests. `vatwork list --problems` shows the queues."
+              summary: "Shard 1 refuses requests with cause=target_queue. `vatwork list --problems` shows the queues."
 
   - name: a shard's storage quota halves
     interval: 1m

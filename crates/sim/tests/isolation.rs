@@ -27,6 +27,8 @@ define_tests! {
     hub_upgrade_holds_no_bystander: HubUpgrade,
     upgrade_that_rejects_a_shared_promise_holds_no_bystander: SharedPromiseUpgrade,
     hub_upgrade_under_a_flood_completes_and_holds_no_bystander: HubUpgradeUnderFlood,
+    batch_refuses_and_holds_no_bystander: Batch,
+    overloaded_hub_refuses_and_holds_no_bystander: OverloadedHub,
     looping_start_holds_no_bystander: LoopingStart,
 }
 

@@ -138,8 +138,15 @@ impl Arguments {
             })
         };
         let connection = &self.connection;
-        connection
-            .run_without_timeout(async |operator| connection.apply_timeout(call(operator)).await)
+        connection.run_without_timeout(async |operator| {
+            let result = connection.apply_timeout(call(operator)).await;
+            result.map_err(|error| match operator.get_client().get_statistics().last_overload {
+                Some(overload) => {
+                    anyhow!("{error:#}; the last refusal for overload had {overload}")
+                }
+                None => error,
+            })
+        })
     }
 
     async fn import_target(&self, operator: &Operator) -> Result<Reference> {

@@ -11,8 +11,8 @@ use vatwork_abi::{
 };
 use vatwork_api::ClientRequest;
 use vatwork_client::{
-    Cleanup, Client, Error, NoArguments, Operator, Reference, Session, SessionOptions, SessionPool,
-    SpawnOptions,
+    Cause, Cleanup, Client, Error, NoArguments, Operator, Reference, Session, SessionOptions,
+    SessionPool, SpawnOptions,
 };
 use vatwork_types::{
     SessionId, ShardId,
@@ -20,6 +20,7 @@ use vatwork_types::{
     session::{Capability, CommandId, SessionOperation},
 };
 
+use crate::http::HttpClient;
 use crate::support::{CONDITION_TIMEOUT, TestCluster, assert_contains};
 
 #[derive(Serialize)]
@@ -101,7 +102,7 @@ async fn overload_delays_calls_without_losing_or_reordering_them() {
 #[tokio::test]
 async fn excess_calls_are_refused_by_default_and_only_the_others_run_in_order() {
     let cluster = TestCluster::start(1);
-    let (client, counter) = deploy_component(&cluster, "counter_v1").await;
+    let (_client, counter) = deploy_component(&cluster, "counter_v1").await;
     cluster.run("suspend target");
     let submit_call = |_| counter.call::<u64>("increment", &json!({"amount": 1}));
     let mut saved_calls = Vec::new();
@@ -116,13 +117,16 @@ async fn excess_calls_are_refused_by_default_and_only_the_others_run_in_order() 
         }
     }
 
-    // The client holds at most 64 MiB of a session's calls, and refuses the others itself.
-    let arguments = Echo { value: "x".repeat(1_000_000) };
-    let root = SessionPool::new(&client).get_named_root("target").await.unwrap();
+    // The client holds at most 64 MiB of one method's calls, and refuses the others itself.
+    let (arguments, root) = (Echo { value: "x".repeat(1_000_000) }, &counter);
     let large_calls = Vec::from_iter((0..100).map(|_| root.call::<u64>("get", &arguments)));
     assert_eq!(large_calls.iter().filter(|call| call.get_sequence().is_some()).count(), 67);
     for call in large_calls {
-        assert!(matches!(call.await, Err(Error::Overloaded { .. })));
+        let expected =
+            if call.get_sequence().is_some() { Cause::QueueBytes } else { Cause::ClientQueue };
+        assert!(
+            matches!(call.await, Err(Error::Overloaded { overload, .. }) if overload.cause == expected)
+        );
     }
 
     cluster.run("resume target");
@@ -131,6 +135,42 @@ async fn excess_calls_are_refused_by_default_and_only_the_others_run_in_order() 
         assert_eq!(call.await.unwrap(), expected_total);
     }
     assert_eq!(submit_call(0).await.unwrap(), 16_385);
+}
+
+#[tokio::test]
+async fn cause_of_a_refusal_reaches_the_command_line_http_and_metrics() {
+    let cluster = TestCluster::start(1);
+    let (client, counter) = deploy_component(&cluster, "counter_v1").await;
+    let component = counter.identify().await.unwrap();
+    cluster.run("suspend target");
+    // Each session has a limit of its own, so it takes many to fill the target's queue.
+    let mut sessions = Vec::new();
+    'fill: loop {
+        let options = SessionOptions { shard: Some(component.shard), ..Default::default() };
+        let root = client.open_session(options).await.unwrap().import_name("target").await.unwrap();
+        sessions.push(root.get_session().clone());
+        let sends =
+            Vec::from_iter((0..8000).map(|_| root.send("increment", &json!({"amount": 1}))));
+        for (index, result) in futures::future::join_all(sends).await.into_iter().enumerate() {
+            if index == 0 && result.is_err() {
+                break 'fill;
+            }
+        }
+    }
+    cluster.assert_failure(
+        "call target get --timeout 3",
+        &format!("cause=queue_bytes component={component}"),
+    );
+    let http = HttpClient::new(&cluster, 1);
+    let error = &http.post_json("components/target/call/get", json!({}), 429)["error"];
+    assert_eq!(
+        (&error["overload_cause"], &error["overloaded_component"]),
+        (&json!("queue_bytes"), &json!(component))
+    );
+    let metrics = http.send_request("GET", "../metrics", &[]).1;
+    let series =
+        format!("overload_refusal_count{{shard=\"{}\",cause=\"queue_bytes\"}} ", component.shard);
+    assert!(metrics.contains(&series) && !metrics.contains(&format!("{series}0")), "{metrics}");
 }
 
 #[tokio::test]

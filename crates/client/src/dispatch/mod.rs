@@ -18,6 +18,7 @@ use tokio::time::Instant;
 use vatwork_api::{ClientFrame, ClientRequest, RouteUpdate, ServerFrame, Topology};
 use vatwork_types::{
     NodeId, SessionId, ShardId,
+    overload::Overload,
     request::{RequestBody, ShardRequest},
 };
 
@@ -88,6 +89,8 @@ pub struct ClientStatistics {
     pub resend_count: u64,
     /// Times that a session paused its calls to a target because of overload.
     pub overload_count: u64,
+    /// The reason for the last such pause.
+    pub last_overload: Option<Overload>,
     /// Established connections that were lost.
     pub reconnect_count: u64,
     /// The current size of the requests not yet saved. Only the application limits those of

@@ -238,8 +238,11 @@ impl RequestQueue {
                 self.finish_entry(now, serial_number, response, statistics);
                 return true;
             }
-            Response::Refused(RequestError::Overloaded { retry_after_ms, .. }) if is_current => {
+            Response::Refused(RequestError::Overloaded { retry_after_ms, overload })
+                if is_current =>
+            {
                 statistics.overload_count += 1;
+                statistics.last_overload = Some(overload);
                 let delay = Duration::from_millis(retry_after_ms.max(1).into());
                 self.rewind_lane(lane, Some(now + delay));
             }

@@ -10,6 +10,7 @@ use vatwork_abi::{LocalName, NameKind, Outcome, Value};
 use vatwork_client::{Client, Error, Pending, Reference, generate_single_use_key};
 use vatwork_types::{
     TraceId,
+    overload::Cause,
     request::RequestError,
     session::{Command, CommandId, RequestOptions},
 };
@@ -18,10 +19,11 @@ use super::{
     message::{ApiResult, Head, JsonText, build_invocation, render_outcome},
     targets::Target,
 };
-use crate::{exchange::OVERLOADED, http::ApiError, local_client::LocalClient};
+use crate::{http::ApiError, local_client::LocalClient};
 
 /// Estimated memory of a waiting request apart from its arguments.
 const REQUEST_OVERHEAD_BYTES: usize = 256;
+const TARGET_FULL: RequestError = RequestError::from_overload(Cause::QueueBytes, 100);
 /// Stands for each reference in an outcome, since no session of the caller's holds it.
 const RELEASED_REFERENCE: &str = "released";
 
@@ -99,7 +101,7 @@ impl Invocation<'_> {
             None => &target.root,
         };
         let permit =
-            target.unsaved_bytes.clone().try_acquire_many_owned(self.size).or(Err(OVERLOADED))?;
+            target.unsaved_bytes.clone().try_acquire_many_owned(self.size).or(Err(TARGET_FULL))?;
         let command = build_invocation(self.is_one_way, root.get_name(), method, arguments);
         let options =
             RequestOptions { is_sequential: true, is_target_cached, ..RequestOptions::default() };

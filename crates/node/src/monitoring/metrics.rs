@@ -11,6 +11,7 @@ use prometheus_client::{
 use vatwork_types::{
     inspect::ShardStatistics,
     latency::BUCKET_BOUNDS_US,
+    overload::Cause,
     progress::WorkQueue,
     status::{NodeStatus, ReplicaRole, ReplicaSummary},
 };
@@ -79,7 +80,6 @@ const SHARD_METRICS: &[Metric<ShardStatistics>] = &[
     ("shard_dead_letter_count", Counter, |shard| shard.dead_letter_count, "Events that became dead letters."),
     ("shard_upgrade_count", Counter, |shard| shard.upgrade_count, "Upgrade attempts, failed ones included."),
     ("shard_upgrade_rejection_count", Counter, |shard| shard.upgrade_rejection_count, "Promises rejected by upgrades."),
-    ("shard_overload_refusal_count", Counter, |shard| shard.overload_refusal_count, "Requests refused because of overload."),
     ("shard_retry_count", Counter, |shard| shard.retry_count, "Delivered messages that were sent in response to a rejection."),
     ("shard_delayed_rejection_count", Counter, |shard| shard.delayed_rejection_count, "Rejections withheld by back-off."),
     ("shard_throttled_message_count", Counter, |shard| shard.throttled_message_count, "Messages above their sender's quota."),
@@ -120,9 +120,24 @@ impl Collector for StatusCollector {
             });
             encode_family(encoder, name, *kind, help, samples)?;
         }
+        encode_refusals(encoder, node)?;
         encode_stalls(encoder, node)?;
         encode_call_latency(encoder, node)
     }
+}
+
+/// Every cause has a series from the start, so that `rate` sees its first refusals.
+fn encode_refusals(encoder: &mut DescriptorEncoder, node: &NodeStatus) -> fmt::Result {
+    let samples = node.replicas.iter().filter_map(|replica| {
+        let counts = &replica.statistics.as_ref()?.overload_refusal_counts;
+        Some(Cause::OF_SHARDS.map(|cause| {
+            let mut labels = create_labels(replica);
+            labels.push(("cause", cause.get_name().to_owned()));
+            (labels, counts.get(&cause).copied().unwrap_or(0))
+        }))
+    });
+    let help = "Requests refused because of overload.";
+    encode_family(encoder, "shard_overload_refusal_count", Counter, help, samples.flatten())
 }
 
 fn create_labels(replica: &ReplicaSummary) -> Labels {

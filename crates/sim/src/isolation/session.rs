@@ -1,10 +1,13 @@
-//! A client session of a scenario. It sheds load, as the client libraries do by default.
+//! A client session of a scenario. It sheds load and orders its calls by target, as the client
+//! libraries do by default.
+
+use std::{collections::BTreeMap, num::NonZeroU32};
 
 use vatwork_abi::{Value, codec::Slot};
 use vatwork_types::{
     NodeId, SessionId, ShardId, TraceId,
     request::{RequestBody, Response, ShardRequest},
-    session::{Capability, Command, CommandId, SessionOperation},
+    session::{Capability, Command, CommandId, RequestOptions, SessionOperation, get_order_group},
 };
 
 use crate::cluster::{Cluster, OPERATOR};
@@ -14,6 +17,8 @@ pub struct Session {
     /// The leader of the session's shard.
     node: NodeId,
     last_sequence: u64,
+    /// The last call to each order group.
+    group_sequences: BTreeMap<NonZeroU32, u64>,
 }
 
 impl Session {
@@ -26,15 +31,22 @@ impl Session {
             process: Default::default(),
         };
         match cluster.execute_request(node, OPERATOR, RequestBody::Shard(shard, request)) {
-            Response::SessionOpened { session, .. } => Self { id: session, node, last_sequence: 0 },
+            Response::SessionOpened { session, .. } => {
+                Self { id: session, node, last_sequence: 0, group_sequences: BTreeMap::new() }
+            }
             response => panic!("cannot open a session: response={response:?}"),
         }
     }
 
     /// Each `submit_` method returns the request ID.
-    fn submit_operation(&self, cluster: &mut Cluster, operation: SessionOperation) -> u64 {
-        let request =
-            ShardRequest::Session { session: self.id, options: Default::default(), operation };
+    fn submit_operation(
+        &self,
+        cluster: &mut Cluster,
+        predecessor: Option<u64>,
+        operation: SessionOperation,
+    ) -> u64 {
+        let options = RequestOptions { predecessor, ..RequestOptions::default() };
+        let request = ShardRequest::Session { session: self.id, options, operation };
         cluster.submit_request(self.node, OPERATOR, RequestBody::Shard(self.id.shard, request))
     }
 
@@ -53,7 +65,13 @@ impl Session {
             names_promise: false,
         };
         let id = CommandId::Sequence(self.last_sequence);
-        self.submit_operation(cluster, SessionOperation::Submit { id, trace: TraceId(0), command })
+        let group = get_order_group(target.0).expect("the target is an object");
+        let predecessor = self.group_sequences.insert(group, self.last_sequence).unwrap_or(0);
+        self.submit_operation(
+            cluster,
+            Some(predecessor),
+            SessionOperation::Submit { id, trace: TraceId(0), command },
+        )
     }
 
     pub fn execute_operation(
@@ -61,7 +79,7 @@ impl Session {
         cluster: &mut Cluster,
         operation: SessionOperation,
     ) -> Response {
-        let request_id = self.submit_operation(cluster, operation);
+        let request_id = self.submit_operation(cluster, None, operation);
         cluster.wait_for_response(request_id).0
     }
 
