@@ -18,7 +18,6 @@ use crate::{
     references::bodies::records::is_body_name,
     scheduler::WorkClass,
     storage::{
-        encode,
         rows::{Event, Lane, Status},
         schema::{StampsKey, WatcherKey},
     },
@@ -116,7 +115,7 @@ impl Kernel {
         version: Version,
     ) {
         let mut transaction = self.begin_transaction(component, version);
-        let event = match *self.store.peek_event(component, lane) {
+        let input = match *self.store.peek_event(component, lane) {
             Event::Migration(_) => return self.run_migration_step(component, module, transaction),
             Event::Message(_) => self.open_scope(&mut transaction).import_message(lane),
             Event::Notification { watcher, .. } => {
@@ -125,11 +124,13 @@ impl Kernel {
                     return;
                 }
                 let max_bytes = self.config.execution_limits.memory_bytes;
-                self.open_scope(&mut transaction).import_notification(watcher, max_bytes)
+                let event =
+                    self.open_scope(&mut transaction).import_notification(watcher, max_bytes);
+                event.map(|event| transaction.encode_delivery(&event))
             }
         };
-        match event {
-            Ok(event) => self.start_delivery(module, transaction, event, lane, Purpose::Event),
+        match input {
+            Ok(input) => self.start_execution(module, transaction, input, lane, Purpose::Event),
             Err(reason) => self.reject_event(component, lane, reason.into()),
         }
     }
@@ -159,7 +160,18 @@ impl Kernel {
         lane: Lane,
         purpose: Purpose,
     ) {
-        let input = encode(&transaction.describe_delivery(event));
+        let input = transaction.encode_delivery(&event);
+        self.start_execution(module, transaction, input, lane, purpose);
+    }
+
+    fn start_execution(
+        &mut self,
+        module: &Rc<dyn GuestModule>,
+        transaction: Transaction,
+        input: Vec<u8>,
+        lane: Lane,
+        purpose: Purpose,
+    ) {
         self.store.add_cost(input.len() as u64);
         let execution = Some(module.begin_execution(input, self.config.execution_limits));
         let component = transaction.get_holder();

@@ -1,20 +1,26 @@
 //! The two ends of a transaction: the event that the guest receives, and its completion.
 
+use serde::Serialize;
 use vatwork_abi::{
-    Completion, Delivery, Event, Failure, LocalName, Reason, Record, Rejection, SchemaOwner, Value,
+    Completion, Event, Failure, LocalName, Reason, Record, Rejection, SchemaOwner, Value,
 };
 
 use super::{Effect, Reply, Scope, Staged, Transaction, Trap, check_limit, get_schema_name};
 use crate::{
     delivery::{Purpose, dead_letters::truncate_text},
-    identity::{Identity, map_outcome, map_value},
+    identity::{Identity, Message, map_outcome, map_value},
     names::{get_lifetime, get_root_name},
     promises::{get_outcome_bytes, watchers::extend_retry_chain},
+    references::bodies::records::is_body_name,
     storage::{
-        rows::{Lane, Object, SchemaIndex},
-        schema::WatcherKey,
+        encode, encode_into,
+        rows::{Lane, Object, Referent, SchemaIndex},
+        schema::{EntryKey, WatcherKey},
     },
 };
+
+/// The index of [`Event::Message`].
+const MESSAGE_VARIANT_INDEX: u32 = 1;
 
 /// The record that a migration delivery's result replaces.
 pub struct MigrationTarget {
@@ -30,40 +36,65 @@ pub enum RecordLocation {
 }
 
 impl Transaction {
-    pub fn describe_delivery(&self, event: Event) -> Delivery {
-        let root = get_root_name(self.get_holder());
-        Delivery { incarnation: self.version.incarnation, unix_time_us: self.unix_us, root, event }
+    /// Encodes a [`vatwork_abi::Delivery`] of `event`, which may be only the first fields of one.
+    pub fn encode_delivery(&self, event: &impl Serialize) -> Vec<u8> {
+        encode(&(self.version.incarnation, self.unix_us, get_root_name(self.get_holder()), event))
     }
 }
 
 impl Scope<'_> {
-    /// Translates the message at the head of `lane`, or returns why it cannot be delivered.
-    pub fn import_message(&mut self, lane: Lane) -> Result<Event, Reason<Identity>> {
-        let message = self.store.peek_message(self.holder, lane).clone();
-        let Identity::Object(target) = message.target else {
+    /// Encodes the delivery of the message at the head of `lane`, or returns why there is none. The
+    /// fields of [`Event::Message`] are written straight from the rows, which saves a copy of each.
+    pub fn import_message(&mut self, lane: Lane) -> Result<Vec<u8>, Reason<Identity>> {
+        let &Message { sender, target, reply, trace, retry, .. } =
+            self.store.peek_message(self.holder, lane);
+        let Identity::Object(target) = target else {
             unreachable!("a sender's lane holds messages to objects");
         };
         if self.is_abandoned(target.name) {
             let component = Identity::Component(target.owner);
             return Err(Reason::Abandoned { component, incarnation: get_lifetime(target.name) });
         }
-        let object = self.find_object(target.name).ok().flatten().cloned();
-        let Object { kind, record } = object.expect("a message keeps its target alive");
-        let version = &self.transaction.version;
-        let record = self.store.inline_record(record.ok_or(Reason::Revoked)?);
-        let record = version.restore_schema_version(Some(kind), record);
-        let (kind, method) = (get_schema_name(&version.schemas, kind).to_owned(), message.method);
-        if version.manifest.find_kind(&kind).and_then(|kind| kind.find_method(&method)).is_none() {
-            return Err(Reason::NoSuchMethod { kind, method });
+        let entry = self.store.get(EntryKey(self.holder, target.name));
+        let Some(Referent::Object(Object { kind, record })) = entry.map(|entry| &entry.referent)
+        else {
+            unreachable!("a message keeps its target alive");
+        };
+        let (version, record) =
+            (&self.transaction.version, record.as_ref().ok_or(Reason::Revoked)?);
+        let schema_version = version.get_schema_version(Some(*kind), record);
+        let kind = get_schema_name(&version.schemas, *kind);
+        let mut input = self.transaction.encode_delivery(&(
+            MESSAGE_VARIANT_INDEX,
+            target.name,
+            kind,
+            schema_version,
+        ));
+        if record.value.slots.last().is_some_and(|name| is_body_name(*name)) {
+            let record = record.clone();
+            encode_into(&self.store.inline_record(record).value, &mut input);
+        } else {
+            encode_into(&record.value, &mut input);
         }
-        self.transaction.trace = message.trace;
-        self.transaction.reply = message.reply.map_or(Reply::NotExpected, Reply::Pending);
-        if message.sender == target.owner.into() {
+
+        let Message { method, arguments, .. } = self.store.peek_message(self.holder, lane);
+        if version.manifest.find_kind(kind).and_then(|kind| kind.find_method(method)).is_none() {
+            return Err(Reason::NoSuchMethod { kind: kind.to_owned(), method: method.clone() });
+        }
+        encode_into(method, &mut input);
+        if arguments.slots.is_empty() {
+            encode_into(arguments, &mut input);
+        } else {
+            let arguments = arguments.clone();
+            encode_into(&self.import_value(arguments), &mut input);
+        }
+        self.transaction.trace = trace;
+        self.transaction.reply = reply.map_or(Reply::NotExpected, Reply::Pending);
+        if sender == target.owner.into() {
             // A retry loop cannot escape back-off through a message to itself.
-            self.transaction.retry = message.retry;
+            self.transaction.retry = retry;
         }
-        let arguments = self.import_value(message.arguments);
-        Ok(Event::Message { object: target.name, kind, record, method, arguments })
+        Ok(input)
     }
 
     /// Translates a due watcher. Its outcomes must fit in `max_bytes`.

@@ -72,18 +72,16 @@ pub struct Version {
 }
 
 impl Version {
-    /// Replaces the stamp of a stored or staged record with the version that the guest knows.
-    pub fn restore_schema_version(
-        &self,
-        schema: Option<SchemaIndex>,
-        mut record: Record,
-    ) -> Record {
-        if let Some((stamps, schema)) = self.stamps.as_ref().zip(schema)
-            && let Some(stamp) = stamps.find_stamp(schema, &record)
-        {
-            record.schema_version = stamp.version;
-        }
-        record
+    /// The version that the guest knows for the stamp of a stored or staged record.
+    pub fn get_schema_version(&self, schema: Option<SchemaIndex>, record: &Record) -> u32 {
+        let stamps = self.stamps.as_ref().zip(schema);
+        let stamp = stamps.and_then(|(stamps, schema)| stamps.find_stamp(schema, record));
+        stamp.map_or(record.schema_version, |stamp| stamp.version)
+    }
+
+    /// Replaces the record's stamp with that version.
+    pub fn restore_schema_version(&self, schema: Option<SchemaIndex>, record: Record) -> Record {
+        Record { schema_version: self.get_schema_version(schema, &record), ..record }
     }
 }
 

@@ -14,6 +14,7 @@ use super::{
 use crate::{
     names::{DURABLE, is_root},
     quota::get_value_bytes,
+    references::bodies::records::is_body_name,
     references::bodies::records::measure_record,
     storage::{
         Key, KeyRange, MAX_PAGE_BYTES,
@@ -25,6 +26,15 @@ use crate::{
 const MAX_PAGE_LENGTH: usize = 1024;
 const MAX_CACHED_SCAN_VALUE_BYTES: u64 = 512;
 const STAGED_ELEMENT_COST_NS: u64 = 30;
+
+/// How many leading slots a write leaves as they are. The slot of a spilled body is never among them.
+fn count_kept_slots(old: Option<&Record>, new: Option<&Record>) -> usize {
+    let slots = old
+        .zip(new)
+        .into_iter()
+        .flat_map(|(old, new)| old.value.slots.iter().zip(&new.value.slots));
+    slots.take_while(|(old, new)| old == new && !is_body_name(**old)).count()
+}
 
 impl Scope<'_> {
     fn get_lifetime(&self, durability: Durability) -> Incarnation {
@@ -86,13 +96,15 @@ impl Scope<'_> {
     ) -> Result<SyscallResult, Trap> {
         let is_abandoned = self.is_abandoned(name);
         let is_unwritten = is_root(name) && std::mem::take(&mut self.transaction.is_root_unwritten);
-        let kind = match self.find_object(name)? {
-            Some(object) if object.record.is_some() || is_unwritten => object.kind,
+        let (kind, kept_count) = match self.find_object(name)? {
+            Some(object) if object.record.is_some() || is_unwritten => {
+                (object.kind, count_kept_slots(object.record.as_ref(), record.as_ref()))
+            }
             None if !is_abandoned => return Err(format!("another component owns name={name}")),
             _ => return Ok(SyscallResult::Absent),
         };
         if let Some(record) = &mut record {
-            self.check_record(Some(kind), record)?;
+            self.check_changed_record(Some(kind), record, kept_count)?;
         }
         let unchanged = Staged { value: Object { kind, record: None }, is_new: false };
         self.transaction.changes.objects.entry(name).or_insert(unchanged).value.record = record;

@@ -197,6 +197,16 @@ impl Scope<'_> {
         schema: Option<SchemaIndex>,
         record: &mut Record,
     ) -> Result<(), Trap> {
+        self.check_changed_record(schema, record, 0)
+    }
+
+    /// The first `kept_count` slots are those of the record that it replaces, so they are valid.
+    pub(super) fn check_changed_record(
+        &mut self,
+        schema: Option<SchemaIndex>,
+        record: &mut Record,
+        kept_count: usize,
+    ) -> Result<(), Trap> {
         check_value_size(&record.value)?;
         if let Some(schema) = schema {
             let (version, written) = (&self.transaction.version, record.schema_version);
@@ -211,7 +221,7 @@ impl Scope<'_> {
                 .ok_or_else(|| format!("the manifest lacks schema_version={written} of {owner}"))?;
         }
         self.transaction.staged_bytes += size_of_val(&record.value.slots[..]);
-        record.value.slots.iter().try_for_each(|name| self.check_stored_name(*name))
+        record.value.slots[kept_count..].iter().try_for_each(|name| self.check_stored_name(*name))
     }
 
     fn check_stored_name(&mut self, name: LocalName) -> Result<(), Trap> {
