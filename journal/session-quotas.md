@@ -48,7 +48,6 @@ it starts and when the tokens change. A session that two tokens of a client have
 
 ## What remains
 
-- A session that closes before another shard's first report of its large messages arrives is not charged for them. Only that target's queue limit bounds them.
 - Quotas apply in each shard, so a client's total is the quota times the number of shards.
 
 ## The default was a rate limit

@@ -125,8 +125,12 @@ fn compare_queued_bytes(readers: &Readers) -> Differences {
                 return;
             }
             for item in decode_items(&segment.payload).expect("stored segment is well-formed") {
-                if let Item::Charge(holder, delta_bytes) = item {
-                    add_bytes(Sender { shard: peer, holder }, delta_bytes);
+                match item {
+                    Item::Charge(holder, delta_bytes) => {
+                        add_bytes(Sender { shard: peer, holder }, delta_bytes)
+                    }
+                    Item::ChargeFence(holder) => add_bytes(Sender { shard, holder }, -1),
+                    _ => {}
                 }
             }
         });

@@ -159,7 +159,10 @@ impl<'a> ShardAuditor<'a> {
             Garbage::Identities(identities) => {
                 identities.into_iter().for_each(|identity| self.add_root(identity))
             }
-            Garbage::Results(..) | Garbage::Probe(..) | Garbage::CycleSearch(_) => {}
+            Garbage::Results(..)
+            | Garbage::Probe(..)
+            | Garbage::CycleSearch(_)
+            | Garbage::Account(_) => {}
         }
     }
 

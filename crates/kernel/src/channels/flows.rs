@@ -194,6 +194,9 @@ impl Kernel {
         let precedes_proof =
             !matches!(flow.destination, Destination::Subscribers | Destination::Decrements);
         self.append_item(flow.peer, item, precedes_proof.then_some(flow.sender));
+        if let Some(message) = item.get_message() {
+            self.await_remote_charge(flow.peer, message);
+        }
         byte_count
     }
 

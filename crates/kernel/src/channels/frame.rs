@@ -46,6 +46,8 @@ pub enum Item {
     ReleaseBody(BodyId),
     /// Like a `Settle` of each promise with an upgrade's rejection.
     Rejections(Box<RejectionPage>),
+    /// Requests a `Charge` of -1 for a session of the sender, which follows those for earlier items.
+    ChargeFence(HolderId),
 }
 
 impl Item {

@@ -135,6 +135,7 @@ impl Kernel {
             Item::Wait(promise, edge) => self.add_wait_edge(promise, edge),
             Item::Probe(promise, probe) => self.deliver_probe(promise, probe),
             Item::CycleSearch(search) => self.queue_garbage(Garbage::CycleSearch(search)),
+            Item::ChargeFence(session) => self.send_item(peer, Item::Charge(session, -1)),
             Item::Charge(component, delta_bytes) => {
                 self.adjust_queued_bytes(component, delta_bytes)
             }

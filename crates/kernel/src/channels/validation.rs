@@ -75,6 +75,9 @@ impl Kernel {
                 })
             }
             Item::Charge(component, delta_bytes) => self.validate_charge(*component, *delta_bytes),
+            Item::ChargeFence(holder) => {
+                require_condition(holder.is_session, || format!("{holder:?} is not a session"))
+            }
             Item::CycleSearch(_) | Item::Chunk(_) | Item::ReleaseBody(_) => Ok(()),
             Item::Wait(promise, _) | Item::Probe(promise, _) => self.validate_resolvable(*promise),
         }

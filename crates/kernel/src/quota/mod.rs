@@ -9,7 +9,7 @@ pub mod disk_limits;
 
 use serde::Serialize;
 use vatwork_abi::{Outcome, Value};
-use vatwork_types::session::CommandId;
+use vatwork_types::{ShardId, session::CommandId};
 
 use crate::{
     Kernel,
@@ -137,6 +137,19 @@ impl Kernel {
                 self.send_item(sender.shard, Item::Charge(sender.holder, delta));
                 self.enforce_remote_quota(sender);
             }
+        }
+    }
+
+    /// `message` has entered the channel to `peer`. If a session is to be charged for it there, one byte
+    /// keeps the session in its client's account until that report has arrived, even if it closes.
+    pub(crate) fn await_remote_charge(&mut self, peer: ShardId, message: &Message) {
+        let Sender { shard, holder } = message.sender;
+        if holder.is_session
+            && shard == self.shard
+            && is_charged(holder, get_message_charge(message).1)
+        {
+            self.charge_session_messages(holder, 1);
+            self.send_item(peer, Item::ChargeFence(holder));
         }
     }
 

@@ -24,6 +24,7 @@ impl Kernel {
         match garbage {
             Garbage::Probe(promise, probe) => self.deliver_probe(promise, probe),
             Garbage::CycleSearch(search) => self.run_cycle_search(search),
+            Garbage::Account(session) => self.charge_session_messages(session, 0),
             Garbage::Identities(identities) => self.release_identities(&identities),
             Garbage::Entry(holder, name) => {
                 if let Some(incarnation) = self.store.get_live_incarnation(holder) {

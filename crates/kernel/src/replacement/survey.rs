@@ -173,6 +173,9 @@ impl Survey {
         }
         match *item {
             Item::Decrement(identity) => self.add_balance(identity, destination, -1),
+            Item::ChargeFence(holder) => {
+                self.add_charge_balance(Sender { shard: source, holder }, -1)
+            }
             Item::Charge(holder, delta_bytes) => {
                 self.add_charge_balance(Sender { shard: destination, holder }, delta_bytes);
             }

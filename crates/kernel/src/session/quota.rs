@@ -11,7 +11,7 @@ use crate::{
     identity::HolderId,
     quota::{IMPORT_BYTES, RESULT_BYTES, get_excess_result_bytes},
     storage::{
-        rows::{ClientAccount, CommandResult, SessionDetails, Subscription},
+        rows::{ClientAccount, CommandResult, Garbage, SessionDetails, Subscription},
         schema::{ClientAccountKey, SessionDetailsKey, SessionKey, UsageKey},
     },
     transaction::check_limit,
@@ -198,6 +198,10 @@ impl Kernel {
         if *queued_bytes > 0 || self.store.get(SessionKey(session)).is_some() {
             self.update_account(session);
             return;
+        }
+        if delta_bytes < 0 {
+            // The message may be about to become a dead letter, or to move to another queue.
+            return self.queue_garbage(Garbage::Account(session));
         }
         self.store.delete(UsageKey(session));
         if let Some(details) = self.store.remove(SessionDetailsKey(session)) {

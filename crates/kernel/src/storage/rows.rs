@@ -525,4 +525,6 @@ pub enum Garbage {
     /// The search for a cycle of promises continues at this one.
     Probe(PromiseId, Probe),
     CycleSearch(Box<CycleSearch>),
+    /// A closed session that leaves its client's account if it is still charged for nothing.
+    Account(HolderId),
 }

@@ -213,3 +213,44 @@ fn revocation_frees_the_sessions_of_that_token_under_any_later_leader() {
         Response::Refused(RequestError::PermissionDenied { .. })
     ));
 }
+
+#[test]
+fn large_messages_count_even_if_their_session_closes_before_they_arrive() {
+    let config = KernelConfig { client_quota_bytes: QUOTA_BYTES, ..Default::default() };
+    for shard in [1, 2] {
+        let mut client = Client::with_config(2, config.clone());
+        let (service, component) = spawn_component(&mut client, shard);
+        client.call_method::<()>(service.admin, SUSPEND, ());
+        let count_sessions =
+            |client: &Client| client.audit_state().table_row_counts["session_details"];
+        let initial_count = count_sessions(&client);
+        let send_in_new_session = |client: &mut Client| {
+            let mut process = Process::open(client, 1, create_principal(2, "a"), "key", 1);
+            let root = process.import_root(client, component);
+            client.broken_links.insert((1, 2));
+            let response =
+                process.run_command(client, None, create_send(root, "fail", "x".repeat(20_000)));
+            process.run_operation(client, SessionOperation::Close);
+            client.audit_state();
+            client.broken_links.clear();
+            client.run_until_idle();
+            response
+        };
+        (0..16).for_each(|_| assert_eq!(send_in_new_session(&mut client), Response::Done));
+        assert_invalid(send_in_new_session(&mut client), "client_quota_bytes");
+
+        // Each leaves its queue, and becomes a dead letter.
+        client.call_method::<()>(service.admin, RESUME, ());
+        client.run_until_idle();
+        assert_invalid(send_in_new_session(&mut client), "client_quota_bytes");
+        for sequence in 1..=16 {
+            client.call_method::<()>(
+                service.admin,
+                DISCARD_DEAD_LETTER,
+                DeadLetterArguments { sequence },
+            );
+        }
+        client.run_until_idle();
+        assert_eq!(count_sessions(&client), initial_count, "shard={shard}");
+    }
+}
