@@ -70,4 +70,4 @@ its start, with no command. Its counter continued from the last acknowledged val
 peaked at 1.5 to 1.7 GB meanwhile, because that entry is still copied whole. This was one run of a development build on a busy machine.
 
 Bounded batches do not make the copies cheap. In the audit's `shared-result`, on that machine, calls within the shard waited at most 0.5 s, but a call between the two
-shards waited 40 s behind the copies in their channel (31 s in a second run, and 214 s with release 0.1, under a load that varied). Only sharing the value, or a channel that interleaves its senders, would end that.
+shards waited 40 s behind the copies in their channel (31 s in a second run, and 214 s with release 0.1, under a load that varied). Only sharing the value, or a channel that interleaves its senders, would end that. [Both now exist](shared-values.md).
