@@ -1,24 +1,29 @@
 //! Bounds the time for which an upgrade's `start` pauses the old version.
 //!
-//! The bound is in fuel, so whether a `start` fits depends on neither the machine nor its load.
+//! The bound is in fuel and syscalls, so whether a `start` fits depends on neither the machine nor its load.
 
 use std::{rc::Rc, sync::Arc};
 
 use vatwork_abi::Manifest;
 use vatwork_types::engine::{
-    Execution, ExecutionLimits, ExecutionStatus, GuestModule, SyscallHandler,
+    Execution, ExecutionLimits, ExecutionStatus, GuestModule, SyscallFlow, SyscallHandler,
 };
+
+use crate::transaction::check_limit;
 
 const MIN_FUEL: u64 = 100_000_000;
 /// Every `start` decodes the root's record and its arguments, and encodes the record again. Without
 /// this allowance, a component with a large root could never be upgraded.
 const FUEL_PER_INPUT_BYTE: u64 = 1_000;
 
+/// A syscall that misses the cache takes about 4 µs, which is several times what its fuel stands for.
+const MAX_SYSCALL_COUNT: u32 = 20_000;
+
 const BACKGROUND_HINT: &str = "The old version is paused while `start` runs, so a large migration \
     belongs in the background: declare a migration step and run `vatwork migrate`, or let \
     #[on_upgrade] set a timer whose handler converts a batch and sets the timer again";
 
-/// Returns `module` with the fuel limit of an upgrade's `start`. `root_bytes` is the size of the
+/// Returns `module` with the limits of an upgrade's `start`. `root_bytes` is the size of the
 /// root's record.
 pub fn limit_start(module: Rc<dyn GuestModule>, root_bytes: usize) -> Rc<dyn GuestModule> {
     Rc::new(LimitedModule { module, root_bytes })
@@ -39,24 +44,41 @@ impl GuestModule for LimitedModule {
         let total_fuel = allowance.max(MIN_FUEL).min(limits.total_fuel);
         let limits = ExecutionLimits { total_fuel, ..limits };
         let execution = self.module.begin_execution(delivery, limits);
-        Box::new(LimitedExecution { execution, limits })
+        Box::new(LimitedExecution { execution, limits, syscall_count: 0 })
     }
 }
 
 struct LimitedExecution {
     execution: Box<dyn Execution>,
     limits: ExecutionLimits,
+    syscall_count: u32,
 }
 
 impl Execution for LimitedExecution {
     fn resume(&mut self, syscalls: &mut dyn SyscallHandler) -> ExecutionStatus {
-        match self.execution.resume(syscalls) {
+        let mut handler = CountingHandler { syscalls, count: &mut self.syscall_count };
+        match self.execution.resume(&mut handler) {
             ExecutionStatus::Trapped { message }
                 if message == self.limits.describe_fuel_limit() =>
             {
                 ExecutionStatus::Trapped { message: format!("{message}. {BACKGROUND_HINT}") }
             }
             status => status,
+        }
+    }
+}
+
+struct CountingHandler<'a> {
+    syscalls: &'a mut dyn SyscallHandler,
+    count: &'a mut u32,
+}
+
+impl SyscallHandler for CountingHandler<'_> {
+    fn handle_syscall(&mut self, request: &[u8], response: &mut Vec<u8>) -> SyscallFlow {
+        *self.count += 1;
+        match check_limit("syscall_count", *self.count, MAX_SYSCALL_COUNT) {
+            Ok(()) => self.syscalls.handle_syscall(request, response),
+            Err(message) => SyscallFlow::Trap { message: format!("{message}. {BACKGROUND_HINT}") },
         }
     }
 }

@@ -1,4 +1,4 @@
-//! An upgrade's `start` has little fuel, because the old version is paused while it runs.
+//! An upgrade's `start` has low limits, because the old version is paused while it runs.
 
 use vatwork_sdk::prelude::*;
 use vatwork_testkit::TestCluster;
@@ -85,9 +85,9 @@ impl Table {
 fn long_start_fails_early_and_its_work_succeeds_in_the_background() {
     const ROW_COUNT: u64 = 30_000;
     let mut table = Table::new(ROW_COUNT, 0);
-    for mode in ["loop", "rewrite"] {
+    for (mode, limit) in [("loop", "total_fuel=100000000. "), ("rewrite", "limit=20000. ")] {
         let message = table.upgrade(mode).unwrap_err();
-        assert!(message.contains("total_fuel=100000000. "), "{message}");
+        assert!(message.contains(limit), "{message}");
         assert!(message.contains("belongs in the background"), "{message}");
         assert_eq!(table.get_sum(), ROW_COUNT);
     }
@@ -98,9 +98,9 @@ fn long_start_fails_early_and_its_work_succeeds_in_the_background() {
 
 #[test]
 fn start_can_rewrite_thousands_of_rows() {
-    let mut table = Table::new(5000, 0);
+    let mut table = Table::new(9000, 0);
     table.upgrade("rewrite").unwrap();
-    assert_eq!(table.get_sum(), 10_000);
+    assert_eq!(table.get_sum(), 18_000);
 }
 
 #[test]
