@@ -9,7 +9,7 @@
 //! - It removed that value, and stored one of the same type at another location that held none.
 //! - One location ends with what the other began with, and they are not two separate updates.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use vatwork_abi::{
     codec::Item,
@@ -180,13 +180,12 @@ struct Location<'a> {
 /// Collects the locations of a delivery's records, by type.
 #[derive(Default)]
 struct MoveDetector<'a> {
-    /// The set fields of removed structs, and the ID of each one's location.
-    removals: Vec<(TypeIndex, usize, &'a str)>,
-    /// The IDs of the locations that received a value while they held none.
-    insertions: BTreeMap<TypeIndex, Vec<usize>>,
+    /// The set fields of removed structs, each with its record's index if it was reinserted there.
+    removals: Vec<(TypeIndex, Option<usize>, &'a str)>,
+    /// Likewise for the values that were stored at a location while it held none.
+    insertions: BTreeMap<TypeIndex, BTreeSet<Option<usize>>>,
     /// For each content, the changed locations that began with it and those that ended with it.
     changes: BTreeMap<(TypeIndex, Content), [Vec<Location<'a>>; 2]>,
-    location_count: usize,
 }
 
 impl<'a> MoveDetector<'a> {
@@ -199,14 +198,14 @@ impl<'a> MoveDetector<'a> {
         old: Option<Content>,
         new: Option<Content>,
     ) {
-        self.location_count += 1;
-        let (id, is_reinserted) =
-            (self.location_count, location.record.kind == WriteKind::Reinsertion);
+        let is_reinserted =
+            location.record.kind == WriteKind::Reinsertion && old.is_some() && new.is_some();
+        let record_index = is_reinserted.then_some(location.record.index);
         if new.is_none() || is_reinserted {
-            self.removals.extend(own_field.map(|name| (value_type, id, name)));
+            self.removals.extend(own_field.map(|name| (value_type, record_index, name)));
         }
         if new.is_some() && (old.is_none() || is_reinserted) {
-            self.insertions.entry(value_type).or_default().push(id);
+            self.insertions.entry(value_type).or_default().insert(record_index);
         }
         if old != new {
             for (side, content) in [old, new].into_iter().enumerate() {
@@ -217,8 +216,9 @@ impl<'a> MoveDetector<'a> {
     }
 
     fn find_ambiguous_field(&self) -> Option<&'a str> {
-        let removal = self.removals.iter().find(|(value_type, id, _)| {
-            self.insertions.get(value_type).is_some_and(|ids| ids.iter().any(|other| other != id))
+        let removal = self.removals.iter().find(|(value_type, record_index, _)| {
+            let mut insertions = self.insertions.get(value_type).into_iter().flatten();
+            insertions.any(|other| other.is_none() || other != record_index)
         });
         removal.map(|(.., name)| *name).or_else(|| {
             let mut changes = self.changes.values();

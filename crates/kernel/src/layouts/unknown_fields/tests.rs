@@ -115,6 +115,16 @@ fn removal_beside_an_insertion_is_ambiguous_unless_its_field_is_empty() {
 }
 
 #[test]
+fn record_that_alone_is_reinserted_keeps_the_fields_of_all_its_structs() {
+    let old = json!({"orders": {"a": {"id": 1, "note": "a"}, "b": {"id": 2, "note": "b"}}});
+    let new = json!({"orders": {"a": {"id": 1}, "b": {"id": 2}}});
+    assert_eq!(
+        rewrite_records::<Book>(&[(old.clone(), new)], WriteKind::Reinsertion),
+        Ok(vec![old])
+    );
+}
+
+#[test]
 fn exchange_is_ambiguous_unless_it_is_two_separate_updates() {
     let create_transfer = |new_ids: [u32; 2]| {
         [1, 2].map(|id| (json!({"id": id, "note": id}), json!({"id": new_ids[id - 1]})))
