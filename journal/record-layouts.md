@@ -35,23 +35,7 @@ keys without rewriting the record that holds the collection.
 
 ## Who preserves unknown fields?
 
-Protobuf keeps them inside the value, so they follow it. A Rust struct cannot gain a hidden field, because every struct literal would stop compiling.
-So neither the SDK nor the kernel can follow a value; both see only the records before and after. The kernel does it, because it then works for modules
-that were built before this design, which are the ones that the first rollbacks go to, and because it sees all of a delivery's writes at once.
-
-| Rule tried | What was wrong with it |
-|---|---|
-| By path alone | `insert` of a new order over an old one inherited its fields, and a move to another key lost them. |
-| A removal always ends the record | `remove`, change, `insert` under the same key is the usual update, and it trapped. |
-| Match moved values by their bytes | Compatible modules order fields differently, so an unchanged move trapped. Generated histories found it. |
-| By content wherever a value equals another's old one | A transfer between balances of 100 and 0, or adding 1 to 1 and 2, looks like a move. |
-| Match the elements of a `Vec` by index or similarity | Changing the last element cannot be told from `pop` and `push`. Any guess can give one order another's field. |
-
-What remains is in `layouts/unknown_fields.rs`: by path; by content for a new path, or where several fields differ; a trap where a removed value may have
-been changed and stored elsewhere; and a refused rollback for sequences. Trapping in sequences too would accept more rollbacks, but leave the old version
-unable to update its own elements. The root is read in the check, because `start` rewrites it at once and would otherwise make every such change irreversible.
-
-Two cases stay undecidable and follow the path: assigning a fresh struct to a field, and exchanging two structs that differ in one field.
+[Unknown fields](unknown-fields.md) has that decision, and [modules without layouts](undeclared-layouts.md) what is checked for release 0.1.
 
 ## Other choices
 
@@ -62,6 +46,9 @@ Two cases stay undecidable and follow the path: assigning a fresh struct to a fi
   a second, subtler comparison.
 - **Type names stay in the manifest.** Their text is ambiguous: `side: Buy | Sell #[rename_all=..]` does not say whose option that is. So the parser is only a
   best effort, and equal texts override it, which is what guarantees that the same source is accepted across SDKs.
+- **An error type is compared like a result.** `E` need not be data, so the macro selects its description by method resolution. `Error` is described as `AnyValue`, which may
+  become any type, since no caller could rely on it. A method may start or cease to return errors, because any call can be rejected. Errors that pass through a tail call are not described.
+- **The root is read in the check,** because `start` rewrites it at once and would otherwise make every added variant irreversible.
 - **A module without layouts may still write an older version.** Forbidding it looked free, but the ABI allowed it and three kernel tests did it.
 
 ## Cost
@@ -81,27 +68,7 @@ a contract's took 0.2 ms. That was before the check stopped repeating comparison
 
 ## Review
 
-The review ran the same statements in a rolled-back version and in the version that knows every field, and compared the results
-(`tests/state/scenarios/rolled_back_writes.rs`). The generated histories change one record in each delivery, so they could not find these:
-
-| In the rolled-back version | Result | Now |
-|---|---|---|
-| A trade between `(cash, shares)` of `(100, 0)` and `(0, 10)`, by two `update`s | The accounts exchanged their holds. | Right. |
-| One account ends where the other began | It took the other's hold, and lost its own. | Right. |
-| The same inside one `BTreeMap`, or a closed account added to an empty one | The same. | Traps: a move gives the same records. |
-| `archive.insert(key, mem::take(&mut current))` | Both had the hold. | Traps: a copy and an update give the same records. |
-| A value without unknown fields moves over one with them | It inherited them. | Right. |
-| `best = orders.remove(key)`, where only the IDs differ | It kept the former order's fields. | Traps. |
-| A value with `limit: Some(0)` is changed and moved | The limit became `None`. | Traps. |
-
-"Several fields differ" was taken as proof of a move, but settlement changes two amounts at once, and round amounts repeat. A match now needs a
-removal, or a changed text or reference. Trapping on every other match was the smaller rule, but it stops a plain trade. So the kernel notes
-whether an element was written directly after it was read, which is what `update` does. The price is that `mem::swap` of two structs that
-hold only numbers now traps, where it was right before.
-
-These remain guesses, and follow the path: a fresh or changed struct assigned over one that was read, and an exchange, or a move over a map's entry, that changes one field.
-A mirrored trade written with `remove` and `insert` is taken for an exchange. Only an SDK that tracks values could decide them.
-`BTreeMap<Option<K>, u64>` with the single key `None` has the encoding of a reference, so a rolled-back write of its record traps, or may change a number that is a valid slot index.
+The review's findings about rolled-back writes are in [unknown fields](unknown-fields.md).
 
 Of 31 further type changes, one changed a value unasked: an omitted empty `Vec` that became a newtype read as the newtype's `Default`.
 Reading the parser found two quadratic scans, and layouts 60 times as large as their text.
