@@ -9,6 +9,8 @@ pub const STEP_TIME_NS: u64 = 200_000;
 pub const STEP_BYTES: u64 = 64 << 10;
 /// The least that a step takes from its slice, so that a slice ends even if its clock stands still.
 pub const MIN_STEP_COST_NS: u64 = 500;
+/// Frames are applied on arrival for this long between two slices. Further ones wait for steps.
+pub const IMMEDIATE_FRAME_TIME_NS: u64 = 2 * STEP_TIME_NS;
 
 /// The time that a written byte is charged as. Every replica also receives, logs and stores it.
 pub const BYTE_COST_NS: u64 = 3;

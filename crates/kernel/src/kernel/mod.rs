@@ -1,11 +1,13 @@
 //! The kernel's state and entry points.
 
+mod inbound_frames;
 mod slices;
 mod tasks;
 
-use std::{collections::VecDeque, rc::Rc};
+use std::rc::Rc;
 
 use bytes::Bytes;
+use inbound_frames::InboundFrames;
 use vatwork_abi::ModuleHash;
 use vatwork_types::{
     MonotonicTime, Now, ShardId,
@@ -39,10 +41,7 @@ use crate::{
     },
     time::{alarms::Alarms, service_clock::ServiceClock},
     trees::Trees,
-    tuning::STEP_TIME_NS,
 };
-
-const MAX_EARLY_FRAME_COUNT: usize = 16_384;
 
 /// The leader logic of one shard. It is driven as a [`vatwork_types::state_machine::LeaderStateMachine`].
 pub struct Kernel {
@@ -87,8 +86,7 @@ pub struct Kernel {
     generation: u32,
     /// The batch that holds an epoch not yet in use.
     epoch_batch_number: Option<u64>,
-    /// Frames that arrived before the first epoch was committed.
-    early_frames: VecDeque<(ShardId, Bytes)>,
+    inbound_frames: InboundFrames,
 }
 
 impl Kernel {
@@ -157,7 +155,7 @@ impl Kernel {
             commit_deadline: Some(now.monotonic),
             generation,
             epoch_batch_number: None,
-            early_frames: VecDeque::new(),
+            inbound_frames: InboundFrames::default(),
         };
         if !is_forced {
             kernel.resume_work();
@@ -171,6 +169,7 @@ impl Kernel {
         self.load_lanes();
         self.load_channels();
         self.load_settlements();
+        self.update_alarm_task();
         self.load_sweeps();
         self.wake_garbage_task();
         self.load_terminated_trees();
@@ -212,13 +211,8 @@ impl Kernel {
     /// Handles the payload of an [`Output::Frame`] of the shard `source`.
     pub fn handle_frame(&mut self, now: Now, source: ShardId, payload: Bytes) {
         self.set_time(now);
-        if self.receive_comparison(source, &payload) {
-            return;
-        }
-        if self.is_serving() {
-            self.serve_frame(source, &payload);
-        } else if self.early_frames.len() < MAX_EARLY_FRAME_COUNT {
-            self.early_frames.push_back((source, payload));
+        if !self.receive_comparison(source, &payload) {
+            self.apply_or_queue_frame(source, payload);
         }
     }
 
@@ -294,18 +288,9 @@ impl Kernel {
         self.names.get_epoch() != 0
     }
 
-    pub(crate) fn is_serving(&self) -> bool {
-        self.has_epoch() && self.early_frames.is_empty()
-    }
-
-    /// While replication is far behind, frames are dropped; their senders repeat them.
-    fn serve_frame(&mut self, source: ShardId, payload: &[u8]) {
-        if self.store.get_unapplied_bytes() / 2 <= self.config.max_unapplied_bytes {
-            self.receive_frame(source, payload);
-            if !self.is_replication_congested() {
-                self.run_settlements(2 * STEP_TIME_NS);
-            }
-        }
+    /// Timers that are due from this service time on wait for the frames that have arrived.
+    pub(crate) fn get_timer_limit_us(&self) -> u64 {
+        self.inbound_frames.find_oldest_arrival_us().unwrap_or(u64::MAX)
     }
 
     /// Makes the host take another batch if frames are waiting for one.

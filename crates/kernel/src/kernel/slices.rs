@@ -28,8 +28,9 @@ impl Kernel {
         if self.garbage.has_new_items() {
             return Some(now);
         }
-        let deadlines = self.list_polled_tasks().map(|(_, deadline)| deadline);
-        deadlines.chain(self.commit_deadline).chain(self.scheduler.get_deadline(now)).min()
+        let deadlines =
+            [self.commit_deadline, self.channels.get_deadline(), self.scheduler.get_deadline(now)];
+        deadlines.into_iter().flatten().min()
     }
 
     /// Runs steps until each class has either no work or no budget left.
@@ -92,13 +93,10 @@ impl LeaderStateMachine for Kernel {
         if self.names.needs_new_epoch() && self.epoch_batch_number.is_none() {
             self.propose_epoch();
         }
+        self.run_channel_tick();
         self.run_clock_checkpoint();
         self.free_new_garbage();
-        for (task, deadline) in self.list_polled_tasks() {
-            if deadline <= now.monotonic {
-                self.wake_task(task);
-            }
-        }
+        self.inbound_frames.begin_slice();
         self.scheduler.begin_slice(now.monotonic);
         let report = self.run_steps(budget);
         self.evict_rows();

@@ -70,6 +70,10 @@ impl Scheduler {
         self.run_queue.wake_task_at(task, time, owners);
     }
 
+    pub fn cancel_timer(&mut self, task: Task) {
+        self.run_queue.cancel_timer(task);
+    }
+
     pub fn has_work(&self, classes: &[WorkClass]) -> bool {
         classes.iter().any(|class| self.run_queue.has_work(*class))
     }

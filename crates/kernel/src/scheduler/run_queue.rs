@@ -65,6 +65,12 @@ impl RunQueue {
         self.timer_order.insert((time, task));
     }
 
+    pub fn cancel_timer(&mut self, task: Task) {
+        if let Some((time, _)) = self.timers.remove(&task) {
+            self.timer_order.remove(&(time, task));
+        }
+    }
+
     pub fn postpone_task(&mut self, task: Task, owners: Owners) {
         let tasks = &mut self.classes[task.class as usize].postponed_tasks;
         if tasks.iter().all(|(other, _)| *other != task) {

@@ -1,6 +1,6 @@
 //! The units of work that the scheduler knows.
 
-use vatwork_types::MonotonicTime;
+use vatwork_types::{MonotonicTime, ShardId};
 
 use crate::{identity::HolderId, tuning::BYTE_COST_NS};
 
@@ -25,14 +25,14 @@ impl WorkClass {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum TaskKind {
     Alarms,
-    ChannelTick,
     DeferredSegments,
     /// The owner's lanes of the task's class. The inbox wakes this task.
     Deliveries,
-    EarlyFrames,
     /// What remains of settled promises after their first turns.
     FanOut,
     FlowQueues,
+    /// The waiting frames of this shard.
+    Frames(ShardId),
     Garbage,
     /// Due timers that may have to follow a settlement or a deferred segment.
     HeldTimers,

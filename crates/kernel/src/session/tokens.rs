@@ -10,6 +10,7 @@ use vatwork_types::{ClientId, TokenId, cluster_map::ClusterMap, request::Request
 use crate::{
     Kernel,
     identity::HolderId,
+    scheduler::{Task, TaskKind, TaskState, WorkClass},
     storage::{
         KeyRange,
         schema::{SessionDetailsKey, SessionKey},
@@ -48,21 +49,17 @@ impl Kernel {
                 revoked: map.revoked_tokens.clone(),
                 unreviewed_sessions: KeyRange::from_prefix::<SessionKey>(()),
             };
+            self.wake_task(Task::for_shard(TaskKind::SessionReview, WorkClass::Sweep));
         }
-    }
-
-    pub(crate) fn has_unreviewed_sessions(&self) -> bool {
-        !self.sessions.tokens.unreviewed_sessions.is_empty()
     }
 
     /// Reviews one page.
-    pub(crate) fn review_sessions(&mut self) {
-        if self.has_unreviewed_sessions() {
-            let range = &mut self.sessions.tokens.unreviewed_sessions;
-            for (SessionKey(session), row) in self.store.scan_bounded_page(range, PAGE_ROW_COUNT) {
-                self.review_session(session, row.token);
-            }
+    pub(crate) fn run_session_review_step(&mut self) -> TaskState {
+        let range = &mut self.sessions.tokens.unreviewed_sessions;
+        for (SessionKey(session), row) in self.store.scan_bounded_page(range, PAGE_ROW_COUNT) {
+            self.review_session(session, row.token);
         }
+        TaskState::from_readiness(!self.sessions.tokens.unreviewed_sessions.is_empty())
     }
 
     fn review_session(&mut self, session: HolderId, last_token: TokenId) {

@@ -10,7 +10,7 @@ use crate::{
     Kernel,
     identity::HolderId,
     names::DURABLE,
-    scheduler::TaskState,
+    scheduler::{Task, TaskKind, TaskState, WorkClass},
     storage::{
         Key, KeyRange, Store,
         rows::{Alarm, AlarmHandle},
@@ -24,6 +24,7 @@ const MAX_LOADED_COUNT: usize = 4096;
 const MAX_HELD_COUNT: usize = 65_536;
 /// Keeps the deadline of a very long timer within the range of the host's clock.
 const MAX_SLEEP: Duration = Duration::from_secs(3600);
+const ALARM_TASK: Task = Task::for_shard(TaskKind::Alarms, WorkClass::Foreground);
 
 /// An alarm's time, holder and name.
 pub(super) type AlarmId = (u64, HolderId, LocalName);
@@ -93,6 +94,13 @@ impl Alarms {
         self.components.get_first_time_us()
     }
 
+    fn get_first_time_us(&self) -> Option<u64> {
+        [&self.components, &self.sessions]
+            .into_iter()
+            .filter_map(AlarmIndex::get_first_time_us)
+            .min()
+    }
+
     fn get_index_mut(&mut self, holder: HolderId) -> &mut AlarmIndex {
         if holder.is_session { &mut self.sessions } else { &mut self.components }
     }
@@ -110,6 +118,7 @@ impl Kernel {
         let time_us = self.get_service_time_us().saturating_add(delay.as_micros() as u64);
         self.alarms.get_index_mut(holder).insert_alarm((time_us, holder, name));
         self.store.insert(create_key((time_us, holder, name)), alarm);
+        self.wake_task_at(ALARM_TASK, self.get_wake_time(time_us));
         time_us
     }
 
@@ -127,21 +136,27 @@ impl Kernel {
     pub(crate) fn cancel_alarm(&mut self, holder: HolderId, (time_us, name): AlarmHandle) {
         self.alarms.get_index_mut(holder).loaded.remove(&(time_us, holder, name));
         self.store.delete(create_key((time_us, holder, name)));
+        if self.alarms.get_first_time_us().is_none_or(|first_us| first_us > time_us) {
+            self.update_alarm_task();
+        }
     }
 
-    pub(crate) fn get_alarm_deadline(&self) -> Option<MonotonicTime> {
-        let indexes = [&self.alarms.components, &self.alarms.sessions];
-        let time_us = indexes.into_iter().filter_map(AlarmIndex::get_first_time_us).min()?;
+    pub(crate) fn update_alarm_task(&mut self) {
+        self.scheduler.cancel_timer(ALARM_TASK);
+        if let Some(time_us) = self.alarms.get_first_time_us() {
+            self.wake_task_at(ALARM_TASK, self.get_wake_time(time_us));
+        }
+    }
+
+    fn get_wake_time(&self, time_us: u64) -> MonotonicTime {
         let now = self.now.monotonic;
-        Some(self.clock.to_monotonic(time_us).clamp(now, now + MAX_SLEEP))
+        self.clock.to_monotonic(time_us).clamp(now, now + MAX_SLEEP)
     }
 
     /// Each component fires its timers in a task of its own, so another's need only be read first.
     pub(crate) fn run_alarm_step(&mut self) -> TaskState {
-        // Early frames may hold messages that were sent in time while the shard had no leader.
-        while self.is_serving()
-            && let Some(id @ (_, holder, _)) = self.pop_due_alarm()
-        {
+        let limit_us = self.get_timer_limit_us();
+        while let Some(id @ (_, holder, _)) = self.pop_due_alarm(limit_us) {
             match holder.is_session {
                 true => self.fire_alarm(id),
                 false => self.hold_timer(id),
@@ -150,7 +165,10 @@ impl Kernel {
                 return TaskState::Ready;
             }
         }
-        TaskState::Idle
+        // If an alarm is due already, the next slice tries again.
+        TaskState::from_deadline(
+            self.alarms.get_first_time_us().map(|time| self.get_wake_time(time)),
+        )
     }
 
     /// Does nothing if the alarm was cancelled while it was held.
@@ -163,12 +181,16 @@ impl Kernel {
         }
     }
 
-    fn pop_due_alarm(&mut self) -> Option<AlarmId> {
+    fn pop_due_alarm(&mut self, limit_us: u64) -> Option<AlarmId> {
         let now_us = self.get_service_time_us();
         let indexes = [&mut self.alarms.components, &mut self.alarms.sessions];
         let [component_alarm, session_alarm] = indexes.map(|index| {
             index.load_first_alarms(&mut self.store);
-            index.loaded.first().copied().filter(|(time_us, ..)| *time_us <= now_us)
+            index
+                .loaded
+                .first()
+                .copied()
+                .filter(|(time_us, ..)| *time_us <= now_us && *time_us < limit_us)
         });
         let has_room = self.alarms.settlement_barrier.get_held_timer_count() < MAX_HELD_COUNT;
         let id @ (_, holder, _) = component_alarm.filter(|_| has_room).or(session_alarm)?;

@@ -13,12 +13,13 @@ use serde::{Deserialize, Serialize};
 use vatwork_abi::{Rejection, Value, services::TerminateArguments};
 use vatwork_types::{ComponentId, ShardId};
 
-use super::{Ancestry, MAX_ANCESTOR_COUNT, Trees};
+use super::{Ancestry, MAX_ANCESTOR_COUNT};
 use crate::{
     Kernel,
     delivery::routing::create_failure,
     identity::{HolderId, Identity},
     lifecycle::admin::decode_arguments,
+    scheduler::{Task, TaskKind, TaskState, WorkClass},
     storage::{
         KeyRange,
         rows::{Lane, Status},
@@ -59,17 +60,11 @@ pub(super) struct TreeTerminations {
     confirmations: BTreeMap<ComponentId, BTreeSet<ShardId>>,
 }
 
-impl Trees {
-    pub fn has_work(&self) -> bool {
-        !self.terminations.unfinished_trees.is_empty()
-    }
-}
-
 impl Kernel {
     pub(crate) fn load_terminated_trees(&mut self) {
         for key in self.store.load_table::<TerminatedTreeKey>() {
             if self.store.get(key.clone()).is_some_and(|row| !row.unscanned.is_empty()) {
-                self.trees.terminations.unfinished_trees.insert(key.0);
+                self.start_tree_scan(key.0);
             }
         }
     }
@@ -144,7 +139,7 @@ impl Kernel {
             let (reason, unscanned) =
                 (reason.to_owned(), KeyRange::from_prefix::<TreeMemberKey>(()));
             self.store.insert(TerminatedTreeKey(tree), TerminatedTree { reason, unscanned });
-            self.trees.terminations.unfinished_trees.insert(tree);
+            self.start_tree_scan(tree);
         }
     }
 
@@ -183,29 +178,31 @@ impl Kernel {
         }
     }
 
-    pub(crate) fn scan_terminated_trees(&mut self, budget_ns: u64) {
-        if !self.trees.has_work() {
-            return;
-        }
-        let end_ns = self.read_clock_ns() + budget_ns;
-        while self.read_clock_ns() < end_ns
-            && let Some(&tree) = self.trees.terminations.unfinished_trees.first()
+    fn start_tree_scan(&mut self, tree: ComponentId) {
+        self.trees.terminations.unfinished_trees.insert(tree);
+        self.wake_task(Task::for_shard(TaskKind::TreeScan, WorkClass::Foreground));
+    }
+
+    /// Examines one page of members.
+    pub(crate) fn run_tree_scan_step(&mut self) -> TaskState {
+        let Some(&tree) = self.trees.terminations.unfinished_trees.first() else {
+            return TaskState::Idle;
+        };
+        let row = self.store.get_slot(TerminatedTreeKey(tree)).take();
+        let mut row = row.expect("unfinished tree has a row");
+        for (TreeMemberKey(component), member) in
+            self.store.scan_bounded_page(&mut row.unscanned, PAGE_ROW_COUNT)
         {
-            let row = self.store.get_slot(TerminatedTreeKey(tree)).take();
-            let mut row = row.expect("unfinished tree has a row");
-            for (TreeMemberKey(component), member) in
-                self.store.scan_bounded_page(&mut row.unscanned, PAGE_ROW_COUNT)
-            {
-                if member.ancestry.ancestors.contains(&tree) {
-                    self.terminate_tree_member(component, &row.reason);
-                }
+            if member.ancestry.ancestors.contains(&tree) {
+                self.terminate_tree_member(component, &row.reason);
             }
-            if row.unscanned.is_empty() {
-                self.trees.terminations.unfinished_trees.remove(&tree);
-                self.confirm_tree_termination(tree);
-            }
-            self.store.insert(TerminatedTreeKey(tree), row);
         }
+        if row.unscanned.is_empty() {
+            self.trees.terminations.unfinished_trees.remove(&tree);
+            self.confirm_tree_termination(tree);
+        }
+        self.store.insert(TerminatedTreeKey(tree), row);
+        TaskState::from_readiness(!self.trees.terminations.unfinished_trees.is_empty())
     }
 
     fn terminate_tree_member(&mut self, component: HolderId, reason: &str) {
