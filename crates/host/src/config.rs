@@ -8,7 +8,7 @@ use vatwork_replication::ReplicationConfig;
 use vatwork_storage::{LogStore, MemoryDisk, StateStore};
 use vatwork_types::{NodeId, ShardId, cluster_map::NodeDescriptor};
 
-use crate::{BuildFormats, OutdatedBuild};
+use crate::{BuildFormats, MachineProbes, OutdatedBuild};
 
 #[derive(Clone)]
 pub struct HostConfig {
@@ -30,9 +30,10 @@ pub struct HostConfig {
     pub pipeline_depth: usize,
     /// Reads the CPU time of the calling thread. Constant in a simulation, where turns take none.
     pub read_thread_cpu_time: fn() -> Duration,
-    /// Reads the CPU time that sending a small packet takes, on which the batching of frames
-    /// depends. With zero, frames are never delayed.
-    pub read_packet_cost: fn() -> Duration,
+    pub machine_probes: MachineProbes,
+    /// The fewest peers with which a node exchanges frames through relays. With 16, a tree has a
+    /// quarter of the links. Simulations lower it to reach that code with few nodes.
+    pub min_hub_peer_count: usize,
     pub formats: BuildFormats,
     pub kernel: KernelConfig,
     pub replication: ReplicationConfig,
@@ -56,7 +57,8 @@ impl HostConfig {
             worker_count: 1,
             pipeline_depth: 2,
             read_thread_cpu_time: || Duration::ZERO,
-            read_packet_cost: || Duration::ZERO,
+            machine_probes: MachineProbes::default(),
+            min_hub_peer_count: 16,
             formats: BuildFormats::CURRENT,
             kernel: KernelConfig::default(),
             replication: ReplicationConfig::default(),

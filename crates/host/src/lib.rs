@@ -15,6 +15,7 @@ mod map_cache;
 mod outbox;
 mod peer_timeout;
 mod peers;
+mod relays;
 mod round_trips;
 mod routes;
 mod send_window;
@@ -25,6 +26,7 @@ mod worker_pool;
 
 use std::time::Duration;
 
+pub use batching::MachineProbes;
 pub use config::{HostConfig, StartError, Stores};
 pub use formats::{BuildFormats, OutdatedBuild};
 pub use host::{Host, Outputs};

@@ -14,11 +14,12 @@ use bytes::Bytes;
 use vatwork_types::{DiskSpace, MonotonicTime, NodeId, format::FormatVersion};
 
 use crate::{
-    BuildFormats, TICK_INTERVAL,
-    batching::{BatchingIntervals, PacketBudget},
+    BuildFormats, HostConfig, TICK_INTERVAL,
+    batching::{BatchingIntervals, PacketBudget, PacketClass},
     count_ticks,
     outbox::Outbox,
     peer_timeout::PeerTimeout,
+    relays::FrameLoad,
     round_trips::RoundTripMeter,
     wire::{Header, PacketVersions, PeerMessage},
 };
@@ -102,6 +103,18 @@ impl Peers {
         self.peers.get(&node).map_or(Liveness::Unknown, |peer| peer.liveness)
     }
 
+    pub fn get_starvation_percent(&self, node: NodeId) -> u8 {
+        self.peers.get(&node).map_or(0, |peer| peer.starvation_percent)
+    }
+
+    pub fn get_frame_load(&self) -> FrameLoad {
+        FrameLoad {
+            batching_interval: self.own_intervals.get_interval(PacketClass::ForegroundFrames),
+            round_trip_time: self.get_round_trip_time(),
+            packet_period: self.packet_budget.get_packet_period(),
+        }
+    }
+
     pub fn is_up(&self, node: NodeId) -> bool {
         matches!(self.get_liveness(node), Liveness::Up { .. })
     }
@@ -150,6 +163,22 @@ impl Peers {
     /// Makes `node` time out unless it sends a packet, spontaneously or after a probe.
     pub fn expect_reply(&mut self, node: NodeId) {
         self.get_peer(node).is_reply_pending = true;
+    }
+
+    /// `node` has already failed to reply for `duration`, on a path other than its link.
+    pub fn record_silence(&mut self, node: NodeId, duration: Duration) {
+        let peer = self.get_peer(node);
+        peer.silent_tick_count = peer.silent_tick_count.max(count_ticks(duration));
+        self.send_probe(node);
+    }
+
+    /// A frame for `node` goes through a relay. It must not overtake those that wait for the link.
+    pub fn handle_indirect_traffic(&mut self, node: NodeId) {
+        let peer = self.get_peer(node);
+        peer.idle_tick_count = 0;
+        if peer.send_time.is_some() {
+            self.send_heartbeat(node);
+        }
     }
 
     pub fn send_probe(&mut self, node: NodeId) {
@@ -229,8 +258,8 @@ impl Peers {
         self.set_liveness(node, Liveness::Down);
     }
 
-    pub fn handle_tick(&mut self, now: MonotonicTime, packet_cost: Duration) {
-        self.packet_budget.set_packet_cost(packet_cost);
+    pub fn handle_tick(&mut self, now: MonotonicTime, config: &HostConfig) {
+        self.packet_budget.handle_tick(now, config.read_thread_cpu_time, config.machine_probes);
         let active_peers = self
             .peers
             .iter()

@@ -28,7 +28,7 @@ const RECENT_TICK_COUNT: u32 = count_ticks(Duration::from_millis(1200));
 const PEAK_TICK_COUNT: u32 = count_ticks(Duration::from_secs(22));
 /// A node yields to a peer if its recent share is at least this plus twice the peer's peak.
 /// It exceeds the 4% of one [`MAX_SAMPLE`], by which the report of a peer with the same stalls can lag.
-const MIN_STARVED_PERCENT: u8 = 7;
+pub const MIN_STARVED_PERCENT: u8 = 7;
 
 pub struct StarvationMeter {
     read_cpu_time: fn() -> Duration,

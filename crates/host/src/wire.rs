@@ -135,6 +135,17 @@ pub enum PeerMessage {
     },
     /// The receiver has been removed from the cluster.
     Removed,
+    RelayedFrame(RelayedFrame),
+}
+
+/// A frame on its way from `origin` to the leader of `shard` on `destination`. See [`crate::relays`].
+#[derive(Debug, Serialize, Deserialize)]
+pub struct RelayedFrame {
+    pub origin: NodeId,
+    pub destination: NodeId,
+    pub is_from_hub: bool,
+    pub shard: ShardId,
+    pub input: LeaderInput,
 }
 
 /// Messages that must keep their order on a link. Different streams can overtake each other.
@@ -154,9 +165,12 @@ impl PeerMessage {
             Self::Replication(ref message) => {
                 message.is_log_data().then(|| Stream::Log(message.get_shard()))
             }
-            Self::Input { shard, input: LeaderInput::Frame { source, .. }, .. } => {
-                Some(Stream::Frames { source, destination: shard })
-            }
+            Self::Input { shard, input: LeaderInput::Frame { source, .. }, .. }
+            | Self::RelayedFrame(RelayedFrame {
+                shard,
+                input: LeaderInput::Frame { source, .. },
+                ..
+            }) => Some(Stream::Frames { source, destination: shard }),
             Self::Input { shard, input: LeaderInput::Request(_), .. } => {
                 Some(Stream::Requests(shard))
             }
@@ -171,12 +185,14 @@ impl PeerMessage {
 
     pub fn get_packet_class(&self) -> PacketClass {
         match self {
-            Self::Input { input: LeaderInput::Frame { is_background, .. }, .. } => {
-                match is_background {
-                    true => PacketClass::BackgroundFrames,
-                    false => PacketClass::ForegroundFrames,
-                }
-            }
+            Self::Input { input: LeaderInput::Frame { is_background, .. }, .. }
+            | Self::RelayedFrame(RelayedFrame {
+                input: LeaderInput::Frame { is_background, .. },
+                ..
+            }) => match is_background {
+                true => PacketClass::BackgroundFrames,
+                false => PacketClass::ForegroundFrames,
+            },
             _ => PacketClass::Immediate,
         }
     }

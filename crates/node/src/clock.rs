@@ -1,6 +1,8 @@
 //! The clock that all threads of a node share.
 
 use std::{
+    fs::File,
+    io::{BufRead, BufReader},
     sync::LazyLock,
     time::{Duration, Instant, SystemTime},
 };
@@ -16,6 +18,15 @@ pub(crate) fn read_slice_clock() -> u64 {
 
 pub(crate) fn read_thread_cpu_time() -> Duration {
     clock_gettime(ClockId::ThreadCPUTime).try_into().expect("CPU time is not negative")
+}
+
+/// The time that the machine's cores have been idle, together. `None` without Linux's `/proc`.
+pub(crate) fn read_idle_time() -> Option<Duration> {
+    let line = BufReader::new(File::open("/proc/stat").ok()?).lines().next()?.ok()?;
+    // After the label come the user, nice, system, idle and I/O wait times.
+    let fields = line.split_whitespace().skip(4).take(2);
+    let tick_count = fields.map(|field| field.parse::<u64>().ok()).sum::<Option<u64>>()?;
+    Some(Duration::from_millis(tick_count * 1000 / rustix::param::clock_ticks_per_second()))
 }
 
 #[derive(Clone, Copy)]

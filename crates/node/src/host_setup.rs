@@ -4,13 +4,13 @@ use std::{rc::Rc, sync::Arc, time::Duration};
 
 use anyhow::Result;
 use vatwork_engine::{CodeCache, CompileMode, ModuleCache, WasmtimeEngine};
-use vatwork_host::{BuildFormats, Host, HostConfig, StartError};
+use vatwork_host::{BuildFormats, Host, HostConfig, MachineProbes, StartError};
 use vatwork_replication::OpenError;
 use vatwork_storage::rocks::StateOptions;
 
 use crate::{
     ClusterFile, NodeConfig, SeedList,
-    clock::{Clock, read_slice_clock, read_thread_cpu_time},
+    clock::{Clock, read_idle_time, read_slice_clock, read_thread_cpu_time},
     peer::read_packet_cost,
     store::{Store, StorePart},
     threads::{
@@ -94,7 +94,7 @@ fn build_host_config(config: &NodeConfig, cluster: &ClusterFile, store: &Store) 
     );
     host_config.worker_count = config.worker_count.get().into();
     host_config.read_thread_cpu_time = read_thread_cpu_time;
-    host_config.read_packet_cost = read_packet_cost;
+    host_config.machine_probes = MachineProbes { read_packet_cost, read_idle_time };
     host_config.kernel.slice_clock = Some(read_slice_clock);
     host_config.kernel.node_cache_bytes = usize::from(config.row_cache_mib.get()) << 20;
     host_config.kernel.max_descendant_count = config.max_descendant_count.get().into();

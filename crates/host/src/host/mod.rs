@@ -5,6 +5,7 @@ mod eligibility;
 mod fork;
 mod founding;
 mod membership;
+mod relaying;
 mod removal;
 mod repair;
 mod request_rates;
@@ -37,6 +38,7 @@ use crate::{
     fragments::Reassembler,
     map_cache::MapCache,
     peers::{Liveness, PeerEvent, Peers},
+    relays::Relays,
     routes::Routes,
     starvation::StarvationMeter,
     wire::{HEADER_BYTES, PeerMessage, decode_header, decode_messages},
@@ -67,6 +69,7 @@ pub struct Host {
     workers: WorkerPool,
     peers: Peers,
     reassembler: Reassembler,
+    relays: Relays,
     routes: Routes,
     map_cache: MapCache,
     cluster_version: ClusterVersion,
@@ -126,6 +129,7 @@ impl Host {
             ),
             peers: Peers::default(),
             reassembler: Reassembler::default(),
+            relays: Relays::new(config.min_hub_peer_count),
             routes: Routes::default(),
             fork_guard,
             founding: founding::Founding::new(&config, map_cache.get_map()),
@@ -190,6 +194,7 @@ impl Host {
         self.counters.received_bytes += packet.len() as u64;
         self.starvation.count_input();
         self.starvation.count_peer_bytes(packet.len());
+        self.relays.handle_packet(from);
         self.peers.handle_header(now.monotonic, from, &header);
         self.handle_peer_events(now);
         for message in messages {
@@ -226,6 +231,7 @@ impl Host {
         if now.monotonic >= self.next_tick_time {
             self.handle_tick(now);
         }
+        self.handle_relay_timeouts(now);
         let outputs = self.workers.run_inline_turn(&read_clock);
         let now = read_clock();
         self.handle_worker_outputs(now, outputs);
@@ -267,6 +273,7 @@ impl Host {
             self.control_client.get_next_deadline(),
             self.starvation.get_next_deadline(),
             self.peers.get_next_deadline(),
+            self.relays.get_next_deadline(),
         ];
         deadlines.into_iter().flatten().fold(self.next_tick_time, Ord::min)
     }
@@ -275,8 +282,9 @@ impl Host {
         self.next_tick_time = now.monotonic + TICK_INTERVAL;
         self.starvation.handle_tick(now.monotonic, self.peers.get_round_trip_time());
         self.routes.handle_tick(&mut self.peers);
-        self.peers.handle_tick(now.monotonic, (self.config.read_packet_cost)());
+        self.peers.handle_tick(now.monotonic, &self.config);
         self.handle_peer_events(now);
+        self.update_relay_tree(now);
         self.broadcast_changed_disk_spaces(now);
         self.workers.broadcast_command(now, || Command::Tick);
         self.handle_membership_tick(now);
@@ -306,8 +314,10 @@ impl Host {
                 }
             }
             PeerMessage::Input { shard, input, may_relay } => {
+                self.record_frame(now, from, None, &input);
                 self.handle_peer_input(now, from, shard, input, may_relay)
             }
+            PeerMessage::RelayedFrame(frame) => self.handle_relayed_frame(now, from, frame),
             PeerMessage::Response { reply_to, response } if reply_to.node == self.config.node => {
                 self.send_response(now, reply_to, response);
             }

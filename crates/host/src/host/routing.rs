@@ -120,6 +120,9 @@ impl Host {
         });
         match target {
             Target::Local => self.deliver_input(now, shard, input),
+            Target::Direct(node) if let Some(choice) = self.choose_relay(now, node, &input) => {
+                self.send_relayed_frame(choice, node, shard, input)
+            }
             Target::Direct(node) | Target::Relay(node) => {
                 self.counters.forwarded_request_count += u64::from(is_client_request);
                 if !matches!(input, LeaderInput::Frame { expects_reply: false, .. }) {

@@ -158,6 +158,12 @@ impl Counter {
     #[track_caller]
     pub fn verify_increments(&mut self, cluster: &mut Cluster) -> Vec<Duration> {
         self.submit_increment(cluster);
+        self.verify_submitted_increments(cluster)
+    }
+
+    /// Like [`Self::verify_increments`], without a further increment.
+    #[track_caller]
+    pub fn verify_submitted_increments(&mut self, cluster: &mut Cluster) -> Vec<Duration> {
         let mut latencies = Vec::new();
         for request_id in self.unverified_request_ids.drain(..) {
             let (response, latency) = cluster.wait_for_response(request_id);

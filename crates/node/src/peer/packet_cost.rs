@@ -12,7 +12,7 @@ const MAX_SAMPLED_BYTES: usize = 16 << 10;
 /// One write in this many is measured, since reading the clock is a system call.
 const SAMPLING_PERIOD: u64 = 16;
 /// Each sample moves the estimate by this fraction of itself.
-const STEP_DIVISOR: u64 = 16;
+const STEP_DIVISOR: u64 = 64;
 
 static WRITE_COUNT: AtomicU64 = AtomicU64::new(0);
 static MEDIAN_COST_NS: AtomicU64 = AtomicU64::new(0);
@@ -58,7 +58,7 @@ mod tests {
     fn estimate_follows_the_typical_cost_and_ignores_outliers() {
         let mut median_ns = 0;
         for cost_ns in [30_000, 5_000, 80_000] {
-            let samples = [cost_ns, cost_ns, 10_000_000, cost_ns].repeat(50);
+            let samples = [cost_ns, cost_ns, 10_000_000, cost_ns].repeat(200);
             median_ns = samples.into_iter().fold(median_ns, update_median);
             assert_eq!(median_ns, cost_ns);
         }
