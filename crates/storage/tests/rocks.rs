@@ -50,6 +50,7 @@ fn read_rows(
     end: &[u8],
 ) -> Vec<[Vec<u8>; 2]> {
     let reader = store.create_reader(shard);
+    assert_eq!(reader.get_uncached(start), reader.get(start));
     let mut rows = Vec::from_iter(reader.get(start).map(|value| [start.to_vec(), value]));
     reader.scan(start, end, &mut |key, value| {
         rows.push([key.to_vec(), value.to_vec()]);

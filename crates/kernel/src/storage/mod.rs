@@ -185,7 +185,7 @@ impl Store {
 
     /// Reads a row of a table that is never cached, because its rows are large.
     pub fn read_uncached<K: Key>(&self, key: K) -> Option<K::Row> {
-        self.backend.overlay.get(&key.to_bytes()).map(|value| decode(&value))
+        self.backend.overlay.get_uncached(&key.to_bytes()).map(|value| decode(&value))
     }
 
     pub fn write_uncached<K: Key>(&mut self, key: K, row: &K::Row) {

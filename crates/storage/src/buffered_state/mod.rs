@@ -213,6 +213,13 @@ impl StateReader for BufferedReader {
         }
     }
 
+    fn get_uncached(&self, key: &[u8]) -> Option<Vec<u8>> {
+        match WriteBuffer::find_value(self.buffers.read_recursive().iter_buffers(), key) {
+            Some(value) => value.map(Vec::from),
+            None => self.store.get_uncached(key),
+        }
+    }
+
     fn try_scan(
         &self,
         range: (&[u8], &[u8]),

@@ -309,6 +309,13 @@ impl StateReader for RocksReader {
         unwrap_or_exit(&self.database, result)
     }
 
+    fn get_uncached(&self, key: &[u8]) -> Option<Vec<u8>> {
+        let mut options = ReadOptions::default();
+        options.fill_cache(false);
+        let result = self.database.get_opt(encode_key(self.shard, ROW_TAG, key), &options);
+        unwrap_or_exit(&self.database, result)
+    }
+
     fn find_scan_end(&self, start: &[u8], end: &[u8], row_count: usize) -> Option<Vec<u8>> {
         let [start, end] = [start, end].map(|key| encode_key(self.shard, ROW_TAG, key));
         Some(

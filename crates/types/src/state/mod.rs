@@ -19,6 +19,11 @@ pub use write_buffer::WriteBuffer;
 pub trait StateReader {
     fn get(&self, key: &[u8]) -> Option<Vec<u8>>;
 
+    /// Like `get`, for a large row that must not displace others from the store's cache.
+    fn get_uncached(&self, key: &[u8]) -> Option<Vec<u8>> {
+        self.get(key)
+    }
+
     /// Visits the rows with `start <= key < end` in key order, until `visit` breaks.
     fn scan(&self, start: &[u8], end: &[u8], visit: &mut RowVisitor<'_>);
 

@@ -37,6 +37,14 @@ impl Overlay {
         }
     }
 
+    /// See [`StateReader::get_uncached`].
+    pub fn get_uncached(&self, key: &[u8]) -> Option<Cow<'_, [u8]>> {
+        match WriteBuffer::find_value(self.iter_layers(), key) {
+            Some(value) => value.map(Cow::Borrowed),
+            None => self.store.get_uncached(key).map(Cow::Owned),
+        }
+    }
+
     pub fn put(&mut self, key: &[u8], value: impl AsRef<[u8]>) {
         self.unsealed.add_write(Write::Put { key, value: value.as_ref() });
     }
