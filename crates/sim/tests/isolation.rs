@@ -29,6 +29,11 @@ define_tests! {
     hub_upgrade_under_a_flood_completes_and_holds_no_bystander: HubUpgradeUnderFlood,
     batch_refuses_and_holds_no_bystander: Batch,
     overloaded_hub_refuses_and_holds_no_bystander: OverloadedHub,
+    blob_messages_hold_no_bystander: BlobMessages,
+    large_results_hold_no_bystander: LargeResults,
+    timers_hold_no_bystander: Timers,
+    hub_termination_holds_no_bystander: HubTermination,
+    dead_letters_hold_no_bystander: DeadLetters,
     looping_start_holds_no_bystander: LoopingStart,
 }
 

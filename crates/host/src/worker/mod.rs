@@ -129,14 +129,15 @@ impl Worker {
     /// Call this after inputs, when the log's durable sequence has advanced, and at the deadline.
     pub fn run_turn(&mut self, read_clock: impl Fn() -> Now) -> Vec<WorkerOutput> {
         self.run_replication_step(read_clock());
-        // A kernel measures an upgrade's pause between the readings before and after its slice.
-        self.shard_scheduler.run_slices(&mut self.leaders, &read_clock);
-        let now = read_clock();
-        if self.propose_batches(now) {
-            self.run_replication_step(now);
-        }
-        while let Some((to, message)) = self.replicator.poll_message() {
-            self.events.push(Event::Replicate { to, message });
+        self.collect_replication_messages();
+        if self.shard_scheduler.begin_turn(!self.events.is_empty()) {
+            // A kernel measures an upgrade's pause between the readings before and after its slice.
+            self.shard_scheduler.run_slices(&mut self.leaders, &read_clock);
+            let now = read_clock();
+            if self.propose_batches(now) {
+                self.run_replication_step(now);
+            }
+            self.collect_replication_messages();
         }
         for (module, wasm) in self.written_modules.try_iter() {
             self.engine.prepare_module(module, wasm);
@@ -149,6 +150,12 @@ impl Worker {
             self.send_summary();
         }
         mem::take(&mut self.events).into_iter().map(WorkerOutput).collect()
+    }
+
+    fn collect_replication_messages(&mut self) {
+        while let Some((to, message)) = self.replicator.poll_message() {
+            self.events.push(Event::Replicate { to, message });
+        }
     }
 
     /// A time in the past means at once; `None` means that the worker waits for an input.

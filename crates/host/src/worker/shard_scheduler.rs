@@ -3,7 +3,7 @@
 //! Foreground and background work each have a budget and a fair queue of their own. So a shard's
 //! calls never wait for its share of background work, and background work cannot starve.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, mem, time::Duration};
 
 use vatwork_types::{
     MonotonicTime, Now, ShardId,
@@ -28,9 +28,18 @@ pub struct ShardScheduler {
     background: FairQueue<ShardId>,
     /// What background steps have cost beyond their budgets while foreground work waited.
     background_debt: Duration,
+    /// Whether the previous turn used its whole foreground budget.
+    was_turn_full: bool,
 }
 
 impl ShardScheduler {
+    /// Returns whether this turn runs slices and proposes batches. Outputs leave only when a turn
+    /// ends, so on a saturated thread the acknowledgements and results that are ready get a turn of
+    /// their own. See `journal/isolation-simulation.md`.
+    pub fn begin_turn(&mut self, has_outputs: bool) -> bool {
+        !(mem::take(&mut self.was_turn_full) && has_outputs)
+    }
+
     pub fn run_slices(
         &mut self,
         leaders: &mut BTreeMap<ShardId, impl SliceRunner>,
@@ -40,7 +49,8 @@ impl ShardScheduler {
         let create_budget = |foreground| SliceBudget { foreground, ..none };
         let cost =
             share_budget(&mut self.foreground, leaders, read_clock, turn.foreground, create_budget);
-        if cost < turn.foreground {
+        self.was_turn_full = cost >= turn.foreground;
+        if !self.was_turn_full {
             self.background_debt = Duration::ZERO;
         }
         let budget = turn.background.saturating_sub(self.background_debt);
@@ -148,6 +158,23 @@ mod tests {
         {
             let turn_count = shard.total_costs.iter().sum::<Duration>().div_duration_f64(budget);
             assert!((980.0..1020.0).contains(&turn_count), "turn_count={turn_count}");
+        }
+    }
+
+    #[test]
+    fn outputs_get_a_turn_of_their_own_only_after_a_full_turn_and_never_twice_in_a_row() {
+        for (step_cost_us, expected) in [(5, [true, false, true, false]), (0, [true; 4])] {
+            let mut shards = create_shards(&[[step_cost_us, 0]]);
+            let mut scheduler = ShardScheduler::default();
+            let mut run_turn = |has_outputs| {
+                let runs_slices = scheduler.begin_turn(has_outputs);
+                if runs_slices {
+                    scheduler.run_slices(&mut shards, &read_clock);
+                }
+                runs_slices
+            };
+            assert_eq!([true; 4].map(&mut run_turn), expected);
+            assert_eq!([false; 4].map(&mut run_turn), [true; 4]);
         }
     }
 
