@@ -108,9 +108,18 @@ impl ReplySender {
         });
     }
 
+    /// Like [`Self::send_result`], but the stored result is not discarded before that is called too.
+    pub fn send_early_error(&self, error: Error) {
+        let Some(reply) = &self.0 else { return };
+        reply.update_state(|state| state.result = Some(Err(error)));
+    }
+
     pub fn send_result(mut self, result: Result<Response>) {
         let Some(reply) = self.0.take() else { return };
         reply.update_state(|state| {
+            if state.result.is_some() {
+                return;
+            }
             state.is_acknowledged |= result.is_ok();
             match &result {
                 Ok(Response::Settled(Ok(value))) => state.result_names.extend(&value.slots),
@@ -125,7 +134,7 @@ impl ReplySender {
 impl Drop for ReplySender {
     fn drop(&mut self) {
         if let Some(reply) = self.0.take() {
-            reply.update_state(|state| state.result = Some(Err(Error::Closed)));
+            reply.update_state(|state| _ = state.result.get_or_insert(Err(Error::Closed)));
         }
     }
 }

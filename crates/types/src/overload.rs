@@ -11,6 +11,8 @@ use crate::{ComponentId, MonotonicTime};
 pub const MAX_QUEUE_DELAY: Duration = Duration::from_millis(100);
 /// A queue is overloaded if its backlog does not shrink in two consecutive periods of this length.
 const OBSERVATION_PERIOD: Duration = Duration::from_millis(500);
+/// A period ends after a quarter of that if the backlog would take longer than this to clear.
+const MAX_BURST_DELAY: Duration = Duration::from_secs(4);
 /// A backlog shrinks if it loses at least one entry for this many departures.
 const MAX_DEPARTURES_PER_SHRINK: u64 = 20;
 /// An overload ends this long after its last excessive delay, since clients return gradually.
@@ -155,7 +157,11 @@ impl OverloadDetector {
             State::Normal => self.0 = start_period(false),
             State::Burst { period_start, initial_length, departure_count, has_persisted } => {
                 *departure_count += 1;
-                if now.duration_since(*period_start) < OBSERVATION_PERIOD {
+                let elapsed = now.duration_since(*period_start);
+                let is_urgent = elapsed >= OBSERVATION_PERIOD / 4
+                    && elapsed.as_micros() * u128::from(length)
+                        > MAX_BURST_DELAY.as_micros() * u128::from(*departure_count);
+                if elapsed < OBSERVATION_PERIOD && !is_urgent {
                     return;
                 }
                 let shrink_count = initial_length.saturating_sub(length);
@@ -196,8 +202,13 @@ mod tests {
     fn growing_backlog_is_an_overload_from_one_second_until_three_after_it_is_gone() {
         let count_arrivals = |time_ms| if time_ms < 2000 { 3 } else { time_ms % 2 };
         let times_ms = list_overloaded_times_ms(0..0, count_arrivals);
-        assert_eq!(times_ms[0], 1050);
+        assert!((1000..=1050).contains(&times_ms[0]), "time_ms={}", times_ms[0]);
         assert!((12_790..12_810).contains(times_ms.last().unwrap()), "{:?}", times_ms.last());
+    }
+
+    #[test]
+    fn flood_is_an_overload_before_it_has_lasted_a_second() {
+        assert_eq!(list_overloaded_times_ms(0..0, |_| 50)[0], 252);
     }
 
     #[test]

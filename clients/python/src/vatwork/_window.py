@@ -22,6 +22,8 @@ RETRY_DELAY_S = 0.05
 MIN_PRUNED_WINDOW_COUNT = 64
 MAX_QUEUE_DELAY_S = 0.1
 OBSERVATION_PERIOD_S = 0.5
+# A period ends after a quarter of that if the backlog would take longer than this to clear.
+MAX_BURST_DELAY_S = 4.0
 MAX_DEPARTURES_PER_SHRINK = 20
 OVERLOAD_EXPIRY_S = 3.0
 CLIENT_OVERLOAD = Overload("client_queue")
@@ -53,7 +55,9 @@ class OverloadDetector:
         is_overloaded = now < self.expiry_time
         self.departure_count += 1
         start_time = self.period_start_time
-        if start_time is None or now - start_time >= OBSERVATION_PERIOD_S:
+        elapsed_s = math.inf if start_time is None else now - start_time
+        is_urgent = elapsed_s * length > MAX_BURST_DELAY_S * self.departure_count
+        if elapsed_s >= OBSERVATION_PERIOD_S / (4 if is_urgent else 1):
             shrink_count = self.initial_length - length
             persists = (
                 start_time is not None

@@ -28,7 +28,8 @@ pub(crate) enum LaneKey {
     Target(u32),
     /// Requests that are not commands, and have no order.
     Unordered,
-    /// Acknowledged commands whose outcome must be requested over the current route.
+    /// Acknowledged commands whose outcome must be requested over the current route, and the
+    /// placeholders of withdrawn ones.
     Fetches,
     /// Like `Unordered`. They wait for another request to share a frame with.
     Lazy,
@@ -114,7 +115,7 @@ pub(super) enum Readiness {
         size: usize,
     },
     Blocked,
-    /// An earlier attempt has been answered.
+    /// It leaves its lane unsent: an earlier attempt has been answered, or it is withdrawn.
     Finished,
 }
 

@@ -8,14 +8,19 @@ use vatwork_api::ClientRequest;
 use vatwork_types::{
     NodeId,
     request::{RequestBody, RequestError, Response, ShardRequest},
-    session::{CommandId, SessionOperation},
+    session::{Command, CommandId, SessionOperation},
 };
 
 use super::{
     ClientStatistics, Submission, Timing, compute_backoff, compute_transfer_allowance,
     lanes::{Candidate, LaneKey, Lanes, Readiness},
 };
-use crate::{Error, name_table::NameLease, reply::ReplySender, window::Permit};
+use crate::{
+    Error,
+    name_table::NameLease,
+    reply::ReplySender,
+    window::{Permit, RETRY_DELAY},
+};
 
 /// The requests in flight after a timeout, so that little is resent to a shard that is not answering.
 const MAX_PROBE_COUNT: usize = 128;
@@ -76,6 +81,32 @@ impl Entry {
             )) => Some(operation),
             _ => None,
         }
+    }
+
+    /// Refuses an unsent numbered message if it is overdue. Its sequence number must still be consumed,
+    /// so it becomes a placeholder: a watch of an object, which the kernel answers with `Invalid`.
+    fn try_withdraw(&mut self, now: Instant, statistics: &mut ClientStatistics) -> bool {
+        let (LaneKey::Target(_), Some(permit)) = (self.lane, &mut self.permit) else {
+            return false;
+        };
+        let Some(overload) = permit.find_overdue_cause(now) else { return false };
+        let ClientRequest::Routed(RequestBody::Shard(_, ShardRequest::Session { operation, .. })) =
+            &mut self.request
+        else {
+            return false;
+        };
+        let SessionOperation::Submit { id: CommandId::Sequence(_), command, .. } = operation else {
+            return false;
+        };
+        *command =
+            Command::Watch { promise: command.get_target().expect("only messages have permits") };
+        permit.report_attempt(now);
+        (self.permit, self.names, self.lane) = (None, None, LaneKey::Fetches);
+        statistics.unacknowledged_bytes -=
+            mem::replace(&mut self.size, self.request.estimate_size());
+        statistics.unacknowledged_bytes += self.size;
+        self.reply.send_early_error(Error::Overloaded { retry_after: RETRY_DELAY, overload });
+        true
     }
 
     fn check_readiness(&self, now: Instant, candidate: Candidate) -> Readiness {
@@ -189,10 +220,25 @@ impl RequestQueue {
             MAX_PROBE_COUNT.. if self.has_timed_out => return None,
             _ => {}
         }
-        let (serial_number, predecessor) = self.lanes.pop_request(now, |candidate| {
-            let entry = self.entries.get(&candidate.serial_number);
-            entry.map_or(Readiness::Finished, |entry| entry.check_readiness(now, candidate))
-        })?;
+        let mut withdrawn_numbers = Vec::new();
+        let attempt = self.lanes.pop_request(now, |candidate| {
+            let Some(entry) = self.entries.get_mut(&candidate.serial_number) else {
+                return Readiness::Finished;
+            };
+            if entry.try_withdraw(now, statistics) {
+                withdrawn_numbers.push(candidate.serial_number);
+                return Readiness::Finished;
+            }
+            entry.check_readiness(now, candidate)
+        });
+        let has_placeholders = !withdrawn_numbers.is_empty();
+        withdrawn_numbers
+            .into_iter()
+            .for_each(|number| self.lanes.push_request(LaneKey::Fetches, number));
+        let (serial_number, predecessor) = match attempt {
+            None if has_placeholders => return self.pop_request(now, statistics),
+            attempt => attempt?,
+        };
         let entry = self.entries.get_mut(&serial_number).expect("a ready request is unanswered");
         statistics.resend_count += u64::from(entry.send_count > 0);
         (entry.phase, entry.send_count) = (Phase::InFlight, entry.send_count.wrapping_add(1));

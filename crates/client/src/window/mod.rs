@@ -35,7 +35,7 @@ const MIN_LIMIT: f64 = 1.0;
 const REDUCTION_FACTOR: f64 = 0.75;
 /// A limit is multiplied by `2^(t^2)` at `t` seconds after the last sign, so after this long it is void.
 const LIMIT_LIFETIME: Duration = Duration::from_secs(5);
-const RETRY_DELAY: Duration = Duration::from_millis(50);
+pub(crate) const RETRY_DELAY: Duration = Duration::from_millis(50);
 const MIN_PRUNED_WINDOW_COUNT: usize = 64;
 const CLIENT_OVERLOAD: Overload = Overload::from_cause(Cause::ClientQueue);
 
@@ -171,6 +171,15 @@ impl Permit {
     /// Whether the message may join `in_flight_count` unacknowledged attempts to its target.
     pub fn can_send(&self, now: Instant, in_flight_count: usize) -> bool {
         self.sheds_load() || (in_flight_count as f64) < self.window.state.lock().get_limit(now)
+    }
+
+    /// The reason to refuse a message that has waited too long for its first attempt, if any.
+    pub fn find_overdue_cause(&self, now: Instant) -> Option<Overload> {
+        if !self.sheds_load() || self.is_sent || now - self.entered_at <= MAX_QUEUE_DELAY {
+            return None;
+        }
+        let state = self.window.state.lock();
+        Some(state.reduction.filter(|_| state.get_limit(now).is_finite())?.overload)
     }
 
     /// If the network or a gateway is the bottleneck, no shard sees a queue, and the wait for the

@@ -114,8 +114,6 @@ struct OwnerQueue {
     /// Its lanes, in the order of their turns.
     turns: VecDeque<LaneKey>,
     byte_count: u64,
-    /// The time that its deliveries have earned for refusing requests because of their wait here.
-    credit_ns: u64,
 }
 
 /// Its maps have only non-empty entries.
@@ -128,6 +126,8 @@ pub struct Ingress {
     new_owners: VecDeque<HolderId>,
     byte_count: u64,
     popped_count: u64,
+    /// The time that deliveries have earned for refusing requests because of their wait here.
+    credit_ns: u64,
 }
 
 impl Ingress {
@@ -144,16 +144,16 @@ impl Ingress {
         self.new_owners.pop_front()
     }
 
-    pub fn add_credit(&mut self, owner: HolderId, earned_ns: u64) {
-        if let Some(queue) = self.owners.get_mut(&owner) {
-            queue.credit_ns = (queue.credit_ns + earned_ns).min(MAX_REQUEST_CREDIT_NS);
-        }
+    pub fn add_credit(&mut self, earned_ns: u64) {
+        self.credit_ns = (self.credit_ns + earned_ns).min(MAX_REQUEST_CREDIT_NS);
     }
 
-    pub fn spend_credit(&mut self, owner: HolderId) {
-        if let Some(queue) = self.owners.get_mut(&owner) {
-            queue.credit_ns = queue.credit_ns.saturating_sub(EARLY_REQUEST_NS);
-        }
+    pub fn has_credit(&self) -> bool {
+        self.credit_ns >= EARLY_REQUEST_NS
+    }
+
+    pub fn spend_credit(&mut self) {
+        self.credit_ns = self.credit_ns.saturating_sub(EARLY_REQUEST_NS);
     }
 
     /// The sum of the bytes in the shard's, the owner's and the session's queue that `request` would join.
@@ -197,13 +197,12 @@ impl Ingress {
         lane.push_request(request);
     }
 
-    /// Takes the owner's next request if `accepts` agrees, and also returns whether the owner has
-    /// the credit for a refusal. The caller must serve the request at once.
+    /// Takes the owner's next request if `accepts` agrees. The caller must serve it at once.
     pub fn pop_request_if(
         &mut self,
         owner: HolderId,
         accepts: impl FnOnce(&WaitingRequest) -> bool,
-    ) -> Option<(Box<WaitingRequest>, bool)> {
+    ) -> Option<Box<WaitingRequest>> {
         let queue = self.owners.get_mut(&owner)?;
         let key = queue.turns[0];
         let lane = self.lanes.get_mut(&key).expect("each turn has a lane");
@@ -215,17 +214,17 @@ impl Ingress {
         } else {
             queue.turns.rotate_left(1);
         }
-        let (is_empty, has_credit) = (queue.turns.is_empty(), queue.credit_ns >= EARLY_REQUEST_NS);
+        let is_empty = queue.turns.is_empty();
         self.byte_count -= request.estimate_size();
         self.popped_count += 1;
         if request.route.order != Order::Unordered {
             self.open_gate(request.get_source());
         }
-        // The gate may have added a request, which keeps the owner's credit.
+        // The gate may have added a request.
         if is_empty && self.owners[&owner].turns.is_empty() {
             self.owners.remove(&owner);
         }
-        Some((request, has_credit))
+        Some(request)
     }
 
     /// One of the requests that the gate has passed has left its lane.
@@ -278,7 +277,7 @@ mod tests {
 
     fn pop_all_requests(ingress: &mut Ingress, target: u64) -> Vec<u64> {
         let requests = std::iter::from_fn(|| ingress.pop_request_if(get_owner(target), |_| true));
-        requests.map(|(request, _)| request.reply_to.request_id).collect()
+        requests.map(|request| request.reply_to.request_id).collect()
     }
 
     #[test]

@@ -27,6 +27,9 @@ use crate::{
 };
 
 const MIN_RETRY_DELAY_MS: u32 = 20;
+/// A call that has waited this long can be refused without credit. The byte budget keeps a fast
+/// target below it, and one with a small share of the thread would need minutes to catch up.
+const MAX_INGRESS_DELAY: Duration = Duration::from_millis(500);
 
 impl Refusal {
     pub fn from_cause(cause: Cause) -> Self {
@@ -96,7 +99,7 @@ impl Kernel {
                 self.run_next_delivery(owner, WorkClass::Foreground);
             }
             let mut earned_ns = (self.read_clock_ns() - start_ns).min(MAX_REQUEST_CREDIT_NS);
-            self.ingress.add_credit(owner, earned_ns);
+            self.ingress.add_credit(earned_ns);
             while earned_ns >= EARLY_REQUEST_NS {
                 let pay_for_request = |request: &WaitingRequest| {
                     let byte_count = request.request.get_payload_size() as u64;
@@ -120,13 +123,14 @@ impl Kernel {
         owner: HolderId,
         accepts: impl FnOnce(&WaitingRequest) -> bool,
     ) -> Option<bool> {
-        let (request, has_credit) = self.ingress.pop_request_if(owner, accepts)?;
+        let request = self.ingress.pop_request_if(owner, accepts)?;
         let WaitingRequest { reply_to, principal, request, route, arrival_time } = *request;
         let now = self.now.monotonic;
         // Refusing a cheap call costs nearly as much as delivering it, so it cannot shorten the
         // queue. It only tells the client to send less, and must not displace deliveries.
-        let ingress_delay =
-            if has_credit { now.duration_since(arrival_time) } else { Duration::ZERO };
+        let delay = now.duration_since(arrival_time);
+        let counts = self.ingress.has_credit() || delay > MAX_INGRESS_DELAY;
+        let ingress_delay = if counts { delay } else { Duration::ZERO };
         let refusal_count = self.statistics.overload_refusal_count;
         self.serve_request(RequestContext { reply_to, principal, ingress_delay }, request);
         if route.target.is_some() {
@@ -134,7 +138,7 @@ impl Kernel {
         }
         let is_refused = self.statistics.overload_refusal_count > refusal_count;
         if is_refused {
-            self.ingress.spend_credit(owner);
+            self.ingress.spend_credit();
         }
         Some(!is_refused)
     }

@@ -67,3 +67,33 @@ fn discard_overtakes_only_commands_that_it_cannot_affect() {
         assert_eq!(client.run_operation(fetch), Response::Refused(RequestError::NoStoredResult));
     }
 }
+
+#[test]
+fn refusals_do_not_displace_the_cheap_calls_of_a_client_that_never_backs_off() {
+    let mut client = Client::new(1);
+    let request = ShardRequest::OpenSession {
+        key: "flood".into(),
+        idle_timeout_s: 600,
+        sheds_load: true,
+        process: Default::default(),
+    };
+    let Response::SessionOpened { session, .. } = client.run_request(1, request) else {
+        panic!("the session did not open");
+    };
+    (client.session, client.next_sequence) = (session, 1);
+    let counter = client.spawn_service(1).root;
+    let (mut free_count, mut delivered_counts) = (5000, Vec::new());
+    for _ in 0..300 {
+        submit_additions(&mut client, counter, free_count);
+        let initial_count = client.get_statistics(1).message_count;
+        client.responses.clear();
+        client.run_round();
+        client.advance_time(std::time::Duration::from_millis(4));
+        free_count = client.responses.len() as u64;
+        delivered_counts.push(client.get_statistics(1).message_count - initial_count);
+    }
+    assert!(client.get_statistics(1).overload_refusal_count > 0);
+    let [before, after] =
+        [100, 240].map(|start| delivered_counts[start..start + 60].iter().sum::<u64>());
+    assert!(10 * after >= 9 * before, "before={before} after={after}");
+}

@@ -95,6 +95,17 @@ impl Load {
         calls.map(|call| call.end_ms - call.start_ms).max().expect("some calls started")
     }
 
+    /// Of the calls that were not refused.
+    pub fn get_p99_latency_ms(&self, start_ms: Range<u64>) -> u64 {
+        let calls = self
+            .calls
+            .values()
+            .filter(|call| start_ms.contains(&call.start_ms) && call.result.is_ok());
+        let mut latencies_ms: Vec<_> = calls.map(|call| call.end_ms - call.start_ms).collect();
+        latencies_ms.sort_unstable();
+        latencies_ms[latencies_ms.len() * 99 / 100]
+    }
+
     /// For `add` and `work`, whose results count the target's deliveries.
     pub fn assert_order_of_each_path(&self) {
         let mut last_results = BTreeMap::new();

@@ -3,7 +3,7 @@
 //! A shard runs for a tenth of the time, so with cheap calls 300 sessions stand for 3,000.
 
 use vatwork_client::{Cause, Overload, Reference, SessionOptions};
-use vatwork_types::{ComponentId, request::Principal};
+use vatwork_types::{ComponentId, request::Principal, session::Command};
 
 use super::{
     load::{Load, Pacing},
@@ -125,15 +125,17 @@ async fn check_threefold_overload(shape: Shape) {
     deployment.finish_loads().await;
 
     let Deployment { load, bystanders, hubs, .. } = &deployment;
-    let [quiet_ms, steady_ms, recovered_ms] =
-        [&quiet, &steady, &recovered].map(|interval| load.get_max_latency_ms(interval.clone()));
+    let steady_ms = load.get_p99_latency_ms(steady.clone());
+    let [quiet_ms, recovered_ms] =
+        [&quiet, &recovered].map(|interval| load.get_max_latency_ms(interval.clone()));
     let bystander_ms = bystanders.get_max_latency_ms(onset.start..u64::MAX);
     println!(
         "peak_rate={peak_rate} onset_rate={onset_rate} steady_rate={steady_rate:.0} quiet_ms={quiet_ms} \
          steady_ms={steady_ms} recovered_ms={recovered_ms} bystander_ms={bystander_ms}"
     );
-    assert!(onset_rate.min(steady_rate) >= 0.9 * peak_rate);
-    assert!(steady_ms <= 1500 && recovered_ms <= 2 * quiet_ms + 5);
+    // The onset includes refusing the backlog of the first second.
+    assert!(onset_rate >= 0.85 * peak_rate && steady_rate >= 0.9 * peak_rate);
+    assert!(steady_ms <= 1000 && recovered_ms <= 2 * quiet_ms + 5);
     assert!(bystander_ms <= MAX_BYSTANDER_LATENCY_MS);
     assert_eq!(load.list_refusals(recovered), []);
     assert_eq!(load.list_refusals(quiet), []);
@@ -220,6 +222,43 @@ async fn light_caller_of_a_flooded_target_is_neither_refused_nor_delayed() {
         assert_eq!(light.list_refusals(interval.clone()), []);
         assert!(light.get_max_latency_ms(interval) <= MAX_BYSTANDER_LATENCY_MS);
     }
+}
+
+/// The hottest target is offered 30 times its fair share, so a second of its calls would take 30.
+#[tokio::test(start_paused = true)]
+async fn overload_of_skewed_targets_recovers_although_they_get_equal_shares() {
+    let mut simulation = Simulation::new(1, 0).await;
+    let targets: Vec<_> = (0..100).map(|_| simulation.spawn_worker(1)).collect();
+    let sessions = simulation.import_roots(&SessionOptions::default(), vec![(1, targets); 4]).await;
+    let root = sessions[0][0].clone();
+    let ranked_roots = sessions.into_iter().flat_map(|roots| (1..).zip(roots));
+    let paths = ranked_roots.flat_map(|(rank, root)| vec![vec![root]; 200 / rank]).collect();
+    let mut load = Load::new(paths, "work", CHEAP, Pacing::CallsPerSecond(20_000.0));
+    simulation.run_loads(&mut [&mut load], 5000).await;
+    let initial_count = simulation.work_count.get();
+    let steady = simulation.run_loads(&mut [&mut load], 2000).await;
+    let rate = (simulation.work_count.get() - initial_count) / 2;
+    load.pacing = Pacing::CallsPerSecond(3000.0);
+    simulation.run_loads(&mut [&mut load], 2000).await;
+    let recovered = simulation.run_loads(&mut [&mut load], 1000).await;
+    simulation.finish_loads(&mut [&mut load]).await;
+    let [max_ms, steady_ms, recovered_ms] =
+        [0..u64::MAX, steady, recovered.clone()].map(|interval| load.get_max_latency_ms(interval));
+    println!(
+        "steady_rate={rate} max_ms={max_ms} steady_ms={steady_ms} recovered_ms={recovered_ms}"
+    );
+    assert!(rate >= 6000 && max_ms <= 2500 && steady_ms <= 1000 && recovered_ms <= 10);
+    assert_eq!(load.list_refusals(recovered), []);
+    assert_eq!(load.count_results(), simulation.work_count.get());
+    // Every sequence number is consumed, so a command that needs all earlier ones is admitted.
+    let command = Command::Release { names: vec![root.get_name()] };
+    simulation
+        .wait_for(root.get_session().submit_raw_command(None, command))
+        .await
+        .unwrap()
+        .unwrap();
+    simulation.cluster.run_until_idle();
+    simulation.cluster.audit_state();
 }
 
 #[tokio::test(start_paused = true)]
