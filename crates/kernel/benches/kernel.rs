@@ -132,14 +132,10 @@ fn measure_storm() {
 fn measure_retry_loops() {
     let defaults = KernelConfig::default();
     for retry_count in [1, 2] {
-        for (has_backoff, has_quota) in [(false, false), (true, false), (false, true), (true, true)]
-        {
+        for has_backoff in [false, true] {
             let max_rejection_backoff = defaults.max_rejection_backoff * u32::from(has_backoff);
-            let throttle_delay = defaults.throttle_delay * u32::from(has_quota);
-            let mut client = Client::with_config(
-                2,
-                KernelConfig { max_rejection_backoff, throttle_delay, ..defaults.clone() },
-            );
+            let mut client =
+                Client::with_config(2, KernelConfig { max_rejection_backoff, ..defaults.clone() });
             let [caller, target] = [1, 2].map(|shard| client.spawn_service(shard).root);
             client.call_method::<()>(
                 caller,
@@ -148,7 +144,7 @@ fn measure_retry_loops() {
             );
             client.run_for(Duration::from_secs(20));
             println!(
-                "loop retry_count={retry_count} backoff={has_backoff} quota={has_quota}: \
+                "loop retry_count={retry_count} backoff={has_backoff}: \
                  calls={} watchers={}",
                 client.get_statistics(2).message_count,
                 client.inspect_owner(caller).tables.watcher_count

@@ -54,10 +54,6 @@ pub struct KernelConfig {
     pub max_promise_queue_length: u64,
     /// A client's call is refused once the queues that it would join hold this much in sum.
     pub queue_budget_bytes: u64,
-    /// Quota: the messages that one sender can queue at one component before it is throttled.
-    pub sender_queue_quota: u64,
-    /// How long a sender pauses for each message above its quota. Zero disables throttling.
-    pub throttle_delay: Duration,
 
     /// Longest delay of a repeatedly retried call's rejection. Zero disables back-off.
     pub max_rejection_backoff: Duration,
@@ -96,8 +92,6 @@ impl Default for KernelConfig {
             flow_credit_bytes: 1 << 20,
             max_promise_queue_length: 16_384,
             queue_budget_bytes: 24 << 20,
-            sender_queue_quota: 4096,
-            throttle_delay: Duration::from_micros(500),
             max_rejection_backoff: Duration::from_secs(1),
             min_range_deletion_resolver_count: 4096,
             sweep_step_row_count: 128,

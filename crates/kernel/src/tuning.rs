@@ -56,6 +56,21 @@ pub const EARLY_REQUEST_BYTE_NS: u64 = 50;
 pub const MAX_REQUEST_CREDIT_NS: u64 = 32 * EARLY_REQUEST_NS;
 
 const _: () = assert!(FEEDER_LIFETIME.as_millis() > 2 * MAX_REFUSAL_DURATION.as_millis());
+/// Each sender with this many messages in an inbox shares that inbox's credits with the others.
+pub const MIN_SHARING_LANE_LENGTH: u64 = 8;
+pub const INBOX_CREDIT_COUNT: u64 = 4;
+/// A sender whose backlog is `n` credits can add one more credit in `n` of these periods.
+pub const OVERDRAFT_PERIOD: Duration = Duration::from_secs(1);
+/// The longest that one delivery's overdraft holds the next delivery.
+pub const MAX_OVERDRAFT_DELAY: Duration = Duration::from_secs(10);
+/// A sender without credit measures its backlogs after a quarter of its wait so far, within these.
+pub const MIN_CREDIT_REVIEW_INTERVAL: Duration = Duration::from_micros(1 << 12);
+pub const MAX_CREDIT_REVIEW_INTERVAL: Duration = Duration::from_micros(1 << 17);
+pub const QUEUE_REPORT_LIFETIME: Duration = Duration::from_secs(2);
+
+// A report outlasts several lost queries.
+const _: () =
+    assert!(QUEUE_REPORT_LIFETIME.as_micros() > 4 * MAX_CREDIT_REVIEW_INTERVAL.as_micros());
 // Both limits of a step give it about the same cost.
 const _: () = assert!((STEP_BYTES * BYTE_COST_NS).abs_diff(STEP_TIME_NS) < STEP_TIME_NS / 2);
 // A window holds several steps, so that they overlap with their commits.

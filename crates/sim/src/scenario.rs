@@ -213,8 +213,7 @@ fn generate_kernel_config(random: &mut impl Rng) -> KernelConfig {
         max_promise_queue_length: choose_value(random, [8, 1000, 1000]),
         queue_budget_bytes: choose_value(random, [4 << 10, 16 << 10, 1 << 20]),
         sweep_step_row_count: choose_value(random, [1, defaults.sweep_step_row_count]),
-        sender_queue_quota: choose_value(random, [2, 1000]),
-        throttle_delay: choose_duration(random, [1, 20]),
+        flow_credit_bytes: choose_value(random, [1000, 4000, defaults.flow_credit_bytes]),
         min_range_deletion_resolver_count: 2,
         sweep_step_delay,
         ..defaults

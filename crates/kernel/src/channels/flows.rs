@@ -29,6 +29,9 @@ pub const ITEM_BYTES: u64 = 128;
 /// What a sweep's rejection counts as. An urgent item makes its receiver apply all deferred ones at
 /// once, so a channel should hold only a few hundred.
 const REJECTION_BYTES: u64 = 4 * ITEM_BYTES;
+/// What each further slot of an item counts as, because its receiver reads and writes rows for it.
+const SLOT_BYTES: u64 = 4 * ITEM_BYTES;
+const MAX_CHEAP_SLOT_COUNT: usize = 16;
 /// A flow queue's turn ends with the item that reaches this size.
 const TURN_BYTES: u64 = 16 << 10;
 
@@ -101,12 +104,14 @@ pub fn get_result_bytes(outcome: &Outcome<Identity>) -> u64 {
 
 /// Includes shared bodies, whether or not the peer has them.
 fn get_item_bytes(item: &Item) -> u64 {
-    match item {
-        _ if count_rejections(item) > 0 => REJECTION_BYTES * count_rejections(item),
-        Item::Settle(_, outcome) => get_result_bytes(outcome),
-        Item::Chunk(_) => ITEM_BYTES + item.get_chunk_bytes() as u64,
-        _ => item.get_message().map_or(ITEM_BYTES, get_message_bytes),
-    }
+    let slot_bytes = SLOT_BYTES * item.iter_slots().skip(MAX_CHEAP_SLOT_COUNT).count() as u64;
+    slot_bytes
+        + match item {
+            _ if count_rejections(item) > 0 => REJECTION_BYTES * count_rejections(item),
+            Item::Settle(_, outcome) => get_result_bytes(outcome),
+            Item::Chunk(_) => ITEM_BYTES + item.get_chunk_bytes() as u64,
+            _ => item.get_message().map_or(ITEM_BYTES, get_message_bytes),
+        }
 }
 
 impl Kernel {
@@ -204,8 +209,12 @@ impl Kernel {
         let queue = self.store.get_slot(flow.to_key()).get_or_insert_default();
         let index = push_index(&mut queue.items);
         queue.byte_count += get_item_bytes(&item);
+        let exceeds_credit = queue.byte_count > self.config.flow_credit_bytes;
         if let Some(message) = item.get_message() {
             self.add_charge(get_message_charge(message));
+        }
+        if exceeds_credit {
+            self.record_long_flow(flow.to_key(), item.get_message());
         }
         self.store.insert(flow.to_item_key(index), item);
         self.add_to_backlog(flow, 1);
@@ -260,8 +269,6 @@ impl Kernel {
         let chunk = self.take_missing_chunk(flow.peer, &head);
         let byte_count =
             self.append_flow_item(flow, chunk.as_ref().unwrap_or(&head), WindowKind::Queued, None);
-        // Rejections take far fewer bytes than they count as.
-        self.store.count_copy(if count_rejections(&head) > 0 { 0 } else { byte_count as usize });
         self.channels.backlogs.charge_sender(flow, byte_count);
         match chunk {
             Some(_) => *self.store.get_slot(flow.to_item_key(index)) = Some(head),

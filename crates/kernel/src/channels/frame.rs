@@ -6,6 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use vatwork_abi::{Outcome, Value};
 
+use super::credit::{QueueSize, Sink};
 use crate::{
     flow_control::downstream::{Level, LevelKey},
     identity::{HolderId, Identity, Message, PromiseId, iter_outcome_slots},
@@ -145,8 +146,10 @@ pub struct Signals {
     pub exceeded_quotas: BTreeMap<HolderId, Option<u64>>,
     /// The components for which the sender requests an element of `exceeded_quotas`.
     pub quota_queries: Vec<HolderId>,
-    /// The sender and weight of each message that arrived above its quota.
-    pub throttled_senders: Vec<(HolderId, u32)>,
+    /// The backlogs of the receiver's components that exceed their credit, or that were queried.
+    pub queue_sizes: BTreeMap<(HolderId, Sink), QueueSize>,
+    /// Requests elements of `queue_sizes`, each for messages of the given size.
+    pub size_queries: BTreeMap<(HolderId, Sink), u64>,
     /// See [`crate::flow_control::downstream`].
     pub levels: BTreeMap<LevelKey, Level>,
     pub trees: Vec<TreeSignal>,

@@ -282,6 +282,10 @@ impl Link {
         self.unacknowledged_bytes >= BUSY_LINK_BYTES
     }
 
+    pub fn mark_foreground(&mut self) {
+        self.has_foreground_work = true;
+    }
+
     /// Whether no caller waits for the frame that was just built.
     pub fn end_frame(&mut self) -> bool {
         let is_background = !self.has_foreground_work;

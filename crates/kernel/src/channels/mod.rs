@@ -3,9 +3,10 @@
 //! A batch's items for one peer form a numbered segment, which commits with the deliveries that
 //! produced it. The receiver's cursor commits with the segment's effects. Acknowledgements are
 //! cumulative, and lost frames are repaired by go-back-N retransmission. [`flows`] decides the order
-//! in which items enter a channel.
+//! in which items enter a channel, and [`credit`] slows the components that send too many.
 
 mod backlogs;
+mod credit;
 pub mod deferral;
 pub mod flows;
 pub mod frame;
@@ -21,6 +22,8 @@ use std::{
 
 use backlogs::Backlogs;
 use bytes::Bytes;
+use credit::Credits;
+pub use credit::Sink;
 use flows::ITEM_BYTES;
 use frame::{Frame, Item, Signals};
 use link::Link;
@@ -53,6 +56,7 @@ pub struct Channels {
     next_tick: Option<MonotonicTime>,
     refusals: validation::PendingRefusals,
     outbox_item_count: u64,
+    credits: Credits,
     backlogs: Backlogs,
     /// Peers that have a backlog, and room for it.
     ready_peers: VecDeque<ShardId>,
@@ -71,6 +75,7 @@ impl Channels {
             next_tick: None,
             refusals: Default::default(),
             outbox_item_count: 0,
+            credits: Credits::default(),
             backlogs: Backlogs::default(),
             ready_peers: VecDeque::new(),
             producer: HolderId::KERNEL,

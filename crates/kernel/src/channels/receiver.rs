@@ -35,8 +35,11 @@ impl Kernel {
                 self.downstream.set_level(key, level, self.now.monotonic);
             }
         }
-        for (sender, weight) in frame.signals.throttled_senders {
-            self.add_throttle_delay(sender, weight);
+        for ((component, sink), size) in frame.signals.queue_sizes {
+            self.receive_queue_size(component, sink, size);
+        }
+        for ((holder, sink), message_bytes) in frame.signals.size_queries {
+            self.answer_size_query(Sender { shard: peer, holder }, sink, message_bytes);
         }
         for (component, quota_bytes) in frame.signals.exceeded_quotas {
             self.receive_remote_quota(peer, component, quota_bytes);
@@ -57,6 +60,7 @@ impl Kernel {
 
     fn acknowledge_promptly(&mut self, peer: ShardId) {
         if self.deferred.get_segment_count(peer) == 0 {
+            self.channels.get_link_mut(peer).mark_foreground();
             return self.channels.schedule_urgent_frame(peer);
         }
         let end = self.get_expected_sequence(peer);

@@ -110,10 +110,10 @@ impl Kernel {
             _ => self.alarms.timer_order.record_event(component, lane, lane_length),
         }
         if let Some(message) = message {
-            self.enforce_sender_quota(component, message, lane_length);
             self.signal_levels(component, new_count, message);
             self.add_charge(get_message_charge(message));
         }
+        self.check_lane_credit(component, lane, lane_length, &event);
         self.store.insert(EventKey(component, lane, index), event);
     }
 

@@ -75,10 +75,10 @@ impl Kernel {
         self.run_settlements(SETTLEMENT_BUDGET_NS);
     }
 
-    fn dispatch_event(&mut self, component: HolderId, lane: Lane) {
+    fn dispatch_event(&mut self, component: HolderId, selected_lane: Lane) {
         let row = self.store.get_component(component);
         let (module, incarnation, schemas) = (row.module, row.incarnation, row.schemas.clone());
-        let lane = row.trapped_lane.unwrap_or(lane);
+        let lane = row.trapped_lane.unwrap_or(selected_lane);
         match row.status {
             Status::Running => {}
             Status::Terminated { has_proof: true, .. } => {
@@ -86,10 +86,6 @@ impl Kernel {
                 return self.reject_event(component, lane, Reason::Terminated { proof }.into());
             }
             _ => return self.scheduler.block_lane(component, lane),
-        }
-        if let Some(pause_end) = self.backpressure.check_pause(component, self.now.monotonic) {
-            self.scheduler.schedule_wake(component, pause_end);
-            return self.scheduler.block_lane(component, lane);
         }
         match self.load_module(module, component) {
             Poll::Pending => self.scheduler.block_lane(component, lane),
@@ -102,7 +98,9 @@ impl Kernel {
                     return self.start_restore_hook(component, lane, &module, version);
                 }
                 let lane = self.select_causal_lane(component, lane);
-                self.deliver_event(component, lane, &module, version);
+                if !self.hold_dependent_lane(component, selected_lane, lane) {
+                    self.deliver_event(component, lane, &module, version);
+                }
             }
         }
     }
@@ -210,10 +208,14 @@ impl Kernel {
             (result, false)
         };
         self.store.add_cost(fuel_used.min(self.config.execution_limits.slice_fuel) / FUEL_PER_NS);
-        if matches!((&result, &delivery.purpose), (Ok(None), Purpose::Event))
-            && self.begin_spill(&mut delivery.transaction, output_bytes)
-        {
-            return self.park_delivery(component, ActiveDelivery { execution: None, ..delivery });
+        if matches!((&result, &delivery.purpose), (Ok(None), Purpose::Event)) {
+            if !self.admit_transaction(&delivery.transaction, delivery.lane) {
+                return;
+            }
+            if self.begin_spill(&mut delivery.transaction, output_bytes) {
+                return self
+                    .park_delivery(component, ActiveDelivery { execution: None, ..delivery });
+            }
         }
         let ActiveDelivery { transaction, lane, purpose, .. } = delivery;
         let trap_policy = transaction.get_version().manifest.on_trap;

@@ -5,10 +5,10 @@
 //! | `ingress` | A target is busy. | Clients' requests for it wait in memory, unacknowledged. |
 //! | `admission` | A queue's delay stays excessive, or its bytes reach the budget. | Its clients are refused. |
 //! | `downstream` | That queue's senders are components. | The calls that feed it are refused. |
-//! | `backpressure` | A queue or a chain of retries exceeds a limit. | Its sender is refused or paused. |
+//! | `backoff` | A call is rejected and retried repeatedly. | Its rejections are delayed. |
 
 pub mod admission;
-pub mod backpressure;
+pub mod backoff;
 pub mod downstream;
 pub mod ingress;
 mod pruning;

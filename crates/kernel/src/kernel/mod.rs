@@ -23,7 +23,7 @@ use crate::{
     channels::{Channels, deferral::DeferredSegments},
     delivery::executions::Executions,
     flow_control::{
-        admission::Admission, backpressure::Backpressure, downstream::Downstream, ingress::Ingress,
+        admission::Admission, backoff::Backoff, downstream::Downstream, ingress::Ingress,
     },
     forced_recovery::ForcedRecovery,
     identity::HolderId,
@@ -56,7 +56,7 @@ pub struct Kernel {
 
     pub(crate) admission: Admission,
     pub(crate) alarms: Alarms,
-    pub(crate) backpressure: Backpressure,
+    pub(crate) backoff: Backoff,
     pub(crate) channels: Channels,
     pub(crate) downstream: Downstream,
     pub(crate) deferred: DeferredSegments,
@@ -133,7 +133,7 @@ impl Kernel {
             store,
             names: NameAllocator::default(),
             alarms: Alarms::default(),
-            backpressure: Backpressure::default(),
+            backoff: Backoff::default(),
             downstream: Downstream::default(),
             deferred: DeferredSegments::default(),
             directory: ShardDirectory::new(seed),
@@ -282,6 +282,10 @@ impl Kernel {
     /// Whether `holder` was created before the backup that this shard was restored from.
     pub(crate) fn is_restored_holder(&self, holder: HolderId) -> bool {
         (holder.epoch >> 32) as u32 != self.generation
+    }
+
+    pub(crate) fn is_replication_congested(&self) -> bool {
+        self.store.get_unapplied_bytes() > self.config.max_unapplied_bytes
     }
 
     fn has_epoch(&self) -> bool {

@@ -34,6 +34,7 @@ impl Kernel {
         self.channels.set_producer(task.owner);
         match task.kind {
             TaskKind::Alarms => self.run_alarm_step(),
+            TaskKind::Credit => self.run_credit_step(task.owner),
             TaskKind::DeferredSegments => self.run_deferred_segment_step(task.owner),
             TaskKind::Deliveries => {
                 self.run_next_delivery(task.owner, task.class);

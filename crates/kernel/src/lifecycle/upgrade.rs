@@ -137,6 +137,7 @@ impl Kernel {
         } else {
             let request = self.pop_message(component, Lane::Admin);
             self.switch_version(component, &plan, transaction.get_version());
+            self.close_credit_account(component);
             let previous_bytes = self.store.get_usage(component).get_state_bytes();
             self.commit_transaction(transaction);
             self.throttle_excess_growth(component, previous_bytes, request.sender);

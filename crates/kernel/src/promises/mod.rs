@@ -14,9 +14,8 @@ use vatwork_types::{ComponentId, ShardId};
 
 use crate::{
     Kernel,
-    channels::frame::Item,
+    channels::{Sink, frame::Item},
     delivery::routing::{create_failure, wrap_rejection},
-    flow_control::backpressure::get_message_weight,
     identity::{
         HolderId, Identity, Message, PromiseId, Resolver, ResolverRole, RetryChain,
         iter_outcome_slots,
@@ -187,11 +186,9 @@ impl Kernel {
         if matches!(outcome, Some(Ok(_))) && messages.is_empty() {
             return self.forward_message(promise, message);
         }
-        let (first_index, index) = (messages.start, push_index(messages));
-        if index - first_index >= self.config.sender_queue_quota {
-            self.throttle_sender(message.sender, get_message_weight(&message));
-        }
+        let index = push_index(messages);
         self.add_charge(get_message_charge(&message));
+        self.check_message_credit(Sink::Promise(promise), &message);
         self.store.insert(PipelinedKey(promise, index), message);
         self.request_outcome(promise);
     }

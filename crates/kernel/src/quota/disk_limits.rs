@@ -24,10 +24,8 @@ const GRANT_DIVISOR: u64 = 1024;
 const MIN_GRANT_BYTES: u64 = 64 << 10;
 /// The mean time between components' spawns while a minority is short of space.
 const SLOW_SPAWN_INTERVAL: Duration = Duration::from_millis(20);
-/// With more queued events in the shard, each retry of a spawn throttles its requester.
+/// With more queued events in the shard, each retry of a spawn exhausts its requester's credit.
 const MAX_WAITING_SPAWN_COUNT: u64 = 16_384;
-/// A `start` that exceeds the quota throttles its requester once for each multiple of this.
-const GROWTH_BYTES_PER_THROTTLE: u64 = 64;
 const QUERY_INTERVAL: Duration = Duration::from_secs(1);
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
@@ -107,7 +105,8 @@ impl Kernel {
     /// Pauses `component`, whose discarded delivery stays at the head of its lane and runs again.
     pub(crate) fn wait_for_disk_space(&mut self, component: HolderId, quota_bytes: u64) {
         let now = self.now.monotonic;
-        self.backpressure.pause_component(component, now + RETRY_INTERVAL);
+        self.scheduler.schedule_wake(component, now + RETRY_INTERVAL);
+        self.scheduler.block_lane(component, Lane::Notifications);
         if quota_bytes < self.get_majority_quota() {
             let usage = self.store.get_usage(component);
             let used_bytes = usage.get_state_bytes() + usage.queued_bytes;
@@ -136,11 +135,8 @@ impl Kernel {
         requester: Sender,
     ) {
         let limit_bytes = previous_bytes.max(self.get_shard_quota());
-        let excess_bytes =
-            self.store.get_usage(component).get_state_bytes().saturating_sub(limit_bytes);
-        if excess_bytes > 0 && !requester.holder.is_session {
-            let weight = excess_bytes.div_ceil(GROWTH_BYTES_PER_THROTTLE);
-            self.throttle_sender(requester, weight.try_into().unwrap_or(u32::MAX));
+        if self.store.get_usage(component).get_state_bytes() > limit_bytes {
+            self.exhaust_start_credit(requester);
         }
     }
 
@@ -202,7 +198,7 @@ impl Kernel {
         }
         limits.warn_of_wait(now, component.to_component(self.shard));
         if self.scheduler.get_total_queue_length() > MAX_WAITING_SPAWN_COUNT {
-            self.throttle_sender(requester, 1);
+            self.exhaust_start_credit(requester);
         }
         self.scheduler.schedule_wake(component, now + RETRY_INTERVAL);
         self.scheduler.block_lane(component, Lane::Admin);

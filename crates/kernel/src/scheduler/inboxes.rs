@@ -212,7 +212,6 @@ impl Scheduler {
     }
 
     /// Keeps one lane from being selected until [`Self::release_lane`], or until it is empty.
-    #[allow(dead_code, reason = "flows will call it")]
     pub fn hold_lane(&mut self, component: HolderId, lane: Lane) {
         self.update_inbox(component, |inbox| {
             let class_index = inbox.lanes.iter_mut().position(|lanes| lanes.remove(lane));
@@ -221,7 +220,6 @@ impl Scheduler {
     }
 
     /// Does nothing if `lane` is not held.
-    #[allow(dead_code, reason = "flows will call it")]
     pub fn release_lane(&mut self, component: HolderId, lane: Lane) {
         self.update_inbox(component, |inbox| {
             if let Some(class_index) = inbox.held_lanes.remove(&lane) {

@@ -25,6 +25,7 @@ impl WorkClass {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum TaskKind {
     Alarms,
+    Credit,
     DeferredSegments,
     /// The owner's lanes of the task's class. The inbox wakes this task.
     Deliveries,

@@ -43,9 +43,6 @@ impl Kernel {
         for (name, elements) in changes.elements.drain() {
             self.store_elements(component, name, changes.collections[&name].value, elements);
         }
-        let watches =
-            changes.effects.iter().filter(|effect| matches!(effect, Effect::Watch { .. }));
-        self.enforce_notification_quota(component, watches.count() as u32);
         let settlement_limit = self.store.get_cost_ns() + SETTLEMENT_BUDGET_NS;
         let bodies = Vec::from_iter(changes.bodies.keys().copied());
         for (body, bytes) in std::mem::take(&mut changes.bodies) {

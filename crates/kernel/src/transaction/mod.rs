@@ -240,6 +240,13 @@ impl Transaction {
         })
     }
 
+    pub fn iter_resolutions(&self) -> impl Iterator<Item = (Resolver, &Outcome<Identity>)> {
+        self.changes.effects.iter().filter_map(|effect| match effect {
+            Effect::Resolve(resolver, outcome) => Some((*resolver, outcome)),
+            _ => None,
+        })
+    }
+
     /// The handlers of its new watchers and timers.
     pub fn iter_scheduled_handlers(&self) -> impl Iterator<Item = SchemaIndex> {
         self.changes.effects.iter().filter_map(|effect| match effect {

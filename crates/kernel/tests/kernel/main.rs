@@ -7,6 +7,7 @@ mod clients;
 mod deadlines;
 mod disk_limits;
 mod fair_shares;
+mod flows;
 mod forced_recovery;
 mod garbage_collection;
 mod ingress;

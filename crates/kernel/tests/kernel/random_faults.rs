@@ -39,7 +39,6 @@ impl Simulation {
             max_slice_event_count: random.random_range(1..8),
             max_yielded_execution_count: random.random_range(1..3),
             lazy_commit_delay: Duration::from_millis(if random.random() { 0 } else { 50 }),
-            sender_queue_quota: 4,
             flow_credit_bytes: [1 << 20, 1000, 4000, 1][seed as usize % 4],
             sweep_step_row_count,
             sweep_step_delay: Duration::from_millis(2),

@@ -144,18 +144,6 @@ fn endless_and_multiplying_retries_slow_to_one_for_each_maximum_backoff() {
 }
 
 #[test]
-fn sender_above_its_quota_is_slowed_but_not_stopped() {
-    let mut client =
-        Client::with_config(2, KernelConfig { sender_queue_quota: 100, ..Default::default() });
-    let (sender, target) = (client.spawn_service(1).root, client.spawn_service(2));
-    client.call_method::<()>(target.admin, SUSPEND, ());
-    client.call_method::<()>(sender, "flood", (target.root, 300));
-    client.run_round();
-    assert_eq!(client.get_statistics(2).throttled_message_count, 200);
-    assert_eq!([0; 3].map(|_| count_call_rounds(&mut client, sender)), [1, 100, 1]);
-}
-
-#[test]
 fn more_timers_than_fit_in_memory_fire_once_in_order_across_a_crash() {
     let mut client = Client::new(1);
     let component = client.spawn_service(1).root;

@@ -82,7 +82,7 @@ const SHARD_METRICS: &[Metric<ShardStatistics>] = &[
     ("shard_upgrade_rejection_count", Counter, |shard| shard.upgrade_rejection_count, "Promises rejected by upgrades."),
     ("shard_retry_count", Counter, |shard| shard.retry_count, "Delivered messages that were sent in response to a rejection."),
     ("shard_delayed_rejection_count", Counter, |shard| shard.delayed_rejection_count, "Rejections withheld by back-off."),
-    ("shard_throttled_message_count", Counter, |shard| shard.throttled_message_count, "Messages above their sender's quota."),
+    ("shard_throttled_message_count", Counter, |shard| shard.throttled_message_count, "Deliveries that were postponed because they send to a long queue."),
     ("shard_refused_item_count", Counter, |shard| shard.refused_item_count, "Items from other shards that contradicted this shard's state."),
     ("shard_queued_event_count", Gauge, |shard| shard.queued_event_count, "Events in components' inboxes."),
     ("shard_outbox_row_count", Gauge, |shard| shard.outbox_row_count, "Items that other shards have not acknowledged."),

@@ -1,0 +1,426 @@
+//! Slows a sender that outruns a queue, and nothing else.
+//!
+//! Each sender has `flow_credit_bytes` of credit at each [`Sink`]. A delivery that adds to a sink
+//! without credit is discarded before its commit, and its lane is held until credit returns. What is
+//! committed always goes on to its target, so credit affects no order, timer or termination proof.
+//!
+//! No credit is stored or transferred: it is derived from queue lengths. A peer reports the
+//! [`QueueSize`] of a long lane, the sender repeats a query while it needs it, and a report expires. A
+//! sink also allows a slow overdraft, so no wait can deadlock. See `journal/flows.md`.
+
+mod account;
+
+use std::{collections::BTreeMap, ops::Add};
+
+use account::{Account, Consumption};
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use vatwork_abi::services::UPGRADE;
+use vatwork_types::{ComponentId, ShardId};
+
+use super::flows::{Destination, ITEM_BYTES, get_message_bytes, get_result_bytes};
+use crate::{
+    Kernel,
+    identity::{HolderId, Identity, Message, PromiseId, Sender},
+    scheduler::{Scheduler, Task, TaskKind, TaskState, WorkClass},
+    storage::{
+        Store,
+        rows::{Event, Lane},
+        schema::{ChargeKey, FlowKey, PromiseKey},
+    },
+    transaction::Transaction,
+    tuning::{INBOX_CREDIT_COUNT, MIN_SHARING_LANE_LENGTH},
+};
+
+/// A notification has an event and a watcher.
+const NOTIFICATION_BYTES: u64 = 2 * ITEM_BYTES;
+
+/// A queue that deliveries add to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Sink {
+    /// A lane of a component's inbox, with the flow queue that leads to it.
+    Lane(ComponentId, Lane),
+    /// The flow queue of the results for a holder.
+    Results(Sender),
+    /// The messages that wait for a promise.
+    Promise(PromiseId),
+    /// The sender's own notifications and due timers.
+    Notifications,
+    /// Wherever the sender's messages to unresolved promises were forwarded to.
+    Forwarded,
+    /// The sender's spawns and upgrades, wherever they run.
+    Starts,
+}
+
+/// One sender's backlog at a sink.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct QueueSize {
+    length: u64,
+    byte_count: u64,
+    /// Above 1 if the sender shares the credit of a long inbox with others.
+    weight: u64,
+}
+
+impl QueueSize {
+    const EMPTY: Self = Self::new(0, 0);
+    /// Allows one delivery in each overdraft period.
+    const EXHAUSTED: Self = Self { length: u64::MAX, byte_count: u64::MAX, weight: u64::MAX };
+
+    const fn new(length: u64, byte_count: u64) -> Self {
+        Self { length, byte_count, weight: 1 }
+    }
+
+    fn get_weighted_bytes(self) -> u64 {
+        self.byte_count.saturating_mul(self.weight)
+    }
+}
+
+impl Add for QueueSize {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self {
+            length: self.length.saturating_add(other.length),
+            byte_count: self.byte_count.saturating_add(other.byte_count),
+            weight: self.weight.max(other.weight),
+        }
+    }
+}
+
+/// Has an account only for a component that has lately exceeded a credit.
+#[derive(Default)]
+pub struct Credits {
+    accounts: FxHashMap<HolderId, Account>,
+}
+
+/// Measures the backlogs of `sender` in `shard`.
+struct Meter<'a> {
+    shard: ShardId,
+    sender: Sender,
+    store: &'a mut Store,
+    scheduler: &'a Scheduler,
+}
+
+impl Meter<'_> {
+    /// No row has the size of a lane or of a promise's queue, so each message is assumed to have
+    /// `message_bytes`, as far as the sender's charge in this shard allows.
+    fn measure_queue(&mut self, sink: Sink, message_bytes: u64) -> QueueSize {
+        match sink {
+            Sink::Lane(target, lane) if target.shard == self.shard => {
+                let length = self.store.get_lane_length(target.into(), lane);
+                let inbox_length = self.scheduler.get_queue_length(target.into());
+                let weight = compute_weight(length, inbox_length);
+                QueueSize { weight, ..self.estimate_size(length, message_bytes) }
+            }
+            Sink::Lane(target, _) => {
+                self.measure_flow(target.shard, Destination::Component(target.into()))
+            }
+            Sink::Results(creator) => {
+                self.measure_flow(creator.shard, Destination::Results(creator.holder))
+            }
+            Sink::Promise(promise) => {
+                let messages =
+                    self.store.get(PromiseKey(promise)).map_or(0..0, |row| row.messages.clone());
+                self.estimate_size(messages.end - messages.start, message_bytes)
+            }
+            Sink::Notifications => {
+                let lanes = [Lane::Notifications, Lane::Timers];
+                let length = lanes
+                    .map(|lane| self.store.get_lane_length(self.sender.holder, lane))
+                    .iter()
+                    .sum();
+                QueueSize::new(length, length * NOTIFICATION_BYTES)
+            }
+            Sink::Forwarded | Sink::Starts => QueueSize::EMPTY,
+        }
+    }
+
+    fn estimate_size(&mut self, length: u64, message_bytes: u64) -> QueueSize {
+        let charged_bytes = self.store.get(ChargeKey(self.sender)).copied().unwrap_or(0);
+        QueueSize::new(length, length.saturating_mul(message_bytes).min(charged_bytes))
+    }
+
+    fn measure_flow(&mut self, peer: ShardId, destination: Destination) -> QueueSize {
+        let queue = self.store.get(FlowKey(self.sender.holder, peer, destination));
+        queue.map_or(QueueSize::EMPTY, |queue| {
+            QueueSize::new(queue.items.end - queue.items.start, queue.byte_count)
+        })
+    }
+}
+
+/// The senders of one inbox share [`INBOX_CREDIT_COUNT`] credits, except those with short lanes.
+fn compute_weight(lane_length: u64, inbox_length: u64) -> u64 {
+    match lane_length < MIN_SHARING_LANE_LENGTH {
+        true => 1,
+        false => (inbox_length / (INBOX_CREDIT_COUNT * lane_length)).max(1),
+    }
+}
+
+/// The sink of a message from a component to an object or an `Admin`.
+fn find_lane_sink(message: &Message, target: Identity) -> Option<Sink> {
+    let is_admin = matches!(target, Identity::Admin(_));
+    let lane = if is_admin { Lane::Admin } else { Lane::Messages(message.sender) };
+    Some(Sink::Lane(target.get_component()?, lane))
+}
+
+/// The target that a message to `target` would be forwarded to at once, if any.
+fn resolve_target(store: &mut Store, target: Identity) -> Option<Identity> {
+    let row = store.get(PromiseKey(target.as_promise()?)).filter(|row| row.messages.is_empty())?;
+    row.outcome.as_ref()?.as_ref().ok()?.as_slot().copied()
+}
+
+fn list_message_sinks(store: &mut Store, message: &Message) -> [Option<Sink>; 2] {
+    match resolve_target(store, message.target).unwrap_or(message.target) {
+        Identity::Promise(promise) => [Some(Sink::Promise(promise)), Some(Sink::Forwarded)],
+        Identity::Spawner => [Some(Sink::Starts), None],
+        target => {
+            let is_upgrade = matches!(target, Identity::Admin(_)) && message.method == UPGRADE;
+            [find_lane_sink(message, target), is_upgrade.then_some(Sink::Starts)]
+        }
+    }
+}
+
+/// The bytes that `transaction` adds to each sink that has a balance in `account`.
+fn count_demands(
+    store: &mut Store,
+    transaction: &Transaction,
+    account: &Account,
+) -> BTreeMap<Sink, u64> {
+    let messages = transaction
+        .iter_messages()
+        .map(|message| (list_message_sinks(store, message), get_message_bytes(message)));
+    let results = transaction.iter_resolutions().map(|(resolver, outcome)| {
+        ([Some(Sink::Results(resolver.get_creator())), None], get_result_bytes(outcome))
+    });
+    // One watcher only replaces the delivered event.
+    let watchers = transaction
+        .iter_scheduled_handlers()
+        .skip(1)
+        .map(|_| ([Some(Sink::Notifications), None], NOTIFICATION_BYTES));
+    let mut demands = BTreeMap::new();
+    for (sinks, byte_count) in messages.chain(results).chain(watchers) {
+        for sink in sinks.into_iter().flatten().filter(|sink| account.has_balance(sink)) {
+            *demands.entry(sink).or_default() += byte_count;
+        }
+    }
+    demands
+}
+
+impl Kernel {
+    fn create_meter(&mut self, sender: Sender) -> Meter<'_> {
+        Meter { shard: self.shard, sender, store: &mut self.store, scheduler: &self.scheduler }
+    }
+
+    fn find_account(&mut self, component: HolderId) -> Option<(&mut Account, Meter<'_>)> {
+        let account = self.channels.credits.accounts.get_mut(&component)?;
+        let (shard, sender) = (self.shard, Sender { shard: self.shard, holder: component });
+        Some((account, Meter { shard, sender, store: &mut self.store, scheduler: &self.scheduler }))
+    }
+
+    /// A session gets no account: admission refuses its calls instead.
+    fn open_account(&mut self, component: HolderId) -> Option<&mut Account> {
+        if !self.channels.credits.accounts.contains_key(&component) {
+            self.store.get_live_incarnation(component).filter(|_| !component.is_session)?;
+            let account = Account::new(
+                component.to_component(self.shard),
+                self.config.flow_credit_bytes,
+                self.now.monotonic,
+            );
+            self.channels.credits.accounts.insert(component, account);
+            self.wake_credit_task(component);
+        }
+        self.channels.credits.accounts.get_mut(&component)
+    }
+
+    fn wake_credit_task(&mut self, component: HolderId) {
+        self.wake_task(Task::new(TaskKind::Credit, component, WorkClass::Foreground));
+    }
+
+    /// `event` has joined `lane`, which now has `lane_length` events.
+    pub(crate) fn check_lane_credit(
+        &mut self,
+        component: HolderId,
+        lane: Lane,
+        lane_length: u64,
+        event: &Event,
+    ) {
+        let credit_bytes = self.config.flow_credit_bytes;
+        match (event, lane) {
+            (Event::Message(message), _) => {
+                let weight = match lane_length < MIN_SHARING_LANE_LENGTH {
+                    true => 1,
+                    false => {
+                        compute_weight(lane_length, self.scheduler.get_queue_length(component))
+                    }
+                };
+                if weight * lane_length * get_message_bytes(message) > credit_bytes {
+                    self.check_message_credit(
+                        Sink::Lane(component.to_component(self.shard), lane),
+                        message,
+                    );
+                }
+            }
+            (_, Lane::Notifications | Lane::Timers)
+                if lane_length * NOTIFICATION_BYTES > credit_bytes =>
+            {
+                self.open_balance(component, Sink::Notifications, NOTIFICATION_BYTES);
+            }
+            _ => {}
+        }
+    }
+
+    /// `message` has been added to the part of `sink` that is in this shard.
+    pub(crate) fn check_message_credit(&mut self, sink: Sink, message: &Message) {
+        let (sender, message_bytes) = (message.sender, get_message_bytes(message));
+        let size = self.create_meter(sender).measure_queue(sink, message_bytes);
+        if sender.holder.is_session || size.get_weighted_bytes() <= self.config.flow_credit_bytes {
+            return;
+        }
+        match sender.shard == self.shard {
+            true => self.open_balance(sender.holder, sink, message_bytes),
+            false => self.report_queue_size(sender, sink, size),
+        }
+        if message.forward_count > 0 {
+            self.report_queue_size(sender, Sink::Forwarded, size);
+        }
+    }
+
+    /// `message`, or else a result, has joined a flow queue that now exceeds its credit.
+    pub(super) fn record_long_flow(&mut self, key: FlowKey, message: Option<&Message>) {
+        let FlowKey(holder, peer, destination) = key;
+        let sender = Sender { shard: self.shard, holder };
+        match (
+            message.and_then(|message| Some((find_lane_sink(message, message.target)?, message))),
+            destination,
+        ) {
+            (Some((sink, message)), _) => self.check_message_credit(sink, message),
+            (_, Destination::Spawner) => {
+                let size = self.create_meter(sender).measure_flow(peer, destination);
+                self.report_queue_size(sender, Sink::Starts, size);
+            }
+            (_, Destination::Results(creator)) => {
+                self.open_balance(
+                    holder,
+                    Sink::Results(Sender { shard: peer, holder: creator }),
+                    ITEM_BYTES,
+                );
+            }
+            _ => {}
+        }
+    }
+
+    fn open_balance(&mut self, component: HolderId, sink: Sink, message_bytes: u64) {
+        let now = self.now.monotonic;
+        if let Some(account) = self.open_account(component) {
+            account.open_balance(sink, message_bytes, now);
+        }
+    }
+
+    /// The spawns and upgrades of `requester` need disk space that this shard lacks.
+    pub(crate) fn exhaust_start_credit(&mut self, requester: Sender) {
+        self.report_queue_size(requester, Sink::Starts, QueueSize::EXHAUSTED);
+    }
+
+    fn report_queue_size(&mut self, sender: Sender, sink: Sink, size: QueueSize) {
+        match sender.shard == self.shard {
+            true => self.receive_queue_size(sender.holder, sink, size),
+            false => {
+                _ = self
+                    .channels
+                    .get_signals_mut(sender.shard)
+                    .queue_sizes
+                    .insert((sender.holder, sink), size)
+            }
+        }
+    }
+
+    pub(super) fn receive_queue_size(&mut self, component: HolderId, sink: Sink, size: QueueSize) {
+        let (now, has_credit) =
+            (self.now.monotonic, size.get_weighted_bytes() <= self.config.flow_credit_bytes);
+        let account = match has_credit {
+            true => self.channels.credits.accounts.get_mut(&component),
+            false => self.open_account(component),
+        };
+        let Some(account) = account else { return };
+        account.record_report(sink, size, now);
+        if has_credit && account.has_held_lanes() {
+            self.wake_credit_task(component);
+        }
+    }
+
+    pub(super) fn answer_size_query(&mut self, sender: Sender, sink: Sink, message_bytes: u64) {
+        if matches!(sink, Sink::Lane(target, _) if target.shard == self.shard) {
+            let size = self.create_meter(sender).measure_queue(sink, message_bytes);
+            self.report_queue_size(sender, sink, size);
+        }
+    }
+
+    /// Returns whether the delivery of the head of `lane` can commit. If not, holds the lane.
+    pub(crate) fn admit_transaction(&mut self, transaction: &Transaction, lane: Lane) -> bool {
+        let (component, now) = (transaction.get_holder(), self.now.monotonic);
+        let Some((account, mut meter)) = self.find_account(component) else { return true };
+        let demands = count_demands(meter.store, transaction, account);
+        let byte_count = match meter.store.peek_event(component, lane) {
+            Event::Message(message) => get_message_bytes(message),
+            _ => 0,
+        };
+        let lane_length = meter.store.get_lane_length(component, lane);
+        let consumption = Consumption { lane, lane_length, byte_count };
+        let is_admitted = account.admit_delivery(consumption, &demands, now, |sink, bytes| {
+            meter.measure_queue(sink, bytes)
+        });
+        if !is_admitted {
+            self.statistics.throttled_message_count += 1;
+            self.close_bypass();
+            self.scheduler.hold_lane(component, lane);
+        }
+        is_admitted
+    }
+
+    /// Holds `lane` and returns true if its turn would go to a held `preceding_lane`.
+    pub(crate) fn hold_dependent_lane(
+        &mut self,
+        component: HolderId,
+        lane: Lane,
+        preceding_lane: Lane,
+    ) -> bool {
+        let account = self.channels.credits.accounts.get_mut(&component);
+        let is_held =
+            account.is_some_and(|account| account.hold_dependent_lane(lane, preceding_lane));
+        if is_held {
+            self.scheduler.hold_lane(component, lane);
+        }
+        is_held
+    }
+
+    /// Releases the component's lanes that have credit, and asks its peers for their queue sizes.
+    pub(crate) fn run_credit_step(&mut self, component: HolderId) -> TaskState {
+        let now = self.now.monotonic;
+        let Some((account, mut meter)) = self.find_account(component) else {
+            return TaskState::Idle;
+        };
+        let lanes = account.release_lanes(now, |sink, bytes| meter.measure_queue(sink, bytes));
+        let (queries, review_time) = (account.begin_review(now), account.get_review_time());
+        lanes.into_iter().for_each(|lane| self.scheduler.release_lane(component, lane));
+        for (sink, message_bytes) in queries {
+            if let Sink::Lane(target, _) = sink
+                && target.shard != self.shard
+            {
+                let signals = self.channels.get_signals_mut(target.shard);
+                signals.size_queries.insert((component, sink), message_bytes);
+            }
+        }
+        if review_time.is_none() {
+            self.close_credit_account(component);
+        }
+        TaskState::from_deadline(review_time)
+    }
+
+    /// Call it when the component's code changes or ends, which can make its holds needless.
+    pub(crate) fn close_credit_account(&mut self, component: HolderId) {
+        let account = self.channels.credits.accounts.remove(&component);
+        for lane in account.into_iter().flat_map(Account::into_held_lanes) {
+            self.scheduler.release_lane(component, lane);
+        }
+    }
+}
