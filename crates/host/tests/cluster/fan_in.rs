@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use rand::Rng;
 use vatwork_host::HostConfig;
-use vatwork_sim::cluster::Cluster;
+use vatwork_sim::cluster::{Cluster, PacketFaults};
 use vatwork_types::{NodeId, ShardId};
 
 use crate::{client::Counter, setup::start_configured_cluster};
@@ -149,4 +149,21 @@ fn calls_complete_while_a_relay_reaches_the_hub_but_not_its_group() {
     let max_latency = fan_in.take_max_latency();
     println!("max_latency={max_latency:?}");
     assert!((2 * MAX_RELAYED_LATENCY..Duration::from_millis(400)).contains(&max_latency));
+}
+
+#[test]
+fn relayed_calls_arrive_once_and_in_order_despite_faulty_packets_and_a_restarted_hub() {
+    let mut fan_in = FanIn::start(24, set_packet_cost);
+    fan_in.warm_up();
+    fan_in.cluster.network.packet_faults =
+        PacketFaults { loss: 0.01, duplication: 0.01, reordering: 0.01 };
+    fan_in.offer_calls(HIGH_RATE, 200);
+    fan_in.cluster.crash_node(HUB);
+    fan_in.offer_calls(HIGH_RATE, 20);
+    fan_in.cluster.start_node(HUB);
+    fan_in.offer_calls(HIGH_RATE, 200);
+    fan_in.cluster.network.packet_faults = PacketFaults::default();
+    let max_latency = fan_in.take_max_latency();
+    println!("max_latency={max_latency:?}");
+    assert!(max_latency <= Duration::from_secs(2));
 }
