@@ -52,7 +52,7 @@ several times a second. A probe of a follower that lags by more than a window is
 
 An outdated packet between two fragments first discarded their payload. That left no gap in the sequence numbers, so nothing reported the loss. It is now skipped.
 
-Fragments keep their order, so a vote still waits behind the bulk data on its connection.
+Fragments keep their order, so a vote still waited behind the bulk data on its connection, until [streams took turns](fan-in.md#bulk-data-on-a-link).
 
 ## Counting copies
 

@@ -57,7 +57,7 @@ The hub's machine, sampled from `/proc`, of 200% for its two cores:
    profile that. Each call updates a random one of a million entries, so row misses are the first suspect.
 
 A wrong guess: we expected a dedicated shard to help. It did not, because a dedicated leader never enters saturation mode, and its neighbors were not the cost.
-Another: with 15 ms, 80 peers can send at most 5,300 small packets a second, but the machine still received 19,000 segments. Acknowledgements, clients, appends and urgent packets are not spaced. We did not separate them.
+Another: with 15 ms, 80 peers can send at most 5,300 small packets a second, but the machine still received 19,000 segments. Acknowledgements, clients, appends and urgent packets are not spaced. [Two thirds were the tunnel's own](fan-in.md#the-unexplained-segments).
 
 `noisy-neighbor` at 25,000 calls/s. The quiet figure was 114 ms, probably because the set-up had just ended. The largest node reached 553 MB.
 
