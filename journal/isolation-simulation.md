@@ -32,3 +32,69 @@ A system could also pass by never running the offender. So each stage of an offe
 A unit test adds a caller that does depend on the offender, and requires the report to name it.
 
 ## Results
+
+The slowest bystander's call in ms, as the mechanisms arrived: six seeds each, and twelve in the last column. "r" means that bystanders were also refused. The first column already has
+the scheduler, shared values and batching, so it is not the state of version 1. Each column includes the other changes of its time, so these are not ablations.
+
+| Offence | First run | Flow windows | Owned settlements | Admission, bulk pacing, timer tasks | Frame tasks, held lanes, output turn |
+|---|---|---|---|---|---|
+| `expensive-deliveries` | 25 | 25 | 25 | 25 | 20 |
+| `flood` | 218 | 44 | 42 | 44 | 36 |
+| `broadcast` | 48 | 48 | 45 | 51 | 41 |
+| `batch` | 40 r | 42 r | 41 r | 42 | 36 |
+| `blob-messages` | 137 | 34 | 34 | 26 | 24 |
+| `blob-writes` | 28 | 28 | 28 | 23 | 22 |
+| `blob-writes-on-slow-links` | 179 | 179 | 192 | 77 | **77** |
+| `large-transaction` | 173 | 173 | 174 | 48 | **44** |
+| `large-results` | 162 | 43 | 43 | 23 | 23 |
+| `shared-result` | 29 | 22 | 22 | 22 | 19 |
+| `hub-upgrade` | 41 | 40 | 41 | 38 | 33 |
+| `shared-promise-upgrade` | 147 | 145 | 41 | 37 | 33 |
+| `hub-upgrade-under-flood` | 31 | 33 | 39 | 39 | 29 |
+| `spawn-tree` | 66 | 66 | 68 | 72 | **58** |
+| `timers` | 171 | 172 | 174 | 44 | 36 |
+| `termination` | 558 | 550 | 539 | 74 | 39 |
+| `dropped-collection` | | | 650 | 74 | 39 |
+| `hub-termination` | | | 49 | 51 | 38 |
+| `dead-letters` | | | 40 | 38 | 37 |
+| `looping-start` | 22 | 24 | 24 | 24 | 18 |
+| `overloaded-hub` | 1,000 r | 1,000 r | 1,000 r | 24 | 22 |
+
+Two mistakes are worth keeping. All blobs had equal bytes until the fourth column, and the kernel stores equal bodies once. And the stall of `termination` was first blamed on a long
+clean-up step, without evidence. It came from the set-up, and the longest turn was 12 ms. Each report now names that turn.
+
+## A turn for outputs
+
+With the large stalls gone, nine offences missed the bound in some seed, only for calls between shards. Such a call takes three commits. At each hop of each, a packet waited for the turn that was running,
+and then for the slices of the turn that handled it, because outputs leave when a turn ends.
+
+After a turn that used its whole foreground budget, a turn whose replication step has outputs now ends there. By itself, on six seeds:
+
+| Offence | Without | With |
+|---|---|---|
+| `expensive-deliveries` | 25 | 19 |
+| `hub-upgrade` | 38 | 34 |
+| `hub-termination` | 51 | 36 |
+| `spawn-tree` | 72 | 51 |
+| `termination` | 74 | 42 |
+| `flood` | 44 | 45 |
+| `blob-messages` | 26 | 33 |
+
+That version still proposed in the short turn, which gives inbox rows to messages that the next slice would have delivered without any. The final one does not.
+
+Its cost on real nodes is not settled. Seven alternating pairs of a saturated `bench hub`, with the first version in a development build, on 26 cores at a load near 100:
+21,700 calls/s with it (17,100 to 24,300) and 24,000 without (17,600 to 31,400), lower in five pairs. CPU time for each call was 28.8 against 28.2 µs.
+
+## What still fails
+
+No run of the last column had a refusal, an election or an unfinished offence. CI asserts three seeds of every offence except these:
+
+| Offence | Seeds that pass | Cause |
+|---|---|---|
+| `blob-writes-on-slow-links` | 4 of 12: all at 300 Mbit/s, none at 100 | Threads are idle. Each of a call's commits waits for the bulk data ahead of it on the link. |
+| `spawn-tree` | 1 of 12 | Calls between shards, while all four nodes are saturated with turns of about 4 ms. Not traced further. |
+| `large-transaction` | 8 of 12 | A delivery commits in one step: 45 ms for bystanders with 30,000 writes, and 151 ms with 120,000, a variation that was added after the table above. |
+
+With `--scale 8` and one seed, `hub-upgrade` and `shared-promise-upgrade` have 176,000 waiters and miss the bound too, at 46 and 43 ms. The other offences that CI asserts pass there.
+
+The scenarios have no session that waits instead of shedding load, no two offences at once, and no faults. They do not bound memory, or the pause of a component whose own `start` loops.

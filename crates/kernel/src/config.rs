@@ -34,7 +34,8 @@ pub struct KernelConfig {
     pub max_descendant_count: u64,
     /// A watch with a large outcome fails while its session's large results exceed this.
     pub session_quota_bytes: u64,
-    /// A client's commands are refused while its sessions in the shard store more than this.
+    /// A client's commands are refused while its sessions in the shard store more than this, or
+    /// than the disks allow.
     pub client_quota_bytes: u64,
     /// Most sessions of one client in the shard.
     pub max_client_session_count: u64,
@@ -82,7 +83,7 @@ impl Default for KernelConfig {
             storage_quota_bytes: 16 << 30,
             max_descendant_count: 65_536,
             session_quota_bytes: 256 << 20,
-            client_quota_bytes: 16 << 30,
+            client_quota_bytes: u64::MAX,
             max_client_session_count: 65_536,
             max_idle_timeout_s: 90 * 24 * 60 * 60,
             body_sharing: BodySharing::default(),

@@ -192,8 +192,8 @@ fn write_blobs(scenario: &mut Scenario) -> StageResult {
 }
 
 fn commit_large_transaction(scenario: &mut Scenario) -> StageResult {
-    let (count, byte_count) =
-        scenario.choose_value("entries", &[(30, 1_000_000), (3000, 5000), (30_000, 10)]);
+    let (count, byte_count) = scenario
+        .choose_value("entries", &[(30, 1_000_000), (3000, 5000), (30_000, 10), (120_000, 10)]);
     let offender = scenario.spawn_component(OFFENDER_SHARD).root;
     scenario.begin_offence();
     scenario.run_script(offender, vec![Repeat { count, script: vec![PutEntry { byte_count }] }])
