@@ -1,5 +1,7 @@
 # Backpressure from inner components
 
+[Credit](flows.md) has since replaced the quotas and pauses described here.
+
 ## Problem
 
 An overloaded `settlement` run had only 1,444 refusals while its latency reached two minutes. We sampled each shard's

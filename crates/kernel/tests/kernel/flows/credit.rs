@@ -91,6 +91,20 @@ fn stream_through_a_resolved_promise_to_a_suspended_component_stalls() {
 }
 
 #[test]
+fn stream_through_ever_new_promises_to_a_suspended_component_stalls() {
+    let mut client = Client::new(1);
+    let (producer, service) =
+        (spawn_producer(&mut client, 1).root, spawn_suspended_service(&mut client, 1));
+    client.call_method::<()>(producer, "pipeline", service.root);
+    client.run_for(Duration::from_secs(1));
+    let event_count = client.get_statistics(1).queued_event_count;
+    assert!(
+        (CREDIT_COUNT / 2..3 * CREDIT_COUNT).contains(&event_count),
+        "event_count={event_count}"
+    );
+}
+
+#[test]
 fn stream_to_an_unreachable_shard_stalls_alone_until_that_is_reachable() {
     let mut client = Client::new(2);
     let service = client.spawn_service(2);

@@ -58,6 +58,17 @@ fn run_producer(guest: &mut Guest, event: Event) -> GuestResult {
         }
         Event::Message { method, arguments, .. } => match method.as_str() {
             "produce" | "produce_elsewhere" => produce_messages(guest, from_value(&arguments))?,
+            "echo" => return Ok(Completion::Return(Value::from_slot(arguments.slots[0]))),
+            "pipeline" => {
+                let (target, method, reply) = (guest.root, "echo".into(), ReplyMode::Promise);
+                let call = Syscall::Send { target, method, arguments: arguments.clone(), reply };
+                let target = Slot(guest.obtain_name(call)?);
+                produce_messages(
+                    guest,
+                    Stream { target, delivery_count: 1, message_count: 100, message_bytes: 0 },
+                )?;
+                send_message(guest, root, "pipeline", arguments)?;
+            }
             "spawn" => {
                 let (spawner, module, child_count, stream): (Slot, ModuleHash, u64, Stream) =
                     from_value(&arguments);
@@ -88,7 +99,16 @@ fn run_producer(guest: &mut Guest, event: Event) -> GuestResult {
 
 fn register_producer(client: &mut Client) -> ModuleHash {
     let manifest = create_manifest(
-        &["produce", "produce_elsewhere", "spawn", "bounce", "set_timer", "take"],
+        &[
+            "produce",
+            "produce_elsewhere",
+            "spawn",
+            "bounce",
+            "set_timer",
+            "take",
+            "echo",
+            "pipeline",
+        ],
         &["fire"],
         1,
     );
