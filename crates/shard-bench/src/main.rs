@@ -18,6 +18,7 @@ static ALLOCATOR: vatwork_allocator::CachingAllocator = vatwork_allocator::Cachi
 enum Workload {
     Storm,
     Hub,
+    LargeHub,
     Call,
     Chain,
     References,
@@ -41,6 +42,7 @@ fn main() {
     match workload {
         Workload::Storm => workloads::measure_storms(run_count, scale),
         Workload::Hub => workloads::measure_calls(run_count, scale, 1, 1),
+        Workload::LargeHub => workloads::measure_large_hub(run_count, scale),
         Workload::Call => workloads::measure_calls(run_count, scale, 2000, 1),
         Workload::Chain => workloads::measure_calls(run_count, scale, 2000, 3),
         Workload::References => workloads::measure_references(run_count, scale),

@@ -20,10 +20,18 @@ const PERMITS_PER_ACCOUNT: u32 = 200;
 const CALL_COUNT: usize = 200_000;
 const CALLS_PER_ROUND: usize = 64;
 const PAYLOAD_BYTES: usize = 200;
+const ENTRY_COUNT: usize = 1_000_000;
+const ENTRIES_PER_CALL: usize = 1000;
 
 #[interface]
 trait Counter {
     fn add(&self, payload: String) -> Vec<(u32, u64, u32)>;
+}
+
+#[interface]
+trait Service {
+    fn add(&self, payload: String, sequence: Option<u32>) -> Vec<(u32, u64, u32)>;
+    fn append_entries(&self, count: u64);
 }
 
 #[data]
@@ -172,6 +180,24 @@ pub fn measure_calls(run_count: u64, scale: f64, chain_count: usize, chain_lengt
             let calls = (0..call_count).map(create_call);
             let results = cluster.run_calls(CALLS_PER_ROUND / chain_length, calls);
             assert!(results.iter().all(|receipts| receipts.len() == chain_length));
+        });
+    }
+}
+
+/// Calls the hub of `fan-in`, which updates a random one of a million entries each time.
+pub fn measure_large_hub(run_count: u64, scale: f64) {
+    let mut cluster = Cluster::start(1, 0);
+    let module = cluster.upload_module("bench_service");
+    let spawner: SpawnerRef = cluster.import_capability(Capability::Spawner);
+    let hub: ServiceRef =
+        cluster.run_call(spawner.spawn(module, &(), place_in(FIRST_SHARD.0))).root;
+    let append_entries = |_| hub.append_entries(ENTRIES_PER_CALL as u64);
+    cluster
+        .run_calls(1, (0..scale_count(ENTRY_COUNT / ENTRIES_PER_CALL, scale)).map(append_entries));
+    for _ in 0..run_count {
+        measure_cpu_time(&mut cluster, "message", CALL_COUNT as u64, |cluster| {
+            let create_call = |_| hub.add("x".repeat(PAYLOAD_BYTES), None);
+            cluster.run_calls(CALLS_PER_ROUND, (0..CALL_COUNT).map(create_call));
         });
     }
 }
