@@ -31,6 +31,24 @@ At scale 1, on a machine whose host was busy, the figure was 23, 50 and 33 ms wi
 quiet seconds varied as much. In one local run with a threshold of 12 ms, the worst second coincided with log syncs of 20 to 60 ms on all three nodes, and with no slow step of a thread;
 a compiler was using the same disk. **The cause is not known.** The next step is to log slow syncs in alternating runs on an idle machine.
 
+## The ablation on an idle machine
+
+`03f9dcb` with one part turned off at a time, in three alternating rounds with slow steps logged. The machine's host was busy during the first round.
+
+| | Bystanders' worst p99, ms | Trades' | Storm, s |
+|---|---|---|---|
+| `b6abed9` | 63; 18; 19 | 236; 90; 70 | 8.4; 7.0; 4.9 |
+| `03f9dcb` | 32; 22; 29 | 144; 104; 99 | 7.6; 6.3; 5.9 |
+| Without the scrub | 29; 93; 33 | 131; 228; 106 | 8.0; 6.2; 5.8 |
+| Without the log's end marker | 239; 16; 21 | 304; 89; 107 | 9.3; 5.5; 6.1 |
+| Without the compaction pacer | 21; 17; 18 | 109; 72; 78 | 5.3; 6.5; 5.8 |
+
+The scrub, our first suspect, is cleared. The marker is not, but its runs overlap the default's. Only the pacer's removal was better in every round, although version 1 has the pacer too, so it is not
+the regression's cause. A plausible reason for the gain is that reads search more files of level 0 while a compaction sleeps; we did not check that. Its gain on two cores was never shown
+([upgrade tail latency](upgrade-tail-latency.md)), so it is deleted.
+
+In most runs of every build, the slowest steps spent 10 to 50 ms of CPU time on their *inputs*, outside any slice's budget. That is the [scheduler's](scheduler.md) job.
+
 ## Real power loss
 
 Five two-core machines ran 0.1 under `call` at 2,000/s, lost power together, and started as 0.2 (`faaaec4`, a development build). Four more losses of all machines, two of one machine and

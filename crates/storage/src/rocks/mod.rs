@@ -1,6 +1,5 @@
 //! The production state store: one RocksDB database per node.
 
-mod compaction_pacer;
 mod database;
 pub(crate) mod failure;
 mod garbage;

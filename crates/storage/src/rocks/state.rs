@@ -28,7 +28,6 @@ use vatwork_types::{
 };
 
 use super::{
-    compaction_pacer::pace_compactions,
     database::{
         OpenError, OpenMode, build_common_options, convert_error, open_database, scan_rows,
         try_scan_rows,
@@ -199,7 +198,8 @@ fn build_options(sizes: StateOptions, cache: &Cache) -> Options {
     options.set_target_file_size_base(4 << 20);
     options.set_target_file_size_multiplier(2);
     options.set_max_bytes_for_level_base(sizes.memtable_bytes as u64);
-    pace_compactions(&mut options);
+    // One flush and one compaction at a time.
+    options.set_max_background_jobs(2);
     options.set_memtable_prefix_bloom_ratio(0.02);
     options.set_memtable_whole_key_filtering(true);
     // Level 0 is short-lived; the last element applies to every deeper level.
