@@ -70,3 +70,7 @@ Three nodes on one 32-core machine, with link-time optimisation, in alternating 
 
 **We accepted about 5% more CPU time for 31% less memory.** No change of throughput or latency shows. The short runs at peak used the same memory as before, 82 to 137 MB.
 The peak here is above the 262 MiB of the slower run, and the difference was not attributed. Pages that wait 10 s to be returned are a candidate.
+
+## The thread cache is gone
+
+Its 1 to 3% showed only in the microbenchmark, never in a cluster's throughput or latency, and it was 130 lines of `unsafe` code under every allocation. jemalloc now serves Rust directly.

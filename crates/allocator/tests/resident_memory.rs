@@ -7,7 +7,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use vatwork_allocator::CachingAllocator;
+use vatwork_allocator::Jemalloc;
 
 const BLOCK_LAYOUT: Layout = Layout::new::<[u64; 64]>();
 const TIMEOUT: Duration = Duration::from_secs(100);
@@ -34,7 +34,7 @@ fn fragment_heap(allocator: &dyn GlobalAlloc) {
 
 #[test]
 fn fragmented_memory_of_rust_and_of_malloc_returns_while_its_thread_is_idle() {
-    thread::spawn(|| fragment_heap(&CachingAllocator)).join().unwrap();
+    thread::spawn(|| fragment_heap(&Jemalloc)).join().unwrap();
     thread::spawn(|| fragment_heap(&System)).join().unwrap();
     let deadline = Instant::now() + TIMEOUT;
     while read_anonymous_mib() > 32 {

@@ -12,7 +12,7 @@ use clap::Parser;
 use vatwork_client::Error;
 
 #[global_allocator]
-static ALLOCATOR: vatwork_allocator::CachingAllocator = vatwork_allocator::CachingAllocator;
+static ALLOCATOR: vatwork_allocator::Jemalloc = vatwork_allocator::Jemalloc;
 
 /// Runs WebAssembly components on a replicated cluster and upgrades them in place.
 #[derive(Parser)]

@@ -23,7 +23,7 @@ use vatwork_types::{
 };
 
 #[global_allocator]
-static ALLOCATOR: vatwork_allocator::CachingAllocator = vatwork_allocator::CachingAllocator;
+static ALLOCATOR: vatwork_allocator::Jemalloc = vatwork_allocator::Jemalloc;
 
 const RUN_DURATION: Duration = Duration::from_secs(5);
 

@@ -15,7 +15,7 @@ use vatwork_kernel::KernelConfig;
 use vatwork_types::session::SessionOperation;
 
 #[global_allocator]
-static ALLOCATOR: vatwork_allocator::CachingAllocator = vatwork_allocator::CachingAllocator;
+static ALLOCATOR: vatwork_allocator::Jemalloc = vatwork_allocator::Jemalloc;
 
 fn main() {
     let benchmarks: [(&str, fn()); 4] = [

@@ -12,7 +12,7 @@ use rustix::time::ClockId;
 use crate::{cluster::Cluster, node::read_cpu_time};
 
 #[global_allocator]
-static ALLOCATOR: vatwork_allocator::CachingAllocator = vatwork_allocator::CachingAllocator;
+static ALLOCATOR: vatwork_allocator::Jemalloc = vatwork_allocator::Jemalloc;
 
 #[derive(Clone, Copy, ValueEnum)]
 enum Workload {

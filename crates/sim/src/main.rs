@@ -19,7 +19,7 @@ use vatwork_sim::{
 };
 
 #[global_allocator]
-static ALLOCATOR: vatwork_allocator::CachingAllocator = vatwork_allocator::CachingAllocator;
+static ALLOCATOR: vatwork_allocator::Jemalloc = vatwork_allocator::Jemalloc;
 
 const MAX_SUMMARY_CHARACTERS: usize = 200;
 
