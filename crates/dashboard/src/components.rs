@@ -64,6 +64,8 @@ enum Order {
     /// Named components, then labelled ones, then the rest.
     #[default]
     Name,
+    Load,
+    Failures,
     Queue,
     Traps,
     DeadLetters,
@@ -76,6 +78,8 @@ impl Order {
         match self {
             Self::Name if row.name.is_some() => 2,
             Self::Name => (!row.summary.labels.is_empty()).into(),
+            Self::Load => row.summary.activity.recent_cpu_us_per_s,
+            Self::Failures => row.summary.activity.failure_count,
             Self::Queue => row.summary.queued_event_count,
             Self::Traps => row.summary.trap_count,
             Self::DeadLetters => row.summary.dead_letter_count,

@@ -75,6 +75,17 @@ describe("the dashboard", () => {
     await waitForText(page.getByRole("alert"), "component=c1.99.99 does not exist");
   });
 
+  test("names the component with the most failures, and shows its activity", async () => {
+    await cluster.run("deploy", "zulu", "counter_v1.wasm");
+    await cluster.call("zulu", "increment", { amount: 1 });
+    await assert.rejects(cluster.run("call", "zulu", "increment", `{"amount":${2n ** 64n - 1n}}`), /overflow/);
+    await openPage("#/components");
+    await page.getByLabel("Order").selectOption("Most failures");
+    await page.locator("tbody tr:first-child").getByRole("link", { name: "zulu" }).click();
+    await waitForText(page, /^Deliveries in \d/);
+    await waitForText(page, "CPU time");
+  });
+
   test("keeps labels, log records and reasons as text", async () => {
     await cluster.call("probe", "run", { actions: [{ Log: MARKUP }] });
     await cluster.call("probe", "run", { actions: [MARKUP] }, "--one-way");

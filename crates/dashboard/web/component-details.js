@@ -2,7 +2,7 @@
 
 /** @import { ComponentDescription, Method, View } from "./types.js" */
 
-import { createLabels, splitStatus } from "./component-list.js";
+import { createLabels, formatLoad, splitStatus } from "./component-list.js";
 import {
   createBadge,
   createBlock,
@@ -30,6 +30,10 @@ function createHeading({ name, details: { summary, manifest } }) {
 /** @param {ComponentDescription} description */
 function createFigures({ details: { summary, tables } }) {
   return createTiles([
+    [`Deliveries in ${formatDuration(summary.activity.measured_ms * 1000)}`, formatCount(summary.activity.delivery_count)],
+    ["Failures", formatCount(summary.activity.failure_count)],
+    ["CPU time", formatDuration(summary.activity.cpu_us)],
+    ["Load", formatLoad(summary)],
     ["Queued events", formatCount(summary.queued_event_count)],
     ["Traps", formatCount(summary.trap_count)],
     ["Dead letters", formatCount(summary.dead_letter_count), summary.dead_letter_count > 0 ? "bad" : ""],

@@ -11,10 +11,12 @@ import {
   createTable,
   updateChildren,
 } from "./dom.js";
-import { formatCount } from "./format.js";
+import { formatCount, formatDuration, formatQuantity } from "./format.js";
 
 const ORDERS = {
   name: "By name",
+  load: "Highest load",
+  failures: "Most failures",
   queue: "Longest queue",
   traps: "Most traps",
   dead_letters: "Most dead letters",
@@ -47,6 +49,11 @@ export function createLabels({ labels }) {
   return Object.entries(labels).map(([key, value]) => createSpan("label", `${key}=${value}`));
 }
 
+/** @param {ComponentSummary} summary */
+export function formatLoad({ activity }) {
+  return formatQuantity(activity.recent_cpu_us_per_s, 1e4, "%");
+}
+
 /** @param {SearchResult} result */
 function describeResult({ components, match_count, total_count, unavailable_shards, age_ms }) {
   const notes = [`${formatCount(match_count)} of ${formatCount(total_count)} components`];
@@ -68,6 +75,10 @@ function createResultTable({ components }) {
     ["Labels", "text", createLabels],
     ["Module", "code", (row) => row.module.slice(0, 12)],
     ["Incarnation", "number", (row) => formatCount(row.incarnation)],
+    ["Deliveries", "number", (row) => formatCount(row.activity.delivery_count)],
+    ["Failures", "number", (row) => formatCount(row.activity.failure_count)],
+    ["CPU time", "number", (row) => formatDuration(row.activity.cpu_us)],
+    ["Load", "number", formatLoad],
     ["Queued", "number", (row) => formatCount(row.queued_event_count)],
     ["Traps", "number", (row) => formatCount(row.trap_count)],
     ["Dead letters", "number", (row) => formatCount(row.dead_letter_count)],

@@ -70,6 +70,13 @@ export interface ComponentSummary {
   dead_letter_count: number;
   pending_rejection_count: number;
   pending_cleanup_count: number;
+  activity: {
+    measured_ms: number;
+    delivery_count: number;
+    failure_count: number;
+    cpu_us: number;
+    recent_cpu_us_per_s: number;
+  };
 }
 
 export interface SearchResult {

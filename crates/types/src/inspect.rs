@@ -178,6 +178,24 @@ pub struct ComponentSummary {
     /// From the root of its spawn tree on, as far as they are recorded.
     #[serde(default)]
     pub ancestors: Vec<ComponentId>,
+    #[serde(default)]
+    pub activity: ComponentActivity,
+}
+
+/// What a component has done, over all incarnations, since its shard's leader took over. The counts
+/// of a terminated component are 0.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ComponentActivity {
+    /// How long ago the leader took over.
+    pub measured_ms: u64,
+    /// Deliveries to methods and handlers.
+    pub delivery_count: u64,
+    /// Of `delivery_count`, those that returned an error or trapped.
+    pub failure_count: u64,
+    /// The time of the shard's thread for its deliveries, and for the background work that it caused.
+    pub cpu_us: u64,
+    /// The rate of `cpu_us` in the last 5 to 10 s.
+    pub recent_cpu_us_per_s: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -6,10 +6,11 @@ use serde::Serialize;
 use vatwork_abi::{Durability, Manifest};
 use vatwork_client::collect_pages;
 use vatwork_types::inspect::{
-    AwaitedPromise, ComponentDetails, DecidedPromise, UpgradeRecord, WatcherSummary,
+    AwaitedPromise, ComponentActivity, ComponentDetails, DecidedPromise, UpgradeRecord,
+    WatcherSummary,
 };
 
-use super::list::{format_labels, split_status};
+use super::list::{format_cpu_time, format_labels, format_load, split_status};
 use crate::{
     connection::ComponentOptions,
     output::{Text, format_list, format_time},
@@ -46,6 +47,7 @@ pub fn run(Arguments { target, limit }: Arguments) -> Result<()> {
         let report = Report { details, decided_promises, watchers };
         target.output.print_report(&report, |text| {
             describe_identity(text, &report.details);
+            describe_activity(text, &report.details.summary.activity);
             describe_sizes(text, &report.details);
             describe_interface(text, &report.details.manifest);
             describe_history(text, &report.details.history);
@@ -73,6 +75,15 @@ fn describe_identity(
     if !summary.labels.is_empty() {
         text.add_row(&[&"Labels", &format_labels(summary)]);
     }
+}
+
+fn describe_activity(text: &mut Text, activity: &ComponentActivity) {
+    text.add_line("");
+    text.add_row(&[&"Measured for", &format_args!("{}s", activity.measured_ms / 1000)]);
+    text.add_row(&[&"Deliveries", &activity.delivery_count]);
+    text.add_row(&[&"Failures", &activity.failure_count]);
+    text.add_row(&[&"CPU time", &format_cpu_time(activity)]);
+    text.add_row(&[&"Load", &format_load(activity)]);
 }
 
 fn describe_sizes(

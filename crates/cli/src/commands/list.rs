@@ -1,8 +1,10 @@
 //! `vatwork list`
 
+use std::cmp::Reverse;
+
 use anyhow::Result;
 use serde::Serialize;
-use vatwork_types::inspect::{ComponentStatus, ComponentSummary};
+use vatwork_types::inspect::{ComponentActivity, ComponentStatus, ComponentSummary};
 
 use crate::{
     connection::{ConnectionOptions, resolve_component},
@@ -24,6 +26,9 @@ pub struct Arguments {
     /// Include terminated components
     #[arg(long)]
     all: bool,
+    /// List the components with the highest recent load first
+    #[arg(long)]
+    busiest: bool,
     #[command(flatten)]
     output: OutputOptions,
     #[command(flatten)]
@@ -45,6 +50,9 @@ pub fn run(arguments: Arguments) -> Result<()> {
             let tree = resolve_component(operator, name).await?;
             summaries
                 .retain(|summary| summary.component == tree || summary.ancestors.contains(&tree));
+        }
+        if arguments.busiest {
+            summaries.sort_by_key(|summary| Reverse(summary.activity.recent_cpu_us_per_s));
         }
         let rows: Vec<_> = summaries
             .into_iter()
@@ -76,6 +84,10 @@ fn describe_components(text: &mut Text, rows: &[ComponentRow]) {
         "STATUS",
         "INCARNATION",
         "MODULE",
+        "DELIVERIES",
+        "FAILURES",
+        "CPU",
+        "LOAD",
         "QUEUED",
         "TRAPS",
         "DEAD LETTERS",
@@ -89,6 +101,10 @@ fn describe_components(text: &mut Text, rows: &[ComponentRow]) {
             &split_status(&summary.status).0,
             &summary.incarnation,
             &format_args!("{:.12}", summary.module),
+            &summary.activity.delivery_count,
+            &summary.activity.failure_count,
+            &format_cpu_time(&summary.activity),
+            &format_load(&summary.activity),
             &summary.queued_event_count,
             &summary.trap_count,
             &summary.dead_letter_count,
@@ -105,6 +121,15 @@ pub fn split_status(status: &ComponentStatus) -> (&'static str, Option<&str>) {
         ComponentStatus::Suspended { reason } => ("suspended", Some(reason)),
         ComponentStatus::Terminated { reason } => ("terminated", Some(reason)),
     }
+}
+
+pub fn format_cpu_time(activity: &ComponentActivity) -> String {
+    format!("{:.3}s", activity.cpu_us as f64 / 1e6)
+}
+
+/// The recent share of one thread.
+pub fn format_load(activity: &ComponentActivity) -> String {
+    format!("{:.1}%", activity.recent_cpu_us_per_s as f64 / 1e4)
 }
 
 pub fn format_labels(summary: &ComponentSummary) -> String {

@@ -41,6 +41,30 @@ fn name_is_reusable_only_after_termination() {
 }
 
 #[test]
+fn deliveries_failures_and_cpu_time_are_counted_for_each_component() {
+    let cluster = TestCluster::start(1);
+    cluster.run("deploy idle counter_v1.wasm");
+    cluster.run("deploy busy counter_v1.wasm");
+    cluster.run(r#"call busy increment {"amount":1}"#);
+    cluster
+        .assert_failure(&format!(r#"call busy increment {{"amount":{}}}"#, u64::MAX), "overflow");
+    cluster.run("upgrade busy counter_v2.wasm");
+    cluster.run("call busy get");
+
+    let rows = cluster.run_json("list --busiest");
+    for (index, name, delivery_count, failure_count) in [(0, "busy", 3, 1), (1, "idle", 0, 0)] {
+        let activity = &rows[index]["activity"];
+        assert_eq!(activity["cpu_us"] != 0, name == "busy", "{activity}");
+        assert_eq!(
+            json!([rows[index]["name"], activity["delivery_count"], activity["failure_count"]]),
+            json!([name, delivery_count, failure_count])
+        );
+    }
+    let words = Vec::from_iter(cluster.run("inspect busy").split_whitespace().map(str::to_owned));
+    assert_contains(&words.join(" "), "Deliveries 3 Failures 1 CPU time");
+}
+
+#[test]
 fn bad_input_fails_with_its_cause_and_loses_nothing() {
     let cluster = TestCluster::start(1);
     cluster.run("deploy counter counter_v1.wasm");

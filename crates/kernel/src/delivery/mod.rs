@@ -260,6 +260,7 @@ impl Kernel {
             }
             _ => self.statistics.notification_count += 1,
         }
+        self.activity.record_delivery(component, result.is_err());
         let rejection = match result {
             Ok(transaction) => {
                 let event = self.pop_event(component, lane);

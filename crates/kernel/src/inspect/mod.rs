@@ -1,5 +1,6 @@
 //! Answers operators' queries. Each answer reads one bounded page.
 
+pub mod activity;
 mod dead_letter;
 mod queue_heads;
 mod trace;
@@ -151,6 +152,7 @@ impl Kernel {
             dead_letter_count: usage.dead_letter_count,
             pending_rejection_count,
             pending_cleanup_count,
+            activity: self.activity.get_activity(holder, self.now.monotonic),
         })
     }
 

@@ -27,6 +27,7 @@ use crate::{
     },
     forced_recovery::ForcedRecovery,
     identity::HolderId,
+    inspect::activity::ActivityMeter,
     lifecycle::{
         modules::Modules, restore_hooks::RestoreHookScan, spawn::ShardDirectory, sweeper::Sweeper,
     },
@@ -74,6 +75,7 @@ pub struct Kernel {
     pub(crate) trees: Trees,
     pub(crate) garbage: GarbageQueue,
     pub(crate) statistics: ShardStatistics,
+    pub(crate) activity: ActivityMeter,
     /// A component that was just upgraded, and when its pause began. The next clock reading ends it.
     pub(crate) unmeasured_pause: Option<(HolderId, MonotonicTime)>,
 
@@ -148,6 +150,7 @@ impl Kernel {
             sweeper: Sweeper::default(),
             trees: Trees::default(),
             statistics: ShardStatistics::default(),
+            activity: ActivityMeter::new(now.monotonic),
             unmeasured_pause: None,
             batch_number: 1,
             outputs: Vec::new(),

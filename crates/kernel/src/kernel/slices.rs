@@ -54,7 +54,7 @@ impl Kernel {
             let start = std::mem::replace(&mut totals, self.read_usage());
             let usage = totals - start;
             self.is_commit_due |= self.scheduler.end_step(step, state, usage, self.batch_number);
-            self.record_step_usage(task, usage);
+            self.activity.add_cpu_time(task.owner, usage.time_ns, self.now.monotonic);
             let cost = Duration::from_nanos(usage.get_cost_ns().max(MIN_STEP_COST_NS));
             match task.class {
                 WorkClass::Foreground => report.foreground_cost += cost,

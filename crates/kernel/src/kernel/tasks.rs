@@ -57,7 +57,4 @@ impl Kernel {
             TaskKind::TreeScan => self.run_tree_scan_step(),
         }
     }
-
-    /// Receives the usage of every step, which includes the work that the step set off at once.
-    pub(super) fn record_step_usage(&mut self, _task: Task, _usage: ResourceUsage) {}
 }

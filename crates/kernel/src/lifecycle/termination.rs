@@ -31,6 +31,7 @@ impl Kernel {
         self.store.delete(StampsKey(component));
         self.prune_modules(component);
         self.remove_restore_hook(component);
+        self.activity.remove_component(component);
         self.sweep_holder(component);
     }
 

@@ -1,0 +1,119 @@
+//! Counts each live component's deliveries, failures and CPU time. The counts are volatile, because
+//! storing them would add a write to each delivery.
+
+use rustc_hash::FxHashMap;
+use vatwork_types::{MonotonicTime, inspect::ComponentActivity};
+
+use crate::identity::HolderId;
+
+/// The recent load covers the current period and the one before it.
+const PERIOD_US: u64 = 5_000_000;
+
+#[derive(Default)]
+struct Counters {
+    delivery_count: u64,
+    failure_count: u64,
+    cpu_ns: u64,
+    period: u64,
+    /// The CPU time in `period - 1` and in `period`.
+    period_cpu_ns: [u64; 2],
+}
+
+impl Counters {
+    fn get_period_cpu_ns(&self, period: u64) -> [u64; 2] {
+        match period - self.period {
+            0 => self.period_cpu_ns,
+            1 => [self.period_cpu_ns[1], 0],
+            _ => [0, 0],
+        }
+    }
+}
+
+pub struct ActivityMeter {
+    start_time: MonotonicTime,
+    components: FxHashMap<HolderId, Counters>,
+}
+
+impl ActivityMeter {
+    pub fn new(start_time: MonotonicTime) -> Self {
+        Self { start_time, components: FxHashMap::default() }
+    }
+
+    pub fn record_delivery(&mut self, component: HolderId, is_failure: bool) {
+        let counters = self.components.entry(component).or_default();
+        counters.delivery_count += 1;
+        counters.failure_count += u64::from(is_failure);
+    }
+
+    /// Does nothing before the first delivery to `owner`, or after [`Self::remove_component`].
+    pub fn add_cpu_time(&mut self, owner: HolderId, cpu_ns: u64, now: MonotonicTime) {
+        let period = self.get_elapsed_us(now) / PERIOD_US;
+        if let Some(counters) = self.components.get_mut(&owner) {
+            let [previous_ns, current_ns] = counters.get_period_cpu_ns(period);
+            (counters.period, counters.period_cpu_ns) =
+                (period, [previous_ns, current_ns + cpu_ns]);
+            counters.cpu_ns += cpu_ns;
+        }
+    }
+
+    pub fn remove_component(&mut self, component: HolderId) {
+        self.components.remove(&component);
+    }
+
+    pub fn get_activity(&self, component: HolderId, now: MonotonicTime) -> ComponentActivity {
+        let (elapsed_us, idle) = (self.get_elapsed_us(now), Counters::default());
+        let counters = self.components.get(&component).unwrap_or(&idle);
+        let recent_cpu_ns: u64 = counters.get_period_cpu_ns(elapsed_us / PERIOD_US).iter().sum();
+        let recent_us = elapsed_us.min(PERIOD_US + elapsed_us % PERIOD_US);
+        ComponentActivity {
+            measured_ms: elapsed_us / 1000,
+            delivery_count: counters.delivery_count,
+            failure_count: counters.failure_count,
+            cpu_us: counters.cpu_ns / 1000,
+            recent_cpu_us_per_s: recent_cpu_ns * 1000 / recent_us.max(1),
+        }
+    }
+
+    fn get_elapsed_us(&self, now: MonotonicTime) -> u64 {
+        now.duration_since(self.start_time).as_micros() as u64
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const COMPONENT: HolderId = HolderId { counter: 7, ..HolderId::KERNEL };
+
+    fn get_time(second: u64) -> MonotonicTime {
+        MonotonicTime((1000 + second) * 1_000_000)
+    }
+
+    #[test]
+    fn recent_load_follows_the_cpu_time_and_the_totals_remain() {
+        let mut meter = ActivityMeter::new(get_time(0));
+        for second in 0..22 {
+            meter.record_delivery(COMPONENT, second % 2 == 0);
+            meter.add_cpu_time(COMPONENT, 250_000_000, get_time(second));
+            let activity = meter.get_activity(COMPONENT, get_time(second + 1));
+            assert_eq!(activity.recent_cpu_us_per_s, 250_000, "second={second}");
+        }
+        let expected = ComponentActivity {
+            measured_ms: 32_000,
+            delivery_count: 22,
+            failure_count: 11,
+            cpu_us: 5_500_000,
+            recent_cpu_us_per_s: 0,
+        };
+        assert_eq!(meter.get_activity(COMPONENT, get_time(32)), expected);
+    }
+
+    #[test]
+    fn cleanup_of_a_removed_component_creates_no_counters() {
+        let mut meter = ActivityMeter::new(get_time(0));
+        meter.record_delivery(COMPONENT, false);
+        meter.remove_component(COMPONENT);
+        meter.add_cpu_time(COMPONENT, 1000, get_time(1));
+        assert!(meter.components.is_empty());
+    }
+}
