@@ -151,17 +151,14 @@ impl Kernel {
         self.apply_segment(peer, items, None);
     }
 
-    /// Applies one segment. The next waits for the events of this one that have joined an inbox.
     pub(crate) fn run_deferred_segment_step(&mut self, owner: HolderId) -> TaskState {
-        let event_count = self.scheduler.get_total_queue_length();
-        while let Some(peer) = pop_element(&mut self.deferred.turns, owner)
-            && !self.apply_deferred_segment(peer, Some(owner))
-        {}
-        self.run_settlements(STEP_TIME_NS);
-        match self.deferred.turns.contains_key(&owner) {
-            true if self.scheduler.get_total_queue_length() > event_count => TaskState::AfterOthers,
-            has_turns => TaskState::from_readiness(has_turns),
-        }
+        self.run_feeder_step(|kernel| {
+            while let Some(peer) = pop_element(&mut kernel.deferred.turns, owner)
+                && !kernel.apply_deferred_segment(peer, Some(owner))
+            {}
+            kernel.run_settlements(STEP_TIME_NS);
+            TaskState::from_readiness(kernel.deferred.turns.contains_key(&owner))
+        })
     }
 
     /// Applies the oldest deferred segment of `peer`. Returns false if it has none.

@@ -2,6 +2,7 @@
 
 pub mod admin;
 mod compatibility;
+mod feeders;
 mod migration;
 pub mod module_rows;
 pub mod modules;

@@ -128,6 +128,25 @@ impl Kernel {
         incarnation: Incarnation,
         job: &mut Sweep,
     ) -> (usize, TaskState) {
+        let window = self.sweeper.windows.get(&component).filter(|window| window.is_full);
+        if window.and_then(|window| window.resolvers.keys().next()) != Some(&self.shard) {
+            return self.advance_rejections(component, incarnation, job);
+        }
+        let mut rejected_count = 0;
+        let state = self.run_feeder_step(|kernel| {
+            let state;
+            (rejected_count, state) = kernel.advance_rejections(component, incarnation, job);
+            state
+        });
+        (rejected_count, state)
+    }
+
+    fn advance_rejections(
+        &mut self,
+        component: HolderId,
+        incarnation: Incarnation,
+        job: &mut Sweep,
+    ) -> (usize, TaskState) {
         // A termination causes no retries.
         let is_paced = incarnation != WHOLE_HOLDER;
         if is_paced && let Err(recount_time) = self.get_rejection_credit(component) {
@@ -137,9 +156,11 @@ impl Kernel {
         let mut window = window.unwrap_or_else(|| RejectionWindow::new(job));
         if !window.is_full {
             window.read_page(&mut self.store, job, incarnation);
+            self.sweeper.windows.insert(component, window);
+            return (0, TaskState::Ready);
         }
         let limit = self.config.sweep_step_row_count.min(REJECTION_PAGE_LENGTH as usize);
-        let resolvers = if window.is_full { window.pop_resolvers(limit) } else { Vec::new() };
+        let resolvers = window.pop_resolvers(limit);
         match (&mut job.rejection_cursor, resolvers.last()) {
             (Some(cursor), Some((name, held))) => {
                 cursor.window_end.clone_from(&window.unread.start);

@@ -8,6 +8,7 @@
 use rustc_hash::FxHashMap;
 use vatwork_types::MonotonicTime;
 
+use super::feeders::FeederGate;
 use crate::{
     Kernel,
     identity::HolderId,
@@ -45,9 +46,12 @@ impl RetryWindow {
     }
 }
 
-/// The windows of the components that have recently sent rejections.
 #[derive(Default)]
-pub struct RetryWindows(FxHashMap<HolderId, RetryWindow>);
+pub struct RetryWindows {
+    /// Of the components that have recently sent rejections.
+    windows: FxHashMap<HolderId, RetryWindow>,
+    pub(super) feeder_gate: FeederGate,
+}
 
 impl Kernel {
     /// Returns how many promises `component` can reject, or else when to ask again. Served retries
@@ -56,7 +60,7 @@ impl Kernel {
         &mut self,
         component: HolderId,
     ) -> Result<u64, MonotonicTime> {
-        let (RetryWindows(windows), now) = (&mut self.sweeper.retry_windows, self.now.monotonic);
+        let (windows, now) = (&mut self.sweeper.retry_windows.windows, self.now.monotonic);
         if !windows.contains_key(&component) {
             windows.retain(|_, window| now < window.recount_time + RETRY_RECOUNT_INTERVAL);
         }
@@ -70,12 +74,18 @@ impl Kernel {
 
     /// Call it after [`Self::get_rejection_credit`].
     pub(crate) fn record_rejections(&mut self, component: HolderId, rejection_count: u64) {
-        let window = self.sweeper.retry_windows.0.get_mut(&component);
+        let window = self.sweeper.retry_windows.windows.get_mut(&component);
         window.expect("credit was granted").used_count += rejection_count;
     }
 
     pub(crate) fn record_served_retry(&mut self, component: HolderId) {
-        if self.sweeper.retry_windows.0.get_mut(&component).is_some_and(RetryWindow::free_slot) {
+        if self
+            .sweeper
+            .retry_windows
+            .windows
+            .get_mut(&component)
+            .is_some_and(RetryWindow::free_slot)
+        {
             for kind in [TaskKind::Sweep, TaskKind::FanOut] {
                 self.wake_task(Task::new(kind, component, WorkClass::Retry));
             }

@@ -111,10 +111,7 @@ impl Kernel {
         let index = self.settlements.next_index;
         self.settlements.next_index += 1;
         let origin = self.settlements.running_origin.unwrap_or(index);
-        // An upgrade's rejections have no order with timers or proofs until they reach an inbox.
-        if find_upgraded_component(self.store.get_promise(promise)).is_none() {
-            self.raise_settlement_barrier(promise, origin);
-        }
+        self.raise_settlement_barrier(promise, origin);
         self.track_forwarding(promise);
         let settlement = Settlement { promise, index, origin, prefetched_end: 0 };
         self.push_settlement(get_first_turn_task(owner), settlement);
@@ -183,6 +180,13 @@ impl Kernel {
     }
 
     pub(crate) fn run_fan_out_step(&mut self, task: Task) -> TaskState {
+        match task.class {
+            WorkClass::Retry => self.run_feeder_step(|kernel| kernel.advance_fan_out(task)),
+            _ => self.advance_fan_out(task),
+        }
+    }
+
+    fn advance_fan_out(&mut self, task: Task) -> TaskState {
         let Some(first) = self.settlements.queues.get(&task).and_then(VecDeque::front) else {
             return TaskState::Idle;
         };
@@ -207,11 +211,7 @@ impl Kernel {
         if is_paced {
             self.record_rejections(task.owner, served_count);
         }
-        match self.settlements.queues.contains_key(&task) {
-            // The notifications are then delivered before a commit has to store them.
-            true if task.class == WorkClass::Retry && !is_paced => TaskState::AfterOthers,
-            has_queue => TaskState::from_readiness(has_queue),
-        }
+        TaskState::from_readiness(self.settlements.queues.contains_key(&task))
     }
 
     fn end_turn(&mut self, task: Task, settlement: Settlement, has_more: bool) {

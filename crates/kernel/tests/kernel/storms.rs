@@ -276,6 +276,23 @@ fn unserved_retries_stay_within_the_window_and_are_not_stored() {
 }
 
 #[test]
+fn rejections_are_queued_no_faster_than_a_shard_with_short_slices_delivers_them() {
+    for (wait, shard) in [(Wait::Hold, 3), (Wait::Share, 3), (Wait::Hold, HUB_SHARD)] {
+        let mut storm = Storm::new();
+        storm.add_waiters(shard, Subscription { hub: storm.hub.root, wait, retries: false }, 4000);
+        storm.client.run_until_idle();
+        storm.client.get_shard(shard).slice_budget.background = Duration::from_micros(100);
+        let notification_count = storm.client.get_statistics(shard).notification_count + 4000;
+        storm.upgrade_hub();
+        storm.client.run_until(|cluster| {
+            let statistics = cluster.get_statistics(shard);
+            assert!(statistics.queued_event_count <= 256, "wait={wait:?} {statistics:?}");
+            statistics.notification_count == notification_count
+        });
+    }
+}
+
+#[test]
 fn retries_that_yield_or_trap_as_they_arrive_are_each_delivered_once() {
     let mut client = Client::new(2);
     let manifest = create_manifest(&["subscribe"], &[], 1);
@@ -391,6 +408,8 @@ fn fan_out_delays_no_other_settlement_timer_or_termination() {
             true => storm.upgrade_hub(),
             false => storm.client.call_method(storm.hub.root, "resolve", ()),
         }
+        let sent_count = storm.client.get_statistics(HUB_SHARD).outbox_row_count;
+        assert!(sent_count < WAITER_COUNT / 10, "sent_count={sent_count}");
         let count_local_notifications =
             |storm: &Storm| storm.client.get_statistics(HUB_SHARD).notification_count;
 
