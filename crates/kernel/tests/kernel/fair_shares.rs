@@ -3,7 +3,10 @@
 use std::time::Duration;
 
 use vatwork_abi::{codec::Slot, *};
-use vatwork_types::state_machine::{LeaderStateMachine, SliceBudget};
+use vatwork_types::{
+    ShardId,
+    state_machine::{LeaderStateMachine, SliceBudget},
+};
 
 use crate::{channels::read_log, support::*};
 
@@ -157,4 +160,28 @@ fn dropped_collection_of_many_names_is_freed_in_short_steps() {
     }
     client.run_until_idle();
     assert_eq!(client.inspect_owner(root).tables.import_count, 0);
+}
+
+#[test]
+fn burst_of_frames_from_many_shards_is_applied_over_several_slices() {
+    let mut client = Client::new(13);
+    let target = client.spawn_service(1).root;
+    let senders = Vec::from_iter((2..=13).map(|shard| client.spawn_service(shard).root));
+    client.broken_links.extend((2..=13).map(|shard| (shard, 1)));
+    senders.into_iter().for_each(|sender| {
+        client.submit_command(create_call(sender, "flood", (target, 300)));
+    });
+    client.run_for(Duration::from_millis(20));
+    client.broken_links.clear();
+    let (now, initial_count) = (client.now, client.get_statistics(1).message_count);
+    for shard in 2..=13 {
+        client.get_shard(shard).kernel.handle_route_reset(now, ShardId(1));
+        client.run_slice(shard);
+        while client.commit_batch(shard) {}
+    }
+    std::mem::take(&mut client.frames).into_iter().for_each(|frame| client.deliver_frame(frame));
+    let queued_count = client.get_statistics(1).queued_event_count;
+    assert!((1..=1800).contains(&queued_count), "queued_count={queued_count}");
+    client.run_until_idle();
+    assert_eq!(client.get_statistics(1).message_count - initial_count, 12 * 300);
 }
