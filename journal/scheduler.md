@@ -2,8 +2,8 @@
 
 ## The problem
 
-A turn of a component was one delivery, whatever it cost. So a component with deliveries of 0.5 ms took 99% of a shard from one with deliveries of 5 µs.
-Nine other kinds of work each had a budget of their own in every slice. Three lengths of slice, two backlog flags, a short turn and two counts of full slices
+A turn of a component was one delivery, whatever it cost. So a component with deliveries of 0.5 ms left about 1% of a shard to one with deliveries of 5 µs.
+Every other kind of work was polled in each slice, most with a budget of its own. Three lengths of slice, two backlog flags, a short turn and two counts of full slices
 connected the kernel to its worker, and none of them knew about bytes. They had bought [real latency](upgrade-tail-latency.md) and [throughput](row-pipeline.md).
 
 ## Design
@@ -24,7 +24,18 @@ Stall detection no longer numbers rounds. It samples the longest wait of a foreg
 
 Each row disables one element, or compares with the code before it. Times are simulated. The tests are in `crates/kernel/tests/kernel/fair_shares.rs`.
 
-ABLATION
+| Element | Measure | With | Without |
+|---|---|---|---|
+| Charging time instead of turns | A cheap component's share beside an expensive one | 40 to 65% (the test's bounds) | 9% |
+| | Rounds to deliver 2,000 cheap messages beside another sender's expensive ones | 34 | 223 |
+| | Slowest bystander in `expensive-deliveries`; `termination`, two seeds, ms | 23, 21; 74, 47 | 509, 23; 416, 197 |
+| Write windows | Writes of 100 KB that precede a bystander's commit while none commits | At most 10 | All 400 |
+| | Slowest bystander in `blob-writes`, ms | 23, 22 | 29, 29 |
+| Timers in their components' tasks | Another's 20,000 earlier timers that fire first | Under 15,000 | All |
+| Pages of garbage end on time | Longest slice, for 64 rows of 100 names, ms | Under 4 | 30 |
+| Queued frames | Messages applied in one burst from 12 shards | 1,500 | All 3,600 |
+
+Queued frames changed no figure of six isolation offences, which have too few shards for such a burst. Holding background batches, and freeing garbage from memory, were not measured alone.
 
 `vatwork bench settlement --scale 0.3 --rate 10000 --duration 5`, on three local nodes on tmpfs, beside builds that kept the machine's load at 30 to 40. Figures are the worst 1-second p99 in ms.
 The later builds also have flows, shared values and batched frames, so **the gain is not the scheduler's alone**.
@@ -33,7 +44,9 @@ The later builds also have flows, shared values and batched frames, so **the gai
 |---|---|---|---|---|---|
 | `03f9dcb` | 30; 24 | 29; 29 | 82; 55 | 1.14; 1.09 | 6.1; 5.9 |
 | `2e05356`, with the old sweeper | 18; 7 | 16; 8 | 56; 22 | 1.41; 1.21 | 6.2; 6.0 |
-FINAL
+
+At `d570b96`, the load was 70 to 90, and no latency meant anything. The clean-up took 10.0 and 6.5 s, against 14.1 and 28.9 s.
+
 `vatwork-shard-bench` at `57cf3df` against `03f9dcb`, in µs a message over four runs: `call` 12.2-12.9 against 10.5-13.7, `hub` 7.9-8.3 against 7.7-7.9, and `chain` 32-39 against 34-40.
 So the scheduler costs about 0.3 µs a step, which only `hub` resolves.
 
@@ -56,9 +69,10 @@ But a turn has a cost that the simulator omits. `bench call --concurrency 1000`,
 | 3,000 + 1,000 | 56, 44, 37 | 44 |
 | **1,500 + 500** | 32, 28, 26, 35, 43, 43, 42, 36 | 36 |
 | 750 + 250 | 31, 21, 34 | 31 |
+| `d570b96`, with the new admission; `03f9dcb` in alternation | 42, 41, 36, 43; 50, 51, 43, 43 | 42; 46 |
 
-One build varies by ±25% there, and the last three also lack the saturation mode, which halved the pipeline depth. Still, shorter turns wrote more entries in every run, and
-**peak throughput on a single shared core is probably 15% below the old**. The old turn was up to 3 ms. 1.5 ms is a compromise, and deserves a measurement on real machines.
+One build varies by ±25% there, and the builds after `57cf3df` also lack the saturation mode, which halved the pipeline depth. Still, shorter turns wrote more entries, and
+**peak throughput on a single shared core is probably 10 to 15% below the old**. The old turn was up to 3 ms. 1.5 ms is a compromise, and deserves a measurement on real machines.
 
 ## Wrong guesses
 
