@@ -45,7 +45,8 @@ The later builds also have flows, shared values and batched frames, so **the gai
 | `03f9dcb` | 30; 24 | 29; 29 | 82; 55 | 1.14; 1.09 | 6.1; 5.9 |
 | `2e05356`, with the old sweeper | 18; 7 | 16; 8 | 56; 22 | 1.41; 1.21 | 6.2; 6.0 |
 
-At `d570b96`, the load was 70 to 90, and no latency meant anything. The clean-up took 10.0 and 6.5 s, against 14.1 and 28.9 s.
+At `d570b96`, the load was 70 to 90, and no latency meant anything. The clean-up took 10.0 and 6.5 s, against 14.1 and 28.9 s. In one run each of
+`noisy-neighbor --scale 0.25 --rate 3000`, the bystanders' worst p99 was 361 ms (56 while quiet) with no refusal, against 10,574 ms (24) with 87,618.
 
 `vatwork-shard-bench` at `57cf3df` against `03f9dcb`, in µs a message over four runs: `call` 12.2-12.9 against 10.5-13.7, `hub` 7.9-8.3 against 7.7-7.9, and `chain` 32-39 against 34-40.
 So the scheduler costs about 0.3 µs a step, which only `hub` resolves.

@@ -6,10 +6,12 @@
 //! a shortage of space changes no outcome, except as in [`Kernel::get_start_quota`]. The disks of a
 //! minority only slow growth, because the shard would survive their loss. See `journal/disk-limits.md`.
 
+mod quotas;
+
 use std::time::Duration;
 
-use rustc_hash::FxHashMap;
-use vatwork_types::{ComponentId, DiskSpace, MonotonicTime, ShardId};
+pub use quotas::DiskLimits;
+use vatwork_types::{DiskSpace, ShardId};
 
 use crate::{
     Kernel,
@@ -17,89 +19,46 @@ use crate::{
     storage::{rows::Lane, schema::ChargeKey},
 };
 
-/// A single component can thus fill two thirds of the available space.
-const QUOTA_PER_AVAILABLE_BYTE: u64 = 2;
-/// The part of a minority's free space by which a component can exceed its quota after each wait.
-const GRANT_DIVISOR: u64 = 1024;
-const MIN_GRANT_BYTES: u64 = 64 << 10;
-/// The mean time between components' spawns while a minority is short of space.
-const SLOW_SPAWN_INTERVAL: Duration = Duration::from_millis(20);
 /// With more queued events in the shard, each retry of a spawn exhausts its requester's credit.
 const MAX_WAITING_SPAWN_COUNT: u64 = 16_384;
-const QUERY_INTERVAL: Duration = Duration::from_secs(1);
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
-const WARNING_INTERVAL: Duration = Duration::from_secs(10);
-
-struct RemoteQuota {
-    shard: ShardId,
-    quota_bytes: u64,
-    /// Its next use after this time asks `shard` whether it still applies.
-    query_time: MonotonicTime,
-}
-
-#[derive(Default)]
-pub struct DiskLimits {
-    fullest: DiskSpace,
-    /// The fullest disk that a quorum needs.
-    median: DiskSpace,
-    /// For each component whose queued rows in another shard exceed the quota there. That shard
-    /// repeats its quota whenever they grow, so a new leader soon learns it again.
-    remote_quotas: FxHashMap<HolderId, RemoteQuota>,
-    /// The quotas of the components that have waited for the disks of a minority.
-    granted_quotas: FxHashMap<HolderId, u64>,
-    next_spawn_time: MonotonicTime,
-    next_warning_time: MonotonicTime,
-}
-
-fn get_disk_quota(space: DiskSpace) -> u64 {
-    QUOTA_PER_AVAILABLE_BYTE * space.get_available_bytes()
-}
 
 impl Kernel {
     /// Sets the space of each reachable replica's disk.
-    pub fn set_disk_spaces(&mut self, mut spaces: Vec<DiskSpace>) {
-        spaces.sort_by_key(|space| (space.get_available_bytes(), space.get_free_bytes()));
-        let get_space = |index: usize| spaces.get(index).copied().unwrap_or_default();
-        self.disk_limits.fullest = get_space(0);
-        self.disk_limits.median = get_space(spaces.len().saturating_sub(1) / 2);
+    pub fn set_disk_spaces(&mut self, spaces: Vec<DiskSpace>) {
+        self.disk_limits.set_spaces(spaces);
         if self.get_shard_quota() == self.get_majority_quota() {
-            self.disk_limits.granted_quotas.clear();
+            self.disk_limits.revoke_grants();
         }
     }
 
     pub(crate) fn get_majority_disk_quota(&self) -> u64 {
-        get_disk_quota(self.disk_limits.median)
+        self.disk_limits.get_majority_quota()
     }
 
     fn get_majority_quota(&self) -> u64 {
         self.config.storage_quota_bytes.min(self.get_majority_disk_quota())
     }
 
-    /// Another program can fill a disk too. The shard survives the loss of a minority, so the disks
-    /// of a minority never stop small components.
     pub(crate) fn get_shard_quota(&self) -> u64 {
-        let fullest = self.disk_limits.fullest;
-        self.get_majority_quota().min(get_disk_quota(fullest).max(fullest.get_reserve_bytes() / 2))
+        self.config.storage_quota_bytes.min(self.disk_limits.get_shard_quota())
     }
 
     pub(crate) fn get_storage_quota(&mut self, component: HolderId) -> u64 {
-        let (mut shard_quota, now) = (self.get_shard_quota(), self.now.monotonic);
-        if let Some(&granted_bytes) = self.disk_limits.granted_quotas.get(&component) {
-            shard_quota = granted_bytes.clamp(shard_quota, self.get_majority_quota());
+        let tree_share = self.find_tree_disk_share(component).unwrap_or(u64::MAX);
+        let local_quota = self
+            .disk_limits
+            .get_local_quota(component)
+            .min(tree_share)
+            .min(self.config.storage_quota_bytes);
+        let get_queued_bytes = || self.store.get_usage(component).queued_bytes;
+        let remote =
+            self.disk_limits.check_remote_quota(self.now.monotonic, component, get_queued_bytes);
+        let Some((remote_quota, queried_shard)) = remote else { return local_quota };
+        if let Some(shard) = queried_shard {
+            self.channels.get_signals_mut(shard).quota_queries.push(component);
         }
-        shard_quota = shard_quota.min(self.find_tree_disk_share(component).unwrap_or(u64::MAX));
-        let Some(remote) = self.disk_limits.remote_quotas.get_mut(&component) else {
-            return shard_quota;
-        };
-        if self.store.get_usage(component).queued_bytes <= remote.quota_bytes {
-            self.disk_limits.remote_quotas.remove(&component);
-            return shard_quota;
-        }
-        if remote.query_time <= now {
-            remote.query_time = now + QUERY_INTERVAL;
-            self.channels.get_signals_mut(remote.shard).quota_queries.push(component);
-        }
-        shard_quota.min(remote.quota_bytes)
+        local_quota.min(remote_quota)
     }
 
     /// Pauses `component`, whose discarded delivery stays at the head of its lane and runs again.
@@ -110,9 +69,7 @@ impl Kernel {
         if quota_bytes < self.get_majority_quota() {
             let usage = self.store.get_usage(component);
             let used_bytes = usage.get_state_bytes() + usage.queued_bytes;
-            let grant_bytes = self.disk_limits.fullest.get_free_bytes() / GRANT_DIVISOR;
-            let granted_bytes = quota_bytes.max(used_bytes) + grant_bytes.max(MIN_GRANT_BYTES);
-            self.disk_limits.granted_quotas.insert(component, granted_bytes);
+            self.disk_limits.grant_quota(component, quota_bytes, used_bytes);
         }
         self.disk_limits.warn_of_wait(now, component.to_component(self.shard));
     }
@@ -120,7 +77,7 @@ impl Kernel {
     /// A `start` cannot wait for space. So one that a component requests gets the lowered quota, and
     /// can fail, shortly before clients would be [refused](Self::is_disk_exhausted).
     pub(crate) fn get_start_quota(&mut self, component: HolderId) -> u64 {
-        let space = self.disk_limits.median;
+        let space = self.disk_limits.get_median_space();
         let is_limited = space.get_free_bytes() < space.get_reserve_bytes() / 4 * 3
             && !self.store.peek_message(component, Lane::Admin).sender.holder.is_session;
         if is_limited { self.get_majority_quota() } else { self.config.storage_quota_bytes }
@@ -166,15 +123,9 @@ impl Kernel {
         component: HolderId,
         quota_bytes: Option<u64>,
     ) {
-        let quotas = &mut self.disk_limits.remote_quotas;
-        if let Some(quota_bytes) = quota_bytes
-            && self.store.get_live_incarnation(component).is_some()
-        {
-            let query_time = self.now.monotonic + QUERY_INTERVAL;
-            quotas.insert(component, RemoteQuota { shard, quota_bytes, query_time });
-        } else if quotas.get(&component).is_some_and(|known| known.shard == shard) {
-            quotas.remove(&component);
-        }
+        let quota_bytes =
+            quota_bytes.filter(|_| self.store.get_live_incarnation(component).is_some());
+        self.disk_limits.set_remote_quota(self.now.monotonic, shard, component, quota_bytes);
     }
 
     /// Returns false if the spawn of `component` has to wait for space.
@@ -182,18 +133,9 @@ impl Kernel {
     /// Each new component has a quota of its own, so components must stop spawning while the existing
     /// ones still have space. An operator can always spawn.
     pub(crate) fn admit_spawn(&mut self, component: HolderId, requester: Sender) -> bool {
-        let is_short =
-            |space: DiskSpace| space.get_free_bytes() < space.get_reserve_bytes() / 2 * 3;
         let is_tree_full = self.find_tree_disk_share(component).is_some();
         let (limits, now) = (&mut self.disk_limits, self.now.monotonic);
-        if requester.holder.is_session || !(is_tree_full || is_short(limits.fullest)) {
-            return true;
-        }
-        if !is_tree_full
-            && !is_short(limits.median)
-            && limits.next_spawn_time < now + RETRY_INTERVAL
-        {
-            limits.next_spawn_time = limits.next_spawn_time.max(now) + SLOW_SPAWN_INTERVAL;
+        if requester.holder.is_session || (!is_tree_full && limits.admit_spawn(now)) {
             return true;
         }
         limits.warn_of_wait(now, component.to_component(self.shard));
@@ -207,22 +149,7 @@ impl Kernel {
 
     /// Whether clients' messages, which count toward no quota, are to be refused.
     pub(crate) fn is_disk_exhausted(&self) -> bool {
-        let space = self.disk_limits.median;
+        let space = self.disk_limits.get_median_space();
         space.get_free_bytes() < space.get_reserve_bytes() / 2
-    }
-}
-
-impl DiskLimits {
-    fn warn_of_wait(&mut self, now: MonotonicTime, component: ComponentId) {
-        if self.next_warning_time <= now {
-            self.next_warning_time = now + WARNING_INTERVAL;
-            let min_free_bytes = self.fullest.get_free_bytes();
-            tracing::warn!(%component, min_free_bytes, "a delivery waits for disk space");
-        }
-    }
-
-    pub fn remove_holder(&mut self, holder: HolderId) {
-        self.remote_quotas.remove(&holder);
-        self.granted_quotas.remove(&holder);
     }
 }
