@@ -96,7 +96,8 @@ the CPU time of every shard and replica together, not the hub's. The checker pas
 rows on their way to RocksDB. The builds differ by much more than this entry's changes. The clean-up often ended before the storm, so the hub had sent
 every rejection long before the waiters served them. Our guess: foreground frames end the deferral, the waiters' shards acknowledge what they have only
 queued, and the recount forgets it, so their inboxes fill and are stored. Credit for a shard's queued rejections would test that.
-No run had a machine for each node, and `fan-in` was not run.
+No run had a machine for each node. One run of `fan-in --scale 0.05 --waiters 20000 --rate 1500` on the same two cores passed the checker and
+recovered in 1.3 s; version 1 was not run beside it.
 
 ## Not built
 
