@@ -53,7 +53,7 @@ At 8,000 calls/s on the faster machine:
 
 ‡ From the slower machine's log.
 
-**Both are kept.** An interval alone keeps the packet rate flat by growing with the number of peers, so 80 peers already reach its limit of 60 ms. Relays alone would not help, since a relay has nothing to
+**Both are kept.** An interval alone keeps the packet rate flat by growing with the number of peers, so 80 peers already reach its limit of 60 ms. Relays without any interval were not run: a relay has nothing to
 merge unless it waits. Relays cost the average machine about a tenth of a core, so a node uses them only once its interval exceeds three round trips. At 1,000 calls/s neither mechanism changed the median.
 
 We expected relays to lose capacity, because the hub's kernel then gets each shard's calls in more and smaller segments. They did not.

@@ -32,7 +32,7 @@ pub struct HostConfig {
     pub read_thread_cpu_time: fn() -> Duration,
     pub machine_probes: MachineProbes,
     /// The fewest peers with which a node exchanges frames through relays. With 16, a tree has a
-    /// quarter of the links. Simulations lower it to reach that code with few nodes.
+    /// quarter of the links. Tests raise it to compare with intervals alone.
     pub min_hub_peer_count: usize,
     pub formats: BuildFormats,
     pub kernel: KernelConfig,

@@ -158,10 +158,9 @@ impl Scenario {
     pub fn configure_host(&self, config: &mut HostConfig) {
         config.worker_count = (1 + config.boot_id % self.max_worker_count) as usize;
         config.pipeline_depth = self.pipeline_depth;
-        // Packets so costly that a few frames make the node batch them, and use relays.
+        // Packets so costly that a few frames make the node batch them.
         if (config.boot_id >> 32).is_multiple_of(3) {
             config.machine_probes.read_packet_cost = || Duration::from_millis(2);
-            config.min_hub_peer_count = 1;
         }
         config.kernel = KernelConfig {
             node_cache_bytes: 4 * self.kernel.table_cache_bytes,

@@ -50,7 +50,6 @@ impl Host {
             return;
         }
         if destination != self.config.node {
-            tracing::trace!(%origin, %destination, "relaying a frame");
             return self.peers.send_message(destination, &PeerMessage::RelayedFrame(frame));
         }
         self.record_frame(
