@@ -90,3 +90,36 @@ through raft-rs's `LogTemporarilyUnavailable`. A reader thread would also hide a
 A session left its client's account when it closed with nothing queued, which included the time before another shard's first report. Holding the charge until the acknowledgement is not exact,
 because the report can travel in a later frame. So each large message of a session is followed by a fence, and one byte stays charged until the fence's answer, which follows the report.
 The same reading found a second leak: a total passed through 0 when a message became a dead letter. The session now leaves the account only after that step.
+
+## Results
+
+`bench noisy-neighbor --rate 3000` on three nodes of one shared machine. **Each row is one run, and the load average changed between them**, so only large differences mean anything.
+Later rows also include the scheduler and flows. Cells are the bystanders' worst 1 s p99 in ms, and the offence's duration in s.
+
+| Build | Load; data on | Quiet | `send-blobs` | `write-blobs` | `shared-result` | `large-results` | `amplifier` | Largest node, MB |
+|---|---|---|---|---|---|---|---|---|
+| Before | 39; disk | 23 | 9,084; 15 | 7,400; 1.6 | | 7,508; 11 | 11,338; 12 | 664 |
+| Before | 99; tmpfs | 44 | | | 30,685; 31 | | | 476 |
+| Sharing, without flows or a write window | about 40; disk | 114 | 21,227; 29 | | 3,937; 0.7 | | | 317 |
+| With flow queues, the fixed window and spilling | 6; tmpfs | 5.9 | 19; 10 | 30; 0.8 | 29; 0.4 | 36; 6.0 | 54; 5.1 | 270 |
+| With the measured window, uncached chunks and credit | 113; tmpfs | 45 | 95; 31 | 65; 1.7 | 58; 0.6 | 110; 22 | | 221 |
+
+Sharing alone finishes a shared result 46 times sooner, and does nothing for distinct blobs. The first two rows refused 0 and 167,164 calls of bystanders, the third 286, and the last two none.
+
+**Twice the quiet figure is not shown.** On the nearly idle machine it was 3 to 9 times, and the last build was never run on an idle one. With credit, the two components of `amplifier`
+wait for each other, and moved 50 MB in 25 s.
+
+Where the memory went, from one setting at a time on a build that peaked at 239 MB, of which about 40 are mapped files:
+
+| Setting | Largest node, MB |
+|---|---|
+| jemalloc returns free pages at once, at the cost of a much slower offence | 175 |
+| A block cache of 4 MiB instead of 48 | 209 |
+| Memtables of 2 MiB instead of 16 | 216 |
+
+So chunks are now read past the block cache, where they also displaced other components' rows.
+
+The audit, before credit and before that change, on the busy machine: `shared-result` took 2 s and 8 MiB of disk. In `large-results` the longest call between shards took 180 ms, against 74 when quiet, and a node peaked at
+176 MiB of memory and 1,283 MiB of disk, which fell to 173 within a minute. In `disk-reclamation` the peak of 484 MiB fell to 202 in the first minute and to 159 in the third.
+
+A small value pays a length comparison when it is staged, and a look at its last slot when it is sent or delivered. Its instructions were not counted.
