@@ -71,6 +71,25 @@ In simulated time, from `tests/kernel/flows`, with one mechanism disabled at a t
 | The rule for cycles | 80,000 deliveries in a cycle without credit | 776 ms, as with credit | Over 600 s |
 | Holding a timer with its preceding lane | | | The discarded delivery runs again and again; we stopped the test |
 
+## On real processes
+
+Three local nodes on a machine with a load average above 100, so only large differences mean anything. Both builds ran at the same time, once. The new one also has the
+new scheduler, admission and shared values, so this is not the gain of flows alone. `noisy-neighbor --scale 0.15 --rate 3000`; the checker passed.
+
+| Offence | Bystanders' worst p99 before; after, ms | Refusals | The offence's duration, s |
+|---|---|---|---|
+| None | 101; 136 | | |
+| `send-blobs` | 6,221; 198 | 11,257; 0 | 6.4; 15.9 |
+| `batch` | 6,620; 186 | 956; 0 | 1.8; 0.9 |
+| `amplifier` | 3,206; 404 | 0; 0 | 3.4; 32.2 |
+| `termination` | 3,079; 123 | 178; 0 | 9.9; 15.7 |
+
+The offenders pay for this. At scale 1, `send-blobs` took 123 s against 40 s, which fits its smaller window. The amplifier is a cycle that must grow before it can shrink,
+so only the overdraft moves it, at about 2 MB/s. The kernel cannot tell it from one that grows for ever.
+
+`chain --concurrency 2000`, side by side: 16,100 and 25,400 messages/s before, 17,100 and 24,600 after. A third pair, run one after the other, gave 17,300 and 10,600.
+`fan-in --scale 0.1` passed the checker, but the machine saturated both builds.
+
 ## Moving components
 
 We added flow queues to a copy of the model of moves: any remote message may wait in a queue of its sender and target, and must if that is not empty.
