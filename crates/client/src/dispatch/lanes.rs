@@ -4,12 +4,13 @@
 //! A lane sends in submission order and resends from its oldest request. Each numbered command names
 //! its predecessor, so the kernel keeps that order whichever attempts are lost or delayed.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, time::Duration};
 
 use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 use vatwork_api::ClientRequest;
 use vatwork_types::{
+    overload::MAX_QUEUE_DELAY,
     request::{RequestBody, ShardRequest},
     session::{Command, CommandId, SessionOperation, get_order_group},
 };
@@ -19,6 +20,10 @@ use super::Timing;
 /// For the requests in flight. A lane can take only as much as remains free.
 const MAX_REQUEST_COUNT: usize = 8192;
 const MAX_BYTES: usize = 8 << 20;
+/// While acknowledgements take this much longer than the fastest, fewer requests are in flight, so
+/// that they wait here, where targets take turns. A shard keeps its own queues shorter than this.
+const MAX_TRANSIT_DELAY: Duration = MAX_QUEUE_DELAY.checked_mul(2).expect("it is small");
+const MIN_REQUEST_COUNT: usize = 256;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum LaneKey {
@@ -73,6 +78,7 @@ struct Attempt {
     /// The sequence number of this command, or else of the last numbered one ahead of it.
     last_sequence: u64,
     size: usize,
+    sent_at: Instant,
 }
 
 /// Both queues are in ascending order of serial numbers, except `unsent` of the `Fetches` lane.
@@ -128,6 +134,9 @@ pub(super) struct Lanes {
     /// Those that could not send in this round.
     blocked: Vec<LaneKey>,
     has_sent_in_round: bool,
+    /// The part of [`MAX_REQUEST_COUNT`] that slow acknowledgements have taken, in halves.
+    withheld_halves: usize,
+    min_ack_latency: Option<Duration>,
     in_flight_count: usize,
     in_flight_bytes: usize,
 }
@@ -202,7 +211,7 @@ impl Lanes {
                 }
             };
             let predecessor =
-                attempt.map(|(sequence, size)| self.start_attempt(key, sequence, size));
+                attempt.map(|(sequence, size)| self.start_attempt(now, key, sequence, size));
             self.advance_lane(key);
             if let Some(predecessor) = predecessor {
                 return Some((serial_number, predecessor));
@@ -216,7 +225,7 @@ impl Lanes {
     }
 
     fn has_capacity(&self, own_count: usize, own_bytes: usize) -> bool {
-        self.in_flight_count + own_count < MAX_REQUEST_COUNT
+        self.in_flight_count + own_count + self.withheld_halves / 2 < MAX_REQUEST_COUNT
             && self.in_flight_bytes + own_bytes < MAX_BYTES
     }
 
@@ -242,13 +251,19 @@ impl Lanes {
     }
 
     /// Returns the predecessor of the lane's first unsent request.
-    fn start_attempt(&mut self, key: LaneKey, sequence: Option<u64>, size: usize) -> u64 {
+    fn start_attempt(
+        &mut self,
+        now: Instant,
+        key: LaneKey,
+        sequence: Option<u64>,
+        size: usize,
+    ) -> u64 {
         let lane = self.get_lane_mut(key);
         let serial_number = lane.unsent[0];
         let lane_predecessor = lane.find_last_sequence(serial_number);
         let (Ok(index) | Err(index)) = lane.find_attempt(serial_number);
         let last_sequence = sequence.unwrap_or(lane_predecessor);
-        lane.in_flight.insert(index, Attempt { serial_number, last_sequence, size });
+        lane.in_flight.insert(index, Attempt { serial_number, last_sequence, size, sent_at: now });
         lane.in_flight_bytes += size;
         self.in_flight_count += 1;
         self.in_flight_bytes += size;
@@ -277,16 +292,25 @@ impl Lanes {
     }
 
     /// The request in flight is acknowledged or answered.
-    pub fn finish_attempt(&mut self, key: LaneKey, serial_number: u64) {
+    pub fn finish_attempt(&mut self, now: Instant, key: LaneKey, serial_number: u64) {
         let lane = self.get_lane_mut(key);
         let index = lane.find_attempt(serial_number).expect("the request is in flight");
-        let size = lane.in_flight.remove(index).expect("the index was just found").size;
+        let Attempt { size, sent_at, .. } =
+            lane.in_flight.remove(index).expect("the index was just found");
         lane.in_flight_bytes -= size;
         if lane.in_flight.is_empty() && lane.unsent.is_empty() {
             self.lanes.remove(&key);
         }
         self.in_flight_count -= 1;
         self.in_flight_bytes -= size;
+        let latency = now - sent_at;
+        let min_latency =
+            *self.min_ack_latency.insert(self.min_ack_latency.unwrap_or(latency).min(latency));
+        // Either way the capacity changes by about half in a round trip.
+        self.withheld_halves = match latency > min_latency + MAX_TRANSIT_DELAY {
+            true => (self.withheld_halves + 1).min(2 * (MAX_REQUEST_COUNT - MIN_REQUEST_COUNT)),
+            false => self.withheld_halves.saturating_sub(1),
+        };
     }
 
     /// Makes the lane's requests in flight unsent again, and calls `visit_request` with each.

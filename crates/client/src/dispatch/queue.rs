@@ -324,7 +324,7 @@ impl RequestQueue {
         match entry.phase {
             Phase::Queued => {}
             Phase::InFlight => {
-                self.lanes.finish_attempt(entry.lane, serial_number);
+                self.lanes.finish_attempt(now, entry.lane, serial_number);
                 (self.progress_at, self.failure_count, self.has_timed_out) = (now, 0, false);
             }
             Phase::Accepted { refetch_at } => {

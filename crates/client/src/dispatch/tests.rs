@@ -215,3 +215,17 @@ fn keyed_message_is_withdrawn_only_if_no_other_attempt_can_arrive() {
         }
     }
 }
+
+#[test]
+fn fewer_requests_are_in_flight_while_acknowledgements_are_slower_than_before() {
+    let mut simulation = start_simulation();
+    simulation.submit_calls(30_000);
+    simulation.run_for_milliseconds(2);
+    simulation.response_delay = Duration::from_millis(300);
+    simulation.run_for_milliseconds(2700);
+    let initial_count = simulation.admitted_values.len();
+    simulation.run_for_milliseconds(300);
+    assert!((1..2048).contains(&(simulation.admitted_values.len() - initial_count)));
+    simulation.run_for_milliseconds(30_000);
+    assert_each_call_ran_once_in_order(&simulation);
+}

@@ -17,6 +17,10 @@ use crate::{
     },
 };
 
+/// While several queues of a shard are overloaded, another one is as soon as it holds this much work.
+/// Each then has a small share of the thread, and a second of its excess would take many to deliver.
+const MAX_SHARED_BURST_DELAY: Duration = Duration::from_millis(750);
+
 /// The queues that a call would join.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct QueueState {
@@ -96,11 +100,18 @@ pub struct Admission {
     /// The queues that are not empty, or were overloaded recently.
     loads: FxHashMap<HolderId, QueueLoad>,
     pruner: Pruner,
+    /// The two queues that were overloaded most recently, each with when.
+    last_overloads: [Option<(HolderId, MonotonicTime)>; 2],
 }
 
 impl Admission {
     pub fn new(budget_bytes: u64) -> Self {
-        Self { budget_bytes, loads: FxHashMap::default(), pruner: Pruner::default() }
+        Self {
+            budget_bytes,
+            loads: FxHashMap::default(),
+            pruner: Pruner::default(),
+            last_overloads: [None; 2],
+        }
     }
 
     /// Reads nothing but `state` and the budget.
@@ -195,6 +206,16 @@ impl Admission {
             self.loads.remove(&owner);
         } else if is_departure {
             load.record_departure(now);
+            if load.detector.is_overloaded() {
+                if self.last_overloads[0].is_some_and(|(other, _)| other != owner) {
+                    self.last_overloads.swap(0, 1);
+                }
+                self.last_overloads[0] = Some((owner, now));
+            } else if self.last_overloads[1].is_some_and(|(_, time)| now < time + MAX_QUEUE_DELAY)
+                && load.estimate_delay(load.get_length()) > MAX_SHARED_BURST_DELAY
+            {
+                load.detector = OverloadDetector::from_overload(now);
+            }
         }
     }
 }
@@ -260,6 +281,27 @@ mod tests {
             let state = create_overloaded_hub(lane_count).describe_queue(HUB, lane_length);
             assert!(state.is_overloaded);
             assert_eq!(state.delay.as_secs_f64().mul_add(1e3, 0.5) as u64, expected_ms);
+        }
+    }
+
+    #[test]
+    fn long_queue_gets_no_second_of_tolerance_beside_several_overloaded_ones() {
+        for (overloaded_count, burst_length, expected) in
+            [(1, 2000, false), (2, 500, false), (2, 2000, true)]
+        {
+            let mut admission = Admission::new(BUDGET_BYTES);
+            let others: Vec<_> =
+                (2..2 + overloaded_count).map(|counter| HolderId { counter, ..HUB }).collect();
+            others.iter().for_each(|other| admission.inherit_lane(*other, 1000, MonotonicTime(0)));
+            admission.update_lane(HUB, (0, burst_length), MonotonicTime(0));
+            for count in 0..10 {
+                let now = MonotonicTime(1000 * (count + 1));
+                others.iter().for_each(|other| {
+                    admission.update_lane(*other, (1000 - count, 999 - count), now)
+                });
+                admission.update_lane(HUB, (burst_length - count, burst_length - count - 1), now);
+            }
+            assert_eq!(admission.describe_queue(HUB, 1).is_overloaded, expected);
         }
     }
 
