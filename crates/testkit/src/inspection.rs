@@ -84,6 +84,7 @@ impl TestCluster {
     fn run_query(&mut self, shard: ShardId, query: Query) -> Report {
         let (now, index) = (self.get_now(), get_index(shard));
         let request_id = self.send_request(index, ShardRequest::Inspect(query));
+        self.shards[index].kernel.serve_sessionless_requests();
         self.shards[index].seal_batch(now);
         self.commit_batches(index);
         self.run_until(|cluster| cluster.session.responses.contains_key(&request_id));

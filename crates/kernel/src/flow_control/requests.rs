@@ -82,6 +82,12 @@ impl Kernel {
         self.wake_request_owners();
     }
 
+    /// Answers the waiting queries without a slice, for a test driver that must run no component.
+    pub fn serve_sessionless_requests(&mut self) {
+        let has_epoch = self.names.get_epoch() != 0;
+        while has_epoch && self.serve_next_request(HolderId::KERNEL, |_| true).is_some() {}
+    }
+
     fn wake_request_owners(&mut self) {
         while let Some(owner) = self.ingress.pop_new_owner() {
             self.wake_task(Task::new(TaskKind::Requests, owner, WorkClass::Foreground));
