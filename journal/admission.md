@@ -70,13 +70,17 @@ The scheduler gives targets equal shares, so a second of the hottest one's exces
 | A period of the detector ends early if the backlog exceeds 4 s. The whole shard's deliveries pay for refusals. The client refuses overdue calls that it has numbered but not sent, and sends a placeholder. | 2,399; 2,979; 2,202 | 2,624; 752; 1,135 |
 | A call that has waited 500 ms is refused without credit. | 911 | 2,210 |
 | Fewer requests are in flight while acknowledgements are 200 ms slower than the fastest. | 602 | not run |
-| Beside two overloaded queues, 750 ms of work is an overload at once. | not run | not run |
+| Beside two overloaded queues, 750 ms of work is an overload at once. | 457 | **11,096** |
 | The build before this work | 167; 184 | 518; 377 |
 
 We had guessed that the wait for the first attempt could replace the delay of acknowledgements. It cannot alone: 8,192 requests of each session fit in a FIFO network, which was a second of work.
 
 These are single runs on three local nodes, with `--scale 0.1 --shards 2 --threads 5 --on-refusal drop` at three times each run's closed-loop peak. The machine's load average rose from 15 to 115 on 26 cores
-during them, and peaks varied fivefold, so only large differences mean anything, and goodput could not be compared. The checker passed in all. **Skewed overload still converges more slowly than before.**
+during them, and peaks varied fivefold, so only large differences mean anything, and goodput could not be compared. The checker passed in all. In the last run `call` served 85 to 125% of its peak, and its p99 was 25 ms from 2 s after the overload.
+
+**`chain` still collapses, and did not before.** In the last run, on a quieter machine, it served 21,000 to 26,000 messages/s against a peak of 67,000, and had not recovered 2 s later. The cause is not established.
+The first suspect is the queue of each flow: admission does not measure it, and the one task that moves all of them has a single share of the thread beside hundreds of components.
+
 With one target (`hub`, first build, load average 15), goodput was 96 to 108% of the peak against 76 to 84% before, both at a p99 of 110 to 190 ms. Its peak in that run was lower, 102,000 against 134,000 calls/s.
 
 ## In simulation
