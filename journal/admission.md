@@ -78,8 +78,9 @@ We had guessed that the wait for the first attempt could replace the delay of ac
 These are single runs on three local nodes, with `--scale 0.1 --shards 2 --threads 5 --on-refusal drop` at three times each run's closed-loop peak. The machine's load average rose from 15 to 115 on 26 cores
 during them, and peaks varied fivefold, so only large differences mean anything, and goodput could not be compared. The checker passed in all. In the last run `call` served 85 to 125% of its peak, and its p99 was 25 ms from 2 s after the overload.
 
-**`chain` still collapses, and did not before.** In the last run, on a quieter machine, it served 21,000 to 26,000 messages/s against a peak of 67,000, and had not recovered 2 s later. The cause is not established.
-The first suspect is the queue of each flow: admission does not measure it, and the one task that moves all of them has a single share of the thread beside hundreds of components.
+**`chain` still collapses, and did not before.** In the last run, on a quieter machine, it served 21,000 to 26,000 messages/s against a peak of 67,000, and had not recovered 2 s later. The backlog is between the shards:
+`outbox_row_count` rose to 111,000 while fewer than 500 events were in inboxes. Admission does not measure the queue of a component's flow. We did not establish why those queues drain slowly.
+The one task that moves all of them has a single share of the thread beside hundreds of components, and the channel's window may also limit them.
 
 With one target (`hub`, first build, load average 15), goodput was 96 to 108% of the peak against 76 to 84% before, both at a p99 of 110 to 190 ms. Its peak in that run was lower, 102,000 against 134,000 calls/s.
 
