@@ -25,7 +25,10 @@ pub fn add_serde_options(input: &mut DeriveInput) {
     let conditions = member.attrs.iter().filter(|attribute| attribute.path().is_ident("cfg"));
     let conditions = conditions.filter_map(|attribute| attribute.parse_args::<TokenStream>().ok());
     input.attrs.push(parse_quote!(#[cfg_attr(all(#(#conditions),*), serde(remote = "Self"))]));
-    member.attrs.push(parse_quote!(#[serde(flatten, skip_deserializing)]));
+    let predicate = "::vatwork_sdk::private::should_omit_fields::<Self>";
+    member.attrs.push(parse_quote! {
+        #[serde(flatten, skip_deserializing, skip_serializing_if = #predicate)]
+    });
 }
 
 /// Removes the member and its serde options, which are not part of the layout, from `input`.

@@ -102,7 +102,7 @@ pub mod private {
         record::Stored,
         reply::{DescribeDataError, DescribeOtherError, ErrorType},
         runtime::{component::*, dispatch::*},
-        unknown_fields::deserialize_struct,
+        unknown_fields::{deserialize_struct, should_omit_fields},
     };
 }
 

@@ -1,6 +1,7 @@
 //! Keeps the fields of a later version inside a value, so that they go wherever it goes.
 
 use std::{
+    any::type_name,
     cell::Cell,
     cmp::Ordering,
     fmt,
@@ -29,12 +30,17 @@ pub(crate) fn run_record_codec<T>(codec: impl FnOnce() -> T) -> T {
 }
 
 /// As a member of a `#[data]` struct, holds the stored fields that only a later version declares.
-/// They are stored again wherever the struct is moved or cloned to, and are never sent.
+/// They are stored again wherever the struct is moved or cloned to, and are never sent. A member that
+/// is moved into a struct of another type stores none.
 ///
 /// Adding the member changes no layout. All values of this type are equal, so that unknown fields
 /// affect no comparison.
 #[derive(Clone, Default)]
-pub struct UnknownFields(Vec<(String, Item)>);
+pub struct UnknownFields {
+    /// The type name of the struct that they were read from.
+    owner_type: &'static str,
+    fields: Vec<(String, Item)>,
+}
 
 impl fmt::Debug for UnknownFields {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -69,9 +75,14 @@ impl Hash for UnknownFields {
 /// `#[data]` flattens this map into the enclosing struct.
 impl Serialize for UnknownFields {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let fields = if IS_IN_RECORD.get() { &self.0[..] } else { &[] };
-        serializer.collect_map(fields.iter().map(|(name, value)| (name, value)))
+        serializer.collect_map(self.fields.iter().map(|(name, value)| (name, value)))
     }
+}
+
+/// Whether the struct `T` is encoded without `unknown`. An upgrade has checked the fields only for
+/// the type that they were read from, and another type may declare the same names.
+pub fn should_omit_fields<T>(unknown: &UnknownFields) -> bool {
+    unknown.fields.is_empty() || !IS_IN_RECORD.get() || unknown.owner_type != type_name::<T>()
 }
 
 /// Passes a deserializer to `deserialize`, a struct's derived function, and collects the fields
@@ -80,7 +91,7 @@ pub fn deserialize_struct<'de, D: Deserializer<'de>, T>(
     deserializer: D,
     deserialize: impl FnOnce(FieldFilter<'_, D>) -> Result<T, D::Error>,
 ) -> Result<(T, UnknownFields), D::Error> {
-    let mut unknown = UnknownFields::default();
+    let mut unknown = UnknownFields { owner_type: type_name::<T>(), fields: Vec::new() };
     let value = deserialize(FieldFilter { inner: deserializer, known: &[], unknown: &mut unknown });
     Ok((value?, unknown))
 }
@@ -142,7 +153,7 @@ impl<'de, A: MapAccess<'de>> MapAccess<'de> for FieldFilter<'_, A> {
             if self.known.contains(&name) {
                 return seed.deserialize(BorrowedStrDeserializer::new(name)).map(Some);
             }
-            self.unknown.0.push((name.into(), self.inner.next_value()?));
+            self.unknown.fields.push((name.into(), self.inner.next_value()?));
         }
         Ok(None)
     }
@@ -201,6 +212,26 @@ mod tests {
         let tagged = Tagged::Open(New { size: 1, notes: vec![2_u8] });
         let old: Tagged<Old<u8>> = store_as(&tagged);
         assert_eq!(store_as::<_, Tagged<New<u8>>>(&old), tagged);
+    }
+
+    /// The later version has no unknown fields to move, and no upgrade has checked them in that type.
+    #[test]
+    fn member_that_is_moved_into_another_type_stores_no_fields() {
+        #[data]
+        struct Trade {
+            size: u8,
+            notes: Vec<u8>,
+            unknown: UnknownFields,
+        }
+        let old: Old<u8> = store_as(&New { size: 1_u8, notes: vec![2] });
+        let trade = Trade { size: 3, notes: vec![4], unknown: old.unknown.clone() };
+        assert_eq!(store_as::<_, New<u8>>(&trade), New { size: 3, notes: vec![4] });
+
+        let text = Old { order_size: "text".to_owned(), unknown: old.unknown.clone() };
+        assert_eq!(store_as::<_, New<String>>(&text), New { size: "text".into(), notes: vec![] });
+
+        let rebuilt = Old { order_size: 5_u8, unknown: old.unknown };
+        assert_eq!(store_as::<_, New<u8>>(&rebuilt), New { size: 5, notes: vec![2] });
     }
 
     #[test]
