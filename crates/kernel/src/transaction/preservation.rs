@@ -33,7 +33,7 @@ const COST_UNIT_NS: u64 = 100;
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum ElementAccess {
     Read,
-    /// It was overwritten before any other element was read.
+    /// It was overwritten before any other element of its schema was read.
     Updated,
     Removed,
     /// It was overwritten unread, so nothing that the delivery writes derives from it.
@@ -44,25 +44,32 @@ pub enum ElementAccess {
 #[derive(Default)]
 pub struct ReadSet {
     elements: BTreeMap<(LocalName, Vec<u8>), ElementAccess>,
-    last_read_element: Option<(LocalName, Vec<u8>)>,
+    /// By schema, because a struct with preserved fields is stored under only one.
+    last_read_elements: BTreeMap<Option<SchemaIndex>, (LocalName, Vec<u8>)>,
     /// The context of the running handler.
     pub context: Option<(SchemaIndex, Record)>,
 }
 
 impl ReadSet {
-    pub fn record_access(&mut self, collection: LocalName, key: &[u8], access: ElementAccess) {
+    pub fn record_access(
+        &mut self,
+        schema: Option<SchemaIndex>,
+        collection: LocalName,
+        key: &[u8],
+        access: ElementAccess,
+    ) {
         use ElementAccess::*;
         let element = (collection, key.to_vec());
         let recorded = self.elements.entry(element.clone()).or_insert(access);
         match (*recorded, access) {
             (Read | Updated, Removed) => *recorded = Removed,
-            (Read, Replaced) if self.last_read_element.as_ref() == Some(&element) => {
+            (Read, Replaced) if self.last_read_elements.get(&schema) == Some(&element) => {
                 *recorded = Updated
             }
             _ => {}
         }
         if access != Replaced {
-            self.last_read_element = Some(element);
+            self.last_read_elements.insert(schema, element);
         }
     }
 }

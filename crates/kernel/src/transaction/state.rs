@@ -190,7 +190,7 @@ impl Scope<'_> {
         }
         let schema = self.get_collection(name)?.get_counted_schema();
         if let Some(reads) = &mut self.transaction.reads {
-            reads.record_access(name, key, access);
+            reads.record_access(schema, name, key, access);
         }
         Ok(self.transaction.version.restore_schema_version(schema, record))
     }
@@ -205,7 +205,7 @@ impl Scope<'_> {
         let schema = self.get_collection(name)?.get_counted_schema();
         self.check_record(schema, &mut record)?;
         if let Some(reads) = &mut self.transaction.reads {
-            reads.record_access(name, &key, ElementAccess::Replaced);
+            reads.record_access(schema, name, &key, ElementAccess::Replaced);
         }
         self.stage_element(name, key, Some(record), i64::from(!was_present))?;
         Ok(SyscallResult::Flag(was_present))

@@ -19,7 +19,10 @@ const SHARED_TYPE: [(&str, &str); 3] = [
 const CARRIER: (&str, &str) = ("// UNKNOWN_FIELDS", "unknown: UnknownFields,");
 
 /// Each value stays at its key.
-const UPDATES: [&str; 7] = [
+const UPDATES: [&str; 8] = [
+    "prices.insert(&1, 10);
+     entries.update(&1, |buyer| buyer.add_amounts(-10 * prices.get(&1).unwrap(), 10));
+     entries.update(&2, |seller| seller.add_amounts(10 * prices.get(&1).unwrap(), -10));",
     "entries.update(&1, |buyer| buyer.add_amounts(-100, 10));
      entries.update(&2, |seller| seller.add_amounts(100, -10));",
     "entries.update(&1, |buyer| buyer.add_amounts(-50, 5));

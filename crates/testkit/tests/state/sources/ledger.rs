@@ -40,6 +40,7 @@ pub struct Ledger {
     nested: BTreeMap<u32, Position<1>>,
     list: Vec<Listed>,
     queue: Queue<Listed>,
+    prices: Map<u8, i64>,
 }
 
 #[object]
@@ -66,7 +67,7 @@ impl Ledger {
     }
 
     pub fn change_state(&mut self, index: u32) {
-        let Self { entries, nested, list, queue } = self;
+        let Self { entries, nested, list, queue, prices } = self;
         match index {
             // MATCH_ARMS
             _ => unreachable!("index={index}"),
