@@ -25,7 +25,7 @@ type CarriedField = (TypeIndex, String);
 #[derive(Default)]
 pub struct CarriedFields(BTreeMap<ModuleHash, BTreeSet<CarriedField>>);
 
-fn get_field(module: &ModuleDescription, (container, index): MemberId) -> &Field {
+pub fn get_field(module: &ModuleDescription, (container, index): MemberId) -> &Field {
     match module.get_type(container) {
         Type::Struct(definition) => &definition.fields[index],
         other => unreachable!("a field belongs to type={other:?}"),

@@ -1,10 +1,11 @@
 //! Finds where a module stores each of its types.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, iter::successors};
 
 use vatwork_abi::{
     SchemaOwner,
     layout::{CollectionType, Type, TypeIndex},
+    limits::MAX_NESTING_DEPTH,
 };
 
 use super::{Budget, TooComplex, description::ModuleDescription};
@@ -32,6 +33,39 @@ pub fn collect_stored_types(
         }
     }
     Ok(visited)
+}
+
+/// Whether a value of `root` can hold a map whose only entry is `{null: number}`. That is the encoding
+/// of a reference, so only a decoder that knows the type can tell them apart.
+pub fn can_hold_reference_encoding(
+    module: &ModuleDescription,
+    root: TypeIndex,
+    budget: &Budget,
+) -> Result<bool, TooComplex> {
+    for index in collect_stored_types(module, root, budget)? {
+        let Type::Map { key, value } = module.get_type(index) else { continue };
+        let can_be_null = iter_wrapped_types(module, *key).any(|part| match part {
+            Type::Scalar(name) => name == Type::UNIT,
+            part => matches!(part, Type::Optional(_)),
+        });
+        let can_be_number = iter_wrapped_types(module, *value).any(|part| {
+            matches!(part, Type::Scalar(name) if name.starts_with(['u', 'i']) || name == Type::ANY_VALUE)
+        });
+        if can_be_null && can_be_number {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+/// The type `index`, and those inside it that can have the same encoding.
+fn iter_wrapped_types(module: &ModuleDescription, index: TypeIndex) -> impl Iterator<Item = &Type> {
+    let types = successors(Some(module.get_type(index)), |wrapper| match wrapper {
+        Type::Named(named) => Some(module.get_type(named.body)),
+        Type::Optional(value) => Some(module.get_type(*value)),
+        _ => None,
+    });
+    types.take(MAX_NESTING_DEPTH)
 }
 
 /// The types whose values no object or key identifies: those that `module` stores in a sequence, in

@@ -11,9 +11,10 @@ use vatwork_abi::{
 
 use super::{
     Budget, TooComplex,
-    carried_fields::CarriedFields,
+    carried_fields::{CarriedFields, get_field},
     comparison::{Cause, Difference, Effect, MemberId, UnknownFieldPolicy, Usage, compare_types},
     description::{ModuleDescription, ReaderKind},
+    paths::can_hold_reference_encoding,
     stamps::{RecordCounts, SchemaStamps, Stamp, Stamps, Writer},
     values::{Node, ValueInterpreter, select_value},
 };
@@ -241,6 +242,36 @@ impl RecordCheck<'_> {
         Ok((Stamps::new(self.new.hash, schemas), verdict.problems, verdict.warnings))
     }
 
+    /// A carried field is re-encoded without its type, and so is the whole record of a preserved one.
+    fn find_ambiguous_encoding(
+        &self,
+        owner: &SchemaOwner,
+        writer: &ModuleDescription,
+        differences: &[Difference],
+    ) -> Result<Option<String>> {
+        let mut checked_types = BTreeSet::new();
+        for difference in differences {
+            let untyped = match difference.effect {
+                Effect::CarriedField(id, _) => Some(get_field(writer, id).value),
+                Effect::PreservedField(_) => {
+                    writer.find_record(owner).map(|(_, layout)| layout.value)
+                }
+                _ => None,
+            };
+            if let Some(untyped) = untyped
+                && checked_types.insert(untyped)
+                && can_hold_reference_encoding(writer, untyped, self.budget)?
+            {
+                return Ok(Some(format!(
+                    "field {:?} cannot be kept, because a map from an Option or () to an integer has \
+                     the encoding of a reference if its only key is null",
+                    difference.path
+                )));
+            }
+        }
+        Ok(None)
+    }
+
     /// Returns `stamp` as it is under the new module.
     fn check_stamp(
         &self,
@@ -305,6 +336,7 @@ impl RecordCheck<'_> {
                 }
             }
             causes.extend(self.find_replaced_field(owner, writer, &differences)?);
+            causes.extend(self.find_ambiguous_encoding(owner, writer, &differences)?);
             // A migration would replace the stamp, and so forget a field that an outcome may have.
             let ignores_fields =
                 differences.iter().any(|difference| difference.effect == Effect::IgnoredField)

@@ -274,6 +274,25 @@ fn carried_field_cannot_reach_a_record_that_its_module_does_not_describe() {
     }
 }
 
+/// `{None: 1}` has the encoding of a reference, which is renumbered when its record is rewritten.
+#[test]
+fn map_that_can_be_mistaken_for_a_reference_is_not_kept_through_a_rollback() {
+    type Totals<Key, Amount> = std::collections::BTreeMap<Key, Amount>;
+    type Ambiguous = Totals<Option<u8>, u64>;
+    let expected = "has the encoding of a reference";
+    let mut component = Component::with_record(declare_state::<Declaring<Ambiguous>>());
+    component.assert_refused(declare_state::<Carrier>(), expected);
+    component.assert_refused(declare_state::<Plain>(), expected);
+
+    let mut component = Component::with_record(declare_state::<(Declaring<u8>, Ambiguous)>());
+    component.assert_refused(declare_state::<(Plain, Ambiguous)>(), expected);
+    component.upgrade(declare_state::<(Carrier, Ambiguous)>());
+
+    type Distinct = (Totals<Option<u8>, String>, Totals<u8, u64>);
+    Component::with_record(declare_state::<Declaring<Distinct>>())
+        .upgrade(declare_state::<Plain>());
+}
+
 #[test]
 fn repeated_rollbacks_do_not_accumulate_stamps() {
     let mut component = Component::with_record(declare_state::<WithHold>());
