@@ -14,6 +14,8 @@ pub struct KernelConfig {
     /// A monotonic clock in nanoseconds that bounds each slice, so that cold reads and a slow
     /// processor shorten it. `None` uses estimated costs, which keeps the kernel deterministic.
     pub slice_clock: Option<fn() -> u64>,
+    /// Bounds the guest code that an upgrade runs. A constant leaves only the limits that are counts.
+    pub read_thread_cpu_time: fn() -> Duration,
     /// How often an operator has recovered the shard from one replica.
     pub forced_recovery_count: u64,
     /// Most inbox events in one slice. Test drivers set 1 to step through deliveries.
@@ -73,6 +75,7 @@ impl Default for KernelConfig {
             execution_limits: ExecutionLimits::default(),
             epoch_origin: 0,
             slice_clock: None,
+            read_thread_cpu_time: || Duration::ZERO,
             forced_recovery_count: 0,
             max_slice_event_count: usize::MAX,
             max_yielded_execution_count: 8,

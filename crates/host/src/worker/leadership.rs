@@ -65,7 +65,12 @@ impl Worker {
         let mut kernel = Kernel::new(
             shard,
             self.map.generation,
-            KernelConfig { epoch_origin, forced_recovery_count, ..config.kernel.clone() },
+            KernelConfig {
+                epoch_origin,
+                forced_recovery_count,
+                read_thread_cpu_time: config.read_thread_cpu_time,
+                ..config.kernel.clone()
+            },
             reader,
             engine,
             seed,

@@ -110,7 +110,8 @@ impl Kernel {
             1 => module.clone(),
             _ => {
                 let root = find_root_record(&mut self.store, component);
-                limit_start(module.clone(), root.map_or(0, |root| root.value.body.len()))
+                let root_bytes = root.map_or(0, |root| root.value.body.len());
+                limit_start(module.clone(), root_bytes, self.config.read_thread_cpu_time)
             }
         };
         self.start_delivery(&module, transaction, event, Lane::Admin, Purpose::Start(plan));

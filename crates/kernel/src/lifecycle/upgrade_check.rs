@@ -5,6 +5,7 @@ use std::{
     collections::{BTreeSet, btree_map::Entry},
     rc::Rc,
     sync::Arc,
+    time::Duration,
 };
 
 use vatwork_abi::{
@@ -38,6 +39,8 @@ const STEP_COST_NS: u64 = 50;
 /// A guest that runs for a check is charged `SLICE_STEP_COUNT` steps for each `SLICE_FUEL` begun.
 const SLICE_FUEL: u64 = 25_000;
 const SLICE_STEP_COUNT: usize = 250;
+/// A check cannot yield, and one slice can take milliseconds, for example if it fills new memory.
+const MAX_GUEST_CPU_TIME: Duration = Duration::from_millis(100);
 
 /// A module that may replace the running one, or start a new component.
 pub struct AcceptedModule {
@@ -64,7 +67,7 @@ fn run_without_syscalls(
     guest: &dyn GuestModule,
     delivery: &Delivery,
     limits: ExecutionLimits,
-    budget: &Budget,
+    charge_slice: &dyn Fn() -> Result<(), TooComplex>,
 ) -> Result<StepOutcome, TooComplex> {
     struct TrappingHandler;
     impl SyscallHandler for TrappingHandler {
@@ -75,7 +78,7 @@ fn run_without_syscalls(
     let limits = ExecutionLimits { slice_fuel: SLICE_FUEL, ..limits };
     let mut execution = guest.begin_execution(encode(delivery), limits);
     loop {
-        budget.add_steps(SLICE_STEP_COUNT)?;
+        charge_slice()?;
         match execution.resume(&mut TrappingHandler) {
             ExecutionStatus::Finished { output, .. } => return Ok(Ok(output)),
             ExecutionStatus::Trapped { message } => return Ok(Err(message)),
@@ -106,9 +109,10 @@ impl Kernel {
             self.compare_modules(component, hash, guest, &mut module, options, &budget)
         {
             module.verdict.problems.push(format!(
-                "comparing the layouts takes more than step_count={MAX_STEP_COUNT}: simplify the \
-                 types, run `vatwork migrate` so that fewer layouts have live records, or rebuild a \
-                 module that declares no layouts with the current SDK"
+                "comparing the layouts takes more than step_count={MAX_STEP_COUNT}, or runs the module \
+                 for more than cpu_time={MAX_GUEST_CPU_TIME:?}: simplify the types, run `vatwork \
+                 migrate` so that fewer layouts have live records, or rebuild a module that declares \
+                 no layouts with the current SDK"
             ));
         }
         self.store.add_cost(budget.get_step_count() as u64 * STEP_COST_NS);
@@ -168,7 +172,8 @@ impl Kernel {
         };
         let mut past_upgrades = self.store.get(HistoryKey(component)).into_iter().flatten();
         let has_run = past_upgrades.any(|record| record.module == hash && record.failure.is_none());
-        let limits = self.config.execution_limits;
+        let (limits, read_cpu_time) =
+            (self.config.execution_limits, self.config.read_thread_cpu_time);
         let root = find_root_record(&mut self.store, component);
         let check = RecordCheck {
             running: &modules[&running],
@@ -184,11 +189,16 @@ impl Kernel {
         };
         let (mut verdict, stamps) = check_upgrade(&check)?;
         if verdict.problems.is_empty() {
+            let cpu_deadline = read_cpu_time() + MAX_GUEST_CPU_TIME;
+            let charge_slice = || match read_cpu_time() <= cpu_deadline {
+                true => budget.add_steps(SLICE_STEP_COUNT),
+                false => Err(TooComplex),
+            };
             let run_step = |owner: &SchemaOwner, record| {
                 let event = Event::Migration { owner: owner.clone(), record };
                 let root = get_root_name(component);
                 let delivery = Delivery { incarnation: 1, unix_time_us: 0, root, event };
-                run_without_syscalls(guest, &delivery, limits, budget)
+                run_without_syscalls(guest, &delivery, limits, &charge_slice)
             };
             verdict.problems = list_undeclared_problems(&check, has_run, &run_step)?;
             truncate_sentences(&mut verdict.problems, MAX_SENTENCE_COUNT);

@@ -9,7 +9,10 @@ use vatwork_engine::describe_module;
 use vatwork_sdk::prelude::*;
 use vatwork_testkit::TestCluster;
 
-use crate::compiler::{CURRENT_SDK, load_released_module};
+use crate::{
+    compiler::{CURRENT_SDK, load_released_module},
+    slow_starts::create_timed_cluster,
+};
 
 const EXCHANGE: &str = include_str!("sources/exchange.rs");
 const ORDER_BOOK: &str = include_str!("sources/order_book.rs");
@@ -52,7 +55,7 @@ struct Deployment {
 impl Deployment {
     /// Spawns `first_module` and calls its `write_state`.
     fn new(first_module: Vec<u8>) -> Self {
-        let mut cluster = TestCluster::new(1);
+        let mut cluster = create_timed_cluster();
         let (spawner, module) = (cluster.get_spawner(), cluster.upload_wasm(first_module.clone()));
         let root = cluster.call(spawner.spawn(module, &(), Default::default())).unwrap().root;
         let mut deployment = Self { cluster, root, first_module };

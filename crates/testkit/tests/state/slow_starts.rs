@@ -1,7 +1,9 @@
 //! An upgrade's `start` has low limits, because the old version is paused while it runs.
 
+use std::cell::Cell;
+
 use vatwork_sdk::prelude::*;
-use vatwork_testkit::TestCluster;
+use vatwork_testkit::{KernelConfig, TestCluster};
 
 use crate::compiler::CURRENT_SDK;
 
@@ -51,6 +53,18 @@ const SOURCE: &str = r#"
     component!(Table);
 "#;
 
+thread_local! {
+    /// What each slice of a guest appears to take.
+    pub static SLICE_CPU_TIME: Cell<Duration> = Cell::default();
+    static CPU_TIME: Cell<Duration> = Cell::default();
+}
+
+/// A cluster whose CPU clock advances by `SLICE_CPU_TIME` at each reading.
+pub fn create_timed_cluster() -> TestCluster {
+    let read_thread_cpu_time = || CPU_TIME.replace(CPU_TIME.get() + SLICE_CPU_TIME.get());
+    TestCluster::with_config(1, KernelConfig { read_thread_cpu_time, ..KernelConfig::default() })
+}
+
 struct Table {
     cluster: TestCluster,
     module: ModuleHash,
@@ -59,7 +73,7 @@ struct Table {
 
 impl Table {
     fn new(row_count: u64, id_count: u32) -> Self {
-        let mut cluster = TestCluster::new(1);
+        let mut cluster = create_timed_cluster();
         let module = cluster.upload_wasm(CURRENT_SDK.compile_optimized_module(SOURCE));
         let arguments = arguments! { row_count: row_count, id_count: id_count };
         let spawn = cluster.get_spawner().spawn(module, &arguments, Default::default());
@@ -96,6 +110,19 @@ fn long_start_fails_early_and_its_work_succeeds_in_the_background() {
     assert_eq!(table.get_sum(), 2 * ROW_COUNT);
 }
 
+/// A loop of cache misses takes 25 ms for each slice.
+#[test]
+fn start_that_is_slow_for_its_fuel_fails_at_the_limit_of_cpu_time() {
+    let mut table = Table::new(10, 0);
+    SLICE_CPU_TIME.set(Duration::from_millis(25));
+    let message = table.upgrade("loop").unwrap_err();
+    assert!(message.contains("cpu_time_ms=175 exceeds limit=150. "), "{message}");
+    assert!(message.contains("belongs in the background"), "{message}");
+    assert_eq!(table.get_sum(), 10);
+    table.upgrade("rewrite").unwrap();
+    assert_eq!(table.get_sum(), 20);
+}
+
 #[test]
 fn start_can_rewrite_thousands_of_rows() {
     let mut table = Table::new(9000, 0);
@@ -105,5 +132,9 @@ fn start_can_rewrite_thousands_of_rows() {
 
 #[test]
 fn component_whose_root_has_nearly_the_largest_size_can_be_upgraded() {
-    Table::new(0, 230_000).upgrade("").unwrap();
+    let mut table = Table::new(0, 230_000);
+    table.upgrade("").unwrap();
+    SLICE_CPU_TIME.set(Duration::from_millis(1));
+    let message = table.upgrade("loop").unwrap_err();
+    assert!(message.contains("cpu_time_ms=303 exceeds limit=302. "), "{message}");
 }

@@ -1,7 +1,9 @@
 //! Upgrades to a module of the released SDK, which declares no layouts.
 
+use std::time::Duration;
+
 use super::{Deployment, assert_contains, build_module, edit_source};
-use crate::compiler::load_released_module;
+use crate::{compiler::load_released_module, slow_starts::SLICE_CPU_TIME};
 
 const WALLET: &str = include_str!("../sources/wallet.rs");
 
@@ -30,6 +32,9 @@ fn migration_step_is_accepted_only_if_it_decodes_every_stored_field() {
             "lose their value.cards[][].limit",
         );
         assert_contains(&wallet.upgrade(&narrowed).unwrap_err(), "expected u8");
+        SLICE_CPU_TIME.set(Duration::from_millis(20));
+        assert_contains(&wallet.upgrade(&correct).unwrap_err(), "more than cpu_time=100ms");
+        SLICE_CPU_TIME.set(Duration::ZERO);
         wallet.upgrade(&correct).unwrap();
         wallet.assert_state("balance: 1000, cards: [(1, Card { limit: Some(500) })]");
     }
