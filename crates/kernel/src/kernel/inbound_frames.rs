@@ -86,6 +86,17 @@ impl Kernel {
         self.wake_task(Task::for_shard(TaskKind::Frames(source), WorkClass::Foreground));
     }
 
+    /// Treats the frames that have waited for the epoch as arriving now. So an admin request that was
+    /// sent while the shard had no leader precedes the deliveries that the failover interrupted.
+    pub(super) fn apply_early_frames(&mut self) {
+        let end_ns = self.read_clock_ns() + IMMEDIATE_FRAME_TIME_NS;
+        while self.read_clock_ns() < end_ns
+            && let Some(&source) = self.inbound_frames.queues.keys().next()
+        {
+            self.run_frame_step(source);
+        }
+    }
+
     pub(super) fn run_frame_step(&mut self, source: ShardId) -> TaskState {
         let Some(payload) = self.inbound_frames.pop_payload(source) else { return TaskState::Idle };
         self.apply_frame(source, &payload);

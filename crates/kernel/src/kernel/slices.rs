@@ -121,6 +121,7 @@ impl LeaderStateMachine for Kernel {
         self.batch_number += 1;
         (self.is_commit_due, self.commit_deadline) = (false, None);
         self.schedule_remaining_frames();
+        debug_assert!(!self.garbage.has_new_items(), "a failover would lose unstored garbage");
         let write_set = self.store.seal_batch(number);
         if !write_set.is_empty() {
             let unapplied_bytes = self.store.get_unapplied_bytes() as u64;
@@ -143,6 +144,7 @@ impl LeaderStateMachine for Kernel {
             self.names = NameAllocator::new(self.store.get_header_mut().epoch);
             self.store.delete(ConfirmedEpochKey(()));
             self.statistics = ShardStatistics::default();
+            self.apply_early_frames();
         }
         self.report_refusals(batch_number);
         self.release_stored_modules(batch_number);
