@@ -30,7 +30,11 @@ fn start_that_traps_leaves_no_effect() {
     cluster.run_until_idle();
     assert_eq!(cluster.audit().mismatches, [""; 0]);
     cluster.crash_leader(1);
-    assert_eq!(cluster.inspect(probe), details);
+    let mut recovered_details = cluster.inspect(probe);
+    // Each leader counts the activity from zero.
+    assert_eq!(recovered_details.summary.activity.delivery_count, 0);
+    recovered_details.summary.activity = details.summary.activity;
+    assert_eq!(recovered_details, details);
 
     cluster.run_actions(probe, [Resolve(0, encode_any(9))]);
     assert_eq!(cluster.wait_for_outcome(deferred_call), Ok(encode_any(9)));
