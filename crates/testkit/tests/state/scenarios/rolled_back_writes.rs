@@ -162,3 +162,46 @@ fn rollback_of_a_movable_plain_struct_is_refused_until_it_is_rebuilt_with_unknow
     ledger.upgrade(&second).unwrap();
     assert_eq!(ledger.read_state(), expected);
 }
+
+#[test]
+fn carried_collections_follow_their_values_although_their_slots_are_renumbered() {
+    let statements = "list.reverse(); list.remove(1); nested.remove(&1);
+        let moved = entries.remove(&2).unwrap(); queue.push_back(moved);";
+    let arm = format!("0 => {{ {statements} }}");
+    let source =
+        edit_source(LEDGER, &[&SHARED_TYPE[..], &[CARRIER, ("// MATCH_ARMS", &arm)]].concat());
+    let added_field = [
+        ("// ADDED_FIELD", "holds: Option<Holds>,"),
+        ("// SET_FIELD", "self.holds.get_or_insert_default().0.insert(&0, hold);"),
+        (
+            "type Listed",
+            r#"#[data] #[derive(Default)] pub struct Holds(Map<u8, u32>);
+            impl Clone for Holds {
+                fn clone(&self) -> Self {
+                    let mut copy = Self::default();
+                    copy.0.insert(&0, self.0.get(&0).unwrap());
+                    copy
+                }
+            }
+            impl std::fmt::Debug for Holds {
+                fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+                    write!(formatter, "hold={}", self.0.get(&0).unwrap())
+                }
+            }
+            type Listed"#,
+        ),
+    ];
+    let [first, second] = [&source, &edit_source(&source, &added_field)]
+        .map(|source| build_module(source).unwrap_or_else(|error| panic!("{error}")));
+    let [observed, expected] = [&first, &second].map(|module| {
+        let mut ledger = Deployment::new(second.clone());
+        ledger.upgrade(module).unwrap();
+        let call = ledger.root.invoke::<()>("change_state", &arguments! { index: 0 });
+        ledger.cluster.call(call).unwrap();
+        ledger.cluster.crash_leader(1);
+        ledger.upgrade(&second).unwrap();
+        ledger.read_state()
+    });
+    assert_contains(&expected, "hold=5");
+    assert_eq!(observed, expected);
+}
