@@ -36,3 +36,24 @@ so these are upper bounds. The figures are the durations of the failed upgrades,
 
 The fastest run with the former limits made 131,072 writes in 450 ms, which implies about 70 ms of running time for 20,000. That was not measured on an idle machine.
 On a saturated shard, the pause is still the running time divided by the component's share.
+
+## Review: counts do not bound time
+
+CPU time of one upgrade in the testkit, with a cold cache, a development build of the kernel and a busy machine, under the two counts alone:
+
+| `start` | ms |
+|---|---|
+| An empty loop, small copies, divisions, denormal products | 4, 11, 31, 71 |
+| Creating objects or timers, reading or writing 900 kB values, records of 4,000 references | 11 to 23 |
+| Updates, inserts, scans, random reads, random seeks | 31, 44, 51, 60, 79 |
+| 19,000 inserts and their commit | 80 |
+| `memory.grow(0)` in a loop, which is a host call | 219 |
+| Following random indexes through 16 MiB | **2,435** |
+| With a root of 900 kB, and so nine times the fuel: scans, and those indexes | 467, **28,351** |
+
+We had expected bulk memory instructions and large syscalls to be the slow ones, but both pay for each byte. A load costs one unit whether it takes 1 ns or 100,
+so no weighting of instructions helps. The first option above therefore returned as a second limit: 150 ms of the thread's CPU time, and 150 ns for each byte of input,
+checked at each yield. CPU time excludes other work and a starved process. The testkit and the simulator have no such clock, and stay deterministic.
+
+On a real development node, those indexes now fail after 165 ms, or 323 ms with the largest root. Random reads and seeks after a restart reached their counts first, after about 140 ms, which
+is why the limit is not 100 ms. A slower machine can thus fail a `start` that is near the counts; the old version then continues. Time spent waiting for the disk is still bounded only by the count.

@@ -29,3 +29,10 @@ No step and no key fails.
 
 Outcomes cannot be tested in this way: the SDK turns a mismatch into a value for the handler, so nothing observable tells it from another result. A nested step never ran under any SDK, and the value reads as it was written.
 The manual lists what stays unchecked, and so says to rebuild first and change types later.
+
+## Review
+
+The runs have no effect, but their 25 ms were an estimate from fuel. A slice ends only after its last bulk instruction, and a run that grows memory needs a new instance, so by reading, a module
+could hold the shard for 2,000 slices of several milliseconds. That was not measured. The runs now also end after 100 ms of CPU time.
+
+A tuple or map key that holds a reference before the tested part has no sample, so such a step is refused although it is correct. The remedy is the usual rebuild.

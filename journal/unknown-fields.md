@@ -64,5 +64,12 @@ does not describe one of those records, the upgrade is refused. The first draft 
 The generated histories now move, swap, copy, replace and rotate values and operate queues, against a model in which each value owns its fields. In seeds 300 to 307,
 172 operations moved a carried field, with no trap; 44 on plain structs trapped; and none read a wrong value.
 
-One flaw remains in both rules: `BTreeMap<Option<K>, u64>` with the single key `None` has the encoding of a reference. As an unknown field, or anywhere in a record that the
-kernel merges, it traps, or may change a number that is a valid slot index.
+## Review
+
+| Suspicion | Result |
+|---|---|
+| A carried field forges or leaks a reference | No. It holds the component's own local names, which the kernel checks like any others, and it is never sent. |
+| `Trade { unknown: order.unknown, .. }` | It stored an order's fields in a trade, which no upgrade had checked. A trade that declared the same name became unreadable. The member now remembers its type, and stores nothing in another, as in the later version. |
+| `BTreeMap<Option<K>, u64>` with the single key `None` has the encoding of a reference | Without its type, it trapped or had its number changed. The rollback is now refused. |
+| Two updates that each look up a price | The lookup made them count as other writes, so mirrored balances trapped. Only reads of the same schema count now, since the struct is stored under no other. |
+| A transfer by two `get`s and two `insert`s | It still traps if the balances end up exchanged, because a swap makes the same syscalls. So does removing one order and inserting another. |

@@ -20,7 +20,7 @@ const FUEL_PER_INPUT_BYTE: u64 = 1_000;
 /// A syscall that misses the cache takes about 4 µs, which is several times what its fuel stands for.
 const MAX_SYSCALL_COUNT: u32 = 20_000;
 
-/// About twice what ordinary code takes to reach the other limits.
+/// Ordinary code reaches one of the other limits sooner, even if all of its reads miss the cache.
 const BASE_CPU_TIME: Duration = Duration::from_millis(150);
 const CPU_NS_PER_INPUT_BYTE: u64 = 150;
 
