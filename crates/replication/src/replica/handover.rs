@@ -123,11 +123,23 @@ impl Replica {
     }
 
     /// Whether the followers commit without this leader's disk, and have done so for too long.
-    fn is_disk_stalled(&self, environment: &Environment) -> bool {
-        let config = &environment.config;
-        self.raft.raft_log.committed > self.raft.raft_log.persisted
-            && (self.persistence.get_sync_delay(environment.now) > config.disk_stall_timeout
-                || self.get_unsynced_bytes() > config.max_unsynced_bytes)
+    ///
+    /// Above `max_unsynced_bytes` the group is congested, so the timeout is no longer than a handover
+    /// may take. It is not zero: one large write set exceeds that size on a healthy disk too.
+    fn check_disk_stall(&mut self, environment: &Environment) -> bool {
+        if self.raft.raft_log.committed <= self.raft.raft_log.persisted {
+            return false;
+        }
+        let (config, now) = (&environment.config, environment.now);
+        let sync_delay = self.persistence.get_sync_delay(now);
+        if self.get_unsynced_bytes() > config.max_unsynced_bytes {
+            if sync_delay >= config.transfer_timeout {
+                return true;
+            }
+            // A congested group has no proposal that would cause the next step.
+            self.schedule_step(now + (config.transfer_timeout - sync_delay));
+        }
+        sync_delay > config.disk_stall_timeout
     }
 
     pub(super) fn advance_handover(&mut self, environment: &Environment) {
@@ -143,7 +155,7 @@ impl Replica {
             }
             self.schedule_immediate_step();
         }
-        if !self.has_state || self.is_disk_stalled(environment) {
+        if !self.has_state || self.check_disk_stall(environment) {
             self.start_automatic_handover(environment, None);
         }
         let Some(mut handover) = self.leadership.handover.take() else { return };

@@ -91,6 +91,35 @@ fn leader_with_a_stalled_disk_keeps_committing_and_hands_over() {
     assert_ne!(cluster.find_leader(), Some(NODE_1));
 }
 
+/// Each write set exceeds `max_unsynced_bytes`.
+fn start_congested_cluster() -> Cluster {
+    let mut config = create_small_config();
+    config.max_unsynced_bytes = 1;
+    let mut cluster = Cluster::new(1, 3, config);
+    cluster.add_group(SHARD, create_node_set(1..=3));
+    cluster.start_all_nodes();
+    cluster.wait_until_converged();
+    assert_eq!(cluster.find_leader(), Some(NODE_1));
+    cluster
+}
+
+#[test]
+fn large_writes_cause_no_handover_on_a_disk_that_is_only_slower_than_the_followers() {
+    let mut cluster = start_congested_cluster();
+    cluster.get_node(NODE_1).extra_sync_delay_ms = 50;
+    cluster.commit_writes(20);
+    assert_eq!(cluster.get_leadership_count(), 1);
+}
+
+#[test]
+fn leader_that_its_stalled_disk_congests_hands_over_before_the_stall_timeout() {
+    let mut cluster = start_congested_cluster();
+    cluster.get_node(NODE_1).is_disk_stalled = true;
+    cluster.commit_writes(1);
+    cluster.run_for_ms(600);
+    assert!(cluster.find_leader().is_some_and(|leader| leader != NODE_1));
+}
+
 #[test]
 fn replica_restarts_from_state_that_is_ahead_of_its_log() {
     let mut cluster = Cluster::start(3, 3);
