@@ -2,6 +2,8 @@
 
 mod bulk_writes;
 
+use std::time::Duration;
+
 use vatwork_abi::{codec::Slot, *};
 use vatwork_kernel::KernelConfig;
 use vatwork_types::{
@@ -267,4 +269,50 @@ fn verify_lost_message(flow_credit_bytes: u64, expected_body_count: u64) {
     assert!(letter.arguments.body == create_payload(Vec::new()).body);
     assert_eq!(client.get_statistics(3).refused_item_count, 0);
     assert_eq!(count_bodies(&client), expected_body_count);
+}
+
+/// `scatter` sends each slot of its argument a body of its own. `receive` checks that body.
+fn run_scatterer(guest: &mut Guest, event: Event) -> GuestResult {
+    guest.write_root(())?;
+    let Event::Message { method, arguments, .. } = event else {
+        return Ok(Completion::Return(Value::null()));
+    };
+    if method == "receive" {
+        assert!(arguments.body.iter().all(|byte| *byte == arguments.body[0]));
+        return Ok(Completion::Return(Value::null()));
+    }
+    let (targets, body_bytes): (Vec<Slot>, usize) = from_value(&arguments);
+    for (Slot(target), byte) in targets.into_iter().zip(0..=u8::MAX) {
+        let arguments = Value { body: vec![byte; body_bytes], slots: Vec::new() };
+        let (method, reply) = ("receive".into(), ReplyMode::OneWay);
+        guest.run_syscall(Syscall::Send { target, method, arguments, reply })?;
+    }
+    Ok(Completion::Return(Value::null()))
+}
+
+#[test]
+fn each_body_is_sent_once_while_its_flow_waits_seconds_for_a_turn() {
+    const TARGET_COUNT: usize = 200;
+    for body_bytes in [60_000, 130_000] {
+        let mut client = Client::new(2);
+        let manifest = create_manifest(&["scatter", "receive"], &[], 1);
+        let module = client.engine.register_module(manifest, run_scatterer);
+        let mut spawn_scatterer = |shard| {
+            from_value::<services::Spawned>(&client.try_spawn(shard, module, ()).unwrap()).root
+        };
+        let sender = spawn_scatterer(1);
+        let targets = Vec::from_iter((0..TARGET_COUNT).map(|_| spawn_scatterer(2)));
+        client.call_method::<()>(sender, "scatter", (targets, body_bytes));
+
+        // With this latency, one turn for each flow takes about 4 seconds.
+        let mut frame_bytes = 0;
+        for _ in 0..1000 {
+            frame_bytes += client.frames.iter().map(|(.., frame)| frame.len()).sum::<usize>();
+            client.run_round();
+            client.advance_time(Duration::from_millis(50));
+        }
+        assert_eq!(client.get_statistics(2).message_count, TARGET_COUNT as u64);
+        assert!(frame_bytes < (TARGET_COUNT + 10) * body_bytes, "frame_bytes={frame_bytes}");
+        assert_eq!(count_bodies(&client), 0);
+    }
 }

@@ -43,7 +43,8 @@ pub struct Chunk {
 /// When each row of `body_transfers` expires. A new leader restarts the timeouts.
 #[derive(Default)]
 pub struct TransferTimeouts {
-    by_body: BTreeMap<(BodyId, ShardId), MonotonicTime>,
+    /// `None` while an item has yet to follow the chunks. Its flow's next turn can take any time.
+    by_body: BTreeMap<(BodyId, ShardId), Option<MonotonicTime>>,
     by_time: BTreeSet<(MonotonicTime, BodyId, ShardId)>,
 }
 
@@ -52,14 +53,14 @@ impl TransferTimeouts {
         self.by_time.first().map(|(time, ..)| *time)
     }
 
-    fn restart_timeout(&mut self, body: BodyId, peer: ShardId, now: MonotonicTime) {
+    fn set_deadline(&mut self, body: BodyId, peer: ShardId, deadline: Option<MonotonicTime>) {
         self.remove_timeout(body, peer);
-        self.by_body.insert((body, peer), now + IDLE_TIMEOUT);
-        self.by_time.insert((now + IDLE_TIMEOUT, body, peer));
+        self.by_body.insert((body, peer), deadline);
+        self.by_time.extend(deadline.map(|time| (time, body, peer)));
     }
 
     fn remove_timeout(&mut self, body: BodyId, peer: ShardId) {
-        if let Some(time) = self.by_body.remove(&(body, peer)) {
+        if let Some(time) = self.by_body.remove(&(body, peer)).flatten() {
             self.by_time.remove(&(time, body, peer));
         }
     }
@@ -117,8 +118,11 @@ impl Store {
 
 impl Kernel {
     pub(crate) fn load_body_transfers(&mut self) {
-        for BodyTransferKey(body, peer) in self.store.load_table() {
-            self.channels.get_transfer_timeouts().restart_timeout(body, peer, self.now.monotonic);
+        for key @ BodyTransferKey(body, peer) in self.store.load_table() {
+            // An item waits for an unfinished transfer.
+            let is_finished = self.store.get(key) == Some(&body.get_chunk_count());
+            let deadline = is_finished.then_some(self.now.monotonic + IDLE_TIMEOUT);
+            self.channels.get_transfer_timeouts().set_deadline(body, peer, deadline);
         }
     }
 
@@ -136,19 +140,22 @@ impl Kernel {
         }
     }
 
-    /// Returns the next chunk that must precede `item`, which the caller must add to the channel now.
+    /// Returns the next chunk that must precede `item`. The caller must add that chunk, or else `item`,
+    /// to the channel now.
     pub(crate) fn take_missing_chunk(&mut self, peer: ShardId, item: &Item) -> Option<Item> {
-        let mut chunk = None;
-        for body in item.iter_bodies() {
+        let chunk = item.iter_bodies().find_map(|body| {
             let key = BodyTransferKey(body, peer);
             let index = self.store.get(key.clone()).copied().unwrap_or(0);
-            if chunk.is_none() && index < body.get_chunk_count() {
+            (index < body.get_chunk_count()).then(|| {
                 *self.store.get_slot(key) = Some(index + 1);
-                chunk = Some(Item::Chunk(Chunk { body, index, bytes: Bytes::new() }));
-            } else if index == 0 {
-                continue;
+                Item::Chunk(Chunk { body, index, bytes: Bytes::new() })
+            })
+        });
+        for body in item.iter_bodies() {
+            if self.store.get(BodyTransferKey(body, peer)).is_some() {
+                let deadline = chunk.is_none().then_some(self.now.monotonic + IDLE_TIMEOUT);
+                self.channels.get_transfer_timeouts().set_deadline(body, peer, deadline);
             }
-            self.channels.get_transfer_timeouts().restart_timeout(body, peer, self.now.monotonic);
         }
         chunk
     }
@@ -185,17 +192,13 @@ impl Kernel {
         self.send_item(peer, Item::ReleaseBody(body));
     }
 
-    /// An unfinished transfer goes on, because an item waits for it.
     pub(crate) fn expire_body_transfers(&mut self) {
         let now = self.now.monotonic;
         for _ in 0..MAX_EXPIRED_COUNT_PER_STEP {
             let Some((body, peer)) = self.channels.get_transfer_timeouts().find_expired(now) else {
                 return;
             };
-            match self.store.get(BodyTransferKey(body, peer)) == Some(&body.get_chunk_count()) {
-                true => self.end_transfer(body, peer),
-                false => self.channels.get_transfer_timeouts().restart_timeout(body, peer, now),
-            }
+            self.end_transfer(body, peer);
         }
     }
 
