@@ -110,6 +110,12 @@ impl Kernel {
         }
     }
 
+    /// Call it when a parked delivery is dropped, so that what was postponed for it is freed.
+    pub(crate) fn reexamine_stored_garbage(&mut self) {
+        self.garbage.unexamined_count = self.garbage.stored_count;
+        self.wake_garbage_task();
+    }
+
     /// A transaction in progress may have validated the name of an entry.
     fn is_garbage_postponed(&self, garbage: &Garbage) -> bool {
         let Garbage::Entry(holder, name) = garbage else { return false };

@@ -208,6 +208,7 @@ impl Kernel {
     fn terminate_tree_member(&mut self, component: HolderId, reason: &str) {
         if self.unpark_delivery(component).is_some() {
             self.reserve_execution_slots();
+            self.reexamine_stored_garbage();
         }
         match self.store.get_component(component).status {
             // Its spawn request runs again, and is refused.

@@ -1,6 +1,7 @@
 //! A delivery that writes many large records commits atomically, but not in one batch.
 
 use vatwork_abi::{codec::Slot, services::*, *};
+use vatwork_types::{request::Response, session::*};
 
 use super::count_bodies;
 use crate::support::*;
@@ -180,4 +181,60 @@ fn shard_has_no_work_while_a_spilling_delivery_waits_for_replication() {
     (0..200).for_each(|_| client.run_slice(1));
     let now = client.now.monotonic;
     assert!(client.get_shard(1).kernel.get_work_deadline().is_none_or(|time| time > now));
+}
+
+/// `spawn` passes its arguments on to the `Spawner` among them.
+fn run_parent(guest: &mut Guest, event: Event) -> GuestResult {
+    guest.write_root(())?;
+    if let Event::Message { arguments, .. } = event {
+        let (Slot(target), request): (Slot, SpawnArguments) = from_value(&arguments);
+        let (method, arguments, reply) = (SPAWN.into(), to_value(request), ReplyMode::Promise);
+        let promise = guest.obtain_name(Syscall::Send { target, method, arguments, reply })?;
+        let resolver = guest.obtain_name(Syscall::TakeResolver)?;
+        guest.run_syscall(Syscall::Resolve {
+            resolver,
+            resolution: Resolution::Follow { promise },
+        })?;
+    }
+    Ok(Completion::Return(Value::null()))
+}
+
+#[test]
+fn tree_termination_during_a_bulk_delivery_leaves_no_body_and_no_pending_sweep() {
+    let mut client = Client::new(1);
+    let module = client.engine.register_module(create_manifest(&["spawn"], &[], 1), run_parent);
+    let parent: Spawned = from_value(&client.try_spawn(1, module, ()).unwrap());
+    let Response::Imported(spawner) =
+        client.run_operation(SessionOperation::Import(Capability::Spawner))
+    else {
+        panic!("the Spawner was not imported");
+    };
+    let module =
+        client.engine.register_module(create_manifest(&["write"], &["fire"], 1), run_writer);
+    let (arguments, labels, placement) = (Value::null(), Default::default(), Placement::Any);
+    let request = SpawnArguments { module, arguments, labels, placement };
+    let writer: Spawned = client.call_method(parent.root, "spawn", (Slot(spawner), request));
+
+    let request_id = client.submit_command(create_call(writer.root, "write", 1));
+    client.run_until(|cluster| count_bodies(cluster) > 4);
+    let arguments = TerminateArguments { reason: "end".into() };
+    client.call_method::<()>(parent.admin, TERMINATE_TREE, arguments);
+    assert!(matches!(client.wait_for_response(request_id), Response::Settled(Err(_))));
+    client.run_until_idle();
+    assert_eq!(count_bodies(&client), 0);
+    assert_eq!(client.get_statistics(1).pending_sweep_count, 0);
+}
+
+#[test]
+fn upgrade_requested_during_a_bulk_delivery_keeps_its_records() {
+    let (mut client, writer) = start_writer();
+    client.submit_command(create_call(writer.root, "write", 1));
+    client.run_until(|cluster| count_bodies(cluster) > 4);
+    let manifest = create_manifest(&["write", "write_small", "read", "guess"], &["fire"], 1);
+    let module = client.engine.register_module(manifest, |guest, event| match event {
+        Event::Start { .. } => Ok(Completion::Return(Value::null())),
+        event => run_writer(guest, event),
+    });
+    client.try_call(writer.admin, UPGRADE, create_upgrade(module, ())).unwrap();
+    verify_round(&mut client, writer, 1);
 }
