@@ -25,6 +25,12 @@ pub struct Executions {
     pub spare_changes: Option<Box<Changes>>,
 }
 
+impl Executions {
+    pub fn has_reserved_slot(&self, component: HolderId) -> bool {
+        self.reserved.contains_key(&component)
+    }
+}
+
 impl Kernel {
     fn has_free_execution_slot(&self) -> bool {
         let Executions { yielded, reserved, .. } = &self.executions;

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use vatwork_abi::{codec::Slot, services::*, *};
+use vatwork_kernel::KernelConfig;
 
 use crate::{channels::read_log, support::*};
 
@@ -13,6 +14,8 @@ const SHARD_COUNT: u32 = 10;
 const WAITER_COUNT: u64 = 24_000;
 const WAITERS_PER_COMPONENT: u64 = 200;
 const RETRY_WINDOW_LENGTH: u64 = 8192;
+const METHODS: [&str; 5] = ["wait", "subscribe", "resolve", "set_timer", "loop"];
+const HANDLERS: [&str; 2] = ["settled", "fired"];
 
 /// How the hub keeps a call open.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -126,7 +129,9 @@ fn run_guest(guest: &mut Guest, event: Event) -> GuestResult {
                 Ok(value) if !value.slots.is_empty() => {
                     watch_promise(guest, value.slots[0], context)?
                 }
-                Err(_) if subscription.retries => call_hub(guest, subscription)?,
+                Err(Rejection { reason: Reason::Upgraded { .. }, .. }) if subscription.retries => {
+                    call_hub(guest, subscription)?
+                }
                 _ => {}
             }
         }
@@ -148,8 +153,7 @@ fn get_even_shard(component_index: u64) -> u32 {
 impl Storm {
     fn new() -> Self {
         let mut client = Client::new(SHARD_COUNT);
-        let methods = ["wait", "subscribe", "resolve", "set_timer", "loop"];
-        let manifest = create_manifest(&methods, &["settled", "fired"], 1);
+        let manifest = create_manifest(&METHODS, &HANDLERS, 1);
         let module = client.engine.register_module(manifest, run_guest);
         let hub = from_value(&client.try_spawn(HUB_SHARD, module, ()).unwrap());
         Self { client, module, hub }
@@ -324,6 +328,92 @@ fn retries_that_yield_or_trap_as_they_arrive_are_each_delivered_once() {
     assert_eq!(client.get_statistics(1).retry_count, 31);
     assert_eq!(client.inspect_owner(hub.root).tables.decided_promise_count, 30);
     client.audit_state();
+}
+
+#[test]
+fn retries_that_yield_finish_while_another_component_competes_for_the_execution_slot() {
+    const RETRY_COUNT: u64 = 100;
+    let yield_counts = [1, 2, 5];
+    for (event_count, yield_count) in
+        (1..4).flat_map(|event_count| yield_counts.map(|yield_count| (event_count, yield_count)))
+    {
+        let config = KernelConfig {
+            max_yielded_execution_count: 1,
+            max_slice_event_count: event_count,
+            sweep_step_row_count: 1,
+            sweep_step_delay: ROUND_TIME,
+            ..KernelConfig::default()
+        };
+        let mut client = Client::with_config(2, config);
+        let module = client.engine.register_module(create_service_manifest(1), |guest, event| {
+            if matches!(event, Event::Message { .. }) && guest.incarnation == 2 {
+                guest.yield_thread()?;
+            }
+            run_service(guest, event)
+        });
+        let hub: Spawned = from_value(&client.try_spawn(1, module, ()).unwrap());
+        let competitor = client.spawn_service(1).root;
+        for _ in 0..RETRY_COUNT {
+            let waiter = client.spawn_service(2).root;
+            let method = "subscribe".into();
+            let calls = Calls { target: hub.root, method, count: 1, retry_count: 1 };
+            client.call_method::<()>(waiter, "call_many", calls);
+        }
+        client.run_until_idle();
+        client.call_method::<UpgradeReport>(hub.admin, UPGRADE, create_upgrade(module, ()));
+        // Delivered notifications let deferred retries be applied while earlier ones wait.
+        let delays_us = Vec::from_iter((0..200).map(|index| index * 2000));
+        client.submit_command(create_call(competitor, "set_timers", delays_us));
+        for _ in 0..RETRY_COUNT {
+            client.submit_command(create_call(competitor, "spin", yield_count));
+        }
+        client.run_until_idle();
+        let statistics = client.get_statistics(1);
+        assert_eq!(
+            (statistics.retry_count, statistics.queued_event_count),
+            (RETRY_COUNT, 0),
+            "event_count={event_count} yield_count={yield_count}"
+        );
+    }
+}
+
+#[test]
+fn retry_that_suspends_or_terminates_its_target_as_it_arrives_loses_no_retry() {
+    const RETRY_COUNT: u64 = 40;
+    for is_exit in [false, true] {
+        let mut storm = Storm::new();
+        let manifest =
+            Manifest { on_trap: TrapPolicy::Suspend, ..create_manifest(&METHODS, &HANDLERS, 1) };
+        let module = storm.client.engine.register_module(manifest, move |guest, event| {
+            match (&event, is_exit) {
+                (Event::Message { .. }, false) => return Err(Interrupt::Trap("requested".into())),
+                (Event::Message { .. }, true) => {
+                    guest.run_syscall(Syscall::Exit { reason: "finished".into() })?;
+                }
+                _ => {}
+            }
+            run_guest(guest, event)
+        });
+        let subscription = Subscription { hub: storm.hub.root, wait: Wait::Hold, retries: true };
+        storm.add_waiters(3, subscription, RETRY_COUNT);
+        storm.client.run_until_idle();
+        let upgrade = create_upgrade(module, ());
+        storm.client.call_method::<UpgradeReport>(storm.hub.admin, UPGRADE, upgrade);
+        storm.wait_for_retries(1);
+        storm.client.restart_leader(HUB_SHARD);
+        storm.client.run_until_idle();
+        if is_exit {
+            // Each call is rejected for the upgrade, and its retry for the termination.
+            assert_eq!(storm.count_remote_notifications(), 2 * RETRY_COUNT);
+        } else {
+            assert_eq!(storm.client.get_statistics(HUB_SHARD).queued_event_count, RETRY_COUNT);
+            storm.upgrade_hub();
+            storm.client.run_until_idle();
+            let tables = storm.client.inspect_owner(storm.hub.root).tables;
+            assert_eq!(tables.decided_promise_count, RETRY_COUNT + 1);
+        }
+        storm.client.audit_state();
+    }
 }
 
 #[test]

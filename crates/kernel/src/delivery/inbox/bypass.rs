@@ -77,6 +77,8 @@ impl Kernel {
         self.scheduler.get_queue_length(component) == 0
             || (message.retry.length > 0
                 && self.scheduler.can_begin_event(component)
+                // If it yielded without a free slot, it would block the lane that has to use this one.
+                && !self.executions.has_reserved_slot(component)
                 && self.store.get(LaneKey(component, lane)).is_none())
     }
 
