@@ -99,6 +99,25 @@ queued, and the recount forgets it, so their inboxes fill and are stored. Credit
 No run had a machine for each node. One run of `fan-in --scale 0.05 --waiters 20000 --rate 1500` on the same two cores passed the checker and
 recovered in 1.3 s; version 1 was not run beside it.
 
+## Review
+
+Two faults were reproduced and fixed. Neither lost or repeated anything.
+
+- **A bypassed retry could strand an execution slot.** If its component had a reserved slot and the retry yielded with no other slot free, the
+  component was blocked and never used the reservation. With one slot the shard stopped after 10 of 100 retries; with the default of 8, all
+  have to be stranded at once. A first test passed, because the feeders' wait hid the fault until unrelated notifications were delivered. Such a retry now joins its lane.
+- **The recount took the whole inbox for retries.** With 8,192 ordinary messages queued and one unrelated retry in each 50 ms, it freed nothing:
+  8,264 of 24,000 waiters that do not retry were told in 400 ms. The window now counts the retries in the inbox.
+
+Suspected, and found sound by reading: the cursor and its version 1 rows, the indexes of inherited settlements, a timer that is loaded again while it is held,
+followers without an edge, and the slots that a written record keeps. A test now covers a bypassed retry that suspends or terminates its target before a failover.
+
+Left as they are, and not reproduced:
+
+- A terminated component with any charge waits while any promise of its shard has messages to forward. Version 1 waited for the whole queue.
+- A proof follows messages, but not always results: a fan-out in the receiver's shard can be overtaken, as in version 1. So can one that a new leader
+  inherits, because its items then use another sender's flow.
+
 ## Not built
 
 - **Resolvers in packed rows** would save about 11% of the hub's thread by the profile, and half of the rows on every replica. Every reader of

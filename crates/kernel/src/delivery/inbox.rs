@@ -109,6 +109,9 @@ impl Kernel {
             Lane::Timers => self.order_timer(component, index),
             _ => self.alarms.timer_order.record_event(component, lane, lane_length),
         }
+        if is_retry {
+            self.adjust_queued_retries(component, 1);
+        }
         if let Some(message) = message {
             self.signal_levels(component, new_count, message);
             self.add_charge(get_message_charge(message));
@@ -147,6 +150,9 @@ impl Kernel {
         let event = self.store.remove(EventKey(component, lane, index)).expect("lane is dense");
         if let Event::Message(message) = &event {
             self.remove_charge(get_message_charge(message));
+            if message.retry.length > 0 {
+                self.adjust_queued_retries(component, -1);
+            }
         }
         event
     }

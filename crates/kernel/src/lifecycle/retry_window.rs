@@ -19,6 +19,8 @@ use crate::{
 #[derive(Default)]
 struct RetryWindow {
     used_count: u64,
+    /// The retries in the inbox. It lacks those that were queued before the window existed.
+    inbox_count: u64,
     has_served_retry: bool,
     recount_time: MonotonicTime,
 }
@@ -30,9 +32,10 @@ impl RetryWindow {
         (free_count >= REJECTION_PAGE_LENGTH).then_some(free_count)
     }
 
-    /// `queued_count` is at least the number of retries that have arrived and are unserved. They do
-    /// not count while none is served, or a suspended component would hold its waiters.
-    fn recount_slots(&mut self, now: MonotonicTime, queued_count: u64) {
+    /// Keeps the slots of the retries that are in the inbox or deferred. They do not count while none
+    /// is served, or a suspended component would hold its waiters.
+    fn recount_slots(&mut self, now: MonotonicTime, deferred_count: u64) {
+        let queued_count = self.inbox_count + deferred_count;
         let has_served_retry = std::mem::take(&mut self.has_served_retry);
         self.used_count = if has_served_retry { self.used_count.min(queued_count) } else { 0 };
         self.recount_time = now + RETRY_RECOUNT_INTERVAL;
@@ -66,8 +69,7 @@ impl Kernel {
         }
         let window = windows.entry(component).or_default();
         if window.recount_time <= now {
-            let inbox_length = self.scheduler.get_queue_length(component);
-            window.recount_slots(now, inbox_length + self.deferred.count_messages(component));
+            window.recount_slots(now, self.deferred.count_messages(component));
         }
         window.find_credit().ok_or(window.recount_time)
     }
@@ -76,6 +78,13 @@ impl Kernel {
     pub(crate) fn record_rejections(&mut self, component: HolderId, rejection_count: u64) {
         let window = self.sweeper.retry_windows.windows.get_mut(&component);
         window.expect("credit was granted").used_count += rejection_count;
+    }
+
+    /// The inbox of `component` has gained `delta` retries.
+    pub(crate) fn adjust_queued_retries(&mut self, component: HolderId, delta: i64) {
+        if let Some(window) = self.sweeper.retry_windows.windows.get_mut(&component) {
+            window.inbox_count = window.inbox_count.saturating_add_signed(delta);
+        }
     }
 
     pub(crate) fn record_served_retry(&mut self, component: HolderId) {
@@ -111,9 +120,10 @@ mod tests {
     #[test]
     fn recount_keeps_only_the_queued_retries_of_a_component_that_serves_them() {
         let mut window = create_full_window();
+        window.inbox_count = 20;
         window.free_slot();
         window.recount_slots(MonotonicTime(0), 100);
-        assert_eq!(window.find_credit(), Some(RETRY_WINDOW_LENGTH - 100));
+        assert_eq!(window.find_credit(), Some(RETRY_WINDOW_LENGTH - 120));
         window.recount_slots(MonotonicTime(0), 100);
         assert_eq!(window.find_credit(), Some(RETRY_WINDOW_LENGTH));
     }

@@ -14,7 +14,7 @@ const SHARD_COUNT: u32 = 10;
 const WAITER_COUNT: u64 = 24_000;
 const WAITERS_PER_COMPONENT: u64 = 200;
 const RETRY_WINDOW_LENGTH: u64 = 8192;
-const METHODS: [&str; 5] = ["wait", "subscribe", "resolve", "set_timer", "loop"];
+const METHODS: [&str; 6] = ["wait", "subscribe", "resolve", "set_timer", "loop", "start_loops"];
 const HANDLERS: [&str; 2] = ["settled", "fired"];
 
 /// How the hub keeps a call open.
@@ -76,6 +76,14 @@ fn keep_call_open(guest: &mut Guest, state: &State, wait: Wait) -> GuestResult<V
     Ok(Value::null())
 }
 
+/// Keeps one message in the component's foreground lane until it terminates.
+fn send_loop(guest: &mut Guest) -> GuestResult<()> {
+    let (target, method, arguments) = (guest.root, "loop".into(), Value::null());
+    guest
+        .run_syscall(Syscall::Send { target, method, arguments, reply: ReplyMode::OneWay })
+        .map(drop)
+}
+
 fn run_method(
     guest: &mut Guest,
     method: &str,
@@ -97,11 +105,8 @@ fn run_method(
             let (handler, context) = ("fired".into(), to_record(()));
             guest.run_syscall(Syscall::SetTimer { delay_us: 0, handler, context })?;
         }
-        // Keeps the component's foreground lane busy until it terminates.
-        _ => {
-            let (target, method, reply) = (guest.root, method.into(), ReplyMode::OneWay);
-            guest.run_syscall(Syscall::Send { target, method, arguments, reply })?;
-        }
+        "start_loops" => (0..from_value::<u64>(&arguments)).try_for_each(|_| send_loop(guest))?,
+        _ => send_loop(guest)?,
     }
     Ok(Value::null())
 }
@@ -425,6 +430,21 @@ fn waiters_that_do_not_retry_and_those_of_a_suspended_hub_are_all_told() {
         storm.client.run_for(Duration::from_millis(400));
         assert_eq!(storm.count_remote_notifications(), WAITER_COUNT);
     }
+}
+
+#[test]
+fn long_inbox_and_unrelated_retries_do_not_hold_waiters_that_do_not_retry() {
+    let mut storm = Storm::with_waiters(Wait::Hold, false, get_even_shard);
+    let caller = storm.client.spawn_service(1).root;
+    storm.client.call_method::<()>(storm.hub.root, "start_loops", RETRY_WINDOW_LENGTH);
+    storm.upgrade_hub();
+    for _ in 0..40 {
+        let (target, method) = (storm.hub.root, "missing".into());
+        let calls = Calls { target, method, count: 1, retry_count: 1 };
+        storm.client.submit_command(create_call(caller, "call_many", calls));
+        storm.client.run_for(Duration::from_millis(10));
+    }
+    assert_eq!(storm.count_remote_notifications(), WAITER_COUNT);
 }
 
 #[test]
