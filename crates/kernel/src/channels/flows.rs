@@ -242,8 +242,26 @@ impl Kernel {
         }
     }
 
-    /// Moves queued items into the channels that have room for them.
+    pub(crate) fn count_queued_items(&self) -> u64 {
+        self.channels.backlogs.get_item_count()
+    }
+
+    /// A step that has raised the number of queued items from `previous_count` moves twice as many.
+    /// The queues' own task has only one share of the time, however many senders fill them.
+    pub(crate) fn offset_queued_items(&mut self, previous_count: u64) {
+        let added_count = self.count_queued_items().saturating_sub(previous_count);
+        if added_count > 0 {
+            self.move_queued_items(previous_count.saturating_sub(added_count));
+        }
+    }
+
     pub(crate) fn run_flow_step(&mut self) -> TaskState {
+        self.move_queued_items(0);
+        TaskState::from_readiness(!self.channels.ready_peers.is_empty())
+    }
+
+    /// Moves queued items into the channels that have room, until at most `remaining_count` are left.
+    fn move_queued_items(&mut self, remaining_count: u64) {
         while let Some(peer) = self.channels.ready_peers.pop_front() {
             let flow = self.channels.backlogs.select_flow(peer).expect("ready peer has a backlog");
             let mut moved_bytes = 0;
@@ -254,11 +272,10 @@ impl Kernel {
                 moved_bytes += self.move_queued_item(flow);
             }
             self.schedule_flow_turn(peer);
-            if !self.has_step_budget() {
+            if self.count_queued_items() <= remaining_count || !self.has_step_budget() {
                 break;
             }
         }
-        TaskState::from_readiness(!self.channels.ready_peers.is_empty())
     }
 
     /// Sends the head of the queue, or a chunk that it needs. Returns the bytes that this took.

@@ -32,6 +32,13 @@ impl Kernel {
 
     pub(super) fn run_task_step(&mut self, task: Task) -> TaskState {
         self.channels.set_producer(task.owner);
+        let queued_item_count = self.count_queued_items();
+        let state = self.dispatch_task(task);
+        self.offset_queued_items(queued_item_count);
+        state
+    }
+
+    fn dispatch_task(&mut self, task: Task) -> TaskState {
         match task.kind {
             TaskKind::Alarms => self.run_alarm_step(),
             TaskKind::Credit => self.run_credit_step(task.owner),

@@ -112,6 +112,24 @@ fn call_finds_room_beside_the_streams_of_many_trees() {
 }
 
 #[test]
+fn flow_queues_drain_while_many_busy_senders_add_to_them() {
+    let config = KernelConfig { max_slice_event_count: 200, ..KernelConfig::default() };
+    let mut client = Client::with_config(2, config);
+    let target = spawn_producer(&mut client, 2).root;
+    let stream = Stream { target, delivery_count: u64::MAX, message_count: 1, message_bytes: 16 };
+    for producer in spawn_producers(&mut client, 1, 300) {
+        client.submit_unordered_command(create_call(producer.root, "produce", stream));
+    }
+    client.broken_links.insert((2, 1));
+    client.run_until(|cluster| cluster.get_statistics(1).outbox_row_count > 12_000);
+    client.broken_links.clear();
+    client.run_for(Duration::from_millis(700));
+    let item_count = client.get_statistics(1).outbox_row_count;
+    println!("item_count={item_count}");
+    assert!(item_count < 2000, "item_count={item_count}");
+}
+
+#[test]
 fn decrements_of_a_terminated_holder_reach_their_owner_a_window_at_a_time() {
     let mut client = Client::new(2);
     let (holder, owner) = (client.spawn_service(1), client.spawn_service(2).root);
