@@ -59,6 +59,10 @@ const _: () = assert!(FEEDER_LIFETIME.as_millis() > 2 * MAX_REFUSAL_DURATION.as_
 /// Each sender with this many messages in an inbox shares that inbox's credits with the others.
 pub const MIN_SHARING_LANE_LENGTH: u64 = 8;
 pub const INBOX_CREDIT_COUNT: u64 = 4;
+/// Lanes that wait for each other in a cycle can drain only by growing first. Each of their sinks has
+/// this many more credits, but for at most that many messages.
+pub const CYCLE_CREDIT_COUNT: u64 = 128;
+pub const MAX_CYCLE_CREDIT_LENGTH: u64 = 2048;
 /// A sender whose backlog is `n` credits can add one more credit in `n` of these periods.
 pub const OVERDRAFT_PERIOD: Duration = Duration::from_secs(1);
 /// The longest that one delivery's overdraft holds the next delivery.

@@ -7,12 +7,12 @@ use std::{
 
 use vatwork_types::{ComponentId, MonotonicTime};
 
-use super::{QueueSize, Sink};
+use super::{QueueSize, Sink, WaitChain};
 use crate::{
     storage::rows::Lane,
     tuning::{
-        MAX_CREDIT_REVIEW_INTERVAL, MAX_OVERDRAFT_DELAY, MIN_CREDIT_REVIEW_INTERVAL,
-        OVERDRAFT_PERIOD, QUEUE_REPORT_LIFETIME,
+        CYCLE_CREDIT_COUNT, MAX_CREDIT_REVIEW_INTERVAL, MAX_CYCLE_CREDIT_LENGTH,
+        MAX_OVERDRAFT_DELAY, MIN_CREDIT_REVIEW_INTERVAL, OVERDRAFT_PERIOD, QUEUE_REPORT_LIFETIME,
     },
 };
 
@@ -44,9 +44,20 @@ struct Balance {
     use_time: MonotonicTime,
     /// Oldest first, each with the bytes that its discarded delivery added.
     held_lanes: VecDeque<(Consumption, u64)>,
+    /// The sink has waited for a lane that waited for it, since it last had its ordinary credit.
+    is_in_cycle: bool,
 }
 
 impl Balance {
+    /// The part of `size` that the credit of a cycle does not cover.
+    fn subtract_cycle_credit(&self, size: QueueSize, credit_bytes: u64) -> QueueSize {
+        let cycle_bytes = credit_bytes
+            .saturating_mul(CYCLE_CREDIT_COUNT)
+            .min(self.message_bytes.saturating_mul(MAX_CYCLE_CREDIT_LENGTH));
+        let covered_bytes = u64::from(self.is_in_cycle) * cycle_bytes / size.weight.max(1);
+        QueueSize { byte_count: size.byte_count.saturating_sub(covered_bytes), ..size }
+    }
+
     fn add_report(&self, measured: QueueSize, now: MonotonicTime) -> QueueSize {
         let (reported, expiry) = self.report;
         if now < expiry { reported + measured } else { measured }
@@ -116,6 +127,7 @@ impl Account {
             paid_time: now,
             use_time: now,
             held_lanes: VecDeque::new(),
+            is_in_cycle: false,
         });
         balance.message_bytes = balance.message_bytes.max(message_bytes);
     }
@@ -143,6 +155,7 @@ impl Account {
         for (&sink, &byte_count) in demands {
             let Some(balance) = self.balances.get_mut(&sink) else { continue };
             let size = balance.add_report(measure_queue(sink, balance.message_bytes), now);
+            let size = balance.subtract_cycle_credit(size, self.credit_bytes);
             balance.use_time = now;
             let growth_bytes = consumption.count_charged_bytes(byte_count, size);
             if growth_bytes == 0 || size.get_weighted_bytes() <= self.credit_bytes {
@@ -172,6 +185,25 @@ impl Account {
         is_held
     }
 
+    /// Marks the sinks that wait for their own held lanes, and returns the chain of each held lane.
+    pub fn detect_cycles(
+        &mut self,
+        now: MonotonicTime,
+        mut measure_queue: impl FnMut(Sink, u64) -> QueueSize,
+    ) -> BTreeMap<Lane, WaitChain> {
+        let mut chains = BTreeMap::new();
+        for (&sink, balance) in &mut self.balances {
+            let size = balance.add_report(measure_queue(sink, balance.message_bytes), now);
+            balance.is_in_cycle &= size.get_weighted_bytes() > self.credit_bytes;
+            for &(Consumption { lane, .. }, _) in &balance.held_lanes {
+                let chain = WaitChain::from_lane(self.owner, lane);
+                balance.is_in_cycle |= size.wait_chain.contains(chain);
+                chains.insert(lane, chain.merge_chain(size.wait_chain));
+            }
+        }
+        chains
+    }
+
     /// Returns the lanes that can run again, and closes the balances that have no more effect.
     pub fn release_lanes(
         &mut self,
@@ -180,7 +212,9 @@ impl Account {
     ) -> Vec<Lane> {
         let (credit_bytes, mut lanes) = (self.credit_bytes, Vec::new());
         self.balances.retain(|&sink, balance| {
-            let mut size = balance.add_report(measure_queue(sink, balance.message_bytes), now);
+            let size = balance.add_report(measure_queue(sink, balance.message_bytes), now);
+            let exceeds_credit = size.get_weighted_bytes() > credit_bytes;
+            let mut size = balance.subtract_cycle_credit(size, credit_bytes);
             if size.get_weighted_bytes() <= credit_bytes {
                 (self.credit_time, balance.paid_time) = (now, now);
             }
@@ -207,7 +241,7 @@ impl Account {
                 lanes.push(lane);
             }
             let end_time = balance.paid_time.max(balance.use_time + QUEUE_REPORT_LIFETIME);
-            was_held || (size.get_weighted_bytes() > credit_bytes && now < end_time)
+            was_held || (exceeds_credit && now < end_time)
         });
         for lane in &lanes {
             self.held_lanes.remove(lane);
@@ -266,7 +300,7 @@ mod tests {
     }
 
     fn create_size(byte_count: u64) -> QueueSize {
-        QueueSize { length: byte_count / 1000, byte_count, weight: 1 }
+        QueueSize::new(byte_count / 1000, byte_count)
     }
 
     fn create_meter(backlog_bytes: u64) -> impl FnMut(Sink, u64) -> QueueSize {

@@ -9,6 +9,7 @@
 //! sink also allows a slow overdraft, so no wait can deadlock. See `journal/flows.md`.
 
 mod account;
+mod wait_chain;
 
 use std::{collections::BTreeMap, ops::Add};
 
@@ -17,6 +18,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use vatwork_abi::services::UPGRADE;
 use vatwork_types::{ComponentId, ShardId};
+use wait_chain::WaitChain;
 
 use super::flows::{Destination, ITEM_BYTES, get_message_bytes, get_result_bytes};
 use crate::{
@@ -59,15 +61,17 @@ pub struct QueueSize {
     byte_count: u64,
     /// Above 1 if the sender shares the credit of a long inbox with others.
     weight: u64,
+    /// Empty unless the sink is a held lane.
+    wait_chain: WaitChain,
 }
 
 impl QueueSize {
     const EMPTY: Self = Self::new(0, 0);
     /// Allows one delivery in each overdraft period.
-    const EXHAUSTED: Self = Self { length: u64::MAX, byte_count: u64::MAX, weight: u64::MAX };
+    const EXHAUSTED: Self = Self { weight: u64::MAX, ..Self::new(u64::MAX, u64::MAX) };
 
     const fn new(length: u64, byte_count: u64) -> Self {
-        Self { length, byte_count, weight: 1 }
+        Self { length, byte_count, weight: 1, wait_chain: WaitChain::EMPTY }
     }
 
     fn get_weighted_bytes(self) -> u64 {
@@ -83,6 +87,7 @@ impl Add for QueueSize {
             length: self.length.saturating_add(other.length),
             byte_count: self.byte_count.saturating_add(other.byte_count),
             weight: self.weight.max(other.weight),
+            wait_chain: self.wait_chain.merge_chain(other.wait_chain),
         }
     }
 }
@@ -91,7 +96,11 @@ impl Add for QueueSize {
 #[derive(Default)]
 pub struct Credits {
     accounts: FxHashMap<HolderId, Account>,
+    /// For the lanes that were held at their account's latest step.
+    wait_chains: WaitChains,
 }
+
+type WaitChains = FxHashMap<HolderId, BTreeMap<Lane, WaitChain>>;
 
 /// Measures the backlogs of `sender` in `shard`.
 struct Meter<'a> {
@@ -99,6 +108,7 @@ struct Meter<'a> {
     sender: Sender,
     store: &'a mut Store,
     scheduler: &'a Scheduler,
+    wait_chains: &'a WaitChains,
 }
 
 impl Meter<'_> {
@@ -110,7 +120,11 @@ impl Meter<'_> {
                 let length = self.store.get_lane_length(target.into(), lane);
                 let inbox_length = self.scheduler.get_queue_length(target.into());
                 let weight = compute_weight(length, inbox_length);
-                QueueSize { weight, ..self.estimate_size(length, message_bytes) }
+                let chains = self.wait_chains.get(&target.into());
+                let wait_chain = chains
+                    .and_then(|chains| chains.get(&lane).copied())
+                    .unwrap_or(WaitChain::EMPTY);
+                QueueSize { weight, wait_chain, ..self.estimate_size(length, message_bytes) }
             }
             Sink::Lane(target, _) => {
                 self.measure_flow(target.shard, Destination::Component(target.into()))
@@ -208,13 +222,17 @@ fn count_demands(
 
 impl Kernel {
     fn create_meter(&mut self, sender: Sender) -> Meter<'_> {
-        Meter { shard: self.shard, sender, store: &mut self.store, scheduler: &self.scheduler }
+        let (store, scheduler) = (&mut self.store, &self.scheduler);
+        let wait_chains = &self.channels.credits.wait_chains;
+        Meter { shard: self.shard, sender, store, scheduler, wait_chains }
     }
 
     fn find_account(&mut self, component: HolderId) -> Option<(&mut Account, Meter<'_>)> {
-        let account = self.channels.credits.accounts.get_mut(&component)?;
+        let Credits { accounts, wait_chains } = &mut self.channels.credits;
+        let account = accounts.get_mut(&component)?;
+        let (store, scheduler) = (&mut self.store, &self.scheduler);
         let (shard, sender) = (self.shard, Sender { shard: self.shard, holder: component });
-        Some((account, Meter { shard, sender, store: &mut self.store, scheduler: &self.scheduler }))
+        Some((account, Meter { shard, sender, store, scheduler, wait_chains }))
     }
 
     /// A session gets no account: admission refuses its calls instead.
@@ -399,8 +417,10 @@ impl Kernel {
         let Some((account, mut meter)) = self.find_account(component) else {
             return TaskState::Idle;
         };
+        let chains = account.detect_cycles(now, |sink, bytes| meter.measure_queue(sink, bytes));
         let lanes = account.release_lanes(now, |sink, bytes| meter.measure_queue(sink, bytes));
         let (queries, review_time) = (account.begin_review(now), account.get_review_time());
+        self.channels.credits.wait_chains.insert(component, chains);
         lanes.into_iter().for_each(|lane| self.scheduler.release_lane(component, lane));
         for (sink, message_bytes) in queries {
             if let Sink::Lane(target, _) = sink
@@ -418,6 +438,7 @@ impl Kernel {
 
     /// Call it when the component's code changes or ends, which can make its holds needless.
     pub(crate) fn close_credit_account(&mut self, component: HolderId) {
+        self.channels.credits.wait_chains.remove(&component);
         let account = self.channels.credits.accounts.remove(&component);
         for lane in account.into_iter().flat_map(Account::into_held_lanes) {
             self.scheduler.release_lane(component, lane);

@@ -158,6 +158,39 @@ fn cycle_of_components_without_credit_keeps_its_speed() {
     assert!(round_counts[0] < 2 * round_counts[1], "round_counts={round_counts:?}");
 }
 
+/// Starts a cycle in which each message causes ten, to `depth` levels. Returns the two components.
+fn start_amplifier(shards: [u32; 2], depth: u64) -> (Client, [Slot; 2]) {
+    let flow_credit_bytes = CREDIT_BYTES / 10;
+    let mut client =
+        Client::with_config(2, KernelConfig { flow_credit_bytes, ..KernelConfig::default() });
+    let [first, second] = shards.map(|shard| spawn_producer(&mut client, shard).root);
+    client.submit_command(create_call(first, "amplify", (second, depth, "")));
+    (client, [first, second])
+}
+
+#[test]
+fn cycle_that_must_grow_before_it_shrinks_does_not_wait_for_the_overdraft() {
+    for shards in [[1, 1], [1, 2]] {
+        let (mut client, _) = start_amplifier(shards, 4);
+        let round_count = client.run_until(|cluster| {
+            cluster.get_statistics(1).message_count + cluster.get_statistics(2).message_count
+                >= 11_111
+        });
+        println!("shards={shards:?} round_count={round_count}");
+        assert!(round_count < 2000, "round_count={round_count}");
+    }
+}
+
+#[test]
+fn cycle_that_grows_without_end_stalls() {
+    let (mut client, components) = start_amplifier([1, 2], u64::MAX);
+    client.run_for(Duration::from_secs(20));
+    for component in components {
+        let queued_bytes = client.inspect_owner(component).storage.queued_bytes;
+        assert!(queued_bytes < 15 * CREDIT_BYTES, "queued_bytes={queued_bytes}");
+    }
+}
+
 #[test]
 fn stream_whose_target_never_drains_still_finishes() {
     let mut client = Client::new(2);

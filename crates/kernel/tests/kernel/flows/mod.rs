@@ -8,6 +8,8 @@ use vatwork_abi::{codec::Slot, services::*, *};
 
 use crate::support::*;
 
+const AMPLIFIED_MESSAGE_BYTES: usize = 10_000;
+
 /// What a component sends to `add` or `take` of `target`, in consecutive deliveries.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct Stream {
@@ -85,6 +87,13 @@ fn run_producer(guest: &mut Guest, event: Event) -> GuestResult {
                 (0..message_count)
                     .try_for_each(|_| send_message(guest, peer, "bounce", arguments.clone()))?;
             }
+            "amplify" => {
+                let (peer, depth, _): (Slot, u64, String) = from_value(&arguments);
+                for index in 0..10 * u64::from(depth > 0) {
+                    let payload = index.to_string().repeat(AMPLIFIED_MESSAGE_BYTES);
+                    send_message(guest, peer, "amplify", to_value((root, depth - 1, payload)))?;
+                }
+            }
             "set_timer" => {
                 let (delay_us, handler, context) =
                     (from_value(&arguments), "fire".into(), to_record(()));
@@ -104,6 +113,7 @@ fn register_producer(client: &mut Client) -> ModuleHash {
             "produce_elsewhere",
             "spawn",
             "bounce",
+            "amplify",
             "set_timer",
             "take",
             "echo",
