@@ -185,6 +185,23 @@ impl Account {
         is_held
     }
 
+    /// A report for [`Sink::Forwarded`] comes with a balance for the sink that it stands for. No query
+    /// renews it, so it ends once all of those have credit.
+    pub fn review_forwarded_report(
+        &mut self,
+        now: MonotonicTime,
+        mut measure_queue: impl FnMut(Sink, u64) -> QueueSize,
+    ) {
+        let Some(mut forwarded) = self.balances.remove(&Sink::Forwarded) else { return };
+        let sizes = self.balances.iter().map(|(&sink, balance)| {
+            balance.add_report(measure_queue(sink, balance.message_bytes), now).get_weighted_bytes()
+        });
+        if sizes.max().is_some_and(|byte_count| byte_count <= self.credit_bytes) {
+            forwarded.report = (QueueSize::EMPTY, now);
+        }
+        self.balances.insert(Sink::Forwarded, forwarded);
+    }
+
     /// Marks the sinks that wait for their own held lanes, and returns the chain of each held lane.
     pub fn detect_cycles(
         &mut self,

@@ -417,8 +417,10 @@ impl Kernel {
         let Some((account, mut meter)) = self.find_account(component) else {
             return TaskState::Idle;
         };
-        let chains = account.detect_cycles(now, |sink, bytes| meter.measure_queue(sink, bytes));
-        let lanes = account.release_lanes(now, |sink, bytes| meter.measure_queue(sink, bytes));
+        let mut measure_queue = |sink, bytes| meter.measure_queue(sink, bytes);
+        account.review_forwarded_report(now, &mut measure_queue);
+        let chains = account.detect_cycles(now, &mut measure_queue);
+        let lanes = account.release_lanes(now, measure_queue);
         let (queries, review_time) = (account.begin_review(now), account.get_review_time());
         self.channels.credits.wait_chains.insert(component, chains);
         lanes.into_iter().for_each(|lane| self.scheduler.release_lane(component, lane));

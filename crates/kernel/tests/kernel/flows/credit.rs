@@ -105,6 +105,18 @@ fn stream_through_ever_new_promises_to_a_suspended_component_stalls() {
 }
 
 #[test]
+fn stream_through_ever_new_promises_regains_its_speed_when_its_target_drains() {
+    for shard in [1, 2] {
+        let mut client = Client::new(2);
+        let (producer, service) =
+            (spawn_producer(&mut client, 1).root, spawn_suspended_service(&mut client, shard));
+        client.call_method::<()>(producer, "pipeline", service.root);
+        client.run_for(Duration::from_secs(1));
+        check_stream_resumes(&mut client, service);
+    }
+}
+
+#[test]
 fn stream_to_an_unreachable_shard_stalls_alone_until_that_is_reachable() {
     let mut client = Client::new(2);
     let service = client.spawn_service(2);
