@@ -238,3 +238,23 @@ fn upgrade_requested_during_a_bulk_delivery_keeps_its_records() {
     client.try_call(writer.admin, UPGRADE, create_upgrade(module, ())).unwrap();
     verify_round(&mut client, writer, 1);
 }
+
+#[test]
+fn migration_receives_the_bytes_of_spilled_records_and_frees_their_bodies() {
+    let (mut client, writer) = start_writer();
+    client.call_method::<()>(writer.root, "write", 1);
+    verify_round(&mut client, writer, 1);
+    let manifest = create_manifest(&["write", "write_small", "read", "guess"], &["fire"], 2);
+    let module = client.engine.register_module(manifest, |guest, event| match event {
+        Event::Start { .. } => Ok(Completion::Return(Value::null())),
+        Event::Migration { record, .. } => Ok(Completion::Return(record.value)),
+        event => run_writer(guest, event),
+    });
+    client.try_call(writer.admin, UPGRADE, create_upgrade(module, ())).unwrap();
+    let migrated_count: u8 = client.call_method(writer.admin, MIGRATE, ());
+    assert_eq!(migrated_count, 1 + RECORD_COUNT, "the root and the other objects");
+    let rounds: Vec<u8> = client.call_method(writer.root, "read", ());
+    assert_eq!(rounds, [1; 3 * RECORD_COUNT as usize]);
+    // The elements have no schema, so they keep their bodies.
+    assert_eq!(count_bodies(&client), u64::from(RECORD_COUNT));
+}
