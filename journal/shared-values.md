@@ -123,3 +123,24 @@ The audit, before credit and before that change, on the busy machine: `shared-re
 176 MiB of memory and 1,283 MiB of disk, which fell to 173 within a minute. In `disk-reclamation` the peak of 484 MiB fell to 202 in the first minute and to 159 in the third.
 
 A small value pays a length comparison when it is staged, and a look at its last slot when it is sent or delivered. Its instructions were not counted.
+
+## Review
+
+**A livelock.** A transfer's timeout began with its last chunk, but the item follows in its flow's next turn. With 200 backlogged flows at a latency of 50 ms, that turn came after more than 2 s, so the body was
+released and sent again: 9 of 200 messages arrived in 50 s. The timeout now begins with the item. Sending the item in the turn of its last chunk would not have helped an outcome with several bodies.
+
+**Garbage that never ran.** A tree's termination drops a parked delivery, and nothing examined what had been postponed for it. `pending_sweep_count` stayed above 0.
+
+Sharing, the producer's hash, spilling, the refusal of a body's name, the garbage task's rest, the charge fence, the reclaimer and the read budget were each disabled, and each fails a test then.
+The inlining for a migration did not, and now has one. The measured window and the inlining for unknown fields were not disabled.
+
+Wrong suspicions:
+
+- A chunk could be in the row cache, which its reads bypass. Nothing caches one.
+- The bulk window could close for good. It is at least one step, and charges end when their batch is applied.
+- A postponed append to one follower could skip the others. The `break` ends only that follower's loop.
+
+With credit, `large-results` took 26 s instead of about 6 in one run of a debug build, and a node peaked at 118 MiB of memory and 195 MiB of disk, nearly all of it the log. The 1,283 MiB of disk above did not recur.
+
+**Open:** a spilling delivery needs one of the shard's 8 slots for yielded deliveries, although it has no guest instance. So long deliveries can delay one that only exceeds the bulk window.
+Committing it unspilled would let whoever fills the slots avoid the pacing.
