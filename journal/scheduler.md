@@ -82,6 +82,10 @@ One build varies by ±25% there, and the builds after `57cf3df` also lack the sa
 - A worker first gave each shard all that remained of the turn. Beside two saturated shards, a light shard's call then missed the next turn: it was waiting after 12 of 100 turns. Each due shard now gets an equal part.
 - A batch that filled in the foreground part of a turn suppressed the background part, which would have cut its share from 25% to 14%.
 - A page of 64 dropped rows seemed a bounded step, but a row can hold thousands of references.
+- A task of its own seemed enough for a source's waiting frames. But one waiting frame sends all later ones to that task, which has one share among all busy components, while the 0.4 ms went unused
+  and every timer waited. A burst from one shard took 70 rounds beside 100 busy components, and 4 beside one. Waiting frames now get the rest of the 0.4 ms when a slice begins.
+  That also lets an upgrade that arrived during a failover precede the interrupted delivery again.
+- Endless handovers in one simulator seed looked like a fault of the scheduler, and were [one of replication](simulation.md).
 
 ## Not built
 

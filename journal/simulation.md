@@ -92,6 +92,7 @@ real state. A command precedes the cut if that prefix wrote its result row; this
 | A node was down while a restore added a shard. The shard was abandoned with its ID, so no repetition could succeed | 2 of 840 restores | It waits for its founders during a restore. If one is destroyed, the restore needs a new cluster, as before |
 | A session that had waited for a result expired up to 10 minutes late | 4 of the first 66 seeds | It is checked once in each idle timeout |
 | Unsynced bytes were measured to 8 KiB. With a limit of 4 KiB, leaders handed over without end; the default is 64 MiB | 1 of 3,000, in which a key therefore never expired | The resolution follows the limit |
+| One write set above `max_unsynced_bytes` counted as a stalled disk whenever the followers synced first. Each successor repeated the work and handed over too | 1 of 1,000, with 340 handovers and no progress | The sync must also be 0.5 s late. That seed then has 2 handovers |
 | A dry run's module was never deleted after a change of leader | 3 of 3,000 | The new leader starts the timer again |
 
 The endless handovers had passed the earlier progress check, because the cluster served between them.

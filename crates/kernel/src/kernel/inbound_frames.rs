@@ -41,13 +41,15 @@ pub struct InboundFrames {
 }
 
 impl InboundFrames {
-    pub fn begin_slice(&mut self) {
-        self.immediate_time_ns = 0;
-    }
-
     /// A timer that is due later than this may have to follow a message in a waiting frame.
     pub fn find_oldest_arrival_us(&self) -> Option<u64> {
-        self.queues.values().filter_map(|queue| Some(queue.front()?.arrival_us)).min()
+        self.find_oldest_frame().map(|(arrival_us, _)| arrival_us)
+    }
+
+    /// Returns its `arrival_us` and its source.
+    fn find_oldest_frame(&self) -> Option<(u64, ShardId)> {
+        let queues = self.queues.iter();
+        queues.filter_map(|(source, queue)| Some((queue.front()?.arrival_us, *source))).min()
     }
 
     fn can_apply_immediately(&self, source: ShardId) -> bool {
@@ -86,14 +88,17 @@ impl Kernel {
         self.wake_task(Task::for_shard(TaskKind::Frames(source), WorkClass::Foreground));
     }
 
-    /// Treats the frames that have waited for the epoch as arriving now. So an admin request that was
-    /// sent while the shard had no leader precedes the deliveries that the failover interrupted.
-    pub(super) fn apply_early_frames(&mut self) {
-        let end_ns = self.read_clock_ns() + IMMEDIATE_FRAME_TIME_NS;
-        while self.read_clock_ns() < end_ns
-            && let Some(&source) = self.inbound_frames.queues.keys().next()
+    /// Begins a slice: the oldest waiting frames get what arrivals have left of the frames' time.
+    /// A source's task alone has one share among all busy components, and may never catch up. And an
+    /// admin request that arrived before the epoch precedes the deliveries that a failover interrupted.
+    pub(super) fn apply_waiting_frames(&mut self) {
+        let mut time_ns = std::mem::take(&mut self.inbound_frames.immediate_time_ns);
+        while time_ns < IMMEDIATE_FRAME_TIME_NS
+            && let Some((_, source)) = self.inbound_frames.find_oldest_frame()
         {
+            let start_ns = self.read_clock_ns();
             self.run_frame_step(source);
+            time_ns += self.read_clock_ns() - start_ns;
         }
     }
 

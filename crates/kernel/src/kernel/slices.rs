@@ -93,10 +93,10 @@ impl LeaderStateMachine for Kernel {
         if self.names.needs_new_epoch() && self.epoch_batch_number.is_none() {
             self.propose_epoch();
         }
+        self.apply_waiting_frames();
         self.run_channel_tick();
         self.run_clock_checkpoint();
         self.free_new_garbage();
-        self.inbound_frames.begin_slice();
         self.scheduler.begin_slice(now.monotonic);
         let report = self.run_steps(budget);
         self.evict_rows();
@@ -144,7 +144,6 @@ impl LeaderStateMachine for Kernel {
             self.names = NameAllocator::new(self.store.get_header_mut().epoch);
             self.store.delete(ConfirmedEpochKey(()));
             self.statistics = ShardStatistics::default();
-            self.apply_early_frames();
         }
         self.report_refusals(batch_number);
         self.release_stored_modules(batch_number);

@@ -185,3 +185,35 @@ fn burst_of_frames_from_many_shards_is_applied_over_several_slices() {
     client.run_until_idle();
     assert_eq!(client.get_statistics(1).message_count - initial_count, 12 * 300);
 }
+
+#[test]
+fn waiting_frames_are_applied_at_the_same_rate_however_many_components_are_busy() {
+    let count_rounds = |loop_count: usize| {
+        let mut client = Client::new(2);
+        let manifest = create_manifest(&["loop"], &[], 1);
+        let module = client.engine.register_module(manifest, run_load);
+        let loops = Vec::from_iter((0..loop_count).map(|_| {
+            from_value::<services::Spawned>(&client.try_spawn(1, module, ()).unwrap()).root
+        }));
+        let target = client.spawn_service(1).root;
+        let senders = Vec::from_iter((0..20).map(|_| client.spawn_service(2).root));
+        let mut held_frames = Vec::new();
+        for sender in senders {
+            client.submit_unordered_command(create_call(sender, "flood", (target, 300)));
+            for _ in 0..2 {
+                client.run_round();
+                held_frames.extend(client.frames.iter().filter(|frame| frame.1 == 1).cloned());
+                client.frames.retain(|frame| frame.1 != 1);
+            }
+        }
+        for root in loops {
+            client.submit_unordered_command(create_call(root, "loop", 1));
+        }
+        (0..100).for_each(|_| client.run_slice(1));
+        assert!(client.get_statistics(2).outbox_row_count > 3000);
+        held_frames.into_iter().for_each(|frame| client.deliver_frame(frame));
+        client.run_until(|cluster| cluster.get_statistics(2).outbox_row_count == 0)
+    };
+    let (quiet_count, busy_count) = (count_rounds(1), count_rounds(100));
+    assert!(busy_count <= 2 * quiet_count, "busy_count={busy_count} quiet_count={quiet_count}");
+}
