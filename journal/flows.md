@@ -85,7 +85,7 @@ new scheduler, admission and shared values, so this is not the gain of flows alo
 | `termination` | 3,079; 123 | 178; 0 | 9.9; 15.7 |
 
 The offenders pay for this. At scale 1, `send-blobs` took 123 s against 40 s, which fits its smaller window. The amplifier is a cycle that must grow before it can shrink,
-so only the overdraft moves it, at about 2 MB/s. The kernel cannot tell it from one that grows for ever.
+so only the overdraft moved it, at about 2 MB/s. See the [review](#review).
 
 `chain --concurrency 2000`, side by side: 16,100 and 25,400 messages/s before, 17,100 and 24,600 after. A third pair, run one after the other, gave 17,300 and 10,600.
 `fan-in --scale 0.1` passed the checker, but the machine saturated both builds.
@@ -103,3 +103,36 @@ We added flow queues to a copy of the model of moves: any remote message may wai
 | A queued item keeps the location that it was queued for | Reordered after two moves |
 
 Today's key of a flow includes the peer, which is the last rule. A design that moves components must drop the peer from that key.
+
+## Review
+
+Three faults, all of throughput. Each has a test in `tests/kernel/flows`; the figures are simulated.
+
+| Fault | Remedy | Before | After |
+|---|---|---|---|
+| One task moved all queued items, with one share among 300 busy senders | A step that queues items moves twice as many | 60,326 items queued 0.7 s after a short partition | 252 |
+| A cycle that must grow lived on the overdraft | A larger credit for detected cycles | Over 600 s for 11,111 messages of 10 KB | 0.5 s |
+| Nothing renewed the report for forwarded messages, so it outlived its queue by 2 s | It ends with the sinks that it stands for | 20,500 messages in the second after `resume` | Over 65,536 |
+
+**Wrong guess:** that the first explains the collapse of `chain` at three times its capacity. Alone it took the p99 only from 28 s to 14 s, in one run each: admission did not see flow queues.
+
+**Cycles.** Waiting helps only if the sink can drain without its sender.
+
+| Option; only the last was built | Verdict |
+|---|---|
+| Credit in proportion to what the consumer takes | A slow consumer's queue has no bound. |
+| More credit whenever the sink is itself held | A pipeline that ends at a suspended component gets it too. |
+| Count the held lanes along the reports, up to a limit | So does a producer that only feeds a cycle. |
+| Report a Bloom filter of the held lanes that a sink waits for | A lane finds itself there only in a cycle. |
+
+The kernel cannot tell such a cycle from one that grows for ever, so the extra credit is bounded: 128 MiB, but at most 2,048 messages, since rows cost more than bytes. We chose both so
+that the `amplifier` offence fits. A cycle that needs more, such as a search with 100,000 small messages pending, still runs on the overdraft, and an endless one now writes that much before it stalls.
+On real processes, in one run each, the offence took 10 s at scale 0.15 and 30 s at scale 1, with a bystanders' worst p99 of 183 ms against 140 ms without it.
+
+**Order.** By reading, we found no way for a message, a decrement or a proof to overtake a queued item, and no lane that stays held.
+
+**Timers.** An item in a flow queue is in the position of one in a long outbox before: its target's shard has not saved it. A `send`'s receipt follows the same queue, so it is still exact.
+The margin has changed: a message behind 1 MiB of its own flow needs about four round trips instead of one, and one behind thousands of its own retries waits until most of those have run.
+
+**Open.** Once most flows to a peer have backlogs, only the window for queued items is in use, a quarter of the foreground one. Lending it the free foreground bytes would lengthen a bystander's wait
+beside one stream, and needs shares by spawn tree. A held lane of notifications delays all of that component's results, also those of calls that feed no long queue.
