@@ -6,8 +6,9 @@ Its figures belong to the commit that it names. [Performance](../docs/performanc
 | Topic | Entries |
 |---|---|
 | Kernel semantics | [kernel reference counts](kernel-reference-counts.md), [promise cycles](promise-cycles.md), [timers](timers.md), [timer order](timer-order.md), [unknown outcomes](unknown-outcomes.md), [restore generation](restore-generation.md), [false channel items](false-channel-items.md) |
-| Schemas and formats | [record layouts](record-layouts.md), [state tests](state-tests.md), [strict arguments](strict-arguments.md), [format versions](format-versions.md) |
-| Upgrades | [sweeper](sweeper.md), [retry storm](retry-storm.md), [storm profile](storm-profile.md), [row pipeline](row-pipeline.md), [delivery cost](delivery-cost.md), [upgrade tail latency](upgrade-tail-latency.md), [shared compilation](shared-compilation.md), [rollouts](rollouts.md) |
+| Schemas and formats | [record layouts](record-layouts.md), [state tests](state-tests.md), [strict arguments](strict-arguments.md), [format versions](format-versions.md), [unknown fields](unknown-fields.md), [undeclared layouts](undeclared-layouts.md) |
+| Upgrades | [sweeper](sweeper.md), [retry storm](retry-storm.md), [storm profile](storm-profile.md), [row pipeline](row-pipeline.md), [delivery cost](delivery-cost.md), [upgrade tail latency](upgrade-tail-latency.md), [shared compilation](shared-compilation.md), [rollouts](rollouts.md), [storm batching](storm-batching.md), [start budget](start-budget.md) |
+| Isolation | [scheduler](scheduler.md), [flows](flows.md), [admission](admission.md), [shared values](shared-values.md), [fan-in](fan-in.md), [isolation in the simulator](isolation-simulation.md), [isolation on 80 machines](isolation-runs.md) |
 | Overload | [backpressure](backpressure.md), [ingress queue](ingress-queue.md), [load shedding](load-shedding.md), [traffic shapes](traffic-shapes.md) |
 | Limits and quotas | [limits](limits.md), [large payloads](large-payloads.md), [storage quota](storage-quota.md), [disk limits](disk-limits.md), [spawn trees](spawn-trees.md), [session quotas](session-quotas.md), [connection budgets](connection-budgets.md), [costly requests](costly-requests.md) |
 | Sandbox and SDK | [guest memory reset](guest-memory-reset.md), [guest memory](guest-memory.md), [body codec](body-codec.md), [delivery cost](delivery-cost.md), [SDK design](sdk-design.md), [SDK distribution](sdk-distribution.md) |

@@ -1,0 +1,1 @@
+# Isolation on 80 machines
