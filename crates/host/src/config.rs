@@ -8,7 +8,7 @@ use vatwork_replication::ReplicationConfig;
 use vatwork_storage::{LogStore, MemoryDisk, StateStore};
 use vatwork_types::{NodeId, ShardId, cluster_map::NodeDescriptor};
 
-use crate::{BuildFormats, MachineProbes, OutdatedBuild};
+use crate::{BuildFormats, MachineProbes, OutdatedBuild, RelayPolicy};
 
 #[derive(Clone)]
 pub struct HostConfig {
@@ -31,9 +31,7 @@ pub struct HostConfig {
     /// Reads the CPU time of the calling thread. Constant in a simulation, where turns take none.
     pub read_thread_cpu_time: fn() -> Duration,
     pub machine_probes: MachineProbes,
-    /// The fewest peers with which a node exchanges frames through relays. With 16, a tree has a
-    /// quarter of the links. Tests raise it to compare with intervals alone.
-    pub min_hub_peer_count: usize,
+    pub relay_policy: RelayPolicy,
     pub formats: BuildFormats,
     pub kernel: KernelConfig,
     pub replication: ReplicationConfig,
@@ -58,7 +56,7 @@ impl HostConfig {
             pipeline_depth: 2,
             read_thread_cpu_time: || Duration::ZERO,
             machine_probes: MachineProbes::default(),
-            min_hub_peer_count: 16,
+            relay_policy: RelayPolicy::UnderLoad,
             formats: BuildFormats::CURRENT,
             kernel: KernelConfig::default(),
             replication: ReplicationConfig::default(),

@@ -30,6 +30,7 @@ pub use batching::MachineProbes;
 pub use config::{HostConfig, StartError, Stores};
 pub use formats::{BuildFormats, OutdatedBuild};
 pub use host::{Host, Outputs};
+pub use relays::RelayPolicy;
 pub use vatwork_control::{
     BootstrapConfig, BootstrapError, ControlConfig, get_default_shard_count,
 };

@@ -18,6 +18,8 @@ use crate::{TICK_INTERVAL, count_ticks};
 /// A node becomes a hub when its batching interval exceeds this many round trips. The relay's hop
 /// adds one round trip to a call.
 const MIN_ROUND_TRIPS_PER_INTERVAL: u32 = 3;
+/// The fewest peers of a hub. With 16, a tree has a quarter of the links.
+const MIN_HUB_PEER_COUNT: usize = 16;
 /// A tree remains for this long after it was last needed, and a peer remembers it for as long.
 const RETENTION_TIME: Duration = Duration::from_secs(1);
 /// A relay that is silent for this long after a frame is probed, and after twice that, suspended.
@@ -25,6 +27,15 @@ const RELAY_PROBE_DELAY: Duration = Duration::from_millis(25);
 /// For a frame in return, which may be a delayed acknowledgement. It reveals a failure beyond the relay.
 pub const REPLY_TIMEOUT: Duration = TICK_INTERVAL.saturating_mul(2);
 const SUSPENSION_TIME: Duration = Duration::from_secs(5);
+
+/// When a node is a hub. Only tests change it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RelayPolicy {
+    UnderLoad,
+    Never,
+    /// The tree also has the monitored peers, so that a cluster of three nodes forms one.
+    Always,
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct RelayChoice {
@@ -67,7 +78,7 @@ enum Awaited {
 }
 
 pub struct Relays {
-    min_peer_count: usize,
+    policy: RelayPolicy,
     /// 0 unless this node is a hub.
     hub_ticks_left: u32,
     /// These two count the frames of the current tick, in both directions.
@@ -85,10 +96,9 @@ pub struct Relays {
 }
 
 impl Relays {
-    /// A node that exchanges frames with fewer than `min_peer_count` peers is never a hub.
-    pub fn new(min_peer_count: usize) -> Self {
+    pub fn new(policy: RelayPolicy) -> Self {
         Self {
-            min_peer_count,
+            policy,
             hub_ticks_left: 0,
             frame_count: 0,
             active_peers: BTreeSet::new(),
@@ -102,7 +112,7 @@ impl Relays {
 
     pub fn count_frame(&mut self, peer: NodeId) {
         self.frame_count += 1;
-        if self.active_peers.len() < self.min_peer_count {
+        if self.active_peers.len() < MIN_HUB_PEER_COUNT {
             self.active_peers.insert(peer);
         }
     }
@@ -201,8 +211,13 @@ impl Relays {
             // The tree shortens the interval, so ask whether direct frames would need none.
             _ => load.packet_period * frame_count > TICK_INTERVAL,
         };
-        let has_many_peers = mem::take(&mut self.active_peers).len() >= self.min_peer_count;
-        self.hub_ticks_left = match is_needed && has_many_peers {
+        let has_many_peers = mem::take(&mut self.active_peers).len() >= MIN_HUB_PEER_COUNT;
+        let is_hub = match self.policy {
+            RelayPolicy::UnderLoad => is_needed && has_many_peers,
+            RelayPolicy::Never => false,
+            RelayPolicy::Always => true,
+        };
+        self.hub_ticks_left = match is_hub {
             true => count_ticks(RETENTION_TIME),
             false => self.hub_ticks_left.saturating_sub(1),
         };

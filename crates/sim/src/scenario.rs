@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use rand::{Rng, distr::weighted::WeightedIndex};
-use vatwork_host::{ControlConfig, HostConfig};
+use vatwork_host::{ControlConfig, HostConfig, RelayPolicy};
 use vatwork_kernel::KernelConfig;
 use vatwork_replication::ReplicationConfig;
 use vatwork_types::{NodeId, module_chunks::CHUNK_BYTES};
@@ -161,6 +161,10 @@ impl Scenario {
         // Packets so costly that a few frames make the node batch them.
         if (config.boot_id >> 32).is_multiple_of(3) {
             config.machine_probes.read_packet_cost = || Duration::from_millis(2);
+        }
+        // No simulated cluster has enough peers to form a relay tree under load.
+        if (config.boot_id >> 48).is_multiple_of(6) {
+            config.relay_policy = RelayPolicy::Always;
         }
         config.kernel = KernelConfig {
             node_cache_bytes: 4 * self.kernel.table_cache_bytes,

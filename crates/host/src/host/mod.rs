@@ -129,7 +129,7 @@ impl Host {
             ),
             peers: Peers::default(),
             reassembler: Reassembler::default(),
-            relays: Relays::new(config.min_hub_peer_count),
+            relays: Relays::new(config.relay_policy),
             routes: Routes::default(),
             fork_guard,
             founding: founding::Founding::new(&config, map_cache.get_map()),

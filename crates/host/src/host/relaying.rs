@@ -6,7 +6,7 @@ use vatwork_types::{NodeId, Now, ShardId};
 
 use super::Host;
 use crate::{
-    relays::{REPLY_TIMEOUT, RelayChoice, RelayTimeout},
+    relays::{REPLY_TIMEOUT, RelayChoice, RelayPolicy, RelayTimeout},
     starvation::MIN_STARVED_PERCENT,
     wire::{LeaderInput, PeerMessage, RelayedFrame},
 };
@@ -80,11 +80,11 @@ impl Host {
             match timeout {
                 RelayTimeout::ProbeDue { relay } => self.peers.send_probe(relay),
                 RelayTimeout::RelayLost { peer } => {
-                    tracing::debug!(%peer, "relay is silent; sending frames directly");
+                    tracing::info!(%peer, "relay is silent; sending frames directly");
                     self.routes.reset_peer_routes(peer);
                 }
                 RelayTimeout::PeerSilent { peer } => {
-                    tracing::debug!(%peer, "no reply through the relay; sending frames directly");
+                    tracing::info!(%peer, "no reply through the relay; sending frames directly");
                     self.peers.record_silence(peer, REPLY_TIMEOUT);
                     self.routes.reset_peer_routes(peer);
                 }
@@ -98,7 +98,10 @@ impl Host {
         }
         // Frames to the monitored peers share packets with appends.
         let (map, hub) = (self.map_cache.get_map(), self.config.node);
-        let direct_nodes = BTreeSet::from_iter(self.peers.iter_monitored_peers().chain([hub]));
+        let mut direct_nodes = BTreeSet::from([hub]);
+        if self.config.relay_policy != RelayPolicy::Always {
+            direct_nodes.extend(self.peers.iter_monitored_peers());
+        }
         let peers = map.nodes.keys().copied().filter(|node| !direct_nodes.contains(node));
         self.relays.build_tree(hub, &Vec::from_iter(peers), |node| {
             !self.peers.is_down(node)

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use rand::Rng;
-use vatwork_host::HostConfig;
+use vatwork_host::{HostConfig, RelayPolicy};
 use vatwork_sim::cluster::{Cluster, PacketFaults};
 use vatwork_types::{NodeId, ShardId};
 
@@ -22,7 +22,7 @@ fn set_packet_cost(config: &mut HostConfig) {
 
 fn disable_relays(config: &mut HostConfig) {
     set_packet_cost(config);
-    config.min_hub_peer_count = usize::MAX;
+    config.relay_policy = RelayPolicy::Never;
 }
 
 fn find_led_shard(cluster: &Cluster, node: NodeId) -> ShardId {
