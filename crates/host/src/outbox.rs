@@ -116,6 +116,10 @@ impl Outbox {
             self.has_unreported_loss = true;
             return;
         }
+        if !self.has_backlog() {
+            // The packets in flight may not have requested a reply.
+            self.stalled_tick_count = 0;
+        }
         self.stream_order.extend(is_new.then_some(stream));
         self.backlog_bytes += message.len();
         self.backlogs.entry(stream).or_default().messages.push_back(message);

@@ -15,6 +15,8 @@ struct Link {
     now: MonotonicTime,
     bytes_per_second: u64,
     round_trip_time: Duration,
+    /// Each acknowledgement takes up to this much longer, at random.
+    jitter: Option<(Duration, StdRng)>,
     outbox: Outbox,
     reassembler: Reassembler,
     /// When the link will have transmitted every packet.
@@ -52,7 +54,12 @@ impl Link {
                 assert!(packet.len() <= MAX_PACKET_BYTES);
                 let transfer_us = packet.len() as u64 * 1_000_000 / self.bytes_per_second;
                 self.idle_time = self.idle_time.max(self.now) + Duration::from_micros(transfer_us);
-                self.packets.push_back((self.idle_time + self.round_trip_time, packet));
+                let jitter = self
+                    .jitter
+                    .as_mut()
+                    .map(|(max_delay, random)| random.random_range(Duration::ZERO..=*max_delay));
+                let delay = self.round_trip_time + jitter.unwrap_or_default();
+                self.packets.push_back((self.idle_time + delay, packet));
             };
             self.outbox.seal_packets(
                 self.now,
@@ -119,6 +126,35 @@ fn bulk_data_fills_a_link_of_any_speed_and_delays_other_streams_little() {
 }
 
 #[test]
+fn bulk_data_fills_a_link_whose_jitter_exceeds_the_target_queue_delay() {
+    for (megabits_per_second, round_trip_ms) in [(1000, 1), (300, 80)] {
+        for seed in 0..5 {
+            let mut link = Link::new(megabits_per_second, round_trip_ms);
+            link.jitter = Some((Duration::from_millis(30), StdRng::seed_from_u64(seed)));
+            link.send_frame(0, 30 << 20);
+            let total_time = link.run_until(|link| !link.frames.is_empty());
+            let transfer_time = Duration::from_secs(30 << 20) / link.bytes_per_second as u32;
+            assert!(total_time <= 3 * transfer_time, "seed={seed} total_time={total_time:?}");
+        }
+    }
+}
+
+#[test]
+fn the_window_adapts_to_a_round_trip_that_changes_during_a_transfer() {
+    for round_trips_ms in [[1, 80], [500, 1]] {
+        let mut link = Link::new(100, round_trips_ms[0]);
+        link.send_frame(0, 60 << 20);
+        link.run_until(|link| link.now >= MonotonicTime(1_000_000));
+        link.round_trip_time = Duration::from_millis(round_trips_ms[1]);
+        link.run_until(|link| link.now >= MonotonicTime(4_000_000));
+        let limit_bytes = link.outbox.window.get_limit_bytes() as u32;
+        let limit_time = Duration::from_secs(1) * limit_bytes / link.bytes_per_second as u32;
+        let expected = link.round_trip_time / 2..link.round_trip_time + Duration::from_millis(100);
+        assert!(expected.contains(&limit_time), "limit_time={limit_time:?}");
+    }
+}
+
+#[test]
 fn a_large_message_takes_turns_with_a_larger_one() {
     let mut link = Link::new(100, 1);
     link.send_frame(0, 8 << 20);
@@ -173,4 +209,16 @@ fn a_silent_peers_backlog_is_dropped_and_leaves_a_gap_in_the_sequence_numbers() 
     link.send_frame(0, 1);
     link.run_step();
     assert_eq!(get_last_sequence(&link), last_sequence + 2);
+}
+
+#[test]
+fn a_new_backlog_gets_the_whole_stall_timeout_after_a_packet_that_needed_no_reply() {
+    let mut link = Link::new(1000, 80);
+    link.send_frame(0, 1);
+    link.run_step();
+    (1..STALL_TICK_COUNT).for_each(|_| link.outbox.handle_tick());
+    link.send_frame(0, 1 << 20);
+    link.run_step();
+    link.outbox.handle_tick();
+    link.run_until(|link| link.frames == [(0, 1), (0, 1 << 20)]);
 }

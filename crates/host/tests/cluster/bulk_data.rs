@@ -1,7 +1,8 @@
-//! Large log entries of one group, on links that other groups share.
+//! Large log entries of one group, on links that other groups share or that are long.
 
 use std::time::Duration;
 
+use rand::Rng;
 use vatwork_sim::cluster::OPERATOR;
 use vatwork_types::{
     NodeId, ShardId,
@@ -36,4 +37,27 @@ fn calls_do_not_wait_behind_the_large_entries_of_another_group_on_slow_links() {
     let latencies = counters.iter_mut().flat_map(|counter| counter.verify_increments(&mut cluster));
     let max_latency = latencies.max().unwrap();
     assert!(max_latency <= Duration::from_millis(70), "max_latency={max_latency:?}");
+}
+
+#[test]
+fn an_empty_replica_catches_up_quickly_over_a_long_link_with_jitter() {
+    let mut cluster = start_cluster(3);
+    for id in 0..8 {
+        let request = ControlRequest::PutModule { wasm: vec![id; 4 << 20].into() };
+        cluster.execute_control(NodeId(1), request).unwrap();
+    }
+    let node = NodeId(3);
+    cluster.kill_node(node);
+    cluster.disks.remove(&node);
+    cluster.run_for(Duration::from_secs(1));
+    cluster.network.link_bytes_per_second = Some(37_500_000);
+    cluster.start_node(node);
+    for _ in 0..3500 {
+        let delay = Duration::from_micros(cluster.random.random_range(80_000..=110_000));
+        cluster.network.send_delays.insert(node, delay);
+        cluster.run_for(Duration::from_millis(1));
+    }
+    assert!(cluster.is_healthy(), "{}", cluster.describe_state());
+    let received_bytes = cluster.get_statuses()[&node].counters.received_bytes;
+    assert!((32 << 20..34 << 20).contains(&received_bytes), "received_bytes={received_bytes}");
 }
