@@ -102,7 +102,7 @@ Relays keep no state, and channels repeat lost frames. Only the detection was to
 | The relay's machine is lost | A probe after 25 ms of silence; suspended after 50 | 65 | Over 100 |
 | The relay reaches the hub but not its group | No frame back from the peer for 300 ms | 301 | The whole fault |
 
-A wrong suspicion costs one retransmission. A few occurred on the VMs, nearly all while `settlement` closed every contract. The randomized simulator's clusters are too small to form a tree, so only the host's tests cover relays.
+A wrong suspicion costs one retransmission. A few occurred on the VMs, nearly all while `settlement` closed every contract. The randomized simulator's clusters are too small to form a tree under load, so a sixth of its processes always act as hubs. Of 3,000 seeds, 325 suspended a relay and 386 a peer, and all passed.
 
 ## Bulk data on a link
 
@@ -112,21 +112,40 @@ A link was one FIFO, with up to 32 MiB in front of the socket's own buffers. Onl
 |---|---|
 | A second connection for large messages | A group's appends must keep their order, so a busy group that had one large entry would never return to the first. |
 | A priority queue above `TCP_NOTSENT_LOWAT` | It leaves the queues of the network and of proxies, and the simulator could not run it. |
-| A window of unacknowledged bytes in the host, and streams that take turns | The limit starts at 128 KiB, and grows while round trips are within 10 ms of the shortest. |
+| A window of unacknowledged bytes in the host, and streams that take turns | The limit starts at 128 KiB, and grows while round trips are within 10 ms of a [base](#jitter). |
 
 On simulated links of 100 Mbit/s, three uploads of 4 MiB delayed other groups' calls by 337 ms without the window, and by less than 70 with it. A single link, with one long message:
 
 | Mbit/s; round trip, ms | Transfer, s | At the link's speed, s | A small message's longest wait, ms |
 |---|---|---|---|
-| 20; 30 | 4.06 | 4 | 88 |
-| 100; 1 | 4.01 | 4 | 33 |
-| 300; 80 | 2.29 | 1.68 | 92 |
-| 1,000; 1 | 0.50 | 0.50 | 21 |
+| 20; 30 | 4.04 | 4 | 128 |
+| 100; 1 | 4.01 | 4 | 44 |
+| 300; 80 | 2.22 | 1.68 | 66 |
+| 1,000; 1 | 0.50 | 0.50 | 23 |
 
 So a small message still waits for about two windows. The cost is a slow start on a distant link.
 
 On three VMs, `hub` with arguments of 300 KB served 232 and 211 calls/s, against 217 and 195 before the window and the kernel's new scheduler and flows. Saturated `chain` served 25,900 and 23,700 messages/s with
 the packet budget, and 24,100 and 33,900 without. Those runs had different seeds, and no node logged an interval, so that is probably noise.
+
+### Jitter
+
+The base was first the shortest round trip, and every measurement above had a constant delay. A review added jitter, which a busy peer causes as well as a network. One short sample then made all others
+count as a queue, and the window stayed near its minimum. Cells are a transfer's time as a multiple of the time at the link's speed, with up to 30 ms of jitter, in a model of the window alone.
+
+| Rule | 1,000 Mbit/s, 1 ms | 300 Mbit/s, 80 ms | |
+|---|---|---|---|
+| The base is the minimum | 6.8 | 13.9 | |
+| The limit shrinks only after 100 ms without a short round trip | 2.2 | 6.4 | In-order delivery makes every packet of a large window late. |
+| The target grows with the variation between samples | 3.2 | 2.2 | The link's own queue varies too, so the queue doubled on slow links. |
+| The base falls by 1/32 of the difference | 1.6 | 2.1 | |
+| **The second and the fourth** | 1.5 | 1.5 | Only packets sent at the minimum limit may raise the base. |
+
+The real outbox now needs 1.5 to 2.6 over 40 seeds, and an empty replica receives 32 MiB over that long link in 2.3 s, against 2.1 without jitter. The cost is a small message's longest wait behind
+bulk data on slow links: it was 88 ms at 20 Mbit/s, and 33 at 100.
+
+The review also found that a packet that needed no reply started the stall timer, so a backlog that began 10 s later could be dropped at its first tick. It suspected, wrongly, that streams break an
+order between maps and responses (maps are pulled), and that a relay delays the detection of a dead leader (its 300 ms count toward the peer's timeout).
 
 ## What limits a hub now
 
