@@ -111,7 +111,7 @@ Three faults, all of throughput. Each has a test in `tests/kernel/flows`; the fi
 | Fault | Remedy | Before | After |
 |---|---|---|---|
 | One task moved all queued items, with one share among 300 busy senders | A step that queues items moves twice as many | 60,326 items queued 0.7 s after a short partition | 252 |
-| A cycle that must grow lived on the overdraft | A larger credit for detected cycles | Over 600 s for 11,111 messages of 10 KB | 0.5 s |
+| A cycle that must grow lived on the overdraft | A larger credit for detected cycles | Over 600 s for 11,111 messages of 10 KB | 40 s |
 | Nothing renewed the report for forwarded messages, so it outlived its queue by 2 s | It ends with the sinks that it stands for | 20,500 messages in the second after `resume` | Over 65,536 |
 
 **Wrong guess:** that the first explains the collapse of `chain` at three times its capacity. Alone it took the p99 only from 28 s to 14 s, in one run each: admission did not see flow queues.
@@ -126,8 +126,8 @@ Three faults, all of throughput. Each has a test in `tests/kernel/flows`; the fi
 | Report a Bloom filter of the held lanes that a sink waits for | A lane finds itself there only in a cycle. |
 
 The kernel cannot tell such a cycle from one that grows for ever, so the extra credit is bounded: 128 MiB, but at most 2,048 messages, since rows cost more than bytes. We chose both so
-that the `amplifier` offence fits. A cycle that needs more, such as a search with 100,000 small messages pending, still runs on the overdraft, and an endless one now writes that much before it stalls.
-On real processes, in one run each, the offence took 10 s at scale 0.15 and 30 s at scale 1, with a bystanders' worst p99 of 183 ms against 140 ms without it.
+that the `amplifier` offence fits. A cycle that needs more, such as a search with 100,000 small messages pending, still runs on the overdraft.
+With all of that credit at once, the offence took 30 s at scale 1 on real processes, but the audit's endless `large-amplifier` used 789 MiB of a disk within 7 s. So it starts at 8 MiB and grows by 2 MiB a second.
 
 **Order.** By reading, we found no way for a message, a decrement or a proof to overtake a queued item, and no lane that stays held.
 

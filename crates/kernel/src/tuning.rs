@@ -59,9 +59,11 @@ const _: () = assert!(FEEDER_LIFETIME.as_millis() > 2 * MAX_REFUSAL_DURATION.as_
 /// Each sender with this many messages in an inbox shares that inbox's credits with the others.
 pub const MIN_SHARING_LANE_LENGTH: u64 = 8;
 pub const INBOX_CREDIT_COUNT: u64 = 4;
-/// Lanes that wait for each other in a cycle can drain only by growing first. Each of their sinks has
-/// this many more credits, but for at most that many messages.
-pub const CYCLE_CREDIT_COUNT: u64 = 128;
+/// Lanes that wait for each other in a cycle can drain only by growing first. Each of their sinks gets
+/// further credits: some at once, and then one in each period, since the cycle may grow without end.
+pub const CYCLE_CREDIT_COUNTS: std::ops::RangeInclusive<u64> = 8..=128;
+pub const CYCLE_CREDIT_PERIOD: Duration = Duration::from_millis(500);
+/// The most messages that those credits cover.
 pub const MAX_CYCLE_CREDIT_LENGTH: u64 = 2048;
 /// A sender whose backlog is `n` credits can add one more credit in `n` of these periods.
 pub const OVERDRAFT_PERIOD: Duration = Duration::from_secs(1);

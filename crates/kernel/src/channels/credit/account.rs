@@ -11,8 +11,9 @@ use super::{QueueSize, Sink, WaitChain};
 use crate::{
     storage::rows::Lane,
     tuning::{
-        CYCLE_CREDIT_COUNT, MAX_CREDIT_REVIEW_INTERVAL, MAX_CYCLE_CREDIT_LENGTH,
-        MAX_OVERDRAFT_DELAY, MIN_CREDIT_REVIEW_INTERVAL, OVERDRAFT_PERIOD, QUEUE_REPORT_LIFETIME,
+        CYCLE_CREDIT_COUNTS, CYCLE_CREDIT_PERIOD, MAX_CREDIT_REVIEW_INTERVAL,
+        MAX_CYCLE_CREDIT_LENGTH, MAX_OVERDRAFT_DELAY, MIN_CREDIT_REVIEW_INTERVAL, OVERDRAFT_PERIOD,
+        QUEUE_REPORT_LIFETIME,
     },
 };
 
@@ -44,17 +45,27 @@ struct Balance {
     use_time: MonotonicTime,
     /// Oldest first, each with the bytes that its discarded delivery added.
     held_lanes: VecDeque<(Consumption, u64)>,
-    /// The sink has waited for a lane that waited for it, since it last had its ordinary credit.
-    is_in_cycle: bool,
+    /// When the sink first waited for a lane that waited for it, since it had its ordinary credit.
+    cycle_time: Option<MonotonicTime>,
 }
 
 impl Balance {
     /// The part of `size` that the credit of a cycle does not cover.
-    fn subtract_cycle_credit(&self, size: QueueSize, credit_bytes: u64) -> QueueSize {
+    fn subtract_cycle_credit(
+        &self,
+        size: QueueSize,
+        credit_bytes: u64,
+        now: MonotonicTime,
+    ) -> QueueSize {
+        let Some(cycle_time) = self.cycle_time else { return size };
+        let period_count =
+            now.duration_since(cycle_time).div_duration_f64(CYCLE_CREDIT_PERIOD) as u64;
+        let credit_count =
+            (CYCLE_CREDIT_COUNTS.start() + period_count).min(*CYCLE_CREDIT_COUNTS.end());
         let cycle_bytes = credit_bytes
-            .saturating_mul(CYCLE_CREDIT_COUNT)
+            .saturating_mul(credit_count)
             .min(self.message_bytes.saturating_mul(MAX_CYCLE_CREDIT_LENGTH));
-        let covered_bytes = u64::from(self.is_in_cycle) * cycle_bytes / size.weight.max(1);
+        let covered_bytes = cycle_bytes / size.weight.max(1);
         QueueSize { byte_count: size.byte_count.saturating_sub(covered_bytes), ..size }
     }
 
@@ -127,7 +138,7 @@ impl Account {
             paid_time: now,
             use_time: now,
             held_lanes: VecDeque::new(),
-            is_in_cycle: false,
+            cycle_time: None,
         });
         balance.message_bytes = balance.message_bytes.max(message_bytes);
     }
@@ -155,7 +166,7 @@ impl Account {
         for (&sink, &byte_count) in demands {
             let Some(balance) = self.balances.get_mut(&sink) else { continue };
             let size = balance.add_report(measure_queue(sink, balance.message_bytes), now);
-            let size = balance.subtract_cycle_credit(size, self.credit_bytes);
+            let size = balance.subtract_cycle_credit(size, self.credit_bytes, now);
             balance.use_time = now;
             let growth_bytes = consumption.count_charged_bytes(byte_count, size);
             if growth_bytes == 0 || size.get_weighted_bytes() <= self.credit_bytes {
@@ -211,10 +222,12 @@ impl Account {
         let mut chains = BTreeMap::new();
         for (&sink, balance) in &mut self.balances {
             let size = balance.add_report(measure_queue(sink, balance.message_bytes), now);
-            balance.is_in_cycle &= size.get_weighted_bytes() > self.credit_bytes;
+            balance.cycle_time.take_if(|_| size.get_weighted_bytes() <= self.credit_bytes);
             for &(Consumption { lane, .. }, _) in &balance.held_lanes {
                 let chain = WaitChain::from_lane(self.owner, lane);
-                balance.is_in_cycle |= size.wait_chain.contains(chain);
+                if size.wait_chain.contains(chain) {
+                    balance.cycle_time.get_or_insert(now);
+                }
                 chains.insert(lane, chain.merge_chain(size.wait_chain));
             }
         }
@@ -231,7 +244,7 @@ impl Account {
         self.balances.retain(|&sink, balance| {
             let size = balance.add_report(measure_queue(sink, balance.message_bytes), now);
             let exceeds_credit = size.get_weighted_bytes() > credit_bytes;
-            let mut size = balance.subtract_cycle_credit(size, credit_bytes);
+            let mut size = balance.subtract_cycle_credit(size, credit_bytes, now);
             if size.get_weighted_bytes() <= credit_bytes {
                 (self.credit_time, balance.paid_time) = (now, now);
             }

@@ -189,17 +189,19 @@ fn cycle_that_must_grow_before_it_shrinks_does_not_wait_for_the_overdraft() {
                 >= 11_111
         });
         println!("shards={shards:?} round_count={round_count}");
-        assert!(round_count < 2000, "round_count={round_count}");
+        assert!(round_count < 60_000, "round_count={round_count}");
     }
 }
 
 #[test]
-fn cycle_that_grows_without_end_stalls() {
+fn cycle_that_grows_without_end_grows_slowly_and_then_stalls() {
     let (mut client, components) = start_amplifier([1, 2], u64::MAX);
-    client.run_for(Duration::from_secs(20));
-    for component in components {
-        let queued_bytes = client.inspect_owner(component).storage.queued_bytes;
-        assert!(queued_bytes < 15 * CREDIT_BYTES, "queued_bytes={queued_bytes}");
+    for (duration_s, max_bytes) in [(5, 3 * CREDIT_BYTES), (115, 16 * CREDIT_BYTES)] {
+        client.run_for(Duration::from_secs(duration_s));
+        for component in components {
+            let queued_bytes = client.inspect_owner(component).storage.queued_bytes;
+            assert!(queued_bytes < max_bytes, "queued_bytes={queued_bytes}");
+        }
     }
 }
 
