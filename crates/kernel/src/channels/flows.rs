@@ -85,11 +85,13 @@ impl Flow {
         FlowItemKey(self.sender, self.peer, self.destination, index)
     }
 
-    fn get_window_kind(self) -> WindowKind {
-        match self.destination {
-            Destination::Rejections | Destination::Decrements => WindowKind::Background,
-            _ => WindowKind::Foreground,
-        }
+    fn is_foreground(self) -> bool {
+        !matches!(self.destination, Destination::Rejections | Destination::Decrements)
+    }
+
+    fn is_foreground_item(self, item: &Item) -> bool {
+        self.is_foreground()
+            && item.get_message().is_none_or(|message| message.retry.incarnation == 0)
     }
 }
 
@@ -118,7 +120,11 @@ impl Kernel {
     pub(super) fn load_flows(&mut self) {
         for key @ FlowKey(sender, peer, destination) in self.store.load_table() {
             let items = self.store.get(key).expect("flow was just loaded").items.clone();
-            self.add_to_backlog(Flow { sender, peer, destination }, items.end - items.start);
+            let (flow, item_count) = (Flow { sender, peer, destination }, items.end - items.start);
+            self.add_to_backlog(flow, item_count);
+            if flow.is_foreground() {
+                self.admission.flow_loads.add_items(flow, item_count, self.now.monotonic);
+            }
         }
     }
 
@@ -145,8 +151,8 @@ impl Kernel {
 
     fn send_flow_item(&mut self, flow: Flow, mut item: Item) {
         self.share_item(&mut item);
-        let is_retry = item.get_message().is_some_and(|message| message.retry.incarnation > 0);
-        let kind = if is_retry { WindowKind::Background } else { flow.get_window_kind() };
+        let is_foreground = flow.is_foreground_item(&item);
+        let kind = if is_foreground { WindowKind::Foreground } else { WindowKind::Background };
         let Some(share) = self.find_room(flow, kind, get_item_bytes(&item)) else {
             return self.queue_item(flow, item);
         };
@@ -215,6 +221,9 @@ impl Kernel {
         }
         if exceeds_credit {
             self.record_long_flow(flow.to_key(), item.get_message());
+        }
+        if flow.is_foreground_item(&item) {
+            self.record_queued_item(flow, item.get_message());
         }
         self.store.insert(flow.to_item_key(index), item);
         self.add_to_backlog(flow, 1);
@@ -298,12 +307,14 @@ impl Kernel {
         let queue = self.store.get_mut(flow.to_key()).expect("a backlog has a row");
         queue.byte_count = queue.byte_count.saturating_sub(get_item_bytes(head));
         let index = queue.items.next().expect("stored flow queue is not empty");
-        let is_empty = queue.items.is_empty();
+        let remaining_count = queue.items.end - queue.items.start;
         self.store.delete(flow.to_item_key(index));
-        if is_empty {
+        if remaining_count == 0 {
             self.store.delete(flow.to_key());
         }
         self.channels.backlogs.remove_item(flow);
+        let (is_foreground, now) = (flow.is_foreground_item(head), self.now.monotonic);
+        self.admission.flow_loads.remove_item(flow, is_foreground, remaining_count, now);
         if let Some(message) = head.get_message() {
             self.remove_charge(get_message_charge(message));
         }

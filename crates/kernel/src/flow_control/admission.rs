@@ -9,7 +9,7 @@ use vatwork_types::{
     overload::{Cause, MAX_QUEUE_DELAY, Overload, OverloadDetector},
 };
 
-use super::pruning::Pruner;
+use super::{flow_loads::FlowLoads, pruning::Pruner};
 use crate::{
     identity::HolderId,
     tuning::{
@@ -50,7 +50,7 @@ pub enum Verdict {
 
 /// The foreground messages that wait for one holder, and how fast they leave.
 #[derive(Default)]
-struct QueueLoad {
+pub(super) struct QueueLoad {
     /// At the ingress.
     request_count: u64,
     /// In the inbox.
@@ -69,7 +69,7 @@ impl QueueLoad {
         self.request_count + self.message_count
     }
 
-    fn is_expired(&self, now: MonotonicTime) -> bool {
+    pub fn is_expired(&self, now: MonotonicTime) -> bool {
         self.get_length() == 0 && !self.detector.is_overloaded_at(now)
     }
 
@@ -78,7 +78,30 @@ impl QueueLoad {
         Duration::from_nanos(total_ns / u64::from(self.departure_count.max(1)))
     }
 
-    fn record_departure(&mut self, now: MonotonicTime) {
+    /// Call it before an entry is counted.
+    pub fn record_arrival(&mut self, now: MonotonicTime) {
+        if self.is_expired(now) {
+            *self = Self::default();
+        }
+        if self.get_length() == 0 {
+            self.service_start = now;
+        }
+    }
+
+    pub fn resize_lane(&mut self, old_length: u64, new_length: u64) {
+        self.message_count = self.message_count + new_length - old_length;
+        self.lane_count = self.lane_count + u64::from(new_length > 0) - u64::from(old_length > 0);
+    }
+
+    /// The delay of a message behind `lane_length` others in its lane. `None` without an overload.
+    pub fn predict_delay(&self, lane_length: u64) -> Option<Duration> {
+        // Lanes take turns. The message in service is not counted, so that one can wait behind it.
+        let lane_count = self.lane_count + u64::from(lane_length == 0);
+        let turn_count = ((lane_length + 1) * lane_count - 1).min(self.message_count);
+        self.detector.is_overloaded().then(|| self.estimate_delay(turn_count.saturating_sub(1)))
+    }
+
+    pub fn record_departure(&mut self, now: MonotonicTime) {
         let sample = now.duration_since(std::mem::replace(&mut self.service_start, now));
         // A stall says nothing about the service rate, so an estimate can at most double.
         self.service_time += match sample > MAX_QUEUE_DELAY {
@@ -100,6 +123,7 @@ pub struct Admission {
     /// The queues that are not empty, or were overloaded recently.
     loads: FxHashMap<HolderId, QueueLoad>,
     pruner: Pruner,
+    pub flow_loads: FlowLoads,
     /// The two queues that were overloaded most recently, each with when.
     last_overloads: [Option<(HolderId, MonotonicTime)>; 2],
 }
@@ -110,6 +134,7 @@ impl Admission {
             budget_bytes,
             loads: FxHashMap::default(),
             pruner: Pruner::default(),
+            flow_loads: FlowLoads::default(),
             last_overloads: [None; 2],
         }
     }
@@ -132,17 +157,10 @@ impl Admission {
     /// For a message that has `lane_length` others of its sender ahead of it in the inbox of `owner`.
     pub fn describe_queue(&self, owner: HolderId, lane_length: u64) -> QueueState {
         let Some(load) = self.loads.get(&owner) else { return QueueState::default() };
-        // Lanes take turns. The message in service is not counted, so that one can wait behind it.
-        let lane_count = load.lane_count + u64::from(lane_length == 0);
-        let turn_count = ((lane_length + 1) * lane_count - 1).min(load.message_count);
-        let is_overloaded = load.detector.is_overloaded();
+        let delay = load.predict_delay(lane_length);
         QueueState {
-            delay: if is_overloaded {
-                load.estimate_delay(turn_count.saturating_sub(1))
-            } else {
-                Duration::ZERO
-            },
-            is_overloaded,
+            delay: delay.unwrap_or_default(),
+            is_overloaded: delay.is_some(),
             byte_count: lane_length * LANE_MESSAGE_BYTES + load.message_count * INBOX_MESSAGE_BYTES,
             ..QueueState::default()
         }
@@ -160,10 +178,7 @@ impl Admission {
 
     /// The number of foreground messages in one lane of `component` has changed.
     pub fn update_lane(&mut self, component: HolderId, (old, new): (u64, u64), now: MonotonicTime) {
-        let update_counts = |load: &mut QueueLoad| {
-            load.message_count = load.message_count + new - old;
-            load.lane_count = load.lane_count + u64::from(new > 0) - u64::from(old > 0);
-        };
+        let update_counts = |load: &mut QueueLoad| load.resize_lane(old, new);
         if new > old {
             update_counts(self.open_load(component, now));
         } else if new < old {
@@ -184,12 +199,7 @@ impl Admission {
     fn open_load(&mut self, owner: HolderId, now: MonotonicTime) -> &mut QueueLoad {
         self.pruner.prune_map(&mut self.loads, |load| load.is_expired(now));
         let load = self.loads.entry(owner).or_default();
-        if load.is_expired(now) {
-            *load = QueueLoad::default();
-        }
-        if load.get_length() == 0 {
-            load.service_start = now;
-        }
+        load.record_arrival(now);
         load
     }
 

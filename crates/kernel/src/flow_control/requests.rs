@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use vatwork_types::{
+    ComponentId,
     overload::{Cause, Overload},
     request::{Principal, ReplyAddress, RequestError, Response, ShardRequest},
 };
@@ -14,8 +15,8 @@ use super::{
 };
 use crate::{
     Kernel,
-    channels::flows::Flow,
-    identity::{HolderId, Identity, Message},
+    channels::flows::{Destination, Flow},
+    identity::{HolderId, Identity, Message, Resolver},
     scheduler::{Task, TaskKind, TaskState, WorkClass},
     session::RequestContext,
     storage::{
@@ -47,6 +48,15 @@ impl Refusal {
     pub fn to_error(self, principal: Principal) -> RequestError {
         let retry_after_ms = (self.duration.as_millis() as u32).max(MIN_RETRY_DELAY_MS);
         RequestError::Overloaded { retry_after_ms, overload: self.get_overload_for(principal) }
+    }
+}
+
+impl Verdict {
+    fn to_level(self) -> Option<Level> {
+        match self {
+            Self::Admit => None,
+            Self::Refuse(refusal) => Some(Level::from_refusal(refusal)),
+        }
     }
 }
 
@@ -216,15 +226,12 @@ impl Kernel {
         }
         let find_level = |admission: &Admission, lane_length| {
             let target = Some(component.to_component(self.shard));
-            match admission
-                .decide(&QueueState { target, ..admission.describe_queue(component, lane_length) })
-            {
-                Verdict::Admit => None,
-                Verdict::Refuse(refusal) => Some(Level::from_refusal(refusal)),
-            }
+            let state = QueueState { target, ..admission.describe_queue(component, lane_length) };
+            admission.decide(&state).to_level()
         };
         let own_level = find_level(&self.admission, lane_length);
-        if own_level.is_none() && !self.downstream.has_levels(now) {
+        let result_level = self.find_result_level(component, message);
+        if own_level.or(result_level).is_none() && !self.downstream.has_levels(now) {
             return;
         }
         let Some(endpoint) = get_endpoint(message) else { return };
@@ -233,7 +240,7 @@ impl Kernel {
         let fed_level = self.downstream.find_fed_level(component, endpoint.method, now);
         let own_level = own_level.filter(|_| lane_length > 1 || common_level.is_none());
         for (holder, level) in
-            [(Some(sender.holder), own_level), (None, fed_level.or(common_level))]
+            [(Some(sender.holder), own_level.or(result_level)), (None, fed_level.or(common_level))]
         {
             match level {
                 Some(level) if sender.shard == self.shard => {
@@ -248,6 +255,38 @@ impl Kernel {
                 }
                 None => {}
             }
+        }
+    }
+
+    /// The level of the queue in which the result of `message` would leave `component`.
+    fn find_result_level(&self, component: HolderId, message: &Message) -> Option<Level> {
+        let Resolver { promise, creator, .. } = message.reply?;
+        let destination = Destination::Results(creator);
+        let flow = Flow { sender: component, peer: promise.shard, destination };
+        let delay = self.admission.flow_loads.predict_delay(flow)?;
+        self.find_flow_level(component.to_component(self.shard), delay)
+    }
+
+    fn find_flow_level(&self, target: ComponentId, delay: Duration) -> Option<Level> {
+        let state = QueueState {
+            target: Some(target),
+            delay,
+            is_overloaded: true,
+            ..QueueState::default()
+        };
+        self.admission.decide(&state).to_level()
+    }
+
+    /// A foreground item has joined the queue of `flow`. If it is a `message` and admission would
+    /// refuse the next one, its endpoint gets a level, as if it had waited in the target's inbox.
+    pub(crate) fn record_queued_item(&mut self, flow: Flow, message: Option<&Message>) {
+        let now = self.now.monotonic;
+        self.admission.flow_loads.add_items(flow, 1, now);
+        if let Some(delay) = self.admission.flow_loads.predict_delay(flow)
+            && let Some(endpoint) = message.and_then(get_endpoint)
+            && let Some(level) = self.find_flow_level(endpoint.component, delay)
+        {
+            self.downstream.set_level((endpoint, Some(flow.sender)), level, now);
         }
     }
 

@@ -1,5 +1,6 @@
 //! Admission as an application sees it: the Rust client against kernels, in simulated time.
 
+mod channels;
 mod load;
 mod overload;
 mod sequences;

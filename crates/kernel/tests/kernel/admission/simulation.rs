@@ -16,9 +16,10 @@ use vatwork_client::{
     Capability, Reference, Result, Session, SessionOptions,
     transport::{ServerFrames, Transport},
 };
+use vatwork_kernel::KernelConfig;
 use vatwork_types::{
     ComponentId, NodeId, ShardId,
-    request::{Principal, RequestBody, Response},
+    request::{Principal, RequestBody, Response, ShardRequest},
     state_machine::SliceBudget,
     status::NodeStatus,
 };
@@ -68,6 +69,10 @@ pub struct Simulation {
     pub random: ChaCha8Rng,
     /// Of losing each request and each response, which resets the route of its shard.
     pub loss_probability: f64,
+    /// Of a lost request arriving after all, up to 300 ms later.
+    pub late_arrival_probability: f64,
+    /// The frames between shards are delivered only in every round whose number is a multiple of this.
+    pub frame_interval_ms: u64,
     /// The deliveries of `work` that have finished.
     pub work_count: Rc<Cell<u64>>,
     pub worker_module: ModuleHash,
@@ -76,6 +81,8 @@ pub struct Simulation {
     /// The connection, the shard and the client's request ID for each request ID of the cluster.
     requests: BTreeMap<u64, (usize, ShardId, u64)>,
     reset_shards: Vec<ShardId>,
+    /// By arrival time, each with its connection, its shard and the client's request ID.
+    late_requests: BTreeMap<u64, Vec<(usize, ShardId, u64, ShardRequest)>>,
 }
 
 /// The arguments of every method are a path and how often the last delivery yields.
@@ -143,7 +150,15 @@ fn run_worker(guest: &mut Guest, event: Event, work_count: &Cell<u64>) -> GuestR
 impl Simulation {
     /// The runtime's clock must be paused.
     pub async fn new(shard_count: u32, seed: u64) -> Self {
-        let (mut cluster, work_count) = (Client::new(shard_count), Rc::<Cell<u64>>::default());
+        Self::from_cluster(Client::new(shard_count), seed).await
+    }
+
+    pub async fn with_config(shard_count: u32, config: KernelConfig) -> Self {
+        Self::from_cluster(Client::with_config(shard_count, config), 0).await
+    }
+
+    async fn from_cluster(mut cluster: Client, seed: u64) -> Self {
+        let work_count = Rc::<Cell<u64>>::default();
         cluster.shards.values_mut().for_each(|shard| shard.slice_budget = SLICE_BUDGET);
         let manifest = create_manifest(
             &["add", "work", "forward", "notify", "defer", "identify"],
@@ -164,12 +179,15 @@ impl Simulation {
             principal: OPERATOR,
             random: ChaCha8Rng::seed_from_u64(seed),
             loss_probability: 0.0,
+            late_arrival_probability: 0.0,
+            frame_interval_ms: 1,
             work_count,
             worker_module,
             new_connections,
             connections: Vec::new(),
             requests: BTreeMap::new(),
             reset_shards: Vec::new(),
+            late_requests: BTreeMap::new(),
         }
     }
 
@@ -237,7 +255,21 @@ impl Simulation {
                 frame.requests.into_iter().for_each(|request| self.forward_request(index, request));
             }
         }
+        let time_ms = self.get_time_ms();
+        while let Some(entry) =
+            self.late_requests.first_entry().filter(|entry| *entry.key() <= time_ms)
+        {
+            for (index, shard, request_id, request) in entry.remove() {
+                self.deliver_request(index, shard, request_id, request);
+            }
+        }
+        let held_frames = match time_ms.is_multiple_of(self.frame_interval_ms) {
+            true => Default::default(),
+            false => std::mem::take(&mut self.cluster.frames),
+        };
         self.cluster.run_round();
+        let new_frames = std::mem::replace(&mut self.cluster.frames, held_frames);
+        self.cluster.frames.extend(new_frames);
         for (id, responses) in std::mem::take(&mut self.cluster.responses) {
             let Some(&(index, shard, request_id)) = self.requests.get(&id) else {
                 self.cluster.responses.insert(id, responses);
@@ -270,9 +302,27 @@ impl Simulation {
             panic!("request={request:?} is not for a kernel");
         };
         if !self.draw_loss(shard) {
-            let id = self.cluster.send_request(shard.0, self.principal, request);
-            self.requests.insert(id, (index, shard, request_id));
+            self.deliver_request(index, shard, request_id, request);
+        } else if self.late_arrival_probability > 0.0
+            && self.random.random_bool(self.late_arrival_probability)
+        {
+            let time_ms = self.get_time_ms() + self.random.random_range(1..300);
+            self.late_requests
+                .entry(time_ms)
+                .or_default()
+                .push((index, shard, request_id, request));
         }
+    }
+
+    fn deliver_request(
+        &mut self,
+        index: usize,
+        shard: ShardId,
+        request_id: u64,
+        request: ShardRequest,
+    ) {
+        let id = self.cluster.send_request(shard.0, self.principal, request);
+        self.requests.insert(id, (index, shard, request_id));
     }
 
     fn draw_loss(&mut self, shard: ShardId) -> bool {
