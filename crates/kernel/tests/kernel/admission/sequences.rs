@@ -171,3 +171,53 @@ async fn dropped_reference_is_not_released_ahead_of_its_waiting_calls_and_delays
     let totals = simulation.wait_for(futures::future::try_join_all(calls)).await.unwrap();
     assert!(totals.into_iter().eq(1..=40_000));
 }
+
+/// Requests that the client has given up on arrive after their resends, and after its later calls.
+#[tokio::test(start_paused = true)]
+async fn refused_calls_never_run_and_others_run_once_in_order_although_attempts_arrive_late() {
+    for seed in 0..4 {
+        println!("seed={seed}");
+        let mut simulation = Simulation::new(2, seed).await;
+        let workers = [1, 1, 1, 2].map(|shard| simulation.spawn_worker(shard)).into();
+        let options = SessionOptions { sheds_load: seed % 4 != 0, ..SessionOptions::default() };
+        let roots = simulation.import_roots(&options, [(1, workers)]).await.remove(0);
+        let mut loads = [(0, 1, 4000.0), (1, 0, 3000.0), (2, 0, 300.0), (3, 1, 2000.0)].map(
+            |(index, yield_count, rate)| {
+                let paths = vec![vec![roots[index].clone()]];
+                Load::new(paths, "work", yield_count, Pacing::CallsPerSecond(rate))
+            },
+        );
+        simulation.late_arrival_probability = 0.8;
+        for _ in 0..15 {
+            simulation.loss_probability = [0.0, 0.001, 0.02][simulation.random.random_range(0..3)];
+            let duration_ms = simulation.random.random_range(1..400);
+            simulation.run_loads(&mut loads.each_mut(), duration_ms).await;
+            match simulation.random.random_range(1..10) {
+                shard @ 1..=2 => simulation.restart_leader(shard),
+                // The requests in flight reach their limit, so later calls wait unsent.
+                3..=4 => {
+                    for _ in 0..1200 {
+                        loads.iter_mut().for_each(|load| load.run_round(&mut simulation));
+                        simulation.skip_round().await;
+                    }
+                }
+                _ => {}
+            }
+        }
+        simulation.loss_probability = 0.0;
+        simulation.finish_loads(&mut loads.each_mut()).await;
+        // Every sequence number is consumed, so a command that needs all earlier ones is admitted.
+        let command = Command::Release { names: vec![roots[0].get_name()] };
+        let release = roots[0].get_session().submit_raw_command(None, command);
+        simulation.wait_for(release).await.unwrap().unwrap();
+        simulation.run_loads(&mut [], 400).await;
+        simulation.cluster.run_until_idle();
+        for load in &loads {
+            let results = load.calls.values().filter_map(|call| call.result.ok());
+            assert!(results.eq(1..=load.count_results()));
+        }
+        assert_eq!(loads.iter().map(Load::count_results).sum::<u64>(), simulation.work_count.get());
+        assert_eq!(loads[0].list_refusals(0..u64::MAX).is_empty(), !options.sheds_load);
+        simulation.cluster.audit_state();
+    }
+}

@@ -112,3 +112,26 @@ async fn retries_after_an_upgrade_refuse_no_call_to_the_hub_the_waiters_or_their
     simulation.finish_loads(&mut [&mut load]).await;
     assert_eq!(load.list_refusals(0..u64::MAX), []);
 }
+
+/// Otherwise a client that repeats its whole batch after each refusal would make no progress.
+#[tokio::test(start_paused = true)]
+async fn first_call_of_a_batch_is_delivered_although_its_target_is_overloaded() {
+    let mut simulation = Simulation::new(1, 0).await;
+    let worker = simulation.spawn_worker(1);
+    let sessions = vec![(1, vec![worker]); 2];
+    let mut paths = simulation.import_roots(&SessionOptions::default(), sessions).await.into_iter();
+    let [mut flood, mut batches] = [Pacing::CallsPerSecond(3000.0), Pacing::Concurrency(0)]
+        .map(|pacing| Load::new(vec![paths.next().unwrap()], "work", 1, pacing));
+    simulation.run_loads(&mut [&mut flood], 2000).await;
+    for first_number in (0..10_000).step_by(500) {
+        batches.start_calls(&mut simulation, 500);
+        while batches.calls.len() < first_number + 500 {
+            simulation.run_loads(&mut [&mut flood, &mut batches], 1).await;
+        }
+        assert!(
+            batches.calls[&(first_number as u64)].result.is_ok(),
+            "first_number={first_number}"
+        );
+    }
+    assert!(!batches.list_refusals(0..u64::MAX).is_empty());
+}
