@@ -78,11 +78,37 @@ We had guessed that the wait for the first attempt could replace the delay of ac
 These are single runs on three local nodes, with `--scale 0.1 --shards 2 --threads 5 --on-refusal drop` at three times each run's closed-loop peak. The machine's load average rose from 15 to 115 on 26 cores
 during them, and peaks varied fivefold, so only large differences mean anything, and goodput could not be compared. The checker passed in all. In the last run `call` served 85 to 125% of its peak, and its p99 was 25 ms from 2 s after the overload.
 
-**`chain` still collapses, and did not before.** In the last run, on a quieter machine, it served 21,000 to 26,000 messages/s against a peak of 67,000, and had not recovered 2 s later. The backlog is between the shards:
-`outbox_row_count` rose to 111,000 while fewer than 500 events were in inboxes. Admission does not measure the queue of a component's flow. We did not establish why those queues drain slowly.
-The one task that moves all of them has a single share of the thread beside hundreds of components, and the channel's window may also limit them.
+**`chain` still collapsed, and had not before.** In the last run, on a quieter machine, it served 21,000 to 26,000 messages/s against a peak of 67,000, and had not recovered 2 s later. The backlog was between the shards:
+`outbox_row_count` rose to 111,000 while fewer than 500 events were in inboxes. See [below](#flow-queues).
 
 With one target (`hub`, first build, load average 15), goodput was 96 to 108% of the peak against 76 to 84% before, both at a p99 of 110 to 190 ms. Its peak in that run was lower, 102,000 against 134,000 calls/s.
+
+## Flow queues
+
+Admission did not measure flow queues, and credit limits only each one, so hundreds of flows could each hold a megabyte. The task that moves them also had one share of the thread ([flows](flows.md)).
+
+The flow queues for one peer are now measured like one inbox whose lanes are the flows. A foreground message that joins an overloaded one gives its endpoint a level in its own shard,
+and a call whose result would join one sends a level to its caller. From there the levels travel as before. An item that finds room in the window is not counted and causes none. Neither does a retry.
+A detector for each flow was only reasoned about: among hundreds, each queue empties in its turn, however long it has waited.
+
+In simulation, 200 paths offer three times what a channel's window passes, with a round trip of 50 ms:
+
+| The channel carries | Before | After: goodput, p99 |
+|---|---|---|
+| Sessions' calls | Unanswered 60 s after the overload | 100%, 381 ms |
+| Components' calls | The same | 101%, 379 ms |
+| Results, three hops from the session | 58%, 62 s | **72%, 7.6 s** |
+| The same with a round trip of 20 ms | Not run | 99%, 828 ms |
+
+A chain that is limited by the simulated CPU alone never filled its flow queues, so it did not reproduce the collapse.
+
+**Left open.** The third row, whose shape the test does not assert. The likely cause: a level lasts at most a second and needs a round trip for each hop to be renewed, so about a tenth of the calls pass,
+while backlogged flows can use only a fifth of the channel's windows.
+
+## Review of the order by target
+
+No wrong answer was found. A test now delivers attempts after their resends and across failovers and stalls, and checks that exactly the calls that were not refused ran, in order.
+It fails if the client may withdraw a call that it has sent. The randomized simulator still names no predecessors outside its isolation runs, and no fault test covers the Python client's.
 
 ## In simulation
 
