@@ -108,7 +108,9 @@ while backlogged flows can use only a fifth of the channel's windows.
 ## Review of the order by target
 
 No wrong answer was found. A test now delivers attempts after their resends and across failovers and stalls, and checks that exactly the calls that were not refused ran, in order.
-It fails if the client may withdraw a call that it has sent. The randomized simulator still names no predecessors outside its isolation runs, and no fault test covers the Python client's.
+The earlier test under failovers failed in 4 of 48 runs. It compared results with the engine's executions, which include deliveries that were never committed, and in those runs no call was refused
+and the committed counters had no gap. Both tests now check the committed counters. A seed does not fix the client's own schedule, so their runs differ.
+The new test fails if the client may withdraw a call that it has sent. The randomized simulator still names no predecessors outside its isolation runs, and no fault test covers the Python client's.
 
 ## In simulation
 

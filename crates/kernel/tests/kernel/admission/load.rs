@@ -119,6 +119,30 @@ impl Load {
 }
 
 impl Simulation {
+    /// Exactly the calls that were not refused have taken effect, once and in order. Each path that
+    /// has calls must be one target of its own. `work_count` cannot show that, because it also counts
+    /// a delivery that a failover discards before its commit.
+    pub async fn assert_effects_match_results(&mut self, loads: &[Load]) {
+        // Late requests arrive, and levels expire.
+        self.run_loads(&mut [], 1100).await;
+        for load in loads {
+            let mut totals = BTreeMap::new();
+            for call in load.calls.values() {
+                let total = totals.entry(call.path_index).or_insert(0);
+                *total += u64::from(call.result.is_ok());
+                assert!(
+                    call.result.is_err() || call.result == Ok(*total),
+                    "call={call:?} total={total}"
+                );
+            }
+            for (index, total) in totals {
+                let arguments: ([(); 0], u64) = ([], 0);
+                let call = load.paths[index][0].call::<u64>("add", &arguments);
+                assert_eq!(self.wait_for(call).await.unwrap(), total + 1);
+            }
+        }
+    }
+
     /// Returns the interval that it ran for.
     pub async fn run_loads(&mut self, loads: &mut [&mut Load], duration_ms: u64) -> Range<u64> {
         let start_ms = self.get_time_ms();

@@ -144,9 +144,7 @@ async fn calls_to_each_target_run_once_in_order_under_losses_and_failovers() {
         simulation.loss_probability = 0.0;
         simulation.finish_loads(&mut [&mut slow, &mut aliased, &mut other]).await;
         aliased.calls.values_mut().for_each(|call| call.path_index = 0);
-        let loads = [slow, aliased, other];
-        loads.iter().for_each(Load::assert_order_of_each_path);
-        assert_eq!(loads.iter().map(Load::count_results).sum::<u64>(), simulation.work_count.get());
+        simulation.assert_effects_match_results(&[slow, aliased, other]).await;
         simulation.cluster.run_until_idle();
         simulation.cluster.audit_state();
     }
@@ -206,17 +204,12 @@ async fn refused_calls_never_run_and_others_run_once_in_order_although_attempts_
         }
         simulation.loss_probability = 0.0;
         simulation.finish_loads(&mut loads.each_mut()).await;
+        simulation.assert_effects_match_results(&loads).await;
         // Every sequence number is consumed, so a command that needs all earlier ones is admitted.
         let command = Command::Release { names: vec![roots[0].get_name()] };
         let release = roots[0].get_session().submit_raw_command(None, command);
         simulation.wait_for(release).await.unwrap().unwrap();
-        simulation.run_loads(&mut [], 400).await;
         simulation.cluster.run_until_idle();
-        for load in &loads {
-            let results = load.calls.values().filter_map(|call| call.result.ok());
-            assert!(results.eq(1..=load.count_results()));
-        }
-        assert_eq!(loads.iter().map(Load::count_results).sum::<u64>(), simulation.work_count.get());
         assert_eq!(loads[0].list_refusals(0..u64::MAX).is_empty(), !options.sheds_load);
         simulation.cluster.audit_state();
     }
