@@ -128,6 +128,7 @@ Three faults, all of throughput. Each has a test in `tests/kernel/flows`; the fi
 The kernel cannot tell such a cycle from one that grows for ever, so the extra credit is bounded: 128 MiB, but at most 2,048 messages, since rows cost more than bytes. We chose both so
 that the `amplifier` offence fits. A cycle that needs more, such as a search with 100,000 small messages pending, still runs on the overdraft.
 With all of that credit at once, the offence took 30 s at scale 1 on real processes, but the audit's endless `large-amplifier` used 789 MiB of a disk within 7 s. So it starts at 8 MiB and grows by 2 MiB a second.
+The offence then took 45 s, and the endless one peaked at 370 MiB after running for 25 s. Each figure is from one run.
 
 **Order.** By reading, we found no way for a message, a decrement or a proof to overtake a queued item, and no lane that stays held.
 
