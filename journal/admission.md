@@ -100,6 +100,9 @@ In simulation, 200 paths offer three times what a channel's window passes, with 
 | Results, three hops from the session | 58%, 62 s | **72%, 7.6 s** |
 | The same with a round trip of 20 ms | Not run | 99%, 828 ms |
 
+On three local nodes `chain` no longer collapses. With the flow queues' share fixed too, it served 93, 119, 143 and 129% of its closed-loop peak in the four steps, at a p99 of 3,004, 1,116, 631 and 651 ms,
+and 52 ms in the step after them. That is one run of a development build at a load average of 47, whose peak (25,000 messages/s) was probably measured too low.
+
 A chain that is limited by the simulated CPU alone never filled its flow queues, so it did not reproduce the collapse.
 
 **Left open.** The third row, whose shape the test does not assert. The likely cause: a level lasts at most a second and needs a round trip for each hop to be renewed, so about a tenth of the calls pass,
@@ -111,6 +114,9 @@ No wrong answer was found. A test now delivers attempts after their resends and 
 The earlier test under failovers failed in 4 of 48 runs. It compared results with the engine's executions, which include deliveries that were never committed, and in those runs no call was refused
 and the committed counters had no gap. Both tests now check the committed counters. A seed does not fix the client's own schedule, so their runs differ.
 The new test fails if the client may withdraw a call that it has sent. The randomized simulator still names no predecessors outside its isolation runs, and no fault test covers the Python client's.
+
+The simulator did find that calls to many targets could fill the ingress's whole byte budget, which then refused an operator's queries and upgrades for as long as the flood lasted.
+An operator's request that is not a call to an object or a promise now counts only the bytes of its own lane.
 
 ## In simulation
 

@@ -156,12 +156,16 @@ impl Ingress {
         self.credit_ns = self.credit_ns.saturating_sub(EARLY_REQUEST_NS);
     }
 
-    /// The sum of the bytes in the shard's, the owner's and the session's queue that `request` would join.
-    pub fn count_bytes_ahead(&self, request: &WaitingRequest) -> u64 {
+    /// The sum of the bytes in the shard's, the owner's and the session's queue that `request` would
+    /// join. With `ignores_others`, only the requests of its own lane count in each.
+    pub fn count_bytes_ahead(&self, request: &WaitingRequest, ignores_others: bool) -> u64 {
         let held_bytes =
             self.gates.get(&request.get_source()).map_or(0, |gate| gate.held.byte_count);
         let owner_bytes = self.owners.get(&request.route.owner).map_or(0, |queue| queue.byte_count);
         let lane_bytes = self.lanes.get(&request.get_lane_key()).map_or(0, |lane| lane.byte_count);
+        if ignores_others {
+            return 3 * (lane_bytes + held_bytes);
+        }
         self.byte_count + (owner_bytes + held_bytes) + (lane_bytes + held_bytes)
     }
 

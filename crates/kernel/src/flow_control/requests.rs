@@ -77,7 +77,8 @@ impl Kernel {
         let request =
             Box::new(WaitingRequest { reply_to, principal, request, route, arrival_time });
         if self.ingress.get_max_bytes_ahead() >= self.config.queue_budget_bytes {
-            let byte_count = self.ingress.count_bytes_ahead(&request);
+            let is_administration = self.is_administration(principal, &request.request);
+            let byte_count = self.ingress.count_bytes_ahead(&request, is_administration);
             let state = QueueState { target: route.target, byte_count, ..QueueState::default() };
             if let Verdict::Refuse(refusal) = self.admission.decide(&state) {
                 self.statistics.count_refusal(refusal.overload.cause);

@@ -159,6 +159,24 @@ impl Kernel {
         Route { owner, target, order }
     }
 
+    /// Whether `request` is an operator's, and is not a message to an object or a promise.
+    pub(crate) fn is_administration(
+        &mut self,
+        principal: Principal,
+        request: &ShardRequest,
+    ) -> bool {
+        if principal.is_operator
+            && let ShardRequest::Session { session, operation, .. } = request
+            && let SessionOperation::Submit { command, .. } = operation
+            && let Some(name) = command.get_target()
+        {
+            let session = self.find_own_session(principal, *session);
+            let target = session.and_then(|session| self.get_held_identity(session, name).ok());
+            return matches!(target, Some(Identity::Admin(_)));
+        }
+        principal.is_operator
+    }
+
     fn find_own_session(&mut self, principal: Principal, id: SessionId) -> Option<HolderId> {
         let session = self.find_session(id)?;
         let is_own = self.store.get(SessionKey(session))?.token == principal.token

@@ -1,7 +1,8 @@
 //! Requests that arrive faster than their shard delivers them.
 
-use vatwork_abi::codec::Slot;
-use vatwork_types::{request::*, session::*};
+use vatwork_abi::{codec::Slot, services::UPGRADE};
+use vatwork_kernel::KernelConfig;
+use vatwork_types::{inspect::Query, request::*, session::*};
 
 use crate::support::*;
 
@@ -96,4 +97,24 @@ fn refusals_do_not_displace_the_cheap_calls_of_a_client_that_never_backs_off() {
     let [before, after] =
         [100, 240].map(|start| delivered_counts[start..start + 60].iter().sum::<u64>());
     assert!(10 * after >= 9 * before, "before={before} after={after}");
+}
+
+#[test]
+fn administration_is_served_although_calls_to_many_targets_fill_the_byte_budget() {
+    let config = KernelConfig { queue_budget_bytes: 8 << 10, ..KernelConfig::default() };
+    let mut client = Client::with_config(1, config);
+    let services: Vec<_> = (0..100).map(|_| client.spawn_service(1)).collect();
+    let calls = services.iter().map(|service| create_call(service.root, "add", 1));
+    let flood: Vec<_> = calls.map(|call| client.submit_unordered_command(call)).collect();
+    let query = client.send_request(1, OPERATOR, ShardRequest::Inspect(Query::Statistics));
+    let upgrade = create_upgrade(client.service_module, ());
+    let upgrade = client.submit_unordered_command(create_call(services[0].admin, UPGRADE, upgrade));
+    let [last_call, query, upgrade] =
+        [flood[99], query, upgrade].map(|id| client.wait_for_response(id));
+    assert!(
+        matches!(last_call, Response::Refused(RequestError::Overloaded { .. })),
+        "{last_call:?}"
+    );
+    assert!(matches!(query, Response::Report(_)), "{query:?}");
+    assert!(matches!(upgrade, Response::Settled(Ok(_))), "{upgrade:?}");
 }
