@@ -100,8 +100,14 @@ In simulation, 200 paths offer three times what a channel's window passes, with 
 | Results, three hops from the session | 58%, 62 s | **72%, 7.6 s** |
 | The same with a round trip of 20 ms | Not run | 99%, 828 ms |
 
-On three local nodes `chain` no longer collapses. With the flow queues' share fixed too, it served 93, 119, 143 and 129% of its closed-loop peak in the four steps, at a p99 of 3,004, 1,116, 631 and 651 ms,
-and 52 ms in the step after them. That is one run of a development build at a load average of 47, whose peak (25,000 messages/s) was probably measured too low.
+On three local nodes `chain` no longer collapses, with the shares of the flow queues and of waiting frames fixed too. Two runs of each release build, alternating, at a load average of 10:
+
+| Build | Closed-loop peak, messages/s | Goodput in the fourth step, % of it | p99 in the four steps, ms | p99 from 2 s after |
+|---|---|---|---|---|
+| This one | 85,000; 69,000 | 107; 108 | 1,105, 1,085, 736, 374; 4,270, 1,455, 1,078, 570 | 7; 7 |
+| Before this work | 137,000; 101,000 | 81; 115 | 1,662, 267, 150, 175; 1,274, 197, 137, 139 | 19; 9 |
+
+**Its peak is about a third lower than before, and its latency settles more slowly.** The peak was 67,000 without the measurement of flow queues too. We did not find what lowered it.
 
 A chain that is limited by the simulated CPU alone never filled its flow queues, so it did not reproduce the collapse.
 
