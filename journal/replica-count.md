@@ -35,6 +35,16 @@ The wait of the empty founder now also holds every sole voter, which then querie
 still are, are skipped: after a forced recovery they stay in the placement, and every restart would need an operator. The price is 600 ms at each restart of a single node,
 and a wait for added nodes that have never started.
 
+That newest map is only the newest among the peers that are up. A test failed under load, and 8 of 48 parallel repetitions failed too, one with a lost acknowledged write. All nodes had stopped 0.7 s after a
+growth, and placements were stored only every 2 s. The first peer to restart supplied a map with three nodes but one shard still on the founder alone, which then led that shard
+on its old log. Two changes close this, and a simulated test reports `replicas diverge` for each case:
+
+- With a replica count above 1, a sole voter queries every node of the map, because a peer that was cut off during the growth has old placements however promptly it stores them.
+  The price is that such a voter also waits for a failed node outside its placement, until it returns or an operator vouches.
+- A node stores at once a map that changes a placement of one replica, which covers a rise of the replica count from 1.
+
+With a replica count of 1, querying every node would make each restart depend on the whole cluster. So an old disk that reaches only peers with old maps still leads there.
+
 Without seeds and without a reachable peer, the files are those of a legitimate single node, so no rule can refuse one and start the other.
 
 | Option for that case | Verdict |

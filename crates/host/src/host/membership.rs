@@ -78,9 +78,15 @@ impl Host {
         for shard in map.shards.keys().filter(|shard| !previous_map.shards.contains_key(shard)) {
             self.routes.reset_route(*shard);
         }
-        // The control group cannot restart without the addresses of its voters. Other changes are
-        // stored periodically, because losing them costs only time.
-        if map.revoked_tokens != previous_map.revoked_tokens
+        let has_sole_replica_changed = previous_map.shards.iter().any(|(shard, previous)| {
+            previous.replicas.len() == 1
+                && map.shards.get(shard).is_some_and(|next| next.replicas != previous.replicas)
+        });
+        // The control group cannot restart without the addresses of its voters, and a sole voter
+        // on an old disk relies on its peers' maps. Other changes are stored periodically, because
+        // losing them costs only time.
+        if has_sole_replica_changed
+            || map.revoked_tokens != previous_map.revoked_tokens
             || map.nodes != previous_map.nodes
             || map.removed_nodes != previous_map.removed_nodes
         {

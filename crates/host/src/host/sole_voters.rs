@@ -3,7 +3,7 @@
 //! Recovery asks the other voters whether the disk was rolled back. A sole voter has none, although
 //! its disk may be empty or older than the group's growth. So the node first looks for a newer
 //! cluster map: it waits for peers to make contact, and for its seeds if its map lists no other node.
-//! Each sole voter then queries the nodes on which that map places its group.
+//! Each sole voter then queries the nodes that its group can have according to that map.
 //! See `journal/replica-count.md`.
 
 use std::{collections::BTreeSet, time::Duration};

@@ -16,7 +16,7 @@ mod stalls;
 mod summary;
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     mem,
     rc::Rc,
     sync::{Arc, mpsc},
@@ -186,9 +186,7 @@ impl Worker {
             }
             Command::ReleaseSoleVoters { absent_nodes } => {
                 for shard in self.replicator.list_shards() {
-                    let placement = self.map.shards.get(&shard);
-                    let nodes = placement.into_iter().flat_map(|placement| placement.iter_nodes());
-                    let nodes = nodes.filter(|node| !absent_nodes.contains(node)).collect();
+                    let nodes = &list_possible_members(&self.map, shard) - &absent_nodes;
                     self.replicator.set_possible_members(now.monotonic, shard, Some(nodes));
                 }
             }
@@ -396,4 +394,14 @@ fn iter_kernels(leaders: &mut BTreeMap<ShardId, Leader>) -> impl Iterator<Item =
         Machine::Kernel(kernel) => Some(&mut **kernel),
         Machine::Controller(_) | Machine::Loader(_) | Machine::Migrator(_) => None,
     })
+}
+
+/// With a `replica_count` above 1, a sole voter's group is due to grow onto any node, and may have
+/// done so after `map`, which can be a lagging peer's.
+fn list_possible_members(map: &ClusterMap, shard: ShardId) -> BTreeSet<NodeId> {
+    match map.shards.get(&shard) {
+        Some(placement) if map.replica_count == 1 => placement.iter_nodes().collect(),
+        Some(_) => map.nodes.keys().copied().collect(),
+        None => BTreeSet::new(),
+    }
 }

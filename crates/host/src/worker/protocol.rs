@@ -29,7 +29,7 @@ pub enum Command {
     SetDiskSpaces(Arc<[(NodeId, DiskSpace)]>),
     /// A sole voter then waits for [`Self::ReleaseSoleVoters`].
     OpenReplica(ShardId),
-    /// No newer map was found. A sole voter queries its placement, except for `absent_nodes`.
+    /// No newer map was found. A sole voter queries its possible members, except for `absent_nodes`.
     ReleaseSoleVoters {
         absent_nodes: BTreeSet<NodeId>,
     },

@@ -3,7 +3,7 @@
 use std::{mem, time::Duration};
 
 use vatwork_host::{Host, StartError};
-use vatwork_sim::cluster::Cluster;
+use vatwork_sim::cluster::{Cluster, Disk};
 use vatwork_types::{
     NodeId, ShardId, TokenId,
     cluster_map::{Grant, TokenRecord},
@@ -209,6 +209,61 @@ fn disk_from_before_a_higher_replica_count_catches_up() {
     cluster.start_node(FOUNDER);
     wait_for_founder_to_rejoin(&mut cluster);
     counter.verify_increments(&mut cluster);
+}
+
+/// Stops all nodes, and starts only `peer` and the founder on `old_disk`, before the others.
+fn restart_with_old_founder_disk(cluster: &mut Cluster, old_disk: Disk, peer: NodeId) {
+    let nodes = Vec::from_iter(cluster.get_map().nodes.keys().copied());
+    Vec::from_iter(cluster.processes.keys().copied())
+        .into_iter()
+        .for_each(|node| cluster.kill_node(node));
+    cluster.disks.insert(FOUNDER, old_disk);
+    start_founder_with_seeds(cluster);
+    cluster.start_node(peer);
+    cluster.run_for(Duration::from_secs(5));
+    for replica in &cluster.get_statuses()[&FOUNDER].replicas {
+        assert_ne!(replica.role, ReplicaRole::Leader, "{replica:?}");
+    }
+    for node in nodes.into_iter().filter(|node| ![FOUNDER, peer].contains(node)) {
+        cluster.start_node(node);
+    }
+    wait_for_voter_count(cluster, 3);
+}
+
+#[test]
+fn sole_founder_with_an_old_disk_does_not_trust_the_placements_of_a_lagging_peer() {
+    let mut cluster = start_cluster(1);
+    for index in 0..4 {
+        let request = ControlRequest::AddShard { key: index.to_string(), is_dedicated: false };
+        cluster.execute_control(FOUNDER, request).unwrap();
+    }
+    set_replica_count(&mut cluster, 3);
+    cluster.run_for(Duration::from_secs(3));
+    let old_disk = cluster.disks[&FOUNDER].clone_durable();
+    let lagging_peer = NodeId(2);
+    (2..=4).for_each(|node| cluster.start_node(NodeId(node)));
+    cluster.poll_condition(Duration::from_millis(1), |cluster| {
+        cluster.processes[&lagging_peer].map.as_ref().is_some_and(|map| map.nodes.len() == 4)
+    });
+    cluster.isolate_node(lagging_peer);
+    let map = cluster.processes[&lagging_peer].map.clone().unwrap();
+    assert!(map.shards.values().any(|placement| placement.iter_nodes().eq([FOUNDER])));
+    cluster.run_for(Duration::from_secs(90));
+    cluster.kill_node(lagging_peer);
+    cluster.network.blocked_links.clear();
+    restart_with_old_founder_disk(&mut cluster, old_disk, lagging_peer);
+}
+
+#[test]
+fn disk_from_before_a_higher_replica_count_waits_after_an_immediate_stop_of_all_nodes() {
+    let mut cluster = start_cluster(3);
+    set_replica_count(&mut cluster, 1);
+    wait_for_voter_count(&mut cluster, 1);
+    cluster.run_for(Duration::from_secs(3));
+    let old_disk = cluster.disks[&FOUNDER].clone_durable();
+    set_replica_count(&mut cluster, 3);
+    wait_for_voter_count(&mut cluster, 3);
+    restart_with_old_founder_disk(&mut cluster, old_disk, NodeId(2));
 }
 
 #[test]
