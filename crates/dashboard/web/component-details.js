@@ -30,7 +30,10 @@ function createHeading({ name, details: { summary, manifest } }) {
 /** @param {ComponentDescription} description */
 function createFigures({ details: { summary, tables } }) {
   return createTiles([
-    [`Deliveries in ${formatDuration(summary.activity.measured_ms * 1000)}`, formatCount(summary.activity.delivery_count)],
+    [
+      `Deliveries in ${formatDuration(summary.activity.measured_ms * 1000)}`,
+      formatCount(summary.activity.delivery_count),
+    ],
     ["Failures", formatCount(summary.activity.failure_count)],
     ["CPU time", formatDuration(summary.activity.cpu_us)],
     ["Load", formatLoad(summary)],
