@@ -19,6 +19,8 @@ MODULES = {
     "stressor_v2": ("stressor.rs", ["--features", "v2"]),
     "accounts_v1": ("accounts.rs", []),
     "accounts_v2": ("accounts.rs", ["--features", "v2"]),
+    "carried_accounts_v1": ("accounts.rs", ["--features", "carried"]),
+    "carried_accounts_v2": ("accounts.rs", ["--features", "carried,v2"]),
     "bulk_writer": ("bulk_writer.rs", []),
     "restorable": ("restorable.rs", []),
     "tree_node": ("tree_node.rs", []),
@@ -51,7 +53,7 @@ def build_modules(binary: Path, sources: dict[str, bytes], build_directory: Path
     project = build_directory / "component"
     subprocess.run([binary, "new", project.name], cwd=build_directory, env=environment, stdout=sys.stderr, check=True)
     with (project / "Cargo.toml").open("a") as manifest:
-        manifest.write("\n[features]\nv2 = []\n")
+        manifest.write("\n[features]\nv2 = []\ncarried = []\n")
     for name, source in sources.items():
         (project / "src/lib.rs").write_bytes(source)
         subprocess.run(

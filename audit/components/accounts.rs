@@ -30,6 +30,8 @@ struct Account {
 #[derive(Default)]
 struct Profile {
     revision: u64,
+    #[cfg(feature = "carried")]
+    unknown: UnknownFields,
     #[cfg(feature = "v2")]
     note: Option<String>,
 }
@@ -74,7 +76,7 @@ fn replace_added_fields(
 ) -> Option<Vec<Option<String>>> {
     // Only the added field holds this object, so it is freed if a rollback drops the reference.
     let mut object = Accounts::default();
-    object.summaries.insert(0, Profile { revision: 0, note: Some(id.clone()) });
+    object.summaries.insert(0, Profile { note: Some(id.clone()), ..Profile::default() });
     let old_object = account.own_object.replace(object.export());
     let notes = account.notes.get_or_insert_with(Map::new);
     let old_note = notes.get(&0);
