@@ -39,8 +39,8 @@ The member is not part of the layout. So a refusal has a remedy even for an auth
 Overwriting a record that was read keeps its fields, even if the new value is fresh, or is another key's value after a change. A copy has none. That differs from
 what the later version would do, and nothing in the syscalls shows it. Everything else that could separate a field from its value is stopped:
 
-- **At the rollback,** if no key identifies the struct: it is in a sequence or a queue, or the module stores its type at two paths. One pass over the type graph finds those.
-- **By a trap,** for moves between the keys of one map, which cannot be foreseen. Content is now evidence only for a trap. So an unchanged move to a new key, which used to
+- **At the rollback,** if no key identifies the struct: it is in a sequence or a queue. One pass over the type graph finds those.
+- **By a trap,** for moves between keys or paths, which cannot be foreseen. Content is now evidence only for a trap. So an unchanged move to a new key, which used to
   succeed, traps, and so does a transfer by `get` and `insert` after which one balance equals the other's former one.
 
 Writing the oracle's swap showed that the canonical encoding took `Some(0)` for `None`, which would have hidden an exchange of the two.
@@ -73,3 +73,10 @@ The generated histories now move, swap, copy, replace and rotate values and oper
 | `BTreeMap<Option<K>, u64>` with the single key `None` has the encoding of a reference | Without its type, it trapped or had its number changed. The rollback is now refused. |
 | Two updates that each look up a price | The lookup made them count as other writes, so mirrored balances trapped. Only reads of the same schema count now, since the struct is stored under no other. |
 | A transfer by two `get`s and two `insert`s | It still traps if the balances end up exchanged, because a swap makes the same syscalls. So does removing one order and inserting another. |
+
+## A struct at two paths
+
+We first refused that rollback too. The audit's `added-fields` scenarios then failed: their `Profile` is stored both in accounts and in the root, and never moved. Giving it the member would have changed the test's
+workload, and an additive change has to be reversible. So such fields now stay in place as well, and the trap covers moves between paths. That took two changes: records that keep no fields are examined as
+destinations, and only updates of records of one type count as separate, since `update(|entry| swap(entry, &mut self.best))` updates the root too. The cost is that moving an order from `open` to `closed` traps
+after the rollback, where it was refused before it. The member avoids both. A further audit scenario runs the same workload with it.

@@ -68,16 +68,16 @@ fn iter_wrapped_types(module: &ModuleDescription, index: TypeIndex) -> impl Iter
     types.take(MAX_NESTING_DEPTH)
 }
 
-/// The types whose values no object or key identifies: those that `module` stores in a sequence, in
-/// a queue, or at several paths from its kinds and handlers.
+/// The types whose values no object or key identifies: those that `module` stores in a sequence or
+/// in a queue.
 pub fn collect_movable_types(module: &ModuleDescription) -> BTreeSet<TypeIndex> {
     let find_value_type = |owner: &SchemaOwner| Some(module.find_record(owner)?.1.value);
     let roots = module.iter_owners().filter(|owner| !matches!(owner, SchemaOwner::Entry(_)));
     let mut pending = Vec::from_iter(roots.filter_map(find_value_type).map(|root| (root, false)));
     let (mut visited, mut movable) = (BTreeSet::new(), BTreeSet::new());
-    while let Some((index, is_in_movable)) = pending.pop() {
-        let is_movable = !visited.insert(index) || is_in_movable;
-        if is_movable && !movable.insert(index) {
+    while let Some((index, is_movable)) = pending.pop() {
+        let types = if is_movable { &mut movable } else { &mut visited };
+        if !types.insert(index) {
             continue;
         }
         match module.get_type(index) {

@@ -2,12 +2,12 @@
 //!
 //! Such a field belongs to its *location*: an object or a collection's key, and the path inside
 //! that record. It stays there while deliveries read and rewrite the record, and never moves. The
-//! upgrade's check has ensured that all locations of one struct type differ only in their objects
-//! and keys. A delivery that may have moved a value between two of them fails, if either had a field
-//! whose value is not its default:
+//! upgrade's check has ensured that no such struct is in a sequence or a queue. A delivery that may have
+//! moved a value between two locations fails, if either had a field whose value is not its default:
 //!
 //! - It removed that value, and stored one of the same type at another location that held none.
-//! - One location ends with what the other began with, and they are not two separate updates.
+//! - One location ends with what the other began with, and they are not separate updates of two
+//!   records of one type.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -63,7 +63,7 @@ pub fn keep_fields(
             values: &values,
             has_other_default,
             moves: &mut moves,
-            record: RecordWrite { index: record_index, kind: write_kind },
+            record: RecordWrite { index: record_index, value_type, kind: write_kind },
             has_preserved_fields,
             parameter_list: is_context.then_some(node.index),
             has_added_field: false,
@@ -79,6 +79,7 @@ pub fn keep_fields(
 struct RecordWrite {
     /// The index of its [`ValueChange`].
     index: usize,
+    value_type: TypeIndex,
     kind: WriteKind,
 }
 
@@ -230,11 +231,15 @@ impl<'a> MoveDetector<'a> {
     }
 }
 
-/// A set field of one of `locations`, unless that one and each of `others` are separate updates.
+/// A set field of one of `locations`, unless that one and each of `others` are separate updates of
+/// records of one type. An update can exchange its value with that of a record of another type.
 fn find_contested_field<'a>(locations: &[Location<'a>], others: &[Location]) -> Option<&'a str> {
-    let is_update = |location: &Location| location.record.kind == WriteKind::Update;
+    let value_type = others.first()?.record.value_type;
+    let is_update = |Location { record, .. }: &Location| {
+        record.kind == WriteKind::Update && record.value_type == value_type
+    };
     let are_updates = others.iter().all(is_update);
-    locations.iter().filter(|_| !others.is_empty()).find_map(|location| {
+    locations.iter().find_map(|location| {
         // Locations are added in the order of their records.
         let same_record =
             others.binary_search_by_key(&location.record.index, |other| other.record.index);

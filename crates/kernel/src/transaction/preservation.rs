@@ -44,7 +44,7 @@ pub enum ElementAccess {
 #[derive(Default)]
 pub struct ReadSet {
     elements: BTreeMap<(LocalName, Vec<u8>), ElementAccess>,
-    /// By schema, because a struct with preserved fields is stored under only one.
+    /// By schema, because updates under different schemas never count as separate.
     last_read_elements: BTreeMap<Option<SchemaIndex>, (LocalName, Vec<u8>)>,
     /// The context of the running handler.
     pub context: Option<(SchemaIndex, Record)>,
@@ -208,8 +208,8 @@ fn merge_records(
     };
     let mut decoded = Vec::new();
     for change in changes {
-        let writer = stamps.find_writer(change.schema);
-        let Some(writer) = writer.filter(|writer| writer.merged_number.is_some()) else { continue };
+        // A record that keeps no fields can still be where a value moves to.
+        let Some(writer) = stamps.find_writer(change.schema) else { continue };
         let old = change.old.as_ref().map(&mut decode_record).transpose()?;
         let new = change.new.as_deref().map(&mut decode_record).transpose()?;
         decoded.push((change, writer, old, new));
@@ -225,7 +225,7 @@ fn merge_records(
     let have_fields = keep_fields(layouts, has_other_default, values.collect());
     let have_fields = have_fields.map_err(|AmbiguousField(name)| {
         format!(
-            "this delivery may move a value between objects or keys, which the field {name:?} of a \
+            "this delivery may move a value between objects, keys or paths, which the field {name:?} of a \
              later version would not follow: upgrade to a module that declares the field, or whose \
              struct has an UnknownFields member"
         )

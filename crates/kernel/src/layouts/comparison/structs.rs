@@ -136,8 +136,8 @@ impl<'a> Comparison<'a> {
             }
             Usage::Record(Preserve) if is_movable() => Err((
                 Cause::Member(id),
-                ", and cannot be preserved, because its struct is stored in a sequence, in a queue \
-                 or at several paths: rebuild the module with an UnknownFields member in that struct",
+                ", and cannot be preserved, because its struct is stored in a sequence or in a \
+                 queue: rebuild the module with an UnknownFields member in that struct",
             )),
             Usage::Record(Preserve) => {
                 Ok((Effect::PreservedField(id), ", and its stored values are preserved"))

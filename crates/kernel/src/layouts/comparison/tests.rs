@@ -72,7 +72,7 @@ fn type_that_could_lose_or_change_a_value_is_refused() {
 }
 
 #[test]
-fn optional_field_can_be_added_at_any_depth_and_removed_where_it_has_one_path() {
+fn optional_field_can_be_added_at_any_depth_and_removed_outside_sequences() {
     type Path<T> = Option<BTreeMap<u8, Result<Box<T>, u8>>>;
     assert_accepted::<(Path<Order>, Vec<Order>), (Path<NotedOrder>, Vec<NotedOrder>)>();
     assert_accepted::<Path<NotedOrder>, Path<Order>>();
@@ -80,8 +80,9 @@ fn optional_field_can_be_added_at_any_depth_and_removed_where_it_has_one_path() 
         r#""[0][].note" is removed, and cannot be preserved"#,
     );
     assert_refused::<[NotedOrder; 2], [Order; 2]>("cannot be preserved");
-    assert_refused::<(NotedOrder, Path<NotedOrder>), (Order, Path<Order>)>("at several paths");
-    assert_refused::<(NotedOrder, Map<u8, Order>), (Order, Map<u8, Order>)>("at several paths");
+    assert_accepted::<(NotedOrder, Path<NotedOrder>), (Order, Path<Order>)>();
+    assert_accepted::<(NotedOrder, Map<u8, Order>), (Order, Map<u8, Order>)>();
+    assert_refused::<(NotedOrder, Vec<Order>), (Order, Vec<Order>)>("in a sequence");
     assert_refused::<BTreeSet<NotedOrder>, BTreeSet<Order>>("could make two equal");
     assert_refused::<BTreeMap<NotedOrder, u8>, BTreeMap<Order, u8>>("could make two equal");
 }

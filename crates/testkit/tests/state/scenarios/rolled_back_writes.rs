@@ -70,6 +70,17 @@ const POSSIBLE_MOVES: [&str; 17] = [
      entries.insert(&8, old); entries.insert(&5, Position::new("joe", 7, 8));"#,
 ];
 
+/// Each moves a value between two stores.
+const MOVES_BETWEEN_PATHS: [&str; 7] = [
+    "nested.insert(5, entries.remove(&6).unwrap());",
+    "nested.insert(8, entries.remove(&6).unwrap());",
+    "entries.insert(&8, nested.remove(&6).unwrap());",
+    "let mut moved = nested.remove(&6).unwrap(); moved.cash += 1; entries.insert(&8, moved);",
+    r#"entries.insert(&8, nested.insert(5, Position::new("joe", 7, 8)).unwrap());"#,
+    "entries.update(&2, |position| mem::swap(position, nested.get_mut(&5).unwrap()));",
+    "entries.update(&2, |position| *position = mem::take(nested.get_mut(&5).unwrap()));",
+];
+
 /// Only a value that carries its fields gives these the effect that they have in the later version.
 const VALUE_OPERATIONS: [&str; 13] = [
     r#"entries.update(&5, |position| *position = Position::new("ann", 2, 2));"#,
@@ -143,6 +154,16 @@ fn updates_of_a_plain_struct_keep_its_fields_at_their_key() {
 #[test]
 fn possible_move_of_a_plain_struct_gives_no_value_another_ones_field() {
     assert_same_effects(&POSSIBLE_MOVES, &[], true);
+}
+
+#[test]
+fn plain_struct_at_two_paths_keeps_its_fields_and_gives_no_value_another_ones() {
+    let two_paths = &SHARED_TYPE[..1];
+    // The last update removes from one store and inserts into the other, which is now a possible move.
+    let (updates, last_update) = UPDATES.split_at(UPDATES.len() - 1);
+    assert_same_effects(updates, two_paths, false);
+    let moves = [last_update, &POSSIBLE_MOVES, &MOVES_BETWEEN_PATHS].concat();
+    assert_same_effects(&moves, two_paths, true);
 }
 
 #[test]
