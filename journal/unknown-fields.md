@@ -78,5 +78,8 @@ The generated histories now move, swap, copy, replace and rotate values and oper
 
 We first refused that rollback too. The audit's `added-fields` scenarios then failed: their `Profile` is stored both in accounts and in the root, and never moved. Giving it the member would have changed the test's
 workload, and an additive change has to be reversible. So such fields now stay in place as well, and the trap covers moves between paths. That took two changes: records that keep no fields are examined as
-destinations, and only updates of records of one type count as separate, since `update(|entry| swap(entry, &mut self.best))` updates the root too. The cost is that moving an order from `open` to `closed` traps
+destinations, and only updates under one schema count as separate, since `update(|entry| swap(entry, &mut self.best))` updates the root too. The cost is that moving an order from `open` to `closed` traps
 after the rollback, where it was refused before it. The member avoids both. A further audit scenario runs the same workload with it.
+
+Review found that an inferred layout has a type of its own at each path, so a 0.1 module's moves went undetected; its rollback is still refused. A transient destination is not examined, and counts as a copy.
+Records of other schemas are now decoded too, so a `BTreeMap` whose only entry is `None` with an integer may trap there. That is by reading, and not fixed.

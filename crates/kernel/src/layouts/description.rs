@@ -52,7 +52,8 @@ pub struct ModuleDescription {
     pub layouts: Rc<ModuleLayouts>,
     /// Indexes of [`Layouts::records`].
     record_indexes: BTreeMap<SchemaOwner, usize>,
-    movable_types: OnceCell<BTreeSet<TypeIndex>>,
+    /// Indexed by `counts_paths`.
+    movable_types: [OnceCell<BTreeSet<TypeIndex>>; 2],
 }
 
 /// How a module decodes the records of one schema version.
@@ -104,7 +105,7 @@ impl ModuleDescription {
                 Rc::new(ModuleLayouts { layouts, is_declared: false })
             }
         };
-        Ok(Self { hash, manifest, layouts, record_indexes, movable_types: OnceCell::new() })
+        Ok(Self { hash, manifest, layouts, record_indexes, movable_types: Default::default() })
     }
 
     pub fn has_declared_layouts(&self) -> bool {
@@ -120,8 +121,10 @@ impl ModuleDescription {
     }
 
     /// Whether a stored value of the type `index` has no location that identifies it.
-    pub fn is_movable(&self, index: TypeIndex) -> bool {
-        self.movable_types.get_or_init(|| collect_movable_types(self)).contains(&index)
+    pub fn is_movable(&self, index: TypeIndex, counts_paths: bool) -> bool {
+        self.movable_types[usize::from(counts_paths)]
+            .get_or_init(|| collect_movable_types(self, counts_paths))
+            .contains(&index)
     }
 
     pub fn iter_owners(&self) -> impl Iterator<Item = &SchemaOwner> {

@@ -69,13 +69,17 @@ fn iter_wrapped_types(module: &ModuleDescription, index: TypeIndex) -> impl Iter
 }
 
 /// The types whose values no object or key identifies: those that `module` stores in a sequence or
-/// in a queue.
-pub fn collect_movable_types(module: &ModuleDescription) -> BTreeSet<TypeIndex> {
+/// in a queue, and with `counts_paths`, those at several paths from its kinds and handlers.
+pub fn collect_movable_types(
+    module: &ModuleDescription,
+    counts_paths: bool,
+) -> BTreeSet<TypeIndex> {
     let find_value_type = |owner: &SchemaOwner| Some(module.find_record(owner)?.1.value);
     let roots = module.iter_owners().filter(|owner| !matches!(owner, SchemaOwner::Entry(_)));
     let mut pending = Vec::from_iter(roots.filter_map(find_value_type).map(|root| (root, false)));
     let (mut visited, mut movable) = (BTreeSet::new(), BTreeSet::new());
-    while let Some((index, is_movable)) = pending.pop() {
+    while let Some((index, is_in_movable)) = pending.pop() {
+        let is_movable = is_in_movable || (counts_paths && visited.contains(&index));
         let types = if is_movable { &mut movable } else { &mut visited };
         if !types.insert(index) {
             continue;

@@ -7,7 +7,7 @@
 //!
 //! - It removed that value, and stored one of the same type at another location that held none.
 //! - One location ends with what the other began with, and they are not separate updates of two
-//!   records of one type.
+//!   records of one schema.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -17,9 +17,11 @@ use vatwork_abi::{
 };
 
 use super::values::{Content, Node, ValueInterpreter, is_container, is_empty_value};
+use crate::storage::rows::SchemaIndex;
 
 /// The value of one record before and after a delivery.
 pub struct ValueChange<'a> {
+    pub schema: SchemaIndex,
     pub value_type: TypeIndex,
     /// `None` if the record is new, or the delivery did not read it.
     pub old: Option<&'a Item>,
@@ -55,15 +57,22 @@ pub fn keep_fields(
 ) -> Result<Vec<bool>, AmbiguousField> {
     let (values, mut moves) = (ValueInterpreter::new(layouts), MoveDetector::default());
     let have_fields = changes.into_iter().enumerate().map(|(record_index, change)| {
-        let ValueChange { value_type, old, new, has_preserved_fields, is_context, write_kind } =
-            change;
+        let ValueChange {
+            schema,
+            value_type,
+            old,
+            new,
+            has_preserved_fields,
+            is_context,
+            write_kind,
+        } = change;
         let node = values.resolve_node(Node::new(value_type));
         let mut merge = RecordMerge {
             layouts,
             values: &values,
             has_other_default,
             moves: &mut moves,
-            record: RecordWrite { index: record_index, value_type, kind: write_kind },
+            record: RecordWrite { index: record_index, schema, kind: write_kind },
             has_preserved_fields,
             parameter_list: is_context.then_some(node.index),
             has_added_field: false,
@@ -79,7 +88,7 @@ pub fn keep_fields(
 struct RecordWrite {
     /// The index of its [`ValueChange`].
     index: usize,
-    value_type: TypeIndex,
+    schema: SchemaIndex,
     kind: WriteKind,
 }
 
@@ -232,11 +241,11 @@ impl<'a> MoveDetector<'a> {
 }
 
 /// A set field of one of `locations`, unless that one and each of `others` are separate updates of
-/// records of one type. An update can exchange its value with that of a record of another type.
+/// records of one schema. An update can exchange its value with that of a record of another schema.
 fn find_contested_field<'a>(locations: &[Location<'a>], others: &[Location]) -> Option<&'a str> {
-    let value_type = others.first()?.record.value_type;
+    let schema = others.first()?.record.schema;
     let is_update = |Location { record, .. }: &Location| {
-        record.kind == WriteKind::Update && record.value_type == value_type
+        record.kind == WriteKind::Update && record.schema == schema
     };
     let are_updates = others.iter().all(is_update);
     locations.iter().find_map(|location| {

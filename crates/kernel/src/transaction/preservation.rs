@@ -215,6 +215,7 @@ fn merge_records(
         decoded.push((change, writer, old, new));
     }
     let values = decoded.iter_mut().map(|(change, writer, old, new)| ValueChange {
+        schema: change.schema,
         value_type: writer.value_type,
         old: old.as_mut().map(|old| &*select_value(old)),
         new: new.as_mut().map(select_value),

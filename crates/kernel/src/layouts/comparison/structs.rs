@@ -105,10 +105,11 @@ impl<'a> Comparison<'a> {
         use UnknownFieldPolicy::*;
         let Context { usage, is_distinct } = self.get_context();
         let is_carried = new.unknown_fields == UnknownFieldHandling::Carry;
-        // An inferred layout repeats a type at each path, so it does not show that there are several.
+        // An inferred layout repeats a type at each path, so a move between two could not be detected.
+        let counts_paths = !self.new.has_declared_layouts();
         let is_movable = || {
-            self.new.is_movable(new_index)
-                || (!self.new.has_declared_layouts() && self.old.is_movable(id.0))
+            self.new.is_movable(new_index, counts_paths)
+                || (counts_paths && self.old.is_movable(id.0, counts_paths))
         };
         let refuse = |detail| Err((Cause::Structure, detail));
         let outcome = match usage {
@@ -136,8 +137,9 @@ impl<'a> Comparison<'a> {
             }
             Usage::Record(Preserve) if is_movable() => Err((
                 Cause::Member(id),
-                ", and cannot be preserved, because its struct is stored in a sequence or in a \
-                 queue: rebuild the module with an UnknownFields member in that struct",
+                ", and cannot be preserved, because its struct is stored in a sequence, in a queue \
+                 or, by a module without layouts, at several paths: rebuild the module with an \
+                 UnknownFields member in that struct",
             )),
             Usage::Record(Preserve) => {
                 Ok((Effect::PreservedField(id), ", and its stored values are preserved"))

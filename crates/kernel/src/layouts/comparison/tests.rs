@@ -88,6 +88,19 @@ fn optional_field_can_be_added_at_any_depth_and_removed_outside_sequences() {
 }
 
 #[test]
+fn module_without_layouts_cannot_lose_a_field_of_a_struct_at_several_paths() {
+    fn list_inferred_problems<Old: Data, New: Data>() -> Vec<String> {
+        let old = describe_module(create_state_manifest::<(Old,)>());
+        let new = describe_module(remove_layouts(create_state_manifest::<(New,)>()));
+        let differences = compare_records(&get_root_owner(), &old, &new, &Budget::default());
+        list_record_problems(&differences.unwrap().unwrap())
+    }
+    assert_eq!(list_inferred_problems::<NotedOrder, Order>(), [""; 0]);
+    let problems = list_inferred_problems::<(NotedOrder, NotedOrder), (Order, Order)>();
+    assert_mentioned(&problems, "at several paths");
+}
+
+#[test]
 fn struct_with_unknown_fields_can_lose_an_optional_field_at_any_path() {
     #[data]
     #[derive(PartialEq, Eq, PartialOrd, Ord)]

@@ -8,6 +8,7 @@ use vatwork_sdk::prelude::*;
 
 use super::{AmbiguousField, ValueChange, WriteKind, keep_fields};
 use crate::layouts::test_support::create_state_manifest;
+use crate::storage::rows::SchemaIndex;
 
 #[data]
 struct Order {
@@ -47,10 +48,20 @@ fn rewrite_records<T: Data>(
     records: &[(Json, Json)],
     write_kind: WriteKind,
 ) -> Result<Vec<Json>, String> {
+    rewrite_under_schemas::<T>(records, write_kind, 1)
+}
+
+/// The records take `schema_count` schemas in turn.
+fn rewrite_under_schemas<T: Data>(
+    records: &[(Json, Json)],
+    write_kind: WriteKind,
+    schema_count: usize,
+) -> Result<Vec<Json>, String> {
     let layouts = create_state_manifest::<T>().layouts.unwrap();
     let mut items: Vec<_> =
         records.iter().map(|(old, new)| [old, new].map(convert_to_item)).collect();
-    let changes = items.iter_mut().map(|[old, new]| ValueChange {
+    let changes = items.iter_mut().enumerate().map(|(index, [old, new])| ValueChange {
+        schema: SchemaIndex(index % schema_count),
         value_type: layouts.records[0].value,
         old: Some(&*old),
         new: Some(new),
@@ -135,6 +146,9 @@ fn exchange_is_ambiguous_unless_it_is_two_separate_updates() {
     let rewrite = |ids, kind| rewrite_records::<Order>(&create_transfer(ids), kind);
     assert_eq!(rewrite([2, 1], WriteKind::Update), create_expected([2, 1]));
     assert_eq!(rewrite([2, 1], WriteKind::Other), Err("note".into()));
+    let nested_updates =
+        rewrite_under_schemas::<Order>(&create_transfer([2, 1]), WriteKind::Update, 2);
+    assert_eq!(nested_updates, Err("note".into()));
     assert_eq!(rewrite([3, 4], WriteKind::Other), create_expected([3, 4]));
     assert_eq!(rewrite([3, 4], WriteKind::Reinsertion), Err("note".into()));
 }

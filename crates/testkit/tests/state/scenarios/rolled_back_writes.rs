@@ -19,7 +19,7 @@ const SHARED_TYPE: [(&str, &str); 3] = [
 const CARRIER: (&str, &str) = ("// UNKNOWN_FIELDS", "unknown: UnknownFields,");
 
 /// Each value stays at its key.
-const UPDATES: [&str; 8] = [
+const UPDATES: [&str; 7] = [
     "prices.insert(&1, 10);
      entries.update(&1, |buyer| buyer.add_amounts(-10 * prices.get(&1).unwrap(), 10));
      entries.update(&2, |seller| seller.add_amounts(10 * prices.get(&1).unwrap(), -10));",
@@ -35,8 +35,10 @@ const UPDATES: [&str; 8] = [
     "let mut position = entries.remove(&1).unwrap(); position.add_amounts(-1, 1);
      entries.insert(&1, position);",
     "entries.remove(&2); entries.update(&5, |buyer| buyer.add_amounts(1, 1));",
-    r#"entries.insert(&2, Position::new("joe", 7, 8)); nested.remove(&2);"#,
 ];
+/// This is a possible move only if both stores hold one type.
+const UNRELATED_WRITES: [&str; 1] =
+    [r#"entries.insert(&2, Position::new("joe", 7, 8)); nested.remove(&2);"#];
 
 /// Each leaves records that a move between the keys of one store explains.
 const POSSIBLE_MOVES: [&str; 17] = [
@@ -142,13 +144,13 @@ fn assert_same_effects(statements: &[&str], replacements: &[(&str, &str)], may_t
 
 #[test]
 fn struct_with_unknown_fields_behaves_as_in_the_later_version_and_never_traps() {
-    let statements = [&UPDATES[..], &POSSIBLE_MOVES, &VALUE_OPERATIONS].concat();
+    let statements = [&UPDATES[..], &UNRELATED_WRITES, &POSSIBLE_MOVES, &VALUE_OPERATIONS].concat();
     assert_same_effects(&statements, &[&SHARED_TYPE[..], &[CARRIER]].concat(), false);
 }
 
 #[test]
 fn updates_of_a_plain_struct_keep_its_fields_at_their_key() {
-    assert_same_effects(&UPDATES, &[], false);
+    assert_same_effects(&[&UPDATES[..], &UNRELATED_WRITES].concat(), &[], false);
 }
 
 #[test]
@@ -159,10 +161,8 @@ fn possible_move_of_a_plain_struct_gives_no_value_another_ones_field() {
 #[test]
 fn plain_struct_at_two_paths_keeps_its_fields_and_gives_no_value_another_ones() {
     let two_paths = &SHARED_TYPE[..1];
-    // The last update removes from one store and inserts into the other, which is now a possible move.
-    let (updates, last_update) = UPDATES.split_at(UPDATES.len() - 1);
-    assert_same_effects(updates, two_paths, false);
-    let moves = [last_update, &POSSIBLE_MOVES, &MOVES_BETWEEN_PATHS].concat();
+    assert_same_effects(&UPDATES, two_paths, false);
+    let moves = [&UNRELATED_WRITES[..], &POSSIBLE_MOVES, &MOVES_BETWEEN_PATHS].concat();
     assert_same_effects(&moves, two_paths, true);
 }
 
