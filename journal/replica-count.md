@@ -87,3 +87,7 @@ Clients, and a node with an empty disk, have no map, and accepted that certifica
 | Reissue the authority's certificate with the same key, and a name constraint that excludes `node-N.vatwork` | Built. It is ordinary X.509, and no other certificate changes. |
 
 A client still needs the new `ca.pem`: nothing else can tell a client that talks only to the removed node.
+
+## Open gaps of a sole voter on an old disk
+
+Both were found by reading. A lagging peer's map that lacks the later nodes can still release the old voter. And the nodes to wait for are computed once, so removing a failed one does not end the wait.
