@@ -21,8 +21,8 @@ use crate::{
 const NODE_COUNT: u32 = 5;
 const LOCK_RETRY_DELAY: Duration = Duration::from_millis(100);
 
-fn get_fixture_path(name: &str) -> String {
-    format!("{}/../../formats/v1/{name}", env!("CARGO_MANIFEST_DIR"))
+fn get_fixture_path(version: FormatVersion, name: &str) -> String {
+    format!("{}/../../formats/v{version}/{name}", env!("CARGO_MANIFEST_DIR"))
 }
 
 /// The stores and certificates hold their nodes' addresses, so only one copy can run at a time.
@@ -36,9 +36,9 @@ fn lock_addresses() -> UdpSocket {
     }
 }
 
-fn extract_stores(options: &ClusterOptions) {
+fn extract_stores(options: &ClusterOptions, version: FormatVersion) {
     let mut command = Command::new("tar");
-    command.args(["--extract", "--xz", "--file", &get_fixture_path("cluster.tar.xz")]);
+    command.args(["--extract", "--xz", "--file", &get_fixture_path(version, "cluster.tar.xz")]);
     expect_success(command.current_dir(options.data_directory.parent().unwrap()).output().unwrap());
 }
 
@@ -66,7 +66,7 @@ fn take_observations(cluster: &TestCluster, probe: &str, count: usize) -> Vec<(u
 }
 
 /// What the stores and the archive have in common.
-fn assert_components_continue(cluster: &TestCluster) {
+fn assert_components_continue(cluster: &TestCluster, version: FormatVersion) {
     assert_eq!(cluster.run_json("list").as_array().unwrap().len(), 8);
     assert_contains(&cluster.run("audit"), "revoke");
     assert_contains(&cluster.run("dead-letters receiver"), "requested panic");
@@ -86,7 +86,10 @@ fn assert_components_continue(cluster: &TestCluster) {
     assert!(outcomes[0]["Ok"].is_object(), "{outcomes}");
 
     // From the released SDK to the released SDK, and then to the current one.
-    cluster.run(&format!("upgrade ledger {}", get_fixture_path("modules/test_ledger_v2.wasm")));
+    cluster.run(&format!(
+        "upgrade ledger {}",
+        get_fixture_path(version, "modules/test_ledger_v2.wasm")
+    ));
     assert_eq!(cluster.run(r#"call ledger get_total {"account":1999}"#), "199900");
     cluster.run("upgrade ledger test_ledger_v3.wasm");
     let totals: Vec<u64> = serde_json::from_str(&cluster.run("call ledger list_totals")).unwrap();
@@ -111,7 +114,7 @@ fn assert_keys_hold_for_new_tokens(cluster: &TestCluster, token_flags: &str) {
     assert_eq!(response, (200, r#"{"result":11}"#.to_owned()));
 }
 
-fn assert_stores_continue(cluster: &TestCluster) {
+fn assert_stores_continue(cluster: &TestCluster, version: FormatVersion) {
     let in_transit = [11, 12, 13].map(|label| (label, json!([])));
     assert_eq!(take_observations(cluster, "receiver", 3), in_transit);
     assert_eq!(take_observations(cluster, "sender", 1), [(4, json!([]))]);
@@ -138,7 +141,7 @@ fn assert_stores_continue(cluster: &TestCluster) {
     let pending_call = r#"call receiver run {"actions":[{"Defer":2}]} --idempotency-key pending"#;
     assert_eq!(cluster.run(&format!("{pending_call} --session desk")), "5");
 
-    assert_components_continue(cluster);
+    assert_components_continue(cluster, version);
     let escrow: Value = serde_json::from_str(&read_recorded_file(cluster, "escrow.json")).unwrap();
     cluster.run(&format!("call {} close --session desk", escrow["$ref"].as_str().unwrap()));
     assert_eq!(cluster.run("call bank get_balance"), "100");
@@ -151,15 +154,14 @@ fn read_log(nodes: &LocalCluster, node: NodeId) -> String {
     fs::read_to_string(nodes.get_log_path(node)).unwrap_or_default()
 }
 
-#[test]
-fn released_stores_continue_whole_and_lock_out_the_released_build() {
+fn released_stores_continue_whole_and_lock_out_the_released_build(version: FormatVersion) {
     let _lock = lock_addresses();
-    let cluster = TestCluster::start_with(NODE_COUNT, |options| extract_stores(options));
-    assert_stores_continue(&cluster);
+    let cluster = TestCluster::start_with(NODE_COUNT, |options| extract_stores(options, version));
+    assert_stores_continue(&cluster, version);
 
     let header = read_recorded_file(&cluster, "node-1/store/store.toml");
     assert_contains(&header, &format!("format_version = {}", FormatVersion::OLDEST_WRITABLE));
-    let released_handshake = fs::read(get_fixture_path("handshake.bin")).unwrap();
+    let released_handshake = fs::read(get_fixture_path(version, "handshake.bin")).unwrap();
     cluster.nodes.kill_node(NodeId(1)).unwrap();
     let (mut socket, _) = TcpListener::bind("127.86.0.1:17401").unwrap().accept().unwrap();
     let mut handshake = Vec::new();
@@ -169,14 +171,16 @@ fn released_stores_continue_whole_and_lock_out_the_released_build() {
     assert_eq!(handshake.len(), released_handshake.len());
     assert_eq!(handshake[..5], [&released_handshake[..4], &[FormatVersion::CURRENT.0]].concat());
     let dialing_node = NodeId(handshake[24].into());
-    wait_until(|| read_log(&cluster.nodes, dialing_node).contains("peer has format_version=1"));
+    let message = format!("peer has format_version={version}");
+    wait_until(|| read_log(&cluster.nodes, dialing_node).contains(&message));
 }
 
-#[test]
-fn released_stores_survive_a_kill_of_every_node_at_each_stage_of_the_migration() {
+fn released_stores_survive_a_kill_of_every_node_at_each_stage_of_the_migration(
+    version: FormatVersion,
+) {
     let _lock = lock_addresses();
     let cluster = TestCluster::start_with(NODE_COUNT, |options| {
-        extract_stores(options);
+        extract_stores(options, version);
         let nodes = LocalCluster::create(options.clone()).unwrap();
         let node_ids = nodes.get_node_ids();
         let count_lines = |text: &str| -> usize {
@@ -199,25 +203,46 @@ fn released_stores_survive_a_kill_of_every_node_at_each_stage_of_the_migration()
         }
         assert!(count_lines("converting the rows") > 0);
     });
-    assert_stores_continue(&cluster);
+    assert_stores_continue(&cluster, version);
 }
 
-#[test]
-fn node_without_its_released_store_gets_the_migrated_rows() {
+fn node_without_its_released_store_gets_the_migrated_rows(version: FormatVersion) {
     let _lock = lock_addresses();
     let cluster = TestCluster::start_with(NODE_COUNT, |options| {
-        extract_stores(options);
+        extract_stores(options, version);
         fs::remove_dir_all(options.data_directory.join("node-2/store")).unwrap();
     });
-    assert_stores_continue(&cluster);
+    assert_stores_continue(&cluster, version);
 }
 
-#[test]
-fn released_archive_is_recounted_and_restored_whole() {
-    let (cluster, path) = (TestCluster::start(1), get_fixture_path("backup.vwb"));
+fn released_archive_is_recounted_and_restored_whole(version: FormatVersion) {
+    let (cluster, path) = (TestCluster::start(1), get_fixture_path(version, "backup.vwb"));
     cluster.run(&format!("recount {path}"));
     assert_eq!(cluster.run_json(&format!("restore {path}"))["shard_count"], 3);
     assert_keys_hold_for_new_tokens(&cluster, "--root counter");
     assert_eq!(cluster.run("call counter get"), "11");
-    assert_components_continue(&cluster);
+    assert_components_continue(&cluster, version);
 }
+
+/// Declares each of the functions as a test of each released version.
+macro_rules! test_releases {
+    ($($name:ident),+) => {
+        test_releases!(v1, V1: $($name),+);
+        test_releases!(v2, V2: $($name),+);
+    };
+    ($module:ident, $version:ident: $($name:ident),+) => {
+        mod $module {$(
+            #[test]
+            fn $name() {
+                super::$name(super::FormatVersion::$version);
+            }
+        )+}
+    };
+}
+
+test_releases!(
+    released_stores_continue_whole_and_lock_out_the_released_build,
+    released_stores_survive_a_kill_of_every_node_at_each_stage_of_the_migration,
+    node_without_its_released_store_gets_the_migrated_rows,
+    released_archive_is_recounted_and_restored_whole
+);

@@ -5,13 +5,43 @@ mod v1_tokens;
 
 use vatwork_types::format::{Conversion, FormatVersion, GroupFormat};
 
-use crate::schema::Table;
+use crate::{map_delta::MapChange, schema::Table};
 
 pub const CONTROL_FORMAT: GroupFormat =
     GroupFormat { version_key: &[Table::SchemaVersion as u8], conversions: CONVERSIONS };
 
-const CONVERSIONS: &[Conversion] = &[Conversion::from_rows(
-    FormatVersion::V2,
-    Table::AuditRecords as u8,
-    v1_tokens::add_token_history,
-)];
+const CONVERSIONS: &[Conversion] = &[
+    Conversion::from_rows(
+        FormatVersion::V2,
+        Table::AuditRecords as u8,
+        v1_tokens::add_token_history,
+    ),
+    Conversion::from_values(FormatVersion::V3, Table::MapElements as u8, raise_cluster_version),
+];
+
+/// Versions 2 and 3 have no common build, so a held cluster version rises too.
+fn raise_cluster_version(value: &[u8]) -> Vec<u8> {
+    let Ok(MapChange::Format { is_held, .. }) = postcard::from_bytes(value) else {
+        return value.to_vec();
+    };
+    let change = MapChange::Format { version: FormatVersion::V3, is_held };
+    postcard::to_stdvec(&change).expect("a map change is serializable")
+}
+
+#[cfg(test)]
+mod tests {
+    use vatwork_types::cluster_map::ClusterMap;
+
+    use super::*;
+    use crate::{decode_map_rows, encode_map_rows};
+
+    #[test]
+    fn held_cluster_version_2_rises() {
+        let mut map = ClusterMap::default();
+        (map.format.version, map.format.is_held) = (FormatVersion::V2, true);
+        let mut rows = encode_map_rows(&map);
+        rows.insert(CONTROL_FORMAT.version_key.to_vec(), vec![FormatVersion::V2.0]);
+        let format = decode_map_rows(rows).unwrap().format;
+        assert_eq!((format.version, format.is_held), (FormatVersion::V3, true));
+    }
+}

@@ -25,13 +25,14 @@ impl FormatVersion {
     /// Stores and archives of every version since this one can be opened.
     pub const V1: Self = Self(1);
     pub const V2: Self = Self(2);
+    pub const V3: Self = Self(3);
 
     /// The version that this build's types encode.
-    pub const CURRENT: Self = Self::V2;
+    pub const CURRENT: Self = Self::V3;
     /// The oldest version that this build can write and speak.
-    pub const OLDEST_WRITABLE: Self = Self::V2;
+    pub const OLDEST_WRITABLE: Self = Self::V3;
     /// The pins up to this version are frozen.
-    pub const LAST_RELEASED: Self = Self::V1;
+    pub const LAST_RELEASED: Self = Self::V2;
 
     pub fn is_readable(self) -> bool {
         (Self::V1..=Self::CURRENT).contains(&self)
@@ -56,9 +57,13 @@ pub struct ClusterFormat {
 }
 
 impl Default for ClusterFormat {
-    /// The first version that had a cluster version.
+    /// No cluster that runs this build has an earlier version.
     fn default() -> Self {
-        Self { version: FormatVersion::V2, is_held: false, upgraded_nodes: BTreeMap::new() }
+        Self {
+            version: FormatVersion::OLDEST_WRITABLE,
+            is_held: false,
+            upgraded_nodes: BTreeMap::new(),
+        }
     }
 }
 
