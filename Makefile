@@ -38,6 +38,7 @@ model-check:
 lint:
 	scripts/setup --linters
 	cargo fmt --all --check
+	find audit/reproductions -name "*.rs" -exec rustfmt --edition 2024 --check {} +
 	cargo clippy --workspace --all-targets --features vatwork-fuzz/libfuzzer -- --deny warnings
 	shellcheck .ci/run scripts/*
 	scripts/check-python lint

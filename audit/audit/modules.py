@@ -1,5 +1,6 @@
 """Builds the audit's components with the SDK that a binary embeds."""
 
+import contextlib
 import fcntl
 import hashlib
 import os
@@ -7,7 +8,7 @@ import shutil
 import subprocess
 import sys
 import tempfile
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 
 SOURCE_DIRECTORY = Path(__file__).parent.parent / "components"
@@ -29,13 +30,19 @@ MODULES = {
 COMMON_MODULES = ("recorder_v1", "recorder_v2", "stressor", "stressor_v2")
 
 
+@contextlib.contextmanager
+def lock_file(path: Path) -> Iterator[None]:
+    with path.open("w") as file:
+        fcntl.flock(file, fcntl.LOCK_EX)
+        yield
+
+
 def prepare_modules(binary: Path, work_directory: Path, names: Iterable[str]) -> Path:
     """Returns the directory of the modules for `binary`. Builds those of `names` that are missing or outdated."""
     with binary.open("rb") as file:
         module_directory = work_directory / f"modules-{hashlib.file_digest(file, 'sha256').hexdigest()[:16]}"
     module_directory.mkdir(exist_ok=True)
-    with (module_directory / "lock").open("w") as lock:
-        fcntl.flock(lock, fcntl.LOCK_EX)
+    with lock_file(module_directory / "lock"):
         sources = {name: (SOURCE_DIRECTORY / MODULES[name][0]).read_bytes() for name in names}
         for name, source in list(sources.items()):
             built_source_path = module_directory / f"{name}.rs"
