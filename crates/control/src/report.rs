@@ -25,6 +25,8 @@ pub struct NodeReport {
     /// For each shard that `node` leads and that, according to the map, is forming, is moving or
     /// has no quorum.
     pub memberships: BTreeMap<ShardId, MembershipReport>,
+    /// The voters of each shard that `node` leads, that has rows, and that the map lacks.
+    pub unlisted_shards: BTreeMap<ShardId, BTreeSet<NodeId>>,
     /// Sustained deliveries per second of shards that `node` leads.
     pub delivery_rates: BTreeMap<ShardId, u32>,
     /// The newest format that the build of `node` supports. `None` if another node reports for it.
@@ -39,6 +41,7 @@ impl NodeReport {
             descriptor,
             unreachable_peers: BTreeSet::new(),
             memberships: BTreeMap::new(),
+            unlisted_shards: BTreeMap::new(),
             delivery_rates: BTreeMap::new(),
             newest_version: None,
         }

@@ -21,6 +21,7 @@
 //! | `g`, generation | the generation of a restore that this cluster descends from |
 //! | `f`, node | the boot ID of its first process that founded shards |
 //! | `h`, token | `TokenHistory`, also of revoked and backed-up tokens |
+//! | `F` | the number of forced recoveries that the map's version reflects |
 //! | `p` | `true`; absent in version 1, whose replica count the founders limited |
 
 use std::ops::ControlFlow;
@@ -55,6 +56,7 @@ pub enum Table {
     FirstBootIds = b'f',
     IsReplicaCountChosen = b'p',
     TokenHistories = b'h',
+    ForcedRecoveryCount = b'F',
 }
 
 impl Table {

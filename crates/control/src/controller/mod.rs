@@ -10,7 +10,7 @@ mod rollouts;
 mod tokens;
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     mem,
     sync::Arc,
     time::Duration,
@@ -18,7 +18,7 @@ use std::{
 
 use vatwork_types::{
     MonotonicTime, NodeId, Now, ShardId,
-    cluster_map::ClusterMap,
+    cluster_map::{ClusterMap, ShardPlacement},
     control::{ControlRequest, ControlResponse},
     request::{Principal, ReplyAddress, RequestError, Response},
     state::{Overlay, StateReader},
@@ -39,6 +39,8 @@ const MAX_CHANGES_PER_STEP: usize = 4;
 /// Added to the map's version when a cluster gains its second node. However many maps the first node
 /// issues if it later runs alone on older files, the real cluster's is then newer.
 const GROWTH_VERSION_STEP: u64 = 1 << 32;
+/// Added to the map's version by a forced recovery. It exceeds all steps that the survivor has missed.
+const RECOVERY_VERSION_STEP: u64 = GROWTH_VERSION_STEP << 8;
 
 pub struct Controller {
     config: ControlConfig,
@@ -131,23 +133,45 @@ impl Controller {
     /// After a forced recovery, nodes can have maps that the state lacks. Continues from this node's
     /// `cached_map` if that is newer, at a version that supersedes all the others.
     pub fn recover_map(&mut self, forced_recovery_count: u64, cached_map: &ClusterMap) {
-        let first_version = forced_recovery_count << 32;
-        if self.map.version >= first_version {
+        let table = schema::Table::ForcedRecoveryCount;
+        if forced_recovery_count <= table.get_row(&self.state, &[]).unwrap_or(0) {
             return;
         }
+        table.put_row(&mut self.state, &[], &forced_recovery_count);
         if cached_map.version > self.map.version {
             self.map = cached_map.clone();
             token_history::store_valid_tokens(&mut self.state, &self.map);
-            let stored_shard =
-                schema::Table::LastShard.get_row(&self.state, &[]).unwrap_or_default();
-            let last_shard = self.map.shards.keys().copied().fold(stored_shard, ShardId::max);
-            schema::Table::LastShard.put_row(&mut self.state, &[], &last_shard);
+            self.reserve_shard_ids();
         }
-        self.map.version = first_version;
+        self.map.version += RECOVERY_VERSION_STEP;
         // A group may have recorded the target of a lost map.
         for placement in self.map.shards.values_mut() {
-            placement.target_version = first_version;
+            placement.target_version = self.map.version;
         }
+    }
+
+    /// Ensures that no shard ID of the map is allocated again.
+    fn reserve_shard_ids(&mut self) {
+        let stored_shard = schema::Table::LastShard.get_row(&self.state, &[]).unwrap_or_default();
+        let last_shard = self.map.shards.keys().copied().fold(stored_shard, ShardId::max);
+        schema::Table::LastShard.put_row(&mut self.state, &[], &last_shard);
+    }
+
+    /// Lists a `shard` that holds data, if a forced recovery has lost its placement.
+    fn relist_shard(&mut self, shard: ShardId, leader: NodeId, mut voters: BTreeSet<NodeId>) {
+        if self.map.shards.contains_key(&shard) {
+            return;
+        }
+        tracing::warn!(%shard, %leader, "listing a shard that the cluster map had lost");
+        voters.retain(|node| self.map.nodes.contains_key(node));
+        voters.insert(leader);
+        let placement = ShardPlacement {
+            founders: BTreeSet::new(),
+            target_version: self.map.version + 1,
+            ..ShardPlacement::new(voters, leader)
+        };
+        self.map.shards.insert(shard, placement);
+        self.reserve_shard_ids();
     }
 
     pub fn handle_request(
@@ -290,6 +314,9 @@ impl Controller {
             if self.map.nodes.contains_key(&peer) && !self.map.down_nodes.contains(&peer) {
                 self.health.start_probe(now, peer);
             }
+        }
+        for (shard, voters) in report.unlisted_shards {
+            self.relist_shard(shard, node, voters);
         }
         for (shard, MembershipReport { voters, target_version }) in report.memberships {
             let Some(mut placement) = self.map.shards.get(&shard).cloned() else { continue };

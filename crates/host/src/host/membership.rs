@@ -20,6 +20,7 @@ use crate::{
     delivery_rates::SAMPLE_TICK_COUNT,
     map_cache::MapCache,
     wire::{LeaderInput, PeerMessage},
+    worker::WorkerSummary,
 };
 
 /// The period of probes to gossip neighbours, and of storing a changed map.
@@ -197,8 +198,9 @@ impl Host {
                 placement.is_forming() || placement.is_moving() || !map.has_quorum(placement)
             })
         };
-        let replicas = self.workers.get_summary().replicas.into_iter();
+        let WorkerSummary { replicas, unlisted_shards, .. } = self.workers.get_summary();
         let memberships: BTreeMap<_, _> = replicas
+            .into_iter()
             .filter(|replica| replica.role == ReplicaRole::Leader && is_changing(replica.shard))
             .map(|replica| {
                 let (voters, target_version) = (replica.voters, replica.target_version);
@@ -209,6 +211,7 @@ impl Host {
         if unreachable_peers.is_empty()
             && map.format.get_newest_version(node) == newest_version
             && memberships.is_empty()
+            && unlisted_shards.is_empty()
             && delivery_rates.is_empty()
             && !map.down_nodes.contains(&node)
         {
@@ -220,6 +223,7 @@ impl Host {
             descriptor,
             unreachable_peers,
             memberships,
+            unlisted_shards,
             delivery_rates,
             newest_version: Some(newest_version),
         };

@@ -18,6 +18,7 @@ mod summary;
 use std::{
     collections::{BTreeMap, BTreeSet},
     mem,
+    ops::ControlFlow,
     rc::Rc,
     sync::{Arc, mpsc},
 };
@@ -283,11 +284,16 @@ impl Worker {
 
     fn set_map(&mut self, now: Now, map: Arc<ClusterMap>) {
         let previous_map = mem::replace(&mut self.map, map);
-        // Shard IDs only rise, so a missing shard up to this one is abandoned, not new.
+        // Shard IDs only rise, so a missing shard up to this one is not new. It is abandoned if it
+        // is empty; otherwise a forced recovery has lost its placement, and its leader reports it.
         let last_shard =
             previous_map.shards.keys().next_back().max(self.map.shards.keys().next_back()).copied();
         for shard in self.replicator.list_shards() {
-            if !self.map.shards.contains_key(&shard) && Some(shard) <= last_shard {
+            if !self.map.shards.contains_key(&shard)
+                && Some(shard) <= last_shard
+                && self.is_replica_empty(shard)
+            {
+                tracing::info!(%shard, "deleting the empty replica of an abandoned shard");
                 self.replicator.abandon_group(now.monotonic, shard);
             }
             self.set_target_nodes(now, shard);
@@ -296,6 +302,23 @@ impl Worker {
             set_kernel_shards(kernel, &self.map, &self.config);
         }
         self.start_leaders(now);
+    }
+
+    fn has_rows(&self, shard: ShardId) -> bool {
+        let mut has_rows = false;
+        self.state.create_reader(shard).scan(&[], &[u8::MAX], &mut |_, _| {
+            has_rows = true;
+            ControlFlow::Break(())
+        });
+        has_rows
+    }
+
+    /// Whether the local replica has applied its whole log, from the first index, and has no rows.
+    fn is_replica_empty(&self, shard: ShardId) -> bool {
+        let status = self.replicator.get_status(shard).unwrap_or_default();
+        status.first_index <= 1
+            && status.applied_index == status.last_index
+            && !self.has_rows(shard)
     }
 
     fn set_target_nodes(&mut self, now: Now, shard: ShardId) {

@@ -1,6 +1,9 @@
 //! What the host and a worker tell each other. Both directions are reliable and ordered.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use vatwork_replication::Message;
 use vatwork_types::{
@@ -127,6 +130,8 @@ pub enum Event {
 pub struct WorkerSummary {
     pub replicas: Vec<ReplicaSummary>,
     pub monitored_peers: BTreeSet<NodeId>,
+    /// See [`vatwork_control::NodeReport::unlisted_shards`].
+    pub unlisted_shards: BTreeMap<ShardId, BTreeSet<NodeId>>,
     /// A leader on this worker would have to wait for its modules.
     pub is_compiling: bool,
     pub is_catching_up: bool,
@@ -141,6 +146,7 @@ impl WorkerSummary {
         let Self {
             replicas,
             monitored_peers,
+            unlisted_shards,
             is_compiling,
             is_catching_up,
             proposed_entry_count,
@@ -148,6 +154,7 @@ impl WorkerSummary {
         } = other;
         self.replicas.extend_from_slice(replicas);
         self.monitored_peers.extend(monitored_peers);
+        self.unlisted_shards.extend(unlisted_shards.clone());
         self.is_compiling |= is_compiling;
         self.is_catching_up |= is_catching_up;
         self.proposed_entry_count += proposed_entry_count;

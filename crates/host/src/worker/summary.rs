@@ -16,8 +16,18 @@ impl Worker {
             monitored_peers.extend(controller.iter_probed_nodes());
         }
         let shards = self.replicator.list_shards().into_iter();
+        let replicas = Vec::from_iter(shards.filter_map(|shard| self.summarize_replica(shard)));
+        let unlisted_shards = (replicas.iter())
+            .filter(|&&ReplicaSummary { shard, role, .. }| {
+                role == ReplicaRole::Leader
+                    && !self.map.shards.contains_key(&shard)
+                    && self.has_rows(shard)
+            })
+            .map(|replica| (replica.shard, replica.voters.clone()))
+            .collect();
         WorkerSummary {
-            replicas: shards.filter_map(|shard| self.summarize_replica(shard)).collect(),
+            replicas,
+            unlisted_shards,
             monitored_peers,
             is_compiling: !self.uncompiled_modules.is_empty(),
             is_catching_up: self.replicator.is_catching_up(),

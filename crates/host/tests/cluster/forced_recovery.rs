@@ -99,6 +99,61 @@ fn a_control_group_that_lost_map_changes_continues_from_the_newest_map() {
     });
 }
 
+/// With `is_cached_map_stale`, the survivor hears from no peer until it leads the control group.
+fn recover_control_group_of_grown_cluster(is_cached_map_stale: bool) {
+    let mut cluster = start_cluster(1);
+    let request = ControlRequest::SetReplicaCount { replica_count: 3 };
+    cluster.execute_control(NodeId(1), request).unwrap();
+    (2..=6).for_each(|node| cluster.start_node(NodeId(node)));
+    cluster.run_for(Duration::from_secs(60));
+    let voters = Vec::from_iter(cluster.get_map().shards[&ShardId::CONTROL].replicas.clone());
+    let (survivor, lost_nodes) = (voters[0], &voters[1..]);
+    let gateway = (1..=6).map(NodeId).find(|node| !voters.contains(node)).unwrap();
+    cluster.isolate_node(survivor);
+    cluster.run_for(Duration::from_secs(4));
+    let shard = (0..10)
+        .find_map(|index| {
+            let request = ControlRequest::AddShard { key: index.to_string(), is_dedicated: false };
+            cluster.execute_control(gateway, request).unwrap();
+            let map = cluster.get_map();
+            let (&shard, placement) = map.shards.last_key_value().unwrap();
+            lost_nodes.iter().any(|node| !placement.replicas.contains(node)).then_some(shard)
+        })
+        .unwrap();
+    let mut counter = Counter::deploy(&mut cluster, gateway, shard, shard);
+    let lost_version = cluster.get_map().version;
+
+    lost_nodes.iter().for_each(|&node| cluster.crash_node(node));
+    if !is_cached_map_stale {
+        cluster.network.blocked_links.clear();
+    }
+    cluster.run_for(Duration::from_secs(10));
+    cluster.commit_log.lock().accept_data_loss(ShardId::CONTROL);
+    let boot_id = cluster.get_statuses()[&survivor].boot_id;
+    let request =
+        ControlRequest::ForceSoleVoter { node: survivor, boot_id, shard: ShardId::CONTROL };
+    cluster.execute_control(survivor, request).unwrap();
+    cluster.run_for(Duration::from_secs(1));
+    cluster.network.blocked_links.clear();
+    cluster.run_for(Duration::from_secs(60));
+
+    for process in cluster.processes.values() {
+        let map = process.map.as_ref().unwrap();
+        assert!(map.version > lost_version && map.shards.contains_key(&shard), "{map:?}");
+    }
+    counter.verify_increments(&mut cluster);
+}
+
+#[test]
+fn forced_control_group_of_a_grown_cluster_continues_from_the_cached_map() {
+    recover_control_group_of_grown_cluster(false);
+}
+
+#[test]
+fn shard_that_a_forced_control_group_has_lost_keeps_its_data_and_is_listed_again() {
+    recover_control_group_of_grown_cluster(true);
+}
+
 /// Each new leader repeats the comparison, so an operator can have seen its result already.
 #[test]
 fn replacement_waits_until_the_leader_has_compared_its_channels() {
