@@ -3,6 +3,7 @@
 Default: three founders, and `set-replicas` rose from 1 to 3.
 `--lagging-peer`: a sole founder with `learned-seeds` reaches only a node that was cut off just after it joined.
 `--image`: the whole directory of a sole founder is from before the growth.
+`--block-image`: the same, and `directory-identity` keeps its inode, as it does in an image of the block device.
 With `--restarts` the node restarts five more times in the partition, so that its term is the highest.
 The control restarts the node, in the same partition, on its current disk.
 """
@@ -30,7 +31,8 @@ def add_lagging_peer(cluster):
 
 
 def reproduce():
-    has_lagging_peer, is_image = "--lagging-peer" in sys.argv, "--image" in sys.argv
+    has_lagging_peer, is_block_image = "--lagging-peer" in sys.argv, "--block-image" in sys.argv
+    is_image = is_block_image or "--image" in sys.argv
     is_grown = has_lagging_peer or is_image
     flags = ["--log-truncation-mib", "2", "--snapshot-mib-per-s", "8"] if has_lagging_peer else []
     cluster = Cluster(1, flags, has_proxy=True) if is_grown else Cluster(replica_count=1, has_proxy=True, shard_count=3)
@@ -39,6 +41,10 @@ def reproduce():
     shard = next(entry["shard"] for entry in cluster.list_shards()[1:] if entry["leader"] == node)
     cluster.deploy_component("counter", COUNTER_V1, shard)
     cluster.call_method("counter", "increment", amount=1)
+    identity_path = cluster.get_node_directory(node) / "directory-identity"
+    identity_link = cluster.scratch_directory / "directory-identity"
+    if is_block_image:
+        identity_link.hardlink_to(identity_path)
     copy = cluster.copy_disk(node)
     if has_lagging_peer:
         add_lagging_peer(cluster)
@@ -55,6 +61,8 @@ def reproduce():
     cluster.stop_node(node)
     if is_image and not IS_CONTROL:
         cluster.restore_disk(node, copy)
+        if is_block_image:
+            identity_link.replace(identity_path)
     elif not IS_CONTROL:
         shutil.rmtree(cluster.get_node_directory(node) / "store")
         shutil.copytree(copy / "store", cluster.get_node_directory(node) / "store")

@@ -18,11 +18,17 @@ pub struct HostConfig {
     pub boot_id: u64,
     /// A node that is not among the founders joins the cluster through them or through `seeds`.
     pub bootstrap: BootstrapConfig,
-    /// Peer addresses of nodes other than the founders, for a node with an empty disk.
+    /// Peer addresses of nodes other than the founders, for a node with an empty or older store.
     pub seeds: BTreeMap<NodeId, String>,
     /// Set if the node's store replaces a damaged or deleted one. The node then founds none of the
     /// initial groups, which would otherwise restart empty if every node lost its store.
     pub has_lost_store: bool,
+    /// Whether an operator has declared the cluster new. Only the first founder needs it. The driver
+    /// must withdraw it for good before it acts on a committed map.
+    pub has_bootstrap_permit: bool,
+    /// Set if the node's files were copied or restored. `seeds` may then lack later nodes, so no
+    /// replica leads as a sole voter.
+    pub is_disk_copied: bool,
     /// Worker 0 is part of the host. If there are others, they share the kernel shards.
     pub worker_count: usize,
     /// While a group has this many uncommitted entries, new work accumulates into a larger one.
@@ -52,6 +58,8 @@ impl HostConfig {
             bootstrap,
             seeds: BTreeMap::new(),
             has_lost_store: false,
+            has_bootstrap_permit: false,
+            is_disk_copied: false,
             worker_count: 1,
             pipeline_depth: 2,
             read_thread_cpu_time: || Duration::ZERO,

@@ -32,7 +32,7 @@ pub use formats::{BuildFormats, OutdatedBuild};
 pub use host::{Host, Outputs};
 pub use relays::RelayPolicy;
 pub use vatwork_control::{
-    BootstrapConfig, BootstrapError, ControlConfig, get_default_shard_count,
+    BootstrapConfig, BootstrapError, ControlConfig, INITIAL_MAP_VERSION, get_default_shard_count,
 };
 pub use wire::{MAX_PACKET_BYTES, PacketError};
 pub use worker::{Worker, WorkerInput, WorkerOutput};

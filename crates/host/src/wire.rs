@@ -136,6 +136,8 @@ pub enum PeerMessage {
     /// The receiver has been removed from the cluster.
     Removed,
     RelayedFrame(RelayedFrame),
+    /// Peer addresses that the receiver's map may lack.
+    Addresses(Vec<(NodeId, String)>),
 }
 
 /// A frame on its way from `origin` to the leader of `shard` on `destination`. See [`crate::relays`].

@@ -26,7 +26,7 @@ use vatwork_api::{ClientConfig, token::generate_token};
 use vatwork_control::{DEFAULT_REPLICA_COUNT, get_default_shard_count};
 use vatwork_node::{
     Address, ClusterFile, ClusterId, InitialToken, Member, NodeConfig, NodeSettings, SeedList,
-    check_distinct_members,
+    check_distinct_members, write_bootstrap_permit,
 };
 use vatwork_types::{NodeId, cluster_map::Grant};
 
@@ -169,6 +169,9 @@ impl ClusterDirectory {
         write_private_files(&self.0, &files)?;
         let template = self.load_node_template(&cluster)?;
         nodes.iter().try_for_each(|node| self.write_node_directory(&template, node, None))?;
+        if let Some(first_founder) = nodes.iter().map(|node| node.member.id).min() {
+            write_bootstrap_permit(&self.get_node_directory(first_founder))?;
+        }
         write_private_files(&self.0, &[(CLUSTER_FILE, &template.cluster_file_text)])
     }
 

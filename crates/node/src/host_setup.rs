@@ -11,6 +11,7 @@ use vatwork_storage::rocks::StateOptions;
 use crate::{
     ClusterFile, NodeConfig, SeedList,
     clock::{Clock, read_idle_time, read_slice_clock, read_thread_cpu_time},
+    markers::Markers,
     peer::read_packet_cost,
     store::{Store, StorePart},
     threads::{
@@ -22,7 +23,7 @@ use crate::{
 pub(crate) fn start_host(
     config: &NodeConfig,
     cluster: &ClusterFile,
-    learned_seeds: &SeedList,
+    (learned_seeds, markers): (&SeedList, &Markers),
     formats: BuildFormats,
     code_cache: Arc<CodeCache>,
     clock: Clock,
@@ -39,8 +40,13 @@ pub(crate) fn start_host(
             get_state_options(config),
         )?;
         let seeds = learned_seeds.0.clone().into_iter().chain(config.seeds.0.clone()).collect();
-        let host_config =
-            HostConfig { formats, seeds, ..build_host_config(config, cluster, &store) };
+        let host_config = HostConfig {
+            formats,
+            seeds,
+            has_bootstrap_permit: markers.has_bootstrap_permit,
+            is_disk_copied: markers.is_disk_copied,
+            ..build_host_config(config, cluster, &store)
+        };
         let events = events.clone();
         let stores = store.create_handles(move || events.send(Event::LogSynced));
         match Host::new(host_config.clone(), stores, engine.clone(), clock.read_time()) {

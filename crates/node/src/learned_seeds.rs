@@ -1,7 +1,7 @@
-//! Records beside the store that a sole founder's cluster has grown.
+//! Records beside the store every node that has been added to the cluster.
 //!
-//! The founder then waits for its peers if it starts on an older store, even if its configuration
-//! lists no seeds. See `journal/replica-count.md`.
+//! A sole voter on an older store then queries them, even if its configuration lists no seeds. See
+//! `journal/old-sole-voter.md`.
 
 use std::{
     fs::{self, File},
@@ -15,13 +15,10 @@ use vatwork_types::{NodeId, cluster_map::ClusterMap};
 use crate::{ClusterFile, NodeConfig, SeedList};
 
 const FILE_NAME: &str = "learned-seeds";
-/// A founder whose store shows no growth waits until one of them answers with a newer map.
-const MAX_SEED_COUNT: usize = 4;
 
 pub(crate) struct LearnedSeeds {
     data_directory: PathBuf,
-    /// `None` unless this node is the only founder.
-    founder: Option<NodeId>,
+    founders: Vec<NodeId>,
     seeds: SeedList,
 }
 
@@ -36,21 +33,20 @@ impl LearnedSeeds {
         };
         let seeds = seeds.with_context(|| format!("cannot read file={path:?}; delete it"))?;
         let founders = Vec::from_iter(cluster.nodes.iter().map(|member| member.id));
-        let founder = Some(config.get_node()).filter(|&node| founders == [node]);
-        Ok(Self { data_directory: config.data_dir.clone(), founder, seeds })
+        Ok(Self { data_directory: config.data_dir.clone(), founders, seeds })
     }
 
     pub(crate) fn get_seeds(&self) -> &SeedList {
         &self.seeds
     }
 
-    /// A map without other nodes changes nothing, because it may come from an old store.
+    /// Forgets only the nodes that `map` has removed, because it may come from an old store.
     pub(crate) fn record_map(&mut self, map: &ClusterMap) {
-        let Some(founder) = self.founder else { return };
-        let peers = map.nodes.iter().filter(|(node, _)| **node != founder).take(MAX_SEED_COUNT);
-        let seeds =
-            SeedList(peers.map(|(&node, peer)| (node, peer.peer_address.clone())).collect());
-        if seeds.0.is_empty() || seeds == self.seeds {
+        let added_nodes = map.nodes.iter().filter(|(node, _)| !self.founders.contains(node));
+        let mut seeds = self.seeds.clone();
+        seeds.0.extend(added_nodes.map(|(&node, peer)| (node, peer.peer_address.clone())));
+        seeds.0.retain(|node, _| !map.removed_nodes.contains(node));
+        if seeds == self.seeds {
             return;
         }
         match write_seeds(&self.data_directory, seeds.clone()) {

@@ -6,6 +6,7 @@ mod config;
 mod host_setup;
 mod idle_memory;
 mod learned_seeds;
+mod markers;
 mod monitoring;
 mod peer;
 mod process;
@@ -22,6 +23,7 @@ pub use config::{
     cluster_file::{ClusterFile, ClusterId, InitialToken, Member, check_distinct_members},
     count_available_cores,
 };
+pub use markers::write_bootstrap_permit;
 pub use peer::handshake::{Handshake, HandshakeError};
 pub use process::{find_directory_owner, raise_file_limit};
 pub use restart::exit_with_supervisor;

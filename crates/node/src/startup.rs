@@ -19,6 +19,7 @@ use crate::{
     host_setup::start_host,
     idle_memory::IdleDetector,
     learned_seeds::LearnedSeeds,
+    markers::Markers,
     monitoring::{
         endpoints::build_monitoring_routes, logging::install_logger, slow_steps::SlowStepLog,
     },
@@ -94,10 +95,11 @@ async fn serve_node(
     let code_cache = Arc::new(CodeCache::new(code_directory, code_client.clone(), core_count));
     let code_server = CodeServer::new(code_cache.clone(), code_client.clone());
     let learned_seeds = LearnedSeeds::load(config, cluster)?;
+    let markers = Markers::load(&config.data_dir)?;
     let (host, workers, store) = start_host(
         config,
         cluster,
-        learned_seeds.get_seeds(),
+        (learned_seeds.get_seeds(), &markers),
         formats,
         code_cache.clone(),
         clock,
@@ -133,6 +135,7 @@ async fn serve_node(
         clock,
         installation,
         learned_seeds,
+        markers,
     };
     let ca_certificate = std::fs::read_to_string(&config.ca_certificate_file)?;
     let dashboard =

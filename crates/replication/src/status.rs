@@ -68,8 +68,8 @@ impl fmt::Display for WaitReason {
                 write!(formatter, "a snapshot (received_bytes={received_bytes})")
             }
             Self::PossibleMembers => formatter.write_str(
-                "this node's seeds to show that the cluster has not grown, or for \
-                 `vatwork cluster vouch` if this is its latest disk",
+                "a newer cluster map from a peer; if data_dir is a copy, for a peer with newer data, \
+                 or for `vatwork cluster vouch` if no newer copy has ever run",
             ),
             Self::Leader => formatter.write_str("a leader"),
             Self::IntactLogs { nodes } => write!(

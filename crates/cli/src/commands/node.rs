@@ -1,13 +1,28 @@
 //! `vatwork node`
 
-use std::path::PathBuf;
+use std::{fs::DirBuilder, os::unix::fs::DirBuilderExt, path::PathBuf};
 
-use vatwork_node::{BuildFormats, NodeConfig, NodeSettings, exit_with_supervisor, run_node};
+use anyhow::ensure;
+use vatwork_node::{
+    BuildFormats, ClusterFile, NodeConfig, NodeSettings, exit_with_supervisor, run_node,
+    write_bootstrap_permit,
+};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Run one node in the foreground, until SIGTERM or SIGINT
     Run(Box<RunArguments>),
+    /// Let the first node create the cluster at its next start. Never use it for a replacement
+    Bootstrap(Box<BootstrapArguments>),
+}
+
+#[derive(clap::Args)]
+pub struct BootstrapArguments {
+    /// TOML file with the first node's settings; flags override it
+    #[arg(long, value_name = "FILE")]
+    config: Option<PathBuf>,
+    #[command(flatten)]
+    settings: NodeSettings,
 }
 
 #[derive(clap::Args)]
@@ -27,10 +42,22 @@ pub fn run(command: Command) -> anyhow::Result<()> {
     run_with_formats(command, BuildFormats::CURRENT)
 }
 
-pub fn run_with_formats(
-    Command::Run(arguments): Command,
-    formats: BuildFormats,
-) -> anyhow::Result<()> {
+fn permit_bootstrap(arguments: BootstrapArguments) -> anyhow::Result<()> {
+    let config = NodeConfig::load(arguments.config.as_deref(), arguments.settings)?;
+    let (node, cluster) = (config.get_node(), ClusterFile::load(&config.cluster_file)?);
+    let first_node = cluster.nodes.iter().map(|member| member.id).min().unwrap_or(node);
+    ensure!(node == first_node, "only node={first_node} creates the cluster; this is node={node}");
+    DirBuilder::new().recursive(true).mode(0o700).create(&config.data_dir)?;
+    write_bootstrap_permit(&config.data_dir)?;
+    eprintln!("Node {node} creates the cluster at its next start, unless it finds that one exists");
+    Ok(())
+}
+
+pub fn run_with_formats(command: Command, formats: BuildFormats) -> anyhow::Result<()> {
+    let arguments = match command {
+        Command::Run(arguments) => arguments,
+        Command::Bootstrap(arguments) => return permit_bootstrap(*arguments),
+    };
     if arguments.supervised {
         exit_with_supervisor();
     }

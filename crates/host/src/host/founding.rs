@@ -9,8 +9,9 @@
 //! process registers with the control group before it founds an initial shard, so the first one of
 //! a node knows that. For the control group itself, only an operator can. See `journal/founding.md`.
 //!
-//! A sole founder's witnesses are its seeds. Its files may predate the cluster's growth and list
-//! none, so it also listens for peers before it acts on the computed map. See [`super::sole_voters`].
+//! Reinstalled witnesses look new too. So the first founder also needs a one-time permit from an
+//! operator, and the control group's other founders wait for it. A sole founder's witnesses are its
+//! seeds. See `journal/reinstalled-founders.md`.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -25,6 +26,8 @@ const MAX_WITNESS_COUNT: usize = 20;
 /// With this many confirmations, witnesses that are down are not awaited.
 const SUFFICIENT_CONFIRMATION_COUNT: usize = 16;
 const WARNING_TICK_COUNT: u32 = count_ticks(Duration::from_secs(10));
+pub(super) const PERMIT_WAIT_MESSAGE: &str = "waiting for a node of the existing cluster; if the \
+    cluster has never run, run `vatwork node bootstrap` on this machine and restart the node";
 
 /// What this process knows about the replicas of its node's earlier processes.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -41,6 +44,7 @@ pub(super) struct Founding {
     /// The founders that have yet to show that the cluster is new.
     unconfirmed_witnesses: BTreeSet<NodeId>,
     confirmation_count: usize,
+    is_permit_missing: bool,
     registration: Registration,
     is_disk_vouched_for: bool,
 }
@@ -59,7 +63,8 @@ impl Founding {
         let seeds = config.seeds.keys().copied().filter(|_| nodes.len() == 1);
         let unconfirmed_witnesses =
             sample.chain(seeds).filter(|&node| node != config.node).collect();
-        Self { unconfirmed_witnesses, ..Self::default() }
+        let is_permit_missing = nodes[0] == config.node && !config.has_bootstrap_permit;
+        Self { unconfirmed_witnesses, is_permit_missing, ..Self::default() }
     }
 }
 
@@ -69,7 +74,9 @@ impl Host {
         for (&shard, placement) in &map.shards {
             let is_new = match shard {
                 ShardId::CONTROL => {
-                    map.version == INITIAL_MAP_VERSION && founding.unconfirmed_witnesses.is_empty()
+                    map.version == INITIAL_MAP_VERSION
+                        && founding.unconfirmed_witnesses.is_empty()
+                        && !founding.is_permit_missing
                 }
                 _ => map.version > INITIAL_MAP_VERSION,
             };
@@ -102,6 +109,7 @@ impl Host {
     /// An operator has asserted that this process started from its node's latest disk.
     pub(super) fn vouch_for_founding(&mut self, now: Now) {
         self.founding.is_disk_vouched_for = true;
+        self.founding.is_permit_missing = false;
         self.founding.unconfirmed_witnesses.clear();
         if self.map_cache.has_stored_map() {
             self.found_groups(now);
@@ -125,7 +133,16 @@ impl Host {
             && self.map_cache.get_map().version == INITIAL_MAP_VERSION
     }
 
+    pub(super) fn is_waiting_for_permit(&self) -> bool {
+        self.founding.is_permit_missing && self.map_cache.get_map().version == INITIAL_MAP_VERSION
+    }
+
     pub(super) fn probe_witnesses(&mut self, now: Now) {
+        let is_warning_due =
+            self.tick_count > 0 && self.tick_count.is_multiple_of(WARNING_TICK_COUNT);
+        if is_warning_due && self.is_waiting_for_permit() {
+            tracing::warn!("{PERMIT_WAIT_MESSAGE}");
+        }
         if !self.is_waiting_for_witnesses() {
             return;
         }
@@ -137,7 +154,7 @@ impl Host {
             return self.found_groups(now);
         }
         nodes.iter().for_each(|&node| self.peers.send_probe(node));
-        if self.tick_count > 0 && self.tick_count.is_multiple_of(WARNING_TICK_COUNT) {
+        if is_warning_due {
             tracing::warn!(
                 ?nodes,
                 "waiting for these nodes to start; see `vatwork cluster status`"
@@ -145,11 +162,15 @@ impl Host {
         }
     }
 
-    /// The status of the control group's replica while the witnesses delay its creation.
+    /// The status of the control group's replica while the permit or the witnesses delay its creation.
     pub(super) fn summarize_witness_wait(&self) -> Option<ReplicaSummary> {
-        (self.map_cache.has_stored_map() && self.is_waiting_for_witnesses()).then(|| {
+        let is_waiting = self.is_waiting_for_permit() || self.is_waiting_for_witnesses();
+        (self.map_cache.has_stored_map() && is_waiting).then(|| {
             let nodes = self.founding.unconfirmed_witnesses.clone();
-            let waiting_for = Some(WaitReason::BootstrapAnswers { nodes }.to_string());
+            let waiting_for = Some(match self.is_waiting_for_permit() {
+                true => PERMIT_WAIT_MESSAGE.to_owned(),
+                false => WaitReason::BootstrapAnswers { nodes }.to_string(),
+            });
             ReplicaSummary { shard: ShardId::CONTROL, waiting_for, ..ReplicaSummary::default() }
         })
     }

@@ -29,17 +29,6 @@ const REPORT_TICK_COUNT: u32 = 3;
 const MAP_REQUEST_TIMEOUT: Duration = Duration::from_millis(300);
 
 impl Host {
-    /// The address to which packets for `peer` go. Without one, the driver drops them.
-    pub fn get_peer_address(&self, peer: NodeId) -> Option<&str> {
-        let map = self.map_cache.get_map();
-        if map.removed_nodes.contains(&peer) {
-            return None;
-        }
-        let descriptor = map.nodes.get(&peer).or_else(|| self.config.bootstrap.nodes.get(&peer));
-        let address = descriptor.map(|descriptor| &descriptor.peer_address);
-        address.or_else(|| self.config.seeds.get(&peer)).map(String::as_str)
-    }
-
     pub(super) fn start_membership(&mut self, now: Now) {
         if self.map_cache.has_stored_map() {
             self.apply_map(now);
@@ -49,9 +38,6 @@ impl Host {
 
     /// Every packet carries the sender's map version.
     pub(super) fn handle_peer_map_version(&mut self, now: Now, from: NodeId, peer_version: u64) {
-        if let Some(search) = &mut self.map_search {
-            search.record_peer_version(from, peer_version);
-        }
         let version = self.map_cache.get_map().version;
         if peer_version > version && now.monotonic >= self.map_request_deadline {
             self.map_request_deadline = now.monotonic + MAP_REQUEST_TIMEOUT;
@@ -114,6 +100,7 @@ impl Host {
         if map.removed_nodes.contains(&self.config.node) {
             self.handle_own_removal(now);
         }
+        self.update_possible_members(now);
         self.found_groups(now);
     }
 
@@ -135,7 +122,9 @@ impl Host {
     }
 
     pub(super) fn handle_membership_tick(&mut self, now: Now) {
+        self.expire_addresses();
         self.send_join();
+        self.contact_down_nodes();
         self.probe_witnesses(now);
         self.handle_sole_voter_tick(now);
         if self.tick_count.is_multiple_of(GOSSIP_TICK_COUNT) {
@@ -153,6 +142,19 @@ impl Host {
         }
     }
 
+    /// No group monitors a down node once its replicas have moved, and it may return with files
+    /// that list no current node.
+    fn contact_down_nodes(&mut self) {
+        let (config, map) = (&self.config, self.map_cache.get_map());
+        let placement = map.shards.get(&ShardId::CONTROL);
+        if placement.is_some_and(|placement| placement.replicas.contains(&config.node)) {
+            for &node in map.down_nodes.iter().filter(|&&node| node != config.node) {
+                let addresses = vec![(config.node, config.descriptor.peer_address.clone())];
+                self.peers.send_message(node, &PeerMessage::Addresses(addresses));
+            }
+        }
+    }
+
     /// Until the node has a map that lists its addresses, contacts another known node at each tick.
     fn send_join(&mut self) {
         let (config, map) = (&self.config, self.map_cache.get_map());
@@ -165,14 +167,19 @@ impl Host {
             config.seeds.keys().chain(map.nodes.keys()).chain(config.bootstrap.nodes.keys());
         let seeds: Vec<_> = known_nodes.filter(|&&node| node != config.node).collect();
         let index = (config.node.0 as usize + self.tick_count as usize).checked_rem(seeds.len());
-        if let Some(index) = index {
-            self.peers.send_message(*seeds[index], &PeerMessage::Join(config.descriptor.clone()));
+        let mut receivers = BTreeSet::from_iter(index.map(|index| *seeds[index]));
+        if self.tick_count.is_multiple_of(GOSSIP_TICK_COUNT) {
+            receivers.extend(self.peers.iter_monitored_peers());
+        }
+        for node in receivers {
+            self.peers.send_message(node, &PeerMessage::Join(config.descriptor.clone()));
         }
     }
 
     pub(super) fn handle_join(&mut self, now: Now, from: NodeId, descriptor: NodeDescriptor) {
         self.peers.send_heartbeat(from);
         if self.map_cache.get_map().nodes.get(&from) != Some(&descriptor) {
+            self.exchange_addresses(from, descriptor.peer_address.clone());
             let report = Box::new(NodeReport::new(from, descriptor));
             self.route_input(now, ShardId::CONTROL, LeaderInput::Report(report));
         }

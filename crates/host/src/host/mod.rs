@@ -1,5 +1,6 @@
 //! The part of a node that serves peers and clients, and the turn that drives everything else.
 
+mod addresses;
 mod cluster_version;
 mod eligibility;
 mod fork;
@@ -88,7 +89,8 @@ pub struct Host {
     gossip_neighbours: BTreeSet<NodeId>,
     fork_guard: fork::ForkGuard,
     founding: founding::Founding,
-    map_search: Option<sole_voters::MapSearch>,
+    possible_members: sole_voters::PossibleMembers,
+    announced_addresses: BTreeMap<NodeId, addresses::AnnouncedAddress>,
     /// No other map is requested before this time, unless the requested one arrives.
     map_request_deadline: MonotonicTime,
     is_report_due: bool,
@@ -133,7 +135,8 @@ impl Host {
             routes: Routes::default(),
             fork_guard,
             founding: founding::Founding::new(&config, map_cache.get_map()),
-            map_search: Some(sole_voters::MapSearch::new(&config, map_cache.get_map())),
+            possible_members: Default::default(),
+            announced_addresses: BTreeMap::new(),
             map_cache,
             cluster_version,
             control_client,
@@ -197,6 +200,7 @@ impl Host {
         self.relays.handle_packet(from);
         self.peers.handle_header(now.monotonic, from, &header);
         self.handle_peer_events(now);
+        self.record_peer_map_version(now, from, header.map_version);
         for message in messages {
             self.handle_peer_message(now, from, message);
         }
@@ -344,6 +348,7 @@ impl Host {
                 self.handle_ineligible_peer(now, from, is_compiling)
             }
             PeerMessage::StoreDamaged { shards } => self.handle_damaged_peer(now, from, shards),
+            PeerMessage::Addresses(addresses) => self.handle_addresses(addresses),
             PeerMessage::Removed => self.handle_own_removal(now),
             PeerMessage::NodeRequest(request) => self.dispatch_request(now, request),
         }

@@ -1,79 +1,86 @@
-//! Delays the groups in which this node's disk shows it as the only voter.
+//! Names the nodes that a replica must query if its disk shows it as its group's only voter.
 //!
-//! Recovery asks the other voters whether the disk was rolled back. A sole voter has none, although
-//! its disk may be empty or older than the group's growth. So the node first looks for a newer
-//! cluster map: it waits for peers to make contact, and for its seeds if its map lists no other node.
-//! Each sole voter then queries the nodes that its group can have according to that map.
-//! See `journal/replica-count.md`.
+//! Such a group may since have grown onto any node. So the replica needs an answer from every node
+//! that has not been removed: the seeds, and those in the map of this node or of any that answers.
+//! A group grows only onto a node that its leader knows, and the driver records those as seeds
+//! outside the store. A copy of all files can lack them, so it never leads alone.
+//! See `journal/old-sole-voter.md`.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
-use vatwork_types::{NodeId, Now, ShardId, cluster_map::ClusterMap};
+use vatwork_types::{NodeId, Now};
 
 use super::Host;
-use crate::{HostConfig, count_ticks, worker::Command};
+use crate::{count_ticks, worker::Command};
 
-/// The peers of a grown cluster contact a missing member at each tick.
+/// This delay proves nothing. It lets peers reach a node whose block device was rolled back, which
+/// leaves no local evidence. See [`super::fork`].
 const LISTENING_TICK_COUNT: u32 = count_ticks(Duration::from_millis(600));
 
-/// The search for a newer map, which runs once after each start.
-pub(super) struct MapSearch {
-    unanswered_seeds: BTreeSet<NodeId>,
-    newest_peer_version: u64,
-    /// According to the stored map.
-    down_nodes: BTreeSet<NodeId>,
-}
-
-impl MapSearch {
-    pub(super) fn new(config: &HostConfig, map: &ClusterMap) -> Self {
-        let is_required = |node: &NodeId| *node != config.node && !map.removed_nodes.contains(node);
-        Self {
-            unanswered_seeds: config.seeds.keys().copied().filter(is_required).collect(),
-            newest_peer_version: 0,
-            down_nodes: map.down_nodes.clone(),
-        }
-    }
-
-    pub(super) fn record_peer_version(&mut self, peer: NodeId, version: u64) {
-        self.unanswered_seeds.remove(&peer);
-        self.newest_peer_version = self.newest_peer_version.max(version);
-    }
+#[derive(Default)]
+pub(super) struct PossibleMembers {
+    /// The map version in each peer's last packet, if it was above this node's.
+    newer_map_versions: BTreeMap<NodeId, u64>,
+    /// The last value that the workers were sent.
+    nodes: Option<BTreeSet<NodeId>>,
 }
 
 impl Host {
-    pub(super) fn handle_sole_voter_tick(&mut self, now: Now) {
-        self.contact_sole_founder();
-        let (config, map) = (&self.config, self.map_cache.get_map());
-        let Some(search) = &self.map_search else { return };
-        if map.nodes.len() == 1 && !search.unanswered_seeds.is_empty() {
-            return search.unanswered_seeds.iter().for_each(|&node| self.peers.send_probe(node));
-        }
-        if self.tick_count < LISTENING_TICK_COUNT || map.version < search.newest_peer_version {
-            return;
-        }
-        // After a forced recovery, the map lists the lost members until other nodes replace them.
-        let absent_nodes = &search.down_nodes & &map.down_nodes;
-        if !self.map_cache.has_stored_map() {
-            if !config.bootstrap.nodes.keys().eq([&config.node]) {
-                return;
-            }
-            self.apply_map(now);
-        }
-        self.map_search = None;
-        let create_command = || Command::ReleaseSoleVoters { absent_nodes: absent_nodes.clone() };
-        self.workers.broadcast_command(now, create_command);
+    /// True from a start on copied files until every replica has had a leader.
+    pub fn is_disk_copied(&self) -> bool {
+        self.config.is_disk_copied
     }
 
-    /// No group monitors a sole founder that is down, once its replicas have moved.
-    fn contact_sole_founder(&mut self) {
-        let (config, map) = (&self.config, self.map_cache.get_map());
-        let mut founders = config.bootstrap.nodes.keys().copied();
-        if let (Some(founder), None) = (founders.next(), founders.next())
-            && founder != config.node
-            && map.down_nodes.contains(&founder)
-            && map.iter_node_shards(config.node).next() == Some(ShardId::CONTROL)
+    /// Must precede the messages of the packet with `version`, which may answer a sole voter.
+    pub(super) fn record_peer_map_version(&mut self, now: Now, peer: NodeId, version: u64) {
+        let versions = &mut self.possible_members.newer_map_versions;
+        let has_changed = match version > self.map_cache.get_map().version {
+            true => versions.insert(peer, version) != Some(version),
+            false => versions.remove(&peer).is_some(),
+        };
+        if has_changed {
+            self.update_possible_members(now);
+        }
+    }
+
+    pub(super) fn handle_sole_voter_tick(&mut self, now: Now) {
+        if self.config.is_disk_copied
+            && self.has_been_ready
+            && self.workers.get_summary().replicas.iter().all(|replica| replica.leader.is_some())
         {
-            self.peers.send_heartbeat(founder);
+            self.config.is_disk_copied = false;
+        }
+        if self.tick_count == LISTENING_TICK_COUNT {
+            // A sole founder has no peer whose packet would make it act on the initial map.
+            if self.config.has_bootstrap_permit
+                && !self.map_cache.has_stored_map()
+                && self.config.seeds.is_empty()
+                && self.config.bootstrap.nodes.keys().eq([&self.config.node])
+            {
+                self.apply_map(now);
+            }
+            self.update_possible_members(now);
+        }
+    }
+
+    pub(super) fn update_possible_members(&mut self, now: Now) {
+        let (config, map) = (&self.config, self.map_cache.get_map());
+        let versions = &mut self.possible_members.newer_map_versions;
+        versions
+            .retain(|peer, version| *version > map.version && !map.removed_nodes.contains(peer));
+        let are_known = versions.is_empty()
+            && !config.is_disk_copied
+            && self.tick_count >= LISTENING_TICK_COUNT;
+        let nodes = are_known.then(|| {
+            let nodes = map.nodes.keys().chain(config.seeds.keys()).copied();
+            nodes.filter(|node| !map.removed_nodes.contains(node)).collect()
+        });
+        if nodes != self.possible_members.nodes {
+            self.workers.broadcast_command(now, || Command::SetPossibleMembers(nodes.clone()));
+            self.possible_members.nodes = nodes;
         }
     }
 }

@@ -16,7 +16,7 @@ mod stalls;
 mod summary;
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeMap,
     mem,
     ops::ControlFlow,
     rc::Rc,
@@ -185,10 +185,9 @@ impl Worker {
                     .expect("the host has checked the replica");
                 self.replicator.set_possible_members(now.monotonic, shard, None);
             }
-            Command::ReleaseSoleVoters { absent_nodes } => {
+            Command::SetPossibleMembers(nodes) => {
                 for shard in self.replicator.list_shards() {
-                    let nodes = &list_possible_members(&self.map, shard) - &absent_nodes;
-                    self.replicator.set_possible_members(now.monotonic, shard, Some(nodes));
+                    self.replicator.set_possible_members(now.monotonic, shard, nodes.clone());
                 }
             }
             Command::BootstrapGroup { shard, is_disk_current } => {
@@ -417,14 +416,4 @@ fn iter_kernels(leaders: &mut BTreeMap<ShardId, Leader>) -> impl Iterator<Item =
         Machine::Kernel(kernel) => Some(&mut **kernel),
         Machine::Controller(_) | Machine::Loader(_) | Machine::Migrator(_) => None,
     })
-}
-
-/// With a `replica_count` above 1, a sole voter's group is due to grow onto any node, and may have
-/// done so after `map`, which can be a lagging peer's.
-fn list_possible_members(map: &ClusterMap, shard: ShardId) -> BTreeSet<NodeId> {
-    match map.shards.get(&shard) {
-        Some(placement) if map.replica_count == 1 => placement.iter_nodes().collect(),
-        Some(_) => map.nodes.keys().copied().collect(),
-        None => BTreeSet::new(),
-    }
 }

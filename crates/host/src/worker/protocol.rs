@@ -30,12 +30,10 @@ pub enum Command {
     /// Precedes every message with data of that version.
     SetClusterVersion(FormatVersion),
     SetDiskSpaces(Arc<[(NodeId, DiskSpace)]>),
-    /// A sole voter then waits for [`Self::ReleaseSoleVoters`].
+    /// A sole voter then waits for [`Self::SetPossibleMembers`].
     OpenReplica(ShardId),
-    /// No newer map was found. A sole voter queries its possible members, except for `absent_nodes`.
-    ReleaseSoleVoters {
-        absent_nodes: BTreeSet<NodeId>,
-    },
+    /// The nodes that a sole voter must query. `None` while they are unknown.
+    SetPossibleMembers(Option<BTreeSet<NodeId>>),
     BootstrapGroup {
         shard: ShardId,
         /// The node cannot have lost a replica of `shard`.

@@ -339,3 +339,19 @@ fn a_lost_request_or_response_is_detected_with_the_next_heartbeat() {
         counter.verify_increments(&mut cluster);
     }
 }
+
+#[test]
+fn moved_nodes_learn_their_new_addresses_without_the_control_group() {
+    let mut cluster = start_cluster(3);
+    // Neither finishes its recovery, so the control group commits nothing.
+    cluster.network.blocked_links.extend([(NodeId(2), NodeId(3)), (NodeId(3), NodeId(2))]);
+    for node in [2, 3].map(NodeId) {
+        cluster.kill_node(node);
+        let mut config = cluster.create_config(node);
+        config.descriptor.peer_address = format!("moved-{node}");
+        cluster.start_configured_node(config);
+    }
+    cluster.run_for(Duration::from_secs(3));
+    assert_eq!(cluster.get_host(NodeId(2)).get_peer_address(NodeId(3)), Some("moved-3"));
+    assert_eq!(cluster.get_host(NodeId(3)).get_peer_address(NodeId(2)), Some("moved-2"));
+}

@@ -54,7 +54,7 @@ fn cluster_that_is_installed_again_issues_other_names() {
     for node_count in [1, 3] {
         let mut cluster = start_cluster(node_count);
         let first_response = open_session(&mut cluster);
-        cluster.commit_log = Default::default();
+        (cluster.commit_log, cluster.has_bootstrap_permit) = (Default::default(), true);
         wipe_nodes(&mut cluster, 1..=node_count);
         cluster.wait_until_healthy();
         let second_response = open_session(&mut cluster);

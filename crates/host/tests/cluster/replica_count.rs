@@ -143,6 +143,7 @@ fn founder_that_has_run_alone_on_old_files_stops_when_the_real_cluster_reaches_i
     for is_disk_empty in [false, true] {
         let (mut cluster, mut counter) = roll_back_founder(3);
         if is_disk_empty {
+            cluster.has_bootstrap_permit = true;
             cluster.disks.remove(&FOUNDER);
         }
         // The founder's second history is exempt from the comparison with the real one.
@@ -287,5 +288,70 @@ fn lower_count_drops_the_replicas_of_a_dead_node_first() {
     cluster.wait_until(|cluster| cluster.get_map().down_nodes.contains(&NodeId(2)));
     set_replica_count(&mut cluster, 1);
     wait_for_voter_count(&mut cluster, 1);
+    counter.verify_increments(&mut cluster);
+}
+
+fn assert_node_never_leads(cluster: &mut Cluster, node: NodeId) {
+    for _ in 0..150 {
+        cluster.run_for(Duration::from_millis(100));
+        for replica in &cluster.get_statuses()[&node].replicas {
+            assert_ne!(replica.role, ReplicaRole::Leader, "{replica:?}");
+        }
+    }
+}
+
+#[test]
+fn isolated_disk_from_before_a_higher_replica_count_does_not_lead() {
+    let mut cluster = start_cluster(3);
+    set_replica_count(&mut cluster, 1);
+    wait_for_voter_count(&mut cluster, 1);
+    cluster.run_for(Duration::from_secs(3));
+    let old_disk = cluster.disks[&FOUNDER].clone_durable();
+    set_replica_count(&mut cluster, 3);
+    wait_for_voter_count(&mut cluster, 3);
+    cluster.kill_node(FOUNDER);
+    cluster.disks.insert(FOUNDER, old_disk);
+    cluster.isolate_node(FOUNDER);
+    cluster.start_node(FOUNDER);
+    assert_node_never_leads(&mut cluster, FOUNDER);
+    cluster.network.blocked_links.clear();
+    wait_for_founder_to_rejoin(&mut cluster);
+}
+
+#[test]
+fn isolated_copy_of_a_sole_founder_without_seeds_does_not_lead() {
+    for is_disk_empty in [false, true] {
+        let (mut cluster, mut counter) = roll_back_founder(3);
+        if is_disk_empty {
+            cluster.disks.remove(&FOUNDER);
+        }
+        cluster.isolate_node(FOUNDER);
+        let mut config = cluster.create_config(FOUNDER);
+        config.is_disk_copied = !is_disk_empty;
+        cluster.start_configured_node(config);
+        assert_node_never_leads(&mut cluster, FOUNDER);
+        cluster.network.blocked_links.clear();
+        wait_for_founder_to_rejoin(&mut cluster);
+        counter.verify_increments(&mut cluster);
+    }
+}
+
+#[test]
+fn reinstalled_founders_wait_for_the_grown_cluster_and_rejoin_it() {
+    let mut cluster = start_cluster(3);
+    (4..=6).for_each(|node| cluster.start_node(NodeId(node)));
+    cluster.run_for(Duration::from_secs(30));
+    let mut counter = Counter::deploy(&mut cluster, NodeId(4), ShardId(1), ShardId(2));
+    for founder in (1..=3).map(NodeId) {
+        cluster.kill_node(founder);
+        cluster.disks.remove(&founder);
+        cluster.run_for(Duration::from_secs(90));
+        let links = (4..=6).map(NodeId).flat_map(|peer| [(founder, peer), (peer, founder)]);
+        cluster.network.blocked_links.extend(links);
+    }
+    (1..=3).for_each(|node| cluster.start_node(NodeId(node)));
+    assert_node_never_leads(&mut cluster, FOUNDER);
+    cluster.network.blocked_links.clear();
+    cluster.wait_until(|cluster| cluster.get_map().down_nodes.is_empty() && cluster.is_healthy());
     counter.verify_increments(&mut cluster);
 }

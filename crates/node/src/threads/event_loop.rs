@@ -22,6 +22,7 @@ use crate::{
     code_exchange::CodeClient,
     idle_memory::IdleDetector,
     learned_seeds::LearnedSeeds,
+    markers::Markers,
     monitoring::{
         process_status::collect_process_status,
         slow_steps::{SlowStepLog, StepTimes},
@@ -53,6 +54,7 @@ pub(crate) struct EventLoop {
     pub clock: Clock,
     pub installation: Installation,
     pub learned_seeds: LearnedSeeds,
+    pub markers: Markers,
 }
 
 impl EventLoop {
@@ -178,7 +180,11 @@ impl EventLoop {
             worker_inputs,
         } = outputs;
         outdated_build.map_or(Ok(()), Err)?;
+        if self.markers.is_disk_copied && !self.host.is_disk_copied() {
+            self.markers.renew_identity();
+        }
         if let Some(cluster_map) = cluster_map {
+            self.markers.record_map(&cluster_map);
             self.learned_seeds.record_map(&cluster_map);
             self.code_client.set_cluster_map(cluster_map.clone());
             self.gateway.set_cluster_map(cluster_map);

@@ -91,6 +91,10 @@ impl Query {
     }
 
     fn get_best_position(&self) -> Option<Position> {
+        if self.is_sender_sole_voter() {
+            // Only a learner can have the committed entries that a sole voter has lost.
+            return self.answers.values().map(|&(_, last_position)| last_position).max();
+        }
         let answers =
             self.iter_required_members().filter_map(|member| self.answers.get(&member.node));
         answers.map(|&(_, last_position)| last_position).max()

@@ -22,7 +22,7 @@ use parking_lot::Mutex;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rustc_hash::FxHasher;
-use vatwork_host::{BootstrapConfig, Host, HostConfig, Stores};
+use vatwork_host::{BootstrapConfig, Host, HostConfig, INITIAL_MAP_VERSION, Stores};
 use vatwork_storage::{LogStore, StateStore};
 use vatwork_types::{
     MonotonicTime, NodeId, Now,
@@ -78,6 +78,8 @@ pub struct Cluster {
     pub longest_turn: (Duration, NodeId),
     pub commit_log: Arc<Mutex<CommitLog>>,
     pub random: ChaCha8Rng,
+    /// True until the first founder has seen a committed map.
+    pub has_bootstrap_permit: bool,
     config: ClusterConfig,
     /// Machines that are up but run no process, and therefore refuse connections.
     killed_nodes: BTreeSet<NodeId>,
@@ -114,6 +116,7 @@ impl Cluster {
             longest_turn: (Duration::ZERO, NodeId(1)),
             commit_log: Arc::default(),
             random: ChaCha8Rng::seed_from_u64(config.seed),
+            has_bootstrap_permit: true,
             config,
             killed_nodes: BTreeSet::new(),
             packet_hasher: FxHasher::default(),
@@ -151,6 +154,7 @@ impl Cluster {
         };
         let boot_id = self.random.random();
         let mut config = HostConfig::new(node, create_descriptor(node), boot_id, bootstrap);
+        config.has_bootstrap_permit = self.has_bootstrap_permit;
         (self.config.configure_host)(&mut config);
         config
     }
@@ -256,6 +260,11 @@ impl Cluster {
         }
         let process = self.processes.get_mut(&node).expect("the node is running");
         let outputs = process.run_turn(time, &self.disks[&node], &timing, random);
+        if node == NodeId(1)
+            && process.map.as_ref().is_some_and(|map| map.version > INITIAL_MAP_VERSION)
+        {
+            self.has_bootstrap_permit = false;
+        }
         let is_limited = self.link_queues.is_some();
         let time = if is_limited { process.extend_turn() } else { time };
         self.longest_turn = self.longest_turn.max((time.duration_since(self.time), node));

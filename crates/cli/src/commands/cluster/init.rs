@@ -95,6 +95,7 @@ fn print_result(
     output: &OutputOptions,
 ) -> Result<()> {
     let client_config = directory.get_client_config_path().display().to_string();
+    let is_new_cluster = nodes.iter().any(|node| node.member.id.0 == 1);
     let rows = nodes.iter().map(|NodeSpecification { member, .. }| {
         let path = directory.get_node_directory(member.id).display().to_string();
         (member.id, member.peer_address.get_host(), path)
@@ -107,7 +108,10 @@ fn print_result(
     output.print_report(&report, |text| {
         text.add_line("Copy each directory to its machine:");
         rows.for_each(|(_, host, path)| text.add_line(format_args!("  {path} -> {host}")));
-        text.add_line("Then run `vatwork node run --config DIRECTORY/node.toml` there.");
+        if is_new_cluster {
+            text.add_line("On the first one, run `vatwork node bootstrap --config DIRECTORY/node.toml` once.");
+        }
+        text.add_line("Then run `vatwork node run --config DIRECTORY/node.toml` on each.");
         text.add_line(format_args!("Clients use {client_config}, which holds the operator token."));
         if missing_count > 0 {
             text.add_line(format_args!(

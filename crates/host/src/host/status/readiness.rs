@@ -8,7 +8,7 @@ use vatwork_types::{
     status::{ReplicaRole, ReplicaSummary},
 };
 
-use crate::{Host, worker::WorkerSummary};
+use crate::{Host, host::founding::PERMIT_WAIT_MESSAGE, worker::WorkerSummary};
 
 impl Host {
     /// Whether the node is in the map, and every replica placed on it is a voter that has caught up
@@ -24,6 +24,7 @@ impl Host {
         let is_starting = !self.has_been_ready;
         let conditions = [
             (self.shutdown.is_some(), "the node is shutting down"),
+            (self.is_waiting_for_permit(), PERMIT_WAIT_MESSAGE),
             (!is_member, "the node is not a member of the cluster"),
             (is_starting && summary.is_compiling, "the node is compiling modules"),
             (is_starting && summary.is_catching_up, "the node is applying its backlog"),

@@ -1,0 +1,20 @@
+# An old disk led a group that had grown
+
+Suspected in `replica-count.md`, and reproduced by a model acting as tester, on real processes.
+
+**Symptom.** A node restarted on a disk from when it was its group's only voter. It led on its old log, and writes that a majority had acknowledged disappeared, even without a partition.
+Separately, a sole voter kept waiting for a dead node after that node had been removed.
+
+**Cause.** After 600 ms the node computed, once, a set of nodes to query. That was only the old placement if the old replica count was 1, and only the old map's nodes otherwise.
+Three earlier patches had each widened this set for one case.
+
+**Fix.** One rule: a sole voter needs an answer from every node that has not been removed, and the set follows the map. An answer from a node with a newer map counts only once
+that map has arrived. Every node records added nodes outside its store. A file that holds its own inode number and creation time shows that the whole directory is a copy, and no replica then leads alone.
+
+**Cost.** A restarted sole voter waits while any other node is down, until that node is removed or an operator vouches. That includes the survivor of a forced recovery, until its group has grown. A one-node cluster that moves to another disk needs `vouch` once.
+
+**Not fixable.** A block-level image of a one-node cluster, started after the growth with no reachable peer, reads the same bytes and receives the same packets as that cluster after a power failure.
+Any rule that stops the first makes every restart of a one-node cluster wait for an operator. The node stops at the first packet of a real peer. `known/old_sole_voter_leads --block-image` shows it.
+
+**Tests.** `isolated_disk_from_before_a_higher_replica_count_does_not_lead` and `isolated_copy_of_a_sole_founder_without_seeds_does_not_lead` in `crates/host/tests/cluster/replica_count.rs`;
+`known/old_sole_voter_leads`, `known/old_sole_voter_replaces_majority` and `known/removed_node_blocks_sole_voter`.
