@@ -32,7 +32,7 @@ async def vouch_for_nodes(context: Context) -> None:
         for node in cluster.list_reachable_nodes():
             if not any(shard["health"] == "unavailable" for shard in (await cluster.list_shards())):
                 break
-            result = await cluster.run_command("cluster", "vouch", node)
+            result = await cluster.run_command("cluster", "vouch", node, "--accept-data-loss")
             command_count += result.exit_code == 0
             context.log_event(f"vouch node={node}: {result.stdout.strip()} {result.stderr}")
     context.record_measurement("vouch_commands", f"{command_count} in {time.monotonic() - start_s:.1f} s")

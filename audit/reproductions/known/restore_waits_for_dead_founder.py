@@ -18,7 +18,7 @@ def reproduce():
         if result.exit_code == 0:
             return target.call_method("counter", "get") != 5, "the restore finished"
     for survivor in target.list_reachable_nodes():
-        print(target.run_command("cluster", "vouch", survivor))
+        print(target.run_command("cluster", "vouch", survivor, "--accept-data-loss"))
     exit_code = target.run_command("restore", archive, "--timeout", 30).exit_code
     return (
         True,

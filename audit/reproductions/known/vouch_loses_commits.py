@@ -1,4 +1,4 @@
-"""`cluster vouch`, without a flag that accepts data loss, must not lose an acknowledged write.
+"""`cluster vouch`, with or without `--accept-data-loss`, must not lose an acknowledged write where a marker shows the risk.
 
 Node 3 lags, node 1 fails, and node 2 restarts on an older disk; the operator vouches for each waiting node.
 With `--wiped`, nodes 2 and 3 have lost `store/`, which their `store.created` shows. The control keeps the disks.
@@ -30,7 +30,8 @@ def reproduce():
     time.sleep(3)
     cluster.print_status()
     for node in (2, 3):
-        print(cluster.run_command("cluster", "vouch", node, "--timeout", 5))
+        for flags in ([], ["--accept-data-loss"]):
+            print(cluster.run_command("cluster", "vouch", node, *flags, "--timeout", 5))
     time.sleep(3)
     first = cluster.run_command("call", "counter", "get", "--timeout", 10)
     cluster.start_node(1)

@@ -28,4 +28,4 @@ pub use message::Message;
 pub use record::OpenError;
 pub use replica::count_forced_recoveries;
 pub use replicator::{NotLeader, Replicator};
-pub use status::{ReplicaStatus, WaitReason};
+pub use status::{OverrideError, ReplicaStatus, WaitReason};

@@ -11,7 +11,7 @@ use vatwork_storage::{LogStore, StateStore};
 use vatwork_types::{MonotonicTime, NodeId, ShardId};
 
 use crate::{
-    Event, Message, OpenError, ReplicaStatus, ReplicationConfig,
+    Event, Message, OpenError, OverrideError, ReplicaStatus, ReplicationConfig,
     bootstrap::Bootstrap,
     environment::Environment,
     membership::Target,
@@ -200,19 +200,30 @@ impl Replicator {
 
     /// Ends the wait for recovery answers, on the operator's word that the disk was not rolled
     /// back. If it was, committed entries can be lost. Returns false if there was no such wait.
-    pub fn vouch_for_disk(&mut self, now: MonotonicTime, shard: ShardId) -> bool {
-        self.get_replica_mut(now, shard)
-            .is_some_and(|(replica, environment)| replica.vouch_for_disk(environment))
+    pub fn vouch_for_disk(
+        &mut self,
+        now: MonotonicTime,
+        shard: ShardId,
+        is_disk_copied: bool,
+    ) -> Result<bool, OverrideError> {
+        self.get_replica_mut(now, shard).map_or(Ok(false), |(replica, environment)| {
+            replica.vouch_for_disk(environment, is_disk_copied)
+        })
     }
 
     /// Makes the local replica the only member of a group that has permanently lost its majority. It
     /// then grows back to its target nodes, and any other replica that returns deletes its data.
     ///
     /// Committed entries that the local replica lacks are lost, so choose the one with the most
-    /// recent log. Returns false if it has a working leader, no state, or unsynced entries.
-    pub fn force_sole_voter(&mut self, now: MonotonicTime, shard: ShardId) -> bool {
-        self.get_replica_mut(now, shard)
-            .is_some_and(|(replica, environment)| replica.force_sole_voter(environment))
+    /// recent log.
+    pub fn force_sole_voter(
+        &mut self,
+        now: MonotonicTime,
+        shard: ShardId,
+    ) -> Result<(), OverrideError> {
+        let (replica, environment) =
+            self.get_replica_mut(now, shard).ok_or(OverrideError::MissingState)?;
+        replica.force_sole_voter(environment)
     }
 
     /// Reports that `peer` is up with `boot_id`, or down. Every peer starts as down.

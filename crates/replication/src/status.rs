@@ -40,6 +40,27 @@ pub enum WaitReason {
     PossibleMembers,
 }
 
+/// Why a replica has refused an operator's override. It is unchanged.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum OverrideError {
+    #[error(
+        "its log has lost entries; start the other voters, or use `vatwork cluster force-recover`"
+    )]
+    IncompleteLog,
+    #[error("data_dir is a copy; start the other voters, or use `vatwork cluster force-recover`")]
+    CopiedDisk,
+    #[error(
+        "a reachable node has a newer log; vouch for that node, or use `vatwork cluster force-recover` with it"
+    )]
+    NewerLog,
+    #[error("it has a working leader on node={leader}")]
+    WorkingLeader { leader: NodeId },
+    #[error("the replica has no rows; choose another node")]
+    MissingState,
+    #[error("the replica's log is not synced; check the node's disk, and try again")]
+    UnsyncedLog,
+}
+
 fn format_nodes(nodes: &BTreeSet<NodeId>) -> String {
     nodes.iter().map(|node| format!("node {node}")).collect::<Vec<_>>().join(", ")
 }

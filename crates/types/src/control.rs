@@ -110,8 +110,8 @@ pub enum ControlRequest {
         boot_id: u64,
     },
     /// For a `shard` that has lost its majority permanently: makes the replica in the process
-    /// `boot_id` of `node` its only member. Committed entries that this replica lacks are lost. Has
-    /// no effect if the replica knows a leader. Performed by `node`, without the control group.
+    /// `boot_id` of `node` its only member. Committed entries that this replica lacks are lost. Is
+    /// refused if the replica knows a leader. Performed by `node`, without the control group.
     ForceSoleVoter {
         node: NodeId,
         boot_id: u64,
@@ -152,8 +152,11 @@ pub enum ControlResponse {
     Rollout(RolloutResponse),
     AuditRecords(Vec<AuditRecord>),
     ClusterMap(Box<ClusterMap>),
-    /// The shards whose replicas were waiting.
-    VouchedShards(Vec<ShardId>),
+    /// The `shards` whose replicas have stopped waiting, and the reason of each that has refused.
+    VouchedShards {
+        shards: Vec<ShardId>,
+        refusals: BTreeMap<ShardId, String>,
+    },
     /// The first process that registered for the node.
     FirstBootId(u64),
 }

@@ -120,6 +120,9 @@ pub struct ReplicaSummary {
     pub target_version: u64,
     pub first_index: u64,
     pub last_index: u64,
+    /// Logs are compared by the term of the last entry first, then by `last_index`.
+    #[serde(default)]
+    pub last_term: u64,
     pub commit_index: u64,
     pub applied_index: u64,
     pub log_bytes: u64,

@@ -75,7 +75,7 @@ fn viewer_and_backup_tokens_run_only_their_own_commands() {
         "dead-letters counter --show 1",
         "token create escalation --operator",
         "cluster add-shard",
-        "cluster vouch 1",
+        "cluster vouch 1 --accept-data-loss",
         &restore,
     ];
     for (config_path, allowed, refused, dashboard_status) in [

@@ -102,8 +102,33 @@ fn vouching_for_a_disk_ends_the_wait_for_a_lost_node() {
     cluster.nodes.kill_node(NodeId(2)).unwrap();
     cluster.nodes.start_node(NodeId(2)).unwrap();
     wait_until(|| read_status(&cluster).matches("node=2: ").count() == 7);
-    assert_ne!(cluster.run_json("cluster vouch 2")["shards"], json!([]));
+    cluster.assert_failure("cluster vouch 2", "--accept-data-loss");
+    assert_ne!(cluster.run_json("cluster vouch 2 --accept-data-loss")["shards"], json!([]));
     assert_eq!(cluster.run("call counter get"), "3");
+}
+
+#[test]
+fn overrides_are_refused_for_a_copied_disk_beside_a_newer_replica() {
+    let cluster = TestCluster::start(3);
+    cluster.run("deploy counter counter_v1.wasm --shard 1");
+    cluster.nodes.kill_node(NodeId(2)).unwrap();
+    cluster.run(r#"call counter increment {"amount":3}"#);
+    cluster.nodes.stop().unwrap();
+    let identity_path = cluster.get_path("cluster/node-2/directory-identity");
+    let copy_path = format!("{identity_path}.copy");
+    fs::copy(&identity_path, &copy_path).unwrap();
+    fs::rename(copy_path, identity_path).unwrap();
+    cluster.nodes.start_node(NodeId(1)).unwrap();
+    cluster.nodes.start_node(NodeId(2)).unwrap();
+    wait_until(|| {
+        ["node=1: ", "node=2: "].iter().all(|node| read_status(&cluster).matches(node).count() == 7)
+    });
+    cluster.assert_failure(
+        "cluster vouch 2 --accept-data-loss",
+        "shard=1 is unchanged: data_dir is a copy",
+    );
+    cluster
+        .assert_failure("cluster force-recover 1 2 --accept-data-loss", "node=1 has a newer log");
 }
 
 #[test]

@@ -13,11 +13,18 @@
 //! operator, and the control group's other founders wait for it. A sole founder's witnesses are its
 //! seeds. See `journal/reinstalled-founders.md`.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use vatwork_control::INITIAL_MAP_VERSION;
 use vatwork_replication::WaitReason;
-use vatwork_types::{NodeId, Now, ShardId, cluster_map::ClusterMap, status::ReplicaSummary};
+use vatwork_types::{
+    NodeId, Now, ShardId,
+    cluster_map::ClusterMap,
+    status::{ReplicaRole, ReplicaSummary},
+};
 
 use super::Host;
 use crate::{HostConfig, count_ticks, worker::Command};
@@ -106,14 +113,36 @@ impl Host {
         self.found_groups(now);
     }
 
-    /// An operator has asserted that this process started from its node's latest disk.
-    pub(super) fn vouch_for_founding(&mut self, now: Now) {
+    /// An operator has asserted that this process started from its node's latest disk. Returns the
+    /// groups that stop waiting for a founder, and those that refuse, each with its reason.
+    pub(super) fn vouch_for_founding(
+        &mut self,
+        now: Now,
+        replicas: &[ReplicaSummary],
+    ) -> (BTreeSet<ShardId>, BTreeMap<ShardId, String>) {
+        let bootstrapping_replicas =
+            replicas.iter().filter(|replica| replica.role == ReplicaRole::Bootstrapping);
+        let mut shards = BTreeSet::from_iter(bootstrapping_replicas.map(|replica| replica.shard));
+        if self.is_waiting_for_permit() || self.is_waiting_for_witnesses() {
+            shards.insert(ShardId::CONTROL);
+        }
+        let refusal = if self.config.has_lost_store || self.config.is_disk_copied {
+            Some("the store was lost or copied, so the shard may exist; start its other nodes")
+        } else {
+            self.is_waiting_for_permit().then_some(PERMIT_WAIT_MESSAGE)
+        };
+        if let Some(reason) = refusal {
+            return (
+                BTreeSet::new(),
+                shards.into_iter().map(|shard| (shard, reason.into())).collect(),
+            );
+        }
         self.founding.is_disk_vouched_for = true;
-        self.founding.is_permit_missing = false;
         self.founding.unconfirmed_witnesses.clear();
         if self.map_cache.has_stored_map() {
             self.found_groups(now);
         }
+        (shards, BTreeMap::new())
     }
 
     pub(super) fn is_witness(&self, peer: NodeId) -> bool {

@@ -6,6 +6,7 @@ mod eligibility;
 mod fork;
 mod founding;
 mod membership;
+mod overrides;
 mod relaying;
 mod removal;
 mod repair;
@@ -89,6 +90,7 @@ pub struct Host {
     gossip_neighbours: BTreeSet<NodeId>,
     fork_guard: fork::ForkGuard,
     founding: founding::Founding,
+    overrides: overrides::Overrides,
     possible_members: sole_voters::PossibleMembers,
     announced_addresses: BTreeMap<NodeId, addresses::AnnouncedAddress>,
     /// No other map is requested before this time, unless the requested one arrives.
@@ -135,6 +137,7 @@ impl Host {
             routes: Routes::default(),
             fork_guard,
             founding: founding::Founding::new(&config, map_cache.get_map()),
+            overrides: Default::default(),
             possible_members: Default::default(),
             announced_addresses: BTreeMap::new(),
             map_cache,
@@ -405,6 +408,9 @@ impl Host {
                 if is_announcement_due {
                     self.announce_ineligibility();
                 }
+            }
+            Event::OverrideFinished { override_id, shard, result } => {
+                self.handle_override_result(now, override_id, shard, result)
             }
             Event::MonitoredPeersChanged => self.update_monitored_peers(),
         }

@@ -1,18 +1,16 @@
-//! What an operator asks of one node: its status, a graceful shutdown, and recovery overrides.
+//! What an operator asks of one node: its status, and a graceful shutdown.
 
 mod readiness;
 
 use std::{collections::BTreeSet, time::Duration};
 
 use vatwork_types::{
-    MonotonicTime, NodeId, Now, ShardId, TokenId,
-    control::{ControlRequest, ControlResponse},
-    request::{Request, RequestBody, RequestError, Response},
+    MonotonicTime, Now, ShardId,
     status::{NodeCounters, NodeStatus},
 };
 
 use super::Host;
-use crate::{routes::Target, wire::PeerMessage, worker::Command};
+use crate::{routes::Target, worker::Command};
 
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long a node that is shutting down keeps serving, because a successor would have to wait for
@@ -104,56 +102,5 @@ impl Host {
         };
         shutdown.shards.retain(is_pending);
         shutdown.is_handed_over |= shutdown.shards.is_empty() || now.monotonic >= shutdown.deadline;
-    }
-
-    /// Performs or forwards a request to the process `boot_id` of `node`. Naming the process keeps
-    /// a repeated request from applying to a disk that the operator has not seen.
-    pub(super) fn handle_recovery_request(
-        &mut self,
-        now: Now,
-        node: NodeId,
-        boot_id: u64,
-        request: Request,
-    ) {
-        let response = if node == self.config.node && boot_id == self.config.boot_id {
-            self.override_recovery(now, &request)
-        } else if node == self.config.node {
-            let message = format!("node={node} has restarted since boot_id={boot_id}");
-            Response::Refused(RequestError::Conflict { message })
-        } else if self.map_cache.get_map().nodes.contains_key(&node) {
-            return self.peers.send_message(node, &PeerMessage::NodeRequest(request));
-        } else {
-            let message = format!("node={node} is not in the cluster");
-            Response::Refused(RequestError::NotFound { message })
-        };
-        self.send_response(now, request.reply_to, response);
-    }
-
-    fn override_recovery(&mut self, now: Now, request: &Request) -> Response {
-        let (replicas, token) = (self.workers.get_summary().replicas, request.principal.token);
-        if let RequestBody::Control(ControlRequest::ForceSoleVoter { shard, .. }) = request.body {
-            if !replicas.iter().any(|replica| replica.shard == shard) {
-                let message = format!("node={} has no replica of shard={shard}", self.config.node);
-                return Response::Refused(RequestError::NotFound { message });
-            }
-            self.record_override(now, token, &format!("force the sole voter of shard={shard}"));
-            self.workers.send_command(now, shard, Command::ForceSoleVoter(shard));
-            return Response::Done;
-        }
-        let shards = (replicas.into_iter().chain(self.summarize_witness_wait()))
-            .filter(|replica| replica.waiting_for.is_some())
-            .map(|replica| replica.shard)
-            .collect();
-        self.record_override(now, token, "vouch for the disk");
-        self.workers.broadcast_command(now, || Command::VouchForDisk);
-        self.vouch_for_founding(now);
-        ControlResponse::VouchedShards(shards).into()
-    }
-
-    fn record_override(&mut self, now: Now, token: TokenId, action: &str) {
-        let action =
-            format!("{action} on node={} boot_id={}", self.config.node, self.config.boot_id);
-        tracing::warn!(%token, action, "an operator overrode recovery");
-        self.control_client.record_action(now, token, action);
     }
 }

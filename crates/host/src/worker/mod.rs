@@ -33,7 +33,7 @@ use leader::{Leader, Machine};
 use leadership::set_kernel_shards;
 use migration::Migrations;
 use module_observer::ModuleObserver;
-pub(crate) use protocol::{Command, Event, WorkerSummary};
+pub(crate) use protocol::{Command, Event, OverrideKind, WorkerSummary};
 pub use protocol::{WorkerInput, WorkerOutput};
 use shard_scheduler::ShardScheduler;
 use stalls::StallDetector;
@@ -197,15 +197,16 @@ impl Worker {
             Command::DeliverAnswer { shard, answer } => self.deliver_answer(now, shard, answer),
             Command::ResetRoute(shard) => iter_kernels(&mut self.leaders)
                 .for_each(|kernel| kernel.handle_route_reset(now, shard)),
-            Command::VouchForDisk => {
-                for shard in self.replicator.list_shards() {
-                    self.replicator.vouch_for_disk(now.monotonic, shard);
-                }
-            }
-            Command::ForceSoleVoter(shard) => {
-                if !self.replicator.force_sole_voter(now.monotonic, shard) {
-                    tracing::warn!(%shard, "replica knows a leader or has no state; not forced");
-                }
+            Command::Override { override_id, shard, kind } => {
+                let result = match kind {
+                    OverrideKind::VouchForDisk { is_disk_copied } => {
+                        self.replicator.vouch_for_disk(now.monotonic, shard, is_disk_copied)
+                    }
+                    OverrideKind::ForceSoleVoter => {
+                        self.replicator.force_sole_voter(now.monotonic, shard).map(|()| true)
+                    }
+                };
+                self.events.push(Event::OverrideFinished { override_id, shard, result });
             }
             Command::ReleaseCaches => {
                 iter_kernels(&mut self.leaders).for_each(Kernel::release_caches);

@@ -5,7 +5,7 @@ use std::{
     sync::Arc,
 };
 
-use vatwork_replication::Message;
+use vatwork_replication::{Message, OverrideError};
 use vatwork_types::{
     DiskSpace, MonotonicTime, NodeId, ShardId, backup::CutId, cluster_map::ClusterMap,
     format::FormatVersion, state_machine::Output, status::ReplicaSummary,
@@ -58,8 +58,12 @@ pub enum Command {
         answer: ControlAnswer,
     },
     ResetRoute(ShardId),
-    VouchForDisk,
-    ForceSoleVoter(ShardId),
+    /// Answered by [`Event::OverrideFinished`].
+    Override {
+        override_id: u64,
+        shard: ShardId,
+        kind: OverrideKind,
+    },
     /// `peer` should be handed no leadership until `deadline`.
     MarkIneligible {
         peer: NodeId,
@@ -76,6 +80,12 @@ pub enum Command {
     BeginShutdown,
     ReleaseCaches,
     Tick,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum OverrideKind {
+    VouchForDisk { is_disk_copied: bool },
+    ForceSoleVoter,
 }
 
 impl Command {
@@ -122,6 +132,12 @@ pub enum Event {
     },
     /// Follows the `Summary` that holds the new set.
     MonitoredPeersChanged,
+    /// `result` tells whether the replica has changed.
+    OverrideFinished {
+        override_id: u64,
+        shard: ShardId,
+        result: Result<bool, OverrideError>,
+    },
 }
 
 #[derive(Clone, Default, PartialEq, Eq)]

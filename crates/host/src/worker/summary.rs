@@ -75,6 +75,7 @@ impl Worker {
             target_version: status.target_version,
             first_index: status.first_index,
             last_index: status.last_index,
+            last_term: status.last_term,
             commit_index: status.commit_index,
             applied_index: status.applied_index,
             log_bytes: status.log_bytes,

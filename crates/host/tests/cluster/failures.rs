@@ -255,8 +255,12 @@ fn vouching_for_a_disk_ends_the_wait_for_a_dead_node() {
     assert!(matches!(result, Err(RequestError::Conflict { .. })));
     let boot_id = cluster.get_statuses()[&node].boot_id;
     let result = cluster.execute_control(NodeId(1), ControlRequest::VouchForDisk { node, boot_id });
-    assert_eq!(result, Ok(Some(ControlResponse::VouchedShards((0..=3).map(ShardId).collect()))));
+    let (shards, refusals) = ((0..=3).map(ShardId).collect(), Default::default());
+    assert_eq!(result, Ok(Some(ControlResponse::VouchedShards { shards, refusals })));
     counter.verify_increments(&mut cluster);
+    let request = ControlRequest::ForceSoleVoter { node, boot_id, shard: ShardId(1) };
+    let result = cluster.execute_control(NodeId(1), request);
+    assert!(matches!(result, Err(RequestError::Conflict { .. })), "{result:?}");
 
     cluster.run_for(Duration::from_secs(1));
     let request = ControlRequest::ListAuditRecords { after: Some(1), limit: 10 };

@@ -8,7 +8,7 @@ use vatwork_types::ShardId;
 
 use super::{Replica, leadership::MAX_INFLIGHT_APPENDS, persistence::Persistence};
 use crate::{
-    Event, OpenError,
+    Event, OpenError, OverrideError,
     entry_log::EntryLog,
     environment::Environment,
     membership::{Address, MemberRole, Membership, Position, Serial},
@@ -186,11 +186,16 @@ impl Replica {
         Ok(replica)
     }
 
-    /// Replaces the membership without consensus. Returns false if this replica could not lead.
-    pub fn force_sole_voter(&mut self, environment: &mut Environment) -> bool {
-        let has_working_leader = self.get_leader().is_some() && self.raft.commit_to_current_term();
-        if has_working_leader || !self.has_state || !self.is_log_durable() {
-            return false;
+    /// Replaces the membership without consensus.
+    pub fn force_sole_voter(&mut self, environment: &mut Environment) -> Result<(), OverrideError> {
+        if let Some(leader) = self.get_leader().filter(|_| self.raft.commit_to_current_term()) {
+            return Err(OverrideError::WorkingLeader { leader: leader.node });
+        }
+        if !self.has_state {
+            return Err(OverrideError::MissingState);
+        }
+        if !self.is_log_durable() {
+            return Err(OverrideError::UnsyncedLog);
         }
         tracing::warn!(shard = %self.shard, "forcing this replica to be the only voter");
         self.step_down(environment);
@@ -211,7 +216,7 @@ impl Replica {
         self.write_replica_record(environment);
         self.report_membership(environment);
         self.schedule_immediate_step();
-        true
+        Ok(())
     }
 
     /// Restarts Raft as a follower on the flushed `state`, which is not older than the log's base.

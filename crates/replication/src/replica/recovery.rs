@@ -18,7 +18,7 @@ use vatwork_types::{MonotonicTime, NodeId};
 
 use super::Replica;
 use crate::{
-    WaitReason,
+    OverrideError, WaitReason,
     environment::Environment,
     membership::{Address, MemberRole, Membership, Position, Serial},
     message::{Body, LogReport},
@@ -47,6 +47,7 @@ pub(super) struct Recovery {
 struct Query {
     sender: Address,
     nonce: u64,
+    start_time: MonotonicTime,
     /// The serial and last position of each responder, including the local replica.
     answers: BTreeMap<NodeId, (Serial, Position)>,
     highest_term: u64,
@@ -173,6 +174,7 @@ impl Replica {
         self.recovery.query = Some(Query {
             sender: self.address,
             nonce: environment.generate_nonce(),
+            start_time: environment.now,
             answers: [(self.address.node, (self.get_reported_serial(), report.last_position))]
                 .into(),
             highest_term: report.term,
@@ -289,24 +291,32 @@ impl Replica {
         self.query_target_nodes(environment);
     }
 
-    /// Ends the current wait on an operator's request: first for the missing answers, then for a log
-    /// that no electable replica has. Returns false if there is no such wait, or if the log is
-    /// known to have lost entries.
-    pub fn vouch_for_disk(&mut self, environment: &mut Environment) -> bool {
-        if self.get_leader().is_some()
-            || self.recovery.get_wait_reason().is_none()
-            || self.recovery.is_log_incomplete
-        {
-            return false;
+    /// Stops waiting for the missing answers, on an operator's request. Those received still count.
+    /// Returns false if there is no such wait.
+    pub fn vouch_for_disk(
+        &mut self,
+        environment: &mut Environment,
+        is_disk_copied: bool,
+    ) -> Result<bool, OverrideError> {
+        let recovery = &self.recovery;
+        if self.get_leader().is_some() || recovery.get_wait_reason().is_none() {
+            return Ok(false);
+        }
+        if recovery.is_log_incomplete {
+            return Err(OverrideError::IncompleteLog);
+        }
+        // A repeated query is overdue only if a node that reported the newer log has fallen silent.
+        let overdue_query = recovery.query.as_ref().filter(|query| {
+            recovery.is_recovering
+                || query.start_time + environment.config.retransmit_interval <= environment.now
+        });
+        if !overdue_query.ok_or(OverrideError::NewerLog)?.is_sender_sole_voter() && is_disk_copied {
+            return Err(OverrideError::CopiedDisk);
         }
         tracing::warn!(shard = %self.shard, "an operator vouched for the disk");
-        if self.recovery.is_recovering {
-            self.finish_recovery_query(environment);
-        } else {
-            self.recovery = Recovery::default();
-        }
+        self.finish_recovery_query(environment);
         self.schedule_immediate_step();
-        true
+        Ok(true)
     }
 
     /// Acts on the answers received so far.

@@ -195,7 +195,7 @@ fn force_sole_survivors(cluster: &mut Cluster, unreliable_nodes: &BTreeSet<NodeI
             let best = statuses.iter().max_by_key(|(_, status)| {
                 (status.last_term, status.last_index, status.applied_index)
             });
-            assert!(cluster.get_replicator(best.unwrap().0).force_sole_voter(now, shard));
+            cluster.get_replicator(best.unwrap().0).force_sole_voter(now, shard).unwrap();
         }
     }
 }

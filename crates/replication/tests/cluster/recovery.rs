@@ -1,6 +1,6 @@
 //! Restarts with empty and rolled-back disks, and the operator's overrides.
 
-use vatwork_replication::WaitReason;
+use vatwork_replication::{OverrideError, WaitReason};
 use vatwork_storage::{LogRecord, LogStore, StateStore, is_log_incomplete, mark_log_incomplete};
 use vatwork_types::NodeId;
 
@@ -172,10 +172,36 @@ fn vouching_for_a_disk_ends_the_wait_for_a_dead_voter() {
     assert_eq!(cluster.find_leader(), None);
 
     let now = cluster.get_time();
-    assert!(!cluster.get_replicator(NODE_1).vouch_for_disk(now, SHARD));
-    assert!(cluster.get_replicator(NODE_2).vouch_for_disk(now, SHARD));
+    assert_eq!(cluster.get_replicator(NODE_1).vouch_for_disk(now, SHARD, false), Ok(false));
+    let replicator = cluster.get_replicator(NODE_2);
+    assert_eq!(replicator.vouch_for_disk(now, SHARD, true), Err(OverrideError::CopiedDisk));
+    assert_eq!(replicator.vouch_for_disk(now, SHARD, false), Ok(true));
     cluster.set_target_nodes(SHARD, create_node_set([1, 2, 4]));
     cluster.wait_until_converged();
+}
+
+#[test]
+fn repeated_vouching_never_discards_the_newer_log_of_a_reachable_peer() {
+    let mut cluster = lose_acknowledged_writes(Disk::clone_durable);
+    // Node 1 answers node 2, but neither replicates to it nor reaches node 3.
+    cluster.crash_node(NODE_3);
+    cluster.crash_node(NODE_1);
+    cluster.network.blocked_links.clear();
+    cluster.start_node(NODE_1);
+    for _ in 0..20 {
+        cluster.run_for_ms(700);
+        let now = cluster.get_time();
+        let _ = cluster.get_replicator(NODE_2).vouch_for_disk(now, SHARD, false);
+        cluster.run_for_ms(1);
+        let waiting_for = cluster.get_status(NODE_2).waiting_for;
+        assert!(
+            matches!(
+                waiting_for,
+                Some(WaitReason::CatchUp { .. } | WaitReason::RecoveryAnswers { .. })
+            ),
+            "{waiting_for:?}"
+        );
+    }
 }
 
 #[test]
@@ -184,7 +210,8 @@ fn forced_sole_voter_rebuilds_a_group_that_has_lost_its_majority() {
     cluster.commit_writes(1000);
     cluster.wait_until_converged();
     let now = cluster.get_time();
-    assert!(!cluster.get_replicator(NODE_3).force_sole_voter(now, SHARD));
+    let result = cluster.get_replicator(NODE_3).force_sole_voter(now, SHARD);
+    assert_eq!(result, Err(OverrideError::WorkingLeader { leader: NODE_1 }));
 
     cluster.crash_node(NODE_1);
     cluster.replace_disk(NODE_2, Disk::default());
@@ -194,7 +221,7 @@ fn forced_sole_voter_rebuilds_a_group_that_has_lost_its_majority() {
     cluster.set_target_nodes(SHARD, create_node_set(2..=4));
     cluster.run_for_ms(5000);
     let now = cluster.get_time();
-    assert!(cluster.get_replicator(NODE_3).force_sole_voter(now, SHARD));
+    cluster.get_replicator(NODE_3).force_sole_voter(now, SHARD).unwrap();
     cluster.commit_writes(10);
     cluster.start_node(NODE_1);
     cluster.wait_until_converged();
@@ -243,7 +270,8 @@ fn majority_of_incomplete_logs_waits_even_after_restarts_and_vouching() {
         damaged_nodes.iter().for_each(|&node| restart_salvaged(&mut cluster, node, |_| ()));
         cluster.run_for_ms(5000);
         let now = cluster.get_time();
-        assert!(!cluster.get_replicator(NODE_1).vouch_for_disk(now, SHARD));
+        let result = cluster.get_replicator(NODE_1).vouch_for_disk(now, SHARD, false);
+        assert_eq!(result, Err(OverrideError::IncompleteLog));
         cluster.run_for_ms(20_000);
         assert_eq!(cluster.find_leader(), None);
         let waiting_for = cluster.get_status(NODE_1).waiting_for;
@@ -260,7 +288,7 @@ fn forced_replica_with_an_incomplete_log_serves_and_restarts_unaided() {
     });
     cluster.run_for_ms(1000);
     let now = cluster.get_time();
-    assert!(cluster.get_replicator(NODE_1).force_sole_voter(now, SHARD));
+    cluster.get_replicator(NODE_1).force_sole_voter(now, SHARD).unwrap();
     cluster.commit_writes(10);
     restart_salvaged(&mut cluster, NODE_1, |_| ());
     cluster.commit_writes(10);

@@ -1,20 +1,22 @@
 //! `vatwork cluster drain`, `undrain`, `remove`, `add-shard`, `set-replicas`, `vouch` and `force-recover`
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
-use anyhow::{Result, anyhow, bail};
+use anyhow::{Result, anyhow, bail, ensure};
 use serde_json::json;
 use vatwork_client::{Operator, SHARD_PROPAGATION_TIMEOUT, generate_key};
 use vatwork_launcher::ClusterDirectory;
 use vatwork_types::{
     NodeId, ShardId,
     control::{ControlRequest, ControlResponse},
-    status::NodeStatus,
+    status::{NodeStatus, ReplicaSummary},
 };
 
 use super::{
     certificates::REVOCATION_STEPS,
-    status::{describe_missing_replicas, fetch_node_status},
+    status::{
+        NODE_STATUS_TIMEOUT, describe_missing_replicas, fetch_node_status, fetch_node_statuses,
+    },
 };
 use crate::{
     connection::ConnectionOptions,
@@ -67,6 +69,15 @@ pub struct SetReplicasArguments {
     output: OutputOptions,
     #[command(flatten)]
     connection: ConnectionOptions,
+}
+
+#[derive(clap::Args)]
+pub struct VouchArguments {
+    #[command(flatten)]
+    target: NodeArguments,
+    /// Confirm that saved messages can be lost if the node's disk was wiped or rolled back
+    #[arg(long, required = true)]
+    accept_data_loss: bool,
 }
 
 #[derive(clap::Args)]
@@ -187,21 +198,43 @@ pub fn run_remove(target: NodeArguments) -> Result<()> {
     Ok(())
 }
 
-pub fn run_vouch(NodeArguments { node, output, connection }: NodeArguments) -> Result<()> {
+pub fn run_vouch(arguments: VouchArguments) -> Result<()> {
+    let NodeArguments { node, output, connection } = arguments.target;
     let node = NodeId(node);
     connection.run_command(async |operator| {
         let boot_id = fetch_node_status(operator, node).await?.boot_id;
-        let shards =
+        let (shards, refusals) =
             match operator.send_control(ControlRequest::VouchForDisk { node, boot_id }).await? {
-                Some(ControlResponse::VouchedShards(shards)) => shards,
+                Some(ControlResponse::VouchedShards { shards, refusals }) => (shards, refusals),
                 response => bail!("unexpected response {response:?}"),
             };
         let summary = match shards.is_empty() {
-            true => format!("No replica on node {node} was waiting"),
+            true => format!("Node {node} resumed no replica"),
             false => format!("Node {node} resumed its replicas of shards {}", format_list(&shards)),
         };
-        output.print_summary(&json!({"node": node, "shards": shards}), summary)
+        output.print_summary(
+            &json!({"node": node, "shards": shards, "refusals": refusals}),
+            summary,
+        )?;
+        let reasons =
+            refusals.iter().map(|(shard, reason)| format!("shard={shard} is unchanged: {reason}"));
+        ensure!(refusals.is_empty(), "{}", Vec::from_iter(reasons).join("\n"));
+        Ok(())
     })
+}
+
+/// The node whose replica has rows and the shard's newest log, if that is newer than `survivor`'s.
+fn find_newer_replica(
+    statuses: &BTreeMap<NodeId, NodeStatus>,
+    survivor: &ReplicaSummary,
+) -> Option<NodeId> {
+    let replicas = statuses.iter().flat_map(|(&node, status)| {
+        (status.replicas.iter())
+            .filter(|replica| replica.shard == survivor.shard && replica.applied_index > 0)
+            .map(move |replica| ((replica.last_term, replica.last_index), node))
+    });
+    let (position, node) = replicas.max()?;
+    (position > (survivor.last_term, survivor.last_index)).then_some(node)
 }
 
 pub fn run_force_recover(arguments: ForceRecoverArguments) -> Result<()> {
@@ -212,6 +245,11 @@ pub fn run_force_recover(arguments: ForceRecoverArguments) -> Result<()> {
         let replica = replicas.iter().find(|replica| replica.shard == shard);
         if let Some(leader) = replica.and_then(|replica| replica.leader) {
             bail!("shard={shard} is unchanged: it has a leader on node={leader}");
+        }
+        let map = operator.get_cluster_map().await?;
+        let statuses = fetch_node_statuses(operator, &map, NODE_STATUS_TIMEOUT).await;
+        if let Some(newer_node) = replica.and_then(|replica| find_newer_replica(&statuses, replica)) {
+            bail!("shard={shard} is unchanged: node={newer_node} has a newer log, so recover from that node");
         }
         operator.send_control(ControlRequest::ForceSoleVoter { node, boot_id, shard }).await?;
         let summary = format!(

@@ -34,7 +34,7 @@ pub enum Command {
     /// Change the number of replicas of every shard
     SetReplicas(administration::SetReplicasArguments),
     /// Assert that a waiting node has its latest disk. A false assertion can lose saved data
-    Vouch(administration::NodeArguments),
+    Vouch(administration::VouchArguments),
     /// Restart a shard that has lost its majority from one node's replica. This can lose saved data
     ForceRecover(administration::ForceRecoverArguments),
     /// Give up the components of shards that cannot be recovered, and keep those of all others

@@ -23,7 +23,7 @@ use crate::{
     output::{OutputOptions, Text, format_list, format_time},
 };
 
-const NODE_STATUS_TIMEOUT: Duration = Duration::from_secs(5);
+pub const NODE_STATUS_TIMEOUT: Duration = Duration::from_secs(5);
 /// A routine handover leaves a shard briefly without a leader, so it is polled for this long.
 const ELECTION_TIMEOUT: Duration = Duration::from_secs(2);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -101,6 +101,15 @@ async fn poll_until_available(
 
 async fn fetch_report(operator: &Operator, node_timeout: Duration) -> Result<ClusterReport> {
     let map = operator.get_cluster_map().await?;
+    Ok(build_report(&map, fetch_node_statuses(operator, &map, node_timeout).await))
+}
+
+/// Omits the nodes that do not answer within `node_timeout`.
+pub async fn fetch_node_statuses(
+    operator: &Operator,
+    map: &ClusterMap,
+    node_timeout: Duration,
+) -> BTreeMap<NodeId, NodeStatus> {
     let fetch_status = async |node| {
         Some((node, timeout(node_timeout, fetch_node_status(operator, node)).await.ok()?.ok()?))
     };
@@ -108,7 +117,7 @@ async fn fetch_report(operator: &Operator, node_timeout: Duration) -> Result<Clu
         .map(fetch_status)
         .buffer_unordered(MAX_CONCURRENT_REQUEST_COUNT)
         .filter_map(std::future::ready);
-    Ok(build_report(&map, statuses.collect().await))
+    statuses.collect().await
 }
 
 pub async fn fetch_node_status(operator: &Operator, node: NodeId) -> Result<NodeStatus> {

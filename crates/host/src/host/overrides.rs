@@ -1,0 +1,133 @@
+//! An operator's overrides of recovery. The response waits for the result of each replica.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use vatwork_replication::OverrideError;
+use vatwork_types::{
+    NodeId, Now, ShardId,
+    control::{ControlRequest, ControlResponse},
+    request::{ReplyAddress, Request, RequestBody, RequestError, Response},
+};
+
+use super::Host;
+use crate::{
+    wire::PeerMessage,
+    worker::{Command, OverrideKind},
+};
+
+#[derive(Default)]
+pub(super) struct Overrides {
+    last_id: u64,
+    pending: BTreeMap<u64, PendingOverride>,
+}
+
+struct PendingOverride {
+    reply_to: ReplyAddress,
+    kind: OverrideKind,
+    unanswered_shards: BTreeSet<ShardId>,
+    changed_shards: BTreeSet<ShardId>,
+    refusals: BTreeMap<ShardId, String>,
+}
+
+impl PendingOverride {
+    fn into_response(mut self) -> Response {
+        if self.kind != OverrideKind::ForceSoleVoter {
+            let (shards, refusals) = (self.changed_shards.into_iter().collect(), self.refusals);
+            return ControlResponse::VouchedShards { shards, refusals }.into();
+        }
+        self.refusals.pop_first().map_or(Response::Done, |(shard, reason)| {
+            let message = format!("shard={shard} is unchanged: {reason}");
+            Response::Refused(RequestError::Conflict { message })
+        })
+    }
+}
+
+impl Host {
+    /// Performs or forwards a request to the process `boot_id` of `node`. Naming the process keeps
+    /// a repeated request from applying to a disk that the operator has not seen.
+    pub(super) fn handle_recovery_request(
+        &mut self,
+        now: Now,
+        node: NodeId,
+        boot_id: u64,
+        request: Request,
+    ) {
+        let error = if node == self.config.node && boot_id == self.config.boot_id {
+            let Err(error) = self.start_override(now, &request) else { return };
+            error
+        } else if node == self.config.node {
+            let message = format!("node={node} has restarted since boot_id={boot_id}");
+            RequestError::Conflict { message }
+        } else if self.map_cache.get_map().nodes.contains_key(&node) {
+            return self.peers.send_message(node, &PeerMessage::NodeRequest(request));
+        } else {
+            RequestError::NotFound { message: format!("node={node} is not in the cluster") }
+        };
+        self.send_response(now, request.reply_to, Response::Refused(error));
+    }
+
+    fn start_override(&mut self, now: Now, request: &Request) -> Result<(), RequestError> {
+        let (node, boot_id) = (self.config.node, self.config.boot_id);
+        let replicas = self.workers.get_summary().replicas;
+        let mut shards = BTreeSet::from_iter(replicas.iter().map(|replica| replica.shard));
+        let (kind, action) = match request.body {
+            RequestBody::Control(ControlRequest::ForceSoleVoter { shard, .. }) => {
+                if !shards.contains(&shard) {
+                    let message = format!("node={node} has no replica of shard={shard}");
+                    return Err(RequestError::NotFound { message });
+                }
+                shards = [shard].into();
+                (OverrideKind::ForceSoleVoter, format!("force the sole voter of shard={shard}"))
+            }
+            _ => {
+                let is_disk_copied = self.config.is_disk_copied;
+                (OverrideKind::VouchForDisk { is_disk_copied }, "vouch for the disk".to_owned())
+            }
+        };
+        let (token, action) =
+            (request.principal.token, format!("{action} on node={node} boot_id={boot_id}"));
+        tracing::warn!(%token, action, "an operator overrode recovery");
+        self.control_client.record_action(now, token, action);
+
+        let (changed_shards, refusals) = match kind {
+            OverrideKind::VouchForDisk { .. } => self.vouch_for_founding(now, &replicas),
+            OverrideKind::ForceSoleVoter => Default::default(),
+        };
+        self.overrides.last_id += 1;
+        let (override_id, reply_to) = (self.overrides.last_id, request.reply_to);
+        for &shard in &shards {
+            self.workers.send_command(now, shard, Command::Override { override_id, shard, kind });
+        }
+        let pending =
+            PendingOverride { reply_to, kind, unanswered_shards: shards, changed_shards, refusals };
+        self.answer_or_store_override(now, override_id, pending);
+        Ok(())
+    }
+
+    pub(super) fn handle_override_result(
+        &mut self,
+        now: Now,
+        override_id: u64,
+        shard: ShardId,
+        result: Result<bool, OverrideError>,
+    ) {
+        let Some(mut pending) = self.overrides.pending.remove(&override_id) else { return };
+        pending.unanswered_shards.remove(&shard);
+        match result {
+            Ok(has_changed) => pending.changed_shards.extend(has_changed.then_some(shard)),
+            Err(error) => {
+                tracing::warn!(%shard, %error, "the replica refused the override");
+                pending.refusals.insert(shard, error.to_string());
+            }
+        }
+        self.answer_or_store_override(now, override_id, pending);
+    }
+
+    fn answer_or_store_override(&mut self, now: Now, override_id: u64, pending: PendingOverride) {
+        if pending.unanswered_shards.is_empty() {
+            self.send_response(now, pending.reply_to, pending.into_response());
+        } else {
+            self.overrides.pending.insert(override_id, pending);
+        }
+    }
+}
