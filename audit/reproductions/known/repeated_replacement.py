@@ -61,6 +61,9 @@ def reproduce():
     cluster.stop_node(survivors[0])
     cluster.start_node(survivors[0])
     time.sleep(5)
+    # A restarted sole voter waits for the lost nodes.
+    print(cluster.run_command("cluster", "vouch", survivors[0], "--accept-data-loss"))
+    time.sleep(3)
     cluster.print_status()
     print(result := cluster.run_command(*command))
     has_timeout = "did not answer" in result.stderr

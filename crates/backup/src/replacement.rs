@@ -17,6 +17,16 @@ pub async fn replace_shards(
     cluster: Cluster<'_>,
     lost_shards: &BTreeSet<ShardId>,
 ) -> Result<BTreeMap<ShardId, LossReport>> {
+    let restore = Restore { cluster, archive: rand::random() };
+    let run_steps = async |step: RestoreStep| -> Result<()> {
+        for &shard in lost_shards {
+            restore.run_step(shard, step.clone()).await.with_context(|| {
+                format!("cannot replace shard={shard}; name only those whose status asks for it")
+            })?;
+        }
+        Ok(())
+    };
+    run_steps(RestoreStep::CheckReplacement).await?;
     let action =
         format!("replace shards={:?}", Vec::from_iter(lost_shards.iter().map(|shard| shard.0)));
     let unix_time_us = UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
@@ -30,13 +40,8 @@ pub async fn replace_shards(
                 plan_replacements(readers, lost_shards, scratch.sorter, unix_time_us)
             })?;
     // The plan is wrong if one of the shards can serve. That one refuses before any stale replica is deleted.
-    let restore = Restore { cluster, archive: rand::random() };
-    for step in [RestoreStep::CheckReplacement, RestoreStep::BeginReplacement] {
-        for &shard in lost_shards {
-            let result = restore.run_step(shard, step.clone()).await;
-            result.with_context(|| format!("cannot replace shard={shard}"))?;
-        }
-    }
+    run_steps(RestoreStep::CheckReplacement).await?;
+    run_steps(RestoreStep::BeginReplacement).await?;
     for (shard, chunks) in chunks {
         for (chunk_index, chunk) in (0..).zip(chunks) {
             restore

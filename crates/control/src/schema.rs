@@ -19,7 +19,7 @@
 //! | `b` | `RestoreProgress` |
 //! | `d`, shard | a `ShardId` that is dedicated in the restored backup |
 //! | `g`, generation | the generation of a restore that this cluster descends from |
-//! | `f`, node | the boot ID of its first process that founded shards |
+//! | `f`, node | the boot ID of its first process that registered |
 //! | `h`, token | `TokenHistory`, also of revoked and backed-up tokens |
 //! | `F` | the number of forced recoveries that the map's version reflects |
 //! | `p` | `true`; absent in version 1, whose replica count the founders limited |

@@ -42,7 +42,10 @@ pub enum ControlAnswer {
 pub enum ControlResult {
     Kernel(ShardId, ControlAnswer),
     /// The answer to [`ControlClient::register_founder`].
-    FirstBootId(u64),
+    Registration {
+        first_boot_id: u64,
+        last_shard: ShardId,
+    },
 }
 
 pub struct ControlClient {
@@ -129,9 +132,9 @@ impl ControlClient {
         }
         let mut pending = self.requests.remove(&request_id)?;
         if let Response::Control(response) = &response
-            && let ControlResponse::FirstBootId(boot_id) = **response
+            && let ControlResponse::Registration { first_boot_id, last_shard } = **response
         {
-            return Some(ControlResult::FirstBootId(boot_id));
+            return Some(ControlResult::Registration { first_boot_id, last_shard });
         }
         let Some(shard) = pending.shard else {
             if let (ControlRequest::RecordActions(batch), Response::Done) =

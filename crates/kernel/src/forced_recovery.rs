@@ -95,6 +95,11 @@ impl Kernel {
         self.forced_recovery.as_ref().is_some_and(|recovery| recovery.conflict.is_some())
     }
 
+    /// Whether the shard has been replaced, and has yet to compare its channels.
+    pub fn is_unverified_replacement(&mut self) -> bool {
+        self.store.get_header().origin == ShardOrigin::UnverifiedReplacement
+    }
+
     fn list_unverified_peers(&self) -> Vec<ShardId> {
         let Some(recovery) = &self.forced_recovery else { return Vec::new() };
         let shards = self.directory.get_shards().difference(&recovery.consistent_peers);
@@ -175,7 +180,7 @@ impl Kernel {
             return conflict.map(|conflict| conflict.to_string());
         }
         // A replacement's channels were computed from those of its peers.
-        if self.store.get_header().origin == ShardOrigin::UnverifiedReplacement {
+        if self.is_unverified_replacement() {
             return None;
         }
         let stored_epoch = self.store.get_header().epoch as u32;
@@ -199,7 +204,7 @@ impl Kernel {
         };
         let mut channel = row.unwrap_or_default();
         channel.next_inbound_sequence += self.deferred.get_segment_count(peer);
-        if self.store.get_header().origin == ShardOrigin::UnverifiedReplacement {
+        if self.is_unverified_replacement() {
             channel.outbox.end = channel.outbox.start;
         }
         channel

@@ -19,7 +19,7 @@ use crate::{
 
 /// How long a node with a current disk waits for a minority of the initial nodes. One that starts
 /// later has to be added as a learner.
-const MINORITY_TIMEOUT: Duration = Duration::from_secs(10);
+pub(crate) const MINORITY_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub(crate) struct Bootstrap {
     shard: ShardId,

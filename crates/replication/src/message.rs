@@ -103,6 +103,13 @@ pub(crate) enum Body {
         transfer: TransferId,
         next_number: Option<u64>,
     },
+
+    /// Asks the process with `boot_id` to create again its lost replica, which is one of the two
+    /// voters of this committed `membership`.
+    VoterInvitation {
+        boot_id: u64,
+        membership: Membership,
+    },
 }
 
 /// What a node knows about a group. The default means nothing.

@@ -132,6 +132,9 @@ impl Slot {
                 }
             }
             Body::Invitation(membership) => self.handle_invitation(environment, sender, membership),
+            Body::VoterInvitation { boot_id, membership } if boot_id == environment.boot_id => {
+                self.recreate_voter(environment, membership)
+            }
             Body::Removal(membership) => self.remove_replica(environment, membership),
             Body::RecoveryAnswer { nonce, boot_id, report } => {
                 if let Some(replica) = self.get_replica_mut() {
@@ -231,6 +234,20 @@ impl Slot {
             let replica = Replica::create(environment, self.shard, member.serial, membership);
             self.state = SlotState::Active(Box::new(replica));
             environment.send_message(self.shard, member.serial, leader, Body::FindLeader);
+        }
+    }
+
+    /// The replica starts as one whose disk was rolled back to an empty log, so it recovers first.
+    fn recreate_voter(&mut self, environment: &mut Environment, membership: Membership) {
+        if let Some(&member) = membership.members.get(&environment.node)
+            && member.role == MemberRole::Voter
+            && self.get_replica().is_none()
+            && member.serial > self.get_serial()
+        {
+            tracing::info!(shard = %self.shard, "creating again a lost voter of a group of two");
+            let mut replica = Replica::create(environment, self.shard, member.serial, membership);
+            replica.start_recovery(environment);
+            self.state = SlotState::Active(Box::new(replica));
         }
     }
 

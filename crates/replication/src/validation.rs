@@ -45,7 +45,9 @@ impl Message {
             Body::Raft(message) => self.sender != Serial::NONE && message.is_valid(self.shard),
             Body::SnapshotChunk(chunk) => self.sender != Serial::NONE && chunk.is_valid(),
             Body::RecoveryAnswer { report, .. } => report.is_valid(),
-            Body::Invitation(membership) | Body::Removal(membership) => membership.is_valid(),
+            Body::Invitation(membership)
+            | Body::Removal(membership)
+            | Body::VoterInvitation { membership, .. } => membership.is_valid(),
             Body::SnapshotRequest { base } => base.is_valid(),
             _ => true,
         }

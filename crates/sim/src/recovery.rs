@@ -105,7 +105,7 @@ impl Simulation {
             }
             if cluster.time >= operator_time {
                 operator_time = cluster.time + OPERATOR_DELAY;
-                is_repairable = !simulation.has_lost_majority() && !simulation.has_lost_founder();
+                is_repairable = !simulation.has_lost_majority();
                 simulation.vouch_for_disks();
                 simulation.add_missing_node();
             }
@@ -126,13 +126,6 @@ impl Simulation {
                 .filter(|status| status.replicas.iter().any(|replica| replica.shard == *shard));
             !voters.is_disjoint(damaged_nodes) && 2 * intact.count() <= voters.len()
         })
-    }
-
-    /// A shard that a restore adds needs each of its founders once, as the initial shards do.
-    fn has_lost_founder(&self) -> bool {
-        let (map, retired_nodes) = (self.workload.cluster.get_map(), &self.faults.retired_nodes);
-        self.workload.is_restoring
-            && map.shards.values().any(|placement| !placement.founders.is_disjoint(retired_nodes))
     }
 
     /// A replica that restarted waits for every other voter, so indefinitely if one was destroyed.

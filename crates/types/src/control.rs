@@ -117,7 +117,7 @@ pub enum ControlRequest {
         boot_id: u64,
         shard: ShardId,
     },
-    /// The process `boot_id` of `node` is about to found initial shards. Returns `FirstBootId`.
+    /// The process `boot_id` of `node` may found shards. Returns `Registration`.
     RegisterFounder {
         node: NodeId,
         boot_id: u64,
@@ -157,8 +157,11 @@ pub enum ControlResponse {
         shards: Vec<ShardId>,
         refusals: BTreeMap<ShardId, String>,
     },
-    /// The first process that registered for the node.
-    FirstBootId(u64),
+    /// The first process that registered for the node, and the last shard ID allocated so far.
+    Registration {
+        first_boot_id: u64,
+        last_shard: ShardId,
+    },
 }
 
 impl From<ControlResponse> for Response {

@@ -75,9 +75,7 @@ impl Controller {
         if placement.replicas.len() < self.map.get_attainable_replica_count() {
             return Err(RequestError::from_overload(Cause::NotReady, 1000));
         }
-        let last_shard =
-            Table::LastShard.get_row(&self.state, &[]).unwrap_or(self.last_initial_shard);
-        let shard = ShardId(last_shard.0 + 1);
+        let shard = ShardId(self.get_last_shard().0 + 1);
         self.map.shards.insert(shard, placement);
         Table::LastShard.put_row(&mut self.state, &[], &shard);
         Table::ShardKeys.put_row(&mut self.state, key.as_bytes(), &shard);
@@ -88,11 +86,15 @@ impl Controller {
         Ok(shard)
     }
 
+    fn get_last_shard(&self) -> ShardId {
+        Table::LastShard.get_row(&self.state, &[]).unwrap_or(self.last_initial_shard)
+    }
+
     pub(super) fn register_founder(&mut self, node: NodeId, boot_id: u64) -> ControlResponse {
         let key = node.0.to_be_bytes();
         let first_boot_id = Table::FirstBootIds.get_row(&self.state, &key).unwrap_or(boot_id);
         Table::FirstBootIds.put_row(&mut self.state, &key, &first_boot_id);
-        ControlResponse::FirstBootId(first_boot_id)
+        ControlResponse::Registration { first_boot_id, last_shard: self.get_last_shard() }
     }
 
     /// Abandons each added shard that cannot form because a founder is down. It holds no state,

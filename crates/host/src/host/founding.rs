@@ -7,7 +7,8 @@
 //!
 //! A process that cannot have lost a replica needs only a majority of the founders. Each
 //! process registers with the control group before it founds an initial shard, so the first one of
-//! a node knows that. For the control group itself, only an operator can. See `journal/founding.md`.
+//! a node knows that, and any process knows it of the shards that are added after it registered.
+//! For the control group itself, only an operator can. See `journal/founding.md`.
 //!
 //! Reinstalled witnesses look new too. So the first founder also needs a one-time permit from an
 //! operator, and the control group's other founders wait for it. A sole founder's witnesses are its
@@ -37,13 +38,15 @@ pub(super) const PERMIT_WAIT_MESSAGE: &str = "waiting for a node of the existing
     cluster has never run, run `vatwork node bootstrap` on this machine and restart the node";
 
 /// What this process knows about the replicas of its node's earlier processes.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
 enum Registration {
     #[default]
     NotRequested,
     Requested,
-    LaterProcess,
-    FirstProcess,
+    Answered {
+        is_first_process: bool,
+        last_shard: ShardId,
+    },
 }
 
 #[derive(Default)]
@@ -78,6 +81,11 @@ impl Founding {
 impl Host {
     pub(super) fn found_groups(&mut self, now: Now) {
         let (config, map, founding) = (&self.config, self.map_cache.get_map(), &mut self.founding);
+        if map.version > INITIAL_MAP_VERSION && founding.registration == Registration::NotRequested
+        {
+            founding.registration = Registration::Requested;
+            self.control_client.register_founder(config.boot_id);
+        }
         for (&shard, placement) in &map.shards {
             let is_new = match shard {
                 ShardId::CONTROL => {
@@ -92,24 +100,30 @@ impl Host {
             if !is_new || may_be_lost || !placement.founders.contains(&config.node) {
                 continue;
             }
-            let needs_registration = is_initial && shard != ShardId::CONTROL;
-            if !needs_registration || founding.registration > Registration::Requested {
-                let is_disk_current = founding.is_disk_vouched_for
-                    || (needs_registration && founding.registration == Registration::FirstProcess);
-                let command = Command::BootstrapGroup { shard, is_disk_current };
-                self.workers.send_command(now, shard, command);
-            } else if founding.registration == Registration::NotRequested {
-                founding.registration = Registration::Requested;
-                self.control_client.register_founder(config.boot_id);
-            }
+            let is_disk_current = match founding.registration {
+                _ if shard == ShardId::CONTROL => false,
+                Registration::Answered { is_first_process, last_shard } => {
+                    shard > last_shard || (is_initial && is_first_process)
+                }
+                _ if is_initial => continue,
+                _ => false,
+            } || founding.is_disk_vouched_for;
+            self.workers.send_command(
+                now,
+                shard,
+                Command::BootstrapGroup { shard, is_disk_current },
+            );
         }
     }
 
-    pub(super) fn handle_registration(&mut self, now: Now, first_boot_id: u64) {
-        self.founding.registration = match first_boot_id == self.config.boot_id {
-            true => Registration::FirstProcess,
-            false => Registration::LaterProcess,
-        };
+    pub(super) fn handle_registration(
+        &mut self,
+        now: Now,
+        first_boot_id: u64,
+        last_shard: ShardId,
+    ) {
+        let is_first_process = first_boot_id == self.config.boot_id;
+        self.founding.registration = Registration::Answered { is_first_process, last_shard };
         self.found_groups(now);
     }
 

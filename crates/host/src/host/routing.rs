@@ -219,7 +219,9 @@ impl Host {
                 Some(ControlResult::Kernel(shard, answer)) => {
                     self.workers.send_command(now, shard, Command::DeliverAnswer { shard, answer })
                 }
-                Some(ControlResult::FirstBootId(boot_id)) => self.handle_registration(now, boot_id),
+                Some(ControlResult::Registration { first_boot_id, last_shard }) => {
+                    self.handle_registration(now, first_boot_id, last_shard)
+                }
                 None => {}
             }
         }

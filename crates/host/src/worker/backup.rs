@@ -117,9 +117,12 @@ impl Worker {
     ) {
         let mut loader = ShardLoader::new(self.create_native_reader(shard));
         let leader = self.leaders.get_mut(&shard).expect("the caller found the leader");
-        let Machine::Kernel(kernel) = leader.get_machine() else { return };
+        let Machine::Kernel(kernel) = leader.get_machine_mut() else { return };
         loader.is_replaceable = kernel.needs_replacement();
-        let is_undecided = !loader.is_replaceable && kernel.describe_forced_recovery().is_some();
+        // A finished replacement may be waiting for a shard whose own replacement is unfinished.
+        let is_undecided = !loader.is_replaceable
+            && !kernel.is_unverified_replacement()
+            && kernel.describe_forced_recovery().is_some();
         let result = loader
             .run_step(archive, step)
             .map_err(|error| if is_undecided { OVERLOADED } else { error });

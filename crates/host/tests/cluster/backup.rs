@@ -65,6 +65,20 @@ fn a_shard_that_a_restore_adds_keeps_its_id_while_a_founder_is_down() {
 }
 
 #[test]
+fn a_shard_that_a_restore_adds_forms_without_a_destroyed_founder() {
+    let mut cluster = start_cluster(3);
+    cluster.kill_node(NodeId(2));
+    cluster.start_node(NodeId(2));
+    cluster.run_for(Duration::from_secs(5));
+    let begin = create_begin_request(1, FormatVersion::CURRENT);
+    cluster.execute_request(NodeId(1), OPERATOR, RequestBody::Backup(ShardId::CONTROL, begin));
+    cluster.crash_node(NodeId(3));
+    let request = ControlRequest::AddShard { key: "restore".into(), is_dedicated: false };
+    let request_id = cluster.submit_request(NodeId(1), OPERATOR, RequestBody::Control(request));
+    assert_eq!(cluster.wait_for_response(request_id).0, ControlResponse::Shard(ShardId(4)).into());
+}
+
+#[test]
 fn a_leader_without_a_majority_refuses_no_step_of_a_restore() {
     let mut cluster = start_cluster(3);
     let leader = cluster.get_leader(ShardId(1)).unwrap();

@@ -12,6 +12,7 @@ use vatwork_types::{MonotonicTime, NodeId};
 use super::Replica;
 use crate::{
     Event,
+    bootstrap::MINORITY_TIMEOUT,
     environment::Environment,
     membership::{Address, Position},
     message::Body,
@@ -44,6 +45,8 @@ pub(super) struct Election {
     leaderless_term_count: u64,
     /// The other initial voters that are known to be durable or lost. Used in term 0 only.
     settled_voters: BTreeSet<Address>,
+    /// When the first election stops waiting for the other voters.
+    minority_deadline: Option<MonotonicTime>,
 }
 
 impl Election {
@@ -158,11 +161,13 @@ impl Replica {
 
     /// The first election waits until every voter that confirmed the bootstrap has answered a
     /// pre-vote, which it does once its record is durable. One that crashed before that can then
-    /// still bootstrap again.
-    pub(super) fn admit_vote_response(&mut self, voter: Address) -> bool {
+    /// still bootstrap again. A voter that stays silent for [`MINORITY_TIMEOUT`] is not awaited.
+    pub(super) fn admit_vote_response(&mut self, now: MonotonicTime, voter: Address) -> bool {
         if self.raft.term == 0 {
             self.election.settled_voters.insert(voter);
-            return self.election.settled_voters.len() + 1 >= self.membership.members.len();
+            let deadline = *self.election.minority_deadline.get_or_insert(now + MINORITY_TIMEOUT);
+            return deadline <= now
+                || self.election.settled_voters.len() + 1 >= self.membership.members.len();
         }
         // raft-rs requires a new leader's log to be durable.
         self.is_log_durable()

@@ -170,7 +170,7 @@ impl Replica {
                 self.admit_vote_request(environment, sender, message.term, kind)
                     && self.recovery.permits_vote(last_position)
             }
-            RaftBody::VoteResponse { .. } => self.admit_vote_response(sender),
+            RaftBody::VoteResponse { .. } => self.admit_vote_response(environment.now, sender),
             RaftBody::TimeoutNow => self.can_campaign(),
         };
         if is_admitted {

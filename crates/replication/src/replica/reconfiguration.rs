@@ -1,5 +1,7 @@
 //! A leader's tracking of failed members, and its execution of the planner's steps.
 
+use std::collections::BTreeSet;
+
 use vatwork_storage::EntryKind;
 use vatwork_types::MonotonicTime;
 
@@ -82,6 +84,10 @@ impl Replica {
         was_removed: bool,
     ) {
         self.observe_absent_peer(environment, address);
+        if !was_removed && self.has_every_commit_of(address) {
+            let body = Body::VoterInvitation { boot_id, membership: self.membership.clone() };
+            self.send_message(environment, address, body);
+        }
         let Some(follower) = self.leadership.followers.get_mut(&address) else { return };
         let member = self.membership.get_member(address);
         if !was_removed && member.is_some_and(|member| member.boot_id == Some(boot_id)) {
@@ -90,6 +96,18 @@ impl Replica {
             follower.fault = Some(Fault::Lost { boot_id });
             self.pause_follower(address);
         }
+    }
+
+    /// Whether this intact replica and `voter` are the only voters. No entry then commits without
+    /// this replica, including one that would replace `voter`.
+    fn has_every_commit_of(&self, voter: Address) -> bool {
+        let voters = BTreeSet::from([self.address, voter]);
+        self.get_term() > 0
+            && self.has_state
+            && self.recovery.permits_vote(self.get_last_position())
+            && [&self.membership, self.find_newest_membership(u64::MAX)]
+                .iter()
+                .all(|membership| membership.iter_voters().eq(voters.iter().copied()))
     }
 
     /// Whether the target is recorded, the members are exactly its voters, and none is faulty. This

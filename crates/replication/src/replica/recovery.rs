@@ -142,7 +142,7 @@ impl Recovery {
 }
 
 impl Replica {
-    pub(super) fn start_recovery(&mut self, environment: &mut Environment) {
+    pub fn start_recovery(&mut self, environment: &mut Environment) {
         self.recovery.is_recovering = true;
         self.recovery.is_log_incomplete =
             is_log_incomplete(&**environment.log.get_store(), self.shard);

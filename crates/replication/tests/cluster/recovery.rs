@@ -162,6 +162,35 @@ fn group_with_a_quorum_replaces_a_replica_that_cannot_recover() {
 }
 
 #[test]
+fn group_that_has_demoted_a_dead_voter_survives_the_loss_of_either_other_disk() {
+    for wiped_node in [NODE_1, NODE_2] {
+        let mut cluster = Cluster::start(4, 3);
+        cluster.crash_node(NODE_3);
+        cluster.crash_node(NODE_4);
+        cluster.set_target_nodes(SHARD, create_node_set([1, 2, 4]));
+        cluster.wait_until(|cluster| cluster.get_status(NODE_1).voters.len() == 2);
+        cluster.commit_writes(1000);
+        cluster.crash_node(wiped_node);
+        cluster.replace_disk(wiped_node, Disk::default());
+        cluster.start_node(wiped_node);
+        cluster.commit_writes(10);
+        cluster.start_all_nodes();
+        cluster.wait_until_converged();
+    }
+}
+
+#[test]
+fn first_election_stops_waiting_for_a_voter_whose_disk_stalls() {
+    let mut cluster = Cluster::new(1, 3, create_small_config());
+    cluster.add_group(SHARD, create_node_set(1..=3));
+    cluster.start_all_nodes();
+    cluster.get_node(NODE_3).is_disk_stalled = true;
+    cluster.commit_writes(10);
+    cluster.get_node(NODE_3).is_disk_stalled = false;
+    cluster.wait_until_converged();
+}
+
+#[test]
 fn vouching_for_a_disk_ends_the_wait_for_a_dead_voter() {
     let mut cluster = Cluster::start(4, 3);
     cluster.commit_writes(10);
