@@ -11,6 +11,7 @@ mod monitoring;
 mod peer;
 mod process;
 mod restart;
+mod signals;
 mod startup;
 mod store;
 mod threads;

@@ -15,6 +15,8 @@ use std::{
 
 use vatwork_storage::rocks::{exit_immediately, set_damage_handler};
 
+use crate::signals::is_shutdown_requested;
+
 /// Both variables pass state from one run to the next, and are not settings.
 const RESTART_COUNT_VARIABLE: &str = "VATWORK_INTERNAL_RESTART_COUNT";
 const DETACHED_VARIABLE: &str = "VATWORK_INTERNAL_IS_DETACHED";
@@ -47,8 +49,12 @@ pub(crate) fn restart_on_damage() {
     set_damage_handler(restart_process);
 }
 
-/// Keeps the process ID and the standard streams. Returns only if it cannot restart.
+/// Keeps the process ID and the standard streams. Returns only if it cannot restart, or if a
+/// shutdown has been requested.
 pub(crate) fn restart_process() {
+    if is_shutdown_requested() {
+        return;
+    }
     let restart_count = env::var(RESTART_COUNT_VARIABLE).ok().and_then(|text| text.parse().ok());
     let restart_count = restart_count.filter(|_| START_TIME.elapsed() < STABLE_UPTIME).unwrap_or(0);
     if restart_count >= MAX_RESTART_COUNT {

@@ -2,11 +2,8 @@
 
 use std::sync::Arc;
 
-use anyhow::{Context, Result, bail};
-use tokio::{
-    net::TcpListener,
-    signal::unix::{SignalKind, signal},
-};
+use anyhow::{Context, Result, ensure};
+use tokio::net::TcpListener;
 use vatwork_engine::CodeCache;
 use vatwork_gateway::Gateway;
 use vatwork_host::BuildFormats;
@@ -26,10 +23,11 @@ use crate::{
     peer::{Authenticator, PeerLinks},
     process::{DirectoryLock, compute_connection_limits, raise_file_limit},
     restart::{restart_on_damage, restart_process},
+    signals::{forward_signals, is_shutdown_requested},
     store::Scrubber,
     threads::{
         disk_monitor::start_disk_monitor,
-        event::{Event, EventSender, create_event_queue},
+        event::{Event, create_event_queue},
         event_loop::EventLoop,
         gateway::GatewayThread,
     },
@@ -64,7 +62,10 @@ pub fn run_node(config: &NodeConfig, formats: BuildFormats) -> Result<()> {
     }
     if has_repair_started {
         restart_process();
-        bail!("the store is repaired, but the node could not restart itself");
+        ensure!(
+            is_shutdown_requested(),
+            "the store is repaired, but the node could not restart itself"
+        );
     }
     tracing::info!("node stopped");
     Ok(())
@@ -168,19 +169,4 @@ async fn bind_listener(key: &str, address: &Address) -> Result<TcpListener> {
     TcpListener::bind(address.as_str())
         .await
         .with_context(|| format!("cannot bind {key}={address}"))
-}
-
-fn forward_signals(events: EventSender) -> Result<()> {
-    // With a handler, exceeding the file size limit is a write error, as a full disk is.
-    drop(signal(SignalKind::from_raw(rustix::process::Signal::XFSZ.as_raw()))?);
-    let mut termination = signal(SignalKind::terminate())?;
-    let mut interruption = signal(SignalKind::interrupt())?;
-    tokio::spawn(async move {
-        tokio::select! {
-            _ = termination.recv() => {}
-            _ = interruption.recv() => {}
-        }
-        events.send(Event::ShutdownRequested);
-    });
-    Ok(())
 }
