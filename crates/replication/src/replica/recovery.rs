@@ -4,7 +4,7 @@
 //! recorded it, so the replica neither votes nor acknowledges until every member that could have
 //! led has reported its term and last log position. It then treats the highest term as voted in,
 //! and votes only for a log at least as recent as the best reported. `tests/recovery_model` checks
-//! this rule, and has counterexamples for seven weaker ones.
+//! this rule, and has counterexamples for nine weaker ones.
 //!
 //! A sole voter has nobody to ask, so it asks the nodes that its host names as possible members.
 //!

@@ -3,6 +3,7 @@
 //! The ignored tests take minutes and gigabytes each. `make model-check` runs them.
 
 mod consensus;
+mod founding;
 mod model;
 mod recovery;
 mod state;
@@ -38,6 +39,8 @@ const TWO_OF_FIVE_ROLLED_BACK: RecoveryModel =
     RecoveryModel { max_rollbacks: 2, max_concurrent_rollbacks: 2, ..FIVE_VOTERS };
 const CHANGING_MEMBERSHIP: RecoveryModel =
     RecoveryModel { max_log_length: 2, max_membership_changes: 2, ..THREE_VOTERS };
+const GROWING_SOLE_VOTER: RecoveryModel =
+    RecoveryModel { voter_count: 1, max_log_length: 3, ..CHANGING_MEMBERSHIP };
 
 /// Prints the number of states explored, and any counterexample to one of `properties`.
 fn has_counterexample(model: RecoveryModel, properties: &[&'static str]) -> bool {
@@ -102,6 +105,19 @@ fn rollback_is_safe_while_a_voter_is_removed() {
 #[test]
 fn rollback_is_safe_while_a_voter_is_added() {
     assert!(is_safe(RecoveryModel { voter_count: 2, ..CHANGING_MEMBERSHIP }));
+}
+
+#[test]
+fn rollback_is_safe_after_a_sole_voter_has_grown() {
+    assert!(is_safe(GROWING_SOLE_VOTER));
+}
+
+#[test]
+fn sole_voter_that_queries_fewer_than_all_nodes_loses_a_commit() {
+    for rule in [Rule::TrustSoleVoter, Rule::QueryOnePeerAsSoleVoter] {
+        let model = RecoveryModel { rule, ..GROWING_SOLE_VOTER };
+        assert!(has_counterexample(model, &[CONSISTENT_COMMITS]), "rule={rule:?}");
+    }
 }
 
 #[test]

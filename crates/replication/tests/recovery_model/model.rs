@@ -118,6 +118,18 @@ impl RecoveryModel {
         }
     }
 
+    /// A group that began with one voter tolerates no rollback until a second holds every commit.
+    fn has_grown(&self, group: &Group) -> bool {
+        let Some(membership) = group.committed_log.iter().rev().find_map(|entry| entry.membership)
+        else {
+            return self.voter_count > 1;
+        };
+        let holders = group.replicas.iter().enumerate().filter(|&(index, replica)| {
+            membership.voters.contains(index) && replica.log.starts_with(&group.committed_log)
+        });
+        self.voter_count > 1 || holders.count() > 1
+    }
+
     fn list_faults(&self, group: &Group, replica: usize, actions: &mut Vec<Action>) {
         let state = &group.replicas[replica];
         if group.restart_count < self.max_restarts {
@@ -139,6 +151,7 @@ impl RecoveryModel {
             .filter(|&(index, other)| index != replica && other.was_rolled_back);
         if group.rollback_count < self.max_rollbacks
             && failed_replicas.count() < self.max_concurrent_rollbacks
+            && self.has_grown(group)
         {
             let logs = [(false, 0..=state.log.len()), (true, 1..=state.overwritten_log.len())];
             for (restores_overwritten_log, lengths) in logs {

@@ -16,6 +16,10 @@ pub enum Rule {
     SkipDemotedVoter,
     SkipCommittedMembership,
     QueryOnce,
+    /// A sole voter queries no other replica.
+    TrustSoleVoter,
+    /// A sole voter needs an answer from only one other replica.
+    QueryOnePeerAsSoleVoter,
 }
 
 impl RecoveryModel {
@@ -38,6 +42,12 @@ impl RecoveryModel {
         if self.rule != Rule::PlainRaft {
             replica.is_recovering = true;
             self.start_query(&mut replica, index);
+        }
+        if self.rule == Rule::TrustSoleVoter
+            && self.get_membership(&replica, usize::MAX).1.voters
+                == ReplicaSet::default().with(index)
+        {
+            (replica.is_recovering, replica.query) = (false, None);
         }
         for query in group.replicas.iter_mut().filter_map(|other| other.query.as_mut()) {
             if self.rule != Rule::QueryOnce && !query.responders.contains(index) {
@@ -69,6 +79,8 @@ impl RecoveryModel {
         let (newest, committed) = (query.newest_membership.1, query.committed_membership.1);
         let voters = newest.voters.union(committed.voters);
         match self.rule {
+            Rule::QueryOnePeerAsSoleVoter if voters.len() == 1 => query.responders,
+            _ if voters.len() == 1 => ReplicaSet::from_count(self.replica_count),
             Rule::SkipDemotedVoter => voters,
             Rule::SkipCommittedMembership => newest.voters.union(newest.demoted),
             _ => voters.union(newest.demoted).union(committed.demoted),
