@@ -50,5 +50,10 @@ pub const IMPORT_MODULE: &str = "vatwork_v1";
 /// first event in a new generation. It is optional.
 pub const RESTORE_HANDLER: &str = "vatwork:on_restore";
 
+/// The name of the handler that repeats a call after an upgrade. If it watches one promise, and its context
+/// holds the durable resolver of a promise that the component created, it gets only `Upgraded` rejections.
+/// The kernel passes any other outcome to that resolver.
+pub const RETRY_HANDLER: &str = "vatwork.retry_on_upgrade";
+
 /// Number of a component's version: 1 after spawn, plus 1 for each committed upgrade.
 pub type Incarnation = u32;

@@ -15,7 +15,7 @@ use crate::{
 };
 
 pub(crate) static RETRY_HANDLER: HandlerEntry = HandlerEntry {
-    name: "vatwork.retry_on_upgrade",
+    name: vatwork_abi::RETRY_HANDLER,
     context: RecordType::of::<Attempt>(),
     describe_outcomes: crate::Outcome::<AnyValue>::describe_outcomes,
     has_receiver: false,

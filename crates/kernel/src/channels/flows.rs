@@ -134,7 +134,11 @@ impl Kernel {
         let sender = self.channels.producer;
         let flow = match &item {
             Item::Message(message) | Item::Spawn(message, _) => Flow::from_message(peer, message),
-            Item::Settle(..) => Flow { sender, peer, destination: Destination::Subscribers },
+            Item::Settle(..) => Flow {
+                sender: self.obtain_decider_id(),
+                peer,
+                destination: Destination::Subscribers,
+            },
             Item::Rejections(_) => Flow { sender, peer, destination: Destination::Rejections },
             Item::Decrement(_) => Flow { sender, peer, destination: Destination::Decrements },
             // These are small, and their number is proportional to work that is scheduled.
@@ -145,7 +149,7 @@ impl Kernel {
 
     /// Like [`Self::send_item`], for an outcome whose promise has its record in another shard.
     pub(crate) fn send_result(&mut self, resolver: Resolver, outcome: Outcome<Identity>) {
-        let flow = Flow::from_result(self.channels.producer, resolver, &outcome);
+        let flow = Flow::from_result(self.obtain_decider_id(), resolver, &outcome);
         self.send_flow_item(flow, Item::Settle(resolver.promise, outcome));
     }
 
@@ -201,9 +205,11 @@ impl Kernel {
         let byte_count = get_item_bytes(item).saturating_sub(body_bytes);
         let capacity = (kind, kind.get_capacity_bytes(self.config.flow_credit_bytes));
         self.channels.get_link_mut(flow.peer).reserve_bytes(capacity, share, byte_count);
-        // Outcomes for proxies only have to enter the channel ahead of a proof for the same shard.
-        let precedes_proof =
-            !matches!(flow.destination, Destination::Subscribers | Destination::Decrements);
+        if let Item::Settle(..) = item {
+            let sequence = self.get_channel_mut(flow.peer).outbox.end;
+            self.record_sent_outcome(flow.sender, flow.peer, sequence);
+        }
+        let precedes_proof = flow.destination != Destination::Decrements;
         self.append_item(flow.peer, item, precedes_proof.then_some(flow.sender));
         if let Some(message) = item.get_message() {
             self.await_remote_charge(flow.peer, message);

@@ -49,6 +49,8 @@ pub enum Item {
     Rejections(Box<RejectionPage>),
     /// Requests a `Charge` of -1 for a session of the sender, which follows those for earlier items.
     ChargeFence(HolderId),
+    /// The [decider](crate::promises::propagation) of the segment's later `Settle` items.
+    Decider(HolderId),
 }
 
 impl Item {
@@ -68,6 +70,7 @@ impl Item {
                 | Self::Probe(..)
                 | Self::CycleSearch(_)
                 | Self::ReleaseBody(_)
+                | Self::Decider(_)
         )
     }
 
@@ -128,6 +131,8 @@ pub struct Frame<P> {
     /// The sequence numbers of the sender's epoch, and of its `Channel::peer_epoch`.
     pub sender_epoch: u32,
     pub receiver_epoch: u32,
+    /// The receiver's deciders whose acknowledged outcomes have yet to reach all of their waiters.
+    pub propagating_deciders: Vec<HolderId>,
     pub signals: Signals,
     /// The sequence number of `segments[0]`.
     pub first_sequence: u64,

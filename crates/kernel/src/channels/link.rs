@@ -58,6 +58,8 @@ struct OpenSegment {
     deferrable_item_count: u64,
     /// What a frame adds to `payload`.
     chunk_bytes: usize,
+    /// What its last [`Item::Decider`] names. Those items are not counted in `summary`.
+    decider: Option<HolderId>,
 }
 
 #[derive(Default)]
@@ -148,9 +150,14 @@ impl Link {
 
     /// Returns the size of the item's encoding. A termination proof of `sender` waits for the item.
     pub fn append_item(&mut self, item: &Item, sender: Option<HolderId>) -> usize {
-        let OpenSegment { payload, summary, deferrable_item_count, chunk_bytes } =
+        let OpenSegment { payload, summary, deferrable_item_count, chunk_bytes, decider } =
             &mut self.open_segment;
         let previous_length = payload.len();
+        if let (Item::Settle(..), Some(sender)) = (item, sender)
+            && decider.replace(sender).unwrap_or(HolderId::KERNEL) != sender
+        {
+            encode_into(&Item::Decider(sender), payload);
+        }
         encode_into(item, payload);
         summary.item_count += 1;
         summary.targets.extend(item.get_message().map(|message| message.target).filter(is_counted));
@@ -164,7 +171,7 @@ impl Link {
     }
 
     pub fn is_open_segment_full(&self) -> bool {
-        let OpenSegment { payload, summary, deferrable_item_count, chunk_bytes } =
+        let OpenSegment { payload, summary, deferrable_item_count, chunk_bytes, .. } =
             &self.open_segment;
         payload.len() + chunk_bytes >= MAX_SEGMENT_BYTES
             || *deferrable_item_count >= MAX_DEFERRABLE_SEGMENT_LENGTH

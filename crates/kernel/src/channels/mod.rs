@@ -127,6 +127,12 @@ impl Channels {
             .collect()
     }
 
+    pub fn is_unacknowledged(&self, peer: ShardId, sequence: u64) -> bool {
+        self.links
+            .get(&peer)
+            .is_some_and(|link| link.get_unacknowledged_range().contains(&sequence))
+    }
+
     pub fn schedule_urgent_frame(&mut self, peer: ShardId) {
         self.urgent_peers.insert(peer);
     }
@@ -279,6 +285,7 @@ impl Kernel {
             next_inbound_sequence,
             sender_epoch: self.names.get_epoch() as u32,
             receiver_epoch: peer_epoch,
+            propagating_deciders: self.collect_propagating_deciders(peer),
             signals,
             first_sequence,
             segments,
@@ -298,6 +305,9 @@ impl Kernel {
             let segment = self.store.remove(SegmentKey(peer, sequence)).expect("outbox is dense");
             item_count += segment.summary.item_count;
             self.release_segment_targets(&segment.summary.targets);
+            for sender in segment.summary.senders {
+                self.report_propagation_progress(sender);
+            }
             segment.summary.charges.into_iter().for_each(|charge| self.remove_charge(charge));
         }
         let channel = self.get_channel_mut(peer);

@@ -10,7 +10,7 @@ use crate::{
     Kernel,
     channels::frame::{Frame, Item, decode_items},
     identity::{HolderId, Sender},
-    storage::rows::Garbage,
+    storage::{rows::Garbage, schema::ChannelKey},
 };
 
 impl Kernel {
@@ -24,6 +24,10 @@ impl Kernel {
         }
         self.channels.set_producer(HolderId::KERNEL);
         self.receive_acknowledgement(peer, frame.next_inbound_sequence);
+        let channel = self.store.get(ChannelKey(peer));
+        if channel.is_some_and(|channel| frame.next_inbound_sequence >= channel.outbox.start) {
+            self.receive_propagating_deciders(peer, frame.propagating_deciders);
+        }
         if frame.signals.has_deferred_segments {
             self.channels.get_link_mut(peer).record_progress();
         }
@@ -101,18 +105,21 @@ impl Kernel {
             false => self.channels.schedule_lazy_frame(peer, self.now.monotonic),
         }
         self.channels.set_producer(HolderId::KERNEL);
+        let mut decider = HolderId::KERNEL;
         for item in items {
             match task_owner.filter(|_| item.get_message().is_some()) {
                 Some(owner) => {
-                    self.bypass_inbox(owner, |kernel| kernel.receive_item(peer, item));
+                    self.bypass_inbox(owner, |kernel| {
+                        kernel.receive_item(peer, item, &mut decider)
+                    });
                     task_owner.take_if(|_| !self.has_step_budget());
                 }
-                None => self.receive_item(peer, item),
+                None => self.receive_item(peer, item, &mut decider),
             }
         }
     }
 
-    fn receive_item(&mut self, peer: ShardId, item: Item) {
+    fn receive_item(&mut self, peer: ShardId, item: Item, decider: &mut HolderId) {
         if let Err(cause) = self.validate_item(peer, &item) {
             return self.refuse_item(peer, item, cause);
         }
@@ -129,7 +136,11 @@ impl Kernel {
             }
             Item::Chunk(chunk) => self.receive_chunk(peer, chunk),
             Item::ReleaseBody(body) => self.receive_body_release(peer, body),
-            Item::Settle(promise, outcome) => self.settle_promise(promise, outcome),
+            Item::Decider(holder) => *decider = holder,
+            Item::Settle(promise, outcome) => {
+                let decider = Sender { shard: peer, holder: *decider };
+                self.run_for_decider(decider, |kernel| kernel.settle_promise(promise, outcome));
+            }
             Item::Rejections(page) => self.apply_rejection_page(*page),
             Item::Subscribe(promise) => self.handle_subscribe(peer, promise),
             Item::Decrement(identity) => {

@@ -32,7 +32,14 @@ pub fn wrap_rejection(text: &str, cause: Rejection<Identity>) -> Rejection<Ident
 
 impl Kernel {
     /// Takes over the counts of the message's target and arguments.
-    pub(crate) fn send_message(&mut self, mut message: Box<Message>) {
+    pub(crate) fn send_message(&mut self, message: Box<Message>) {
+        if let Some(message) = self.queue_behind_backlog(message) {
+            self.route_message(message);
+        }
+    }
+
+    /// Like [`Self::send_message`], for a message that no other one of its sender has to precede.
+    pub(crate) fn route_message(&mut self, mut message: Box<Message>) {
         self.inline_service_arguments(&mut message);
         let shard = match message.target {
             Identity::Promise(promise) => return self.pipeline_message(promise, message),

@@ -32,7 +32,7 @@ use crate::{
         modules::Modules, restore_hooks::RestoreHookScan, spawn::ShardDirectory, sweeper::Sweeper,
     },
     names::NameAllocator,
-    promises::settlements::Settlements,
+    promises::{forwarding::Forwarding, propagation::Propagations, settlements::Settlements},
     quota::disk_limits::DiskLimits,
     scheduler::{GarbageQueue, Scheduler, Task, TaskKind, WorkClass},
     session::Sessions,
@@ -65,8 +65,10 @@ pub struct Kernel {
     pub(crate) disk_limits: DiskLimits,
     pub(crate) executions: Executions,
     pub(crate) forced_recovery: Option<ForcedRecovery>,
+    pub(crate) forwarding: Forwarding,
     pub(crate) ingress: Ingress,
     pub(crate) modules: Modules,
+    pub(crate) propagations: Propagations,
     pub(crate) restore_hook_scan: RestoreHookScan,
     pub(crate) scheduler: Scheduler,
     pub(crate) sessions: Sessions,
@@ -141,8 +143,10 @@ impl Kernel {
             directory: ShardDirectory::new(seed),
             disk_limits: DiskLimits::default(),
             executions: Executions::default(),
+            forwarding: Forwarding::default(),
             ingress: Ingress::default(),
             modules: Modules::default(),
+            propagations: Propagations::default(),
             restore_hook_scan: RestoreHookScan::default(),
             scheduler: Scheduler::default(),
             sessions: Sessions::default(),
@@ -171,6 +175,7 @@ impl Kernel {
         self.store.load_table::<ChargeKey>();
         self.load_lanes();
         self.load_channels();
+        self.load_propagations();
         self.load_settlements();
         self.update_alarm_task();
         self.load_sweeps();

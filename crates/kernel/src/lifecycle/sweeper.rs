@@ -96,7 +96,13 @@ impl Kernel {
 
     /// Makes the waiting jobs check their conditions again.
     pub(crate) fn resume_waiting_sweeps(&mut self) {
-        for holder in std::mem::take(&mut self.sweeper.waiting_holders) {
+        while let Some(&holder) = self.sweeper.waiting_holders.first() {
+            self.resume_waiting_sweep(holder);
+        }
+    }
+
+    pub(crate) fn resume_waiting_sweep(&mut self, holder: HolderId) {
+        if self.sweeper.waiting_holders.remove(&holder) {
             let key = self.sweeper.iter_job_keys(holder).next();
             key.into_iter().for_each(|key| self.wake_task(get_sweep_task(&key)));
         }
@@ -264,8 +270,8 @@ impl Kernel {
     }
 
     fn check_final_messages(&mut self, component: HolderId, job: &mut Sweep) -> TaskState {
-        let is_waiting = self.has_queued_results(component)
-            || self.await_final_messages(component, job) == AcknowledgementStatus::Awaited;
+        let is_waiting =
+            self.await_final_messages(component, job) == AcknowledgementStatus::Awaited;
         self.sweeper.waiting_holders.extend(is_waiting.then_some(component));
         TaskState::from_readiness(!is_waiting)
     }

@@ -1,5 +1,6 @@
 //! Ends a component. Its proof exists only once everything that it sent is saved in the receiving
-//! shards; until then its monitors stay pending and its inbox is held.
+//! shards, and its results have [reached their waiters](crate::promises::propagation).
+//! Until then its monitors stay pending and its inbox is held.
 //!
 //! The proof does not wait for messages whose target promise is unresolved, because that promise
 //! may never settle. Such a message is refused when it does, so that none follows the proof.
@@ -12,6 +13,7 @@ use crate::{
     delivery::routing::create_failure,
     identity::{HolderId, Identity, PromiseId, Sender},
     lifecycle::sweeper::WHOLE_HOLDER,
+    promises::propagation::UNKNOWN_DECIDER,
     storage::{
         rows::{Status, Sweep, SweepPhase},
         schema::{StampsKey, SweepKey},
@@ -35,12 +37,21 @@ impl Kernel {
         self.sweep_holder(component);
     }
 
-    /// Issues the proof if every peer has acknowledged the component's messages.
+    /// Issues the proof if every peer has acknowledged the component's messages and passed on its results.
     pub(super) fn await_final_messages(
         &mut self,
         component: HolderId,
         job: &mut Sweep,
     ) -> AcknowledgementStatus {
+        let sender = Sender { shard: self.shard, holder: component };
+        if self.forwarding.get_first_promise(sender).is_some()
+            || self.settlements.has_groups(component)
+            || self.settlements.has_groups(UNKNOWN_DECIDER)
+            || self.propagations.is_reported(component)
+        {
+            job.unacknowledged.clear();
+            return AcknowledgementStatus::Awaited;
+        }
         if let Some(peer) = self.find_backlogged_peer(component) {
             job.unacknowledged = vec![(peer, UNKNOWN_END)];
             return AcknowledgementStatus::Awaited;

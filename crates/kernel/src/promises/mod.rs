@@ -5,6 +5,9 @@
 //! messages that were sent to it before it notifies any subscriber.
 
 pub mod cycles;
+pub mod forwarding;
+pub mod propagation;
+mod retried_calls;
 pub mod settlements;
 pub mod value_cycles;
 pub mod watchers;
@@ -14,17 +17,17 @@ use vatwork_types::{ComponentId, ShardId};
 
 use crate::{
     Kernel,
-    channels::{Sink, frame::Item},
+    channels::frame::Item,
     delivery::routing::{create_failure, wrap_rejection},
     identity::{
         HolderId, Identity, Message, PromiseId, Resolver, ResolverRole, RetryChain,
         iter_outcome_slots,
     },
-    quota::{get_follower_charge, get_message_charge},
+    quota::get_follower_charge,
     references::{bodies::iter_outcome_bodies, is_counted},
     storage::{
         rows::{Garbage, Promise, Status, Subscriber, Subscription, adjust_count, push_index},
-        schema::{PipelinedKey, PromiseKey, SubscriberKey},
+        schema::{PromiseKey, SubscriberKey},
     },
 };
 
@@ -118,18 +121,16 @@ impl Kernel {
         (row.outcome, row.wait_state) = (Some(outcome), None);
         let (charge, contains_promise) = (row.get_charge(self.shard), row.contains_promise());
         let was_subscribed = std::mem::take(&mut row.is_subscribed);
-        // Notifying a follower settles another promise, so it goes through the queue, not the stack.
-        // So does a response with a large body, of which one frame could cause hundreds.
+        // A subscriber that settles another promise goes through the queue, not the stack. So does a
+        // response with a large body, of which one frame could cause hundreds.
+        let has_large_response = matches!(row.first_subscriber, Some(Subscriber::Command(..)))
+            && row.outcome.iter().flat_map(iter_outcome_bodies).next().is_some();
         let is_simple = !self.settlements.has_first_turns(self.channels.get_producer())
             && row.messages.is_empty()
             && row.subscribers.end <= 1
-            && match row.first_subscriber {
-                Some(Subscriber::Follower(_)) => false,
-                Some(Subscriber::Command(..)) => {
-                    row.outcome.iter().flat_map(iter_outcome_bodies).next().is_none()
-                }
-                _ => true,
-            };
+            && !has_large_response
+            && !matches!(row.first_subscriber, Some(Subscriber::Follower(_)))
+            && !self.is_final_attempt(promise);
         if let Some(charge) = charge {
             self.add_charge(charge);
         }
@@ -138,11 +139,21 @@ impl Kernel {
         }
         if !is_simple {
             self.queue_settlement(promise);
-        } else if let Some(subscriber) = self.pop_subscriber(promise) {
+        } else if let Some(subscriber) = self.pop_subscriber(promise, 1) {
             self.notify_subscriber(promise, subscriber);
         }
         if was_subscribed {
             self.adjust_promise(promise, -1);
+        }
+    }
+
+    /// Whether the first subscriber of the settled `promise` is a [retried call](retried_calls) that ends.
+    fn is_final_attempt(&mut self, promise: PromiseId) -> bool {
+        match self.store.get_promise(promise).first_subscriber {
+            Some(Subscriber::Watcher(component, name)) => {
+                self.find_final_attempt(component, name).is_some()
+            }
+            _ => false,
         }
     }
 
@@ -157,13 +168,14 @@ impl Kernel {
             self.add_charge(get_follower_charge(*resolver));
             self.report_wait(resolver, promise);
         }
+        let is_follower = matches!(subscriber, Subscriber::Follower(_));
         let row = self.get_promise_mut(promise);
         let index = push_index(&mut row.subscribers);
         match index {
             0 => row.first_subscriber = Some(subscriber),
             _ => self.store.insert(SubscriberKey(promise, index), subscriber),
         }
-        self.request_outcome(promise);
+        self.request_outcome(promise, is_follower);
         Subscription { promise, index }
     }
 
@@ -178,28 +190,12 @@ impl Kernel {
         self.adjust_promise(promise, -1);
     }
 
-    /// Holds `message` until its target, `promise`, is settled.
-    pub(crate) fn pipeline_message(&mut self, promise: PromiseId, mut message: Box<Message>) {
-        self.report_message_waits(&mut message, promise);
-        let Promise { outcome, messages, .. } = self.get_promise_mut(promise);
-        // A rejection is copied for each message, so it needs the budget of the settlement queue.
-        if matches!(outcome, Some(Ok(_))) && messages.is_empty() {
-            return self.forward_message(promise, message);
-        }
-        let index = push_index(messages);
-        self.add_charge(get_message_charge(&message));
-        self.check_message_credit(Sink::Promise(promise), &message);
-        self.store.insert(PipelinedKey(promise, index), message);
-        self.request_outcome(promise);
-    }
-
-    /// Ensures that whatever waits for `promise` is served once it is settled.
-    fn request_outcome(&mut self, promise: PromiseId) {
+    /// Ensures that the newest dependent of `promise` is served once that is settled.
+    fn request_outcome(&mut self, promise: PromiseId, may_settle_promises: bool) {
         let is_proxy = promise.shard != self.shard;
         let row = self.get_promise_mut(promise);
         if row.outcome.is_some() {
-            self.queue_settlement(promise);
-            self.record_late_addition(promise);
+            self.queue_late_dependent(promise, may_settle_promises);
         } else if is_proxy && !std::mem::replace(&mut row.is_subscribed, true) {
             row.reference_count += 1;
             self.send_item(promise.shard, Item::Subscribe(promise));
@@ -259,7 +255,7 @@ impl Kernel {
                 self.adjust_promise(promise, -1);
                 message.target = target;
                 message.forward_count += 1;
-                self.send_message(message);
+                self.route_message(message);
             }
             Err(rejection) => self.return_to_sender(message, rejection),
         }

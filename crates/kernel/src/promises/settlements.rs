@@ -4,22 +4,23 @@
 //! the component or sweep that did so, or the shard for an outcome from a peer. Whatever remains is a
 //! *fan-out*, which has a task of its own and so delays no later settlement.
 //!
-//! Only the set of queued promises is stored. A new leader gives each another first turn.
+//! A promise serves its dependents in groups: first those that it had when it settled, then those that were
+//! added later. Timers and proofs wait for groups, which no later dependent prolongs. Only the groups are
+//! stored. A new leader gives each promise another first turn.
 
 use std::collections::VecDeque;
 
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 use vatwork_abi::{Reason, Rejection};
 
 use crate::{
     Kernel,
     identity::{HolderId, Identity, PromiseId, Sender},
-    quota::get_message_charge,
     scheduler::{Task, TaskKind, TaskState, WorkClass},
     storage::{
         KeyRange,
-        rows::{Promise, Subscriber},
-        schema::{ChargeKey, PipelinedKey, SettlementKey, SubscriberKey},
+        rows::{DependentGroup, Promise, Subscriber},
+        schema::{SettlementKey, SubscriberKey},
     },
     tuning::{STEP_BYTES, STEP_TIME_NS},
 };
@@ -32,31 +33,42 @@ const PREFETCHED_SUBSCRIBER_COUNT: u64 = 128;
 
 struct Settlement {
     promise: PromiseId,
-    /// The key of its row.
-    index: u64,
-    /// The `index` of the settlement that began its cascade of followers.
-    origin: u64,
     /// The subscribers before this index have been read.
     prefetched_end: u64,
+}
+
+#[derive(Clone, Copy)]
+struct QueuedGroup {
+    /// The key of its row.
+    index: u64,
+    /// The `index` of the group that began its cascade of followers.
+    origin: u64,
 }
 
 #[derive(Default)]
 pub struct Settlements {
     /// No queue is empty.
     queues: FxHashMap<Task, VecDeque<Settlement>>,
+    /// The groups of each queued promise, in order.
+    groups: FxHashMap<PromiseId, VecDeque<QueuedGroup>>,
+    /// By decider. No count is 0.
+    group_counts: FxHashMap<HolderId, usize>,
     next_index: u64,
-    /// The settlements before this index were queued by an earlier leader, for unknown owners.
-    inherited_end: u64,
-    /// The `origin` of the settlement that is being served.
+    /// A barrier may wait for the groups before this index, so they take no more dependents.
+    sealed_end: u64,
+    /// The `origin` of the group that is being served.
     running_origin: Option<u64>,
-    /// The fulfilled promises that have messages to forward.
-    forwarding_promises: FxHashSet<PromiseId>,
 }
 
 impl Settlements {
-    /// Every settlement that is queued now has an origin below this.
-    pub fn get_origin_end(&self) -> u64 {
-        self.next_index
+    /// Returns a number above the origins of all present dependents, and of no later cascade.
+    pub fn seal_origins(&mut self) -> u64 {
+        self.sealed_end = self.next_index;
+        self.sealed_end
+    }
+
+    pub fn has_groups(&self, decider: HolderId) -> bool {
+        self.group_counts.contains_key(&decider)
     }
 
     pub fn has_first_turns(&self, owner: HolderId) -> bool {
@@ -69,7 +81,6 @@ impl Settlements {
         if queue.is_empty() {
             self.queues.remove(&task);
         }
-        self.running_origin = settlement.as_ref().map(|settlement| settlement.origin);
         settlement
     }
 }
@@ -79,7 +90,7 @@ fn get_first_turn_task(owner: HolderId) -> Task {
 }
 
 /// The component whose upgrade rejected `promise`.
-fn find_upgraded_component(promise: &Promise) -> Option<Identity> {
+pub(super) fn find_upgraded_component(promise: &Promise) -> Option<Identity> {
     match promise.outcome {
         Some(Err(Rejection { reason: Reason::Upgraded { component, .. }, .. })) => Some(component),
         _ => None,
@@ -89,48 +100,107 @@ fn find_upgraded_component(promise: &Promise) -> Option<Identity> {
 impl Kernel {
     pub(crate) fn load_settlements(&mut self) {
         for key @ SettlementKey(index) in self.store.load_table() {
-            let promise = *self.store.get(key).expect("settlement was just loaded");
+            let group = *self.store.get(key.clone()).expect("group was just loaded");
+            // A group that was converted from format version 2 has no ends yet.
+            let Promise { messages, subscribers, .. } = self.store.get_promise(group.promise);
+            if group.subscriber_end > subscribers.end {
+                let (message_end, subscriber_end) = (messages.end, subscribers.end);
+                *self.store.get_slot(key) =
+                    Some(DependentGroup { message_end, subscriber_end, ..group });
+            }
             self.settlements.next_index = index;
-            self.register_settlement(HolderId::KERNEL, promise);
-            self.record_late_addition(promise);
+            self.register_group(HolderId::KERNEL, group, true);
         }
-        self.settlements.inherited_end = self.settlements.next_index;
+        self.settlements.seal_origins();
     }
 
-    /// Does nothing if `promise` is already queued.
+    /// Queues the dependents of a promise that has just settled.
     pub(super) fn queue_settlement(&mut self, promise: PromiseId) {
-        let row = self.get_promise_mut(promise);
-        if !std::mem::replace(&mut row.is_queued, true) {
-            row.reference_count += 1;
-            self.store.insert(SettlementKey(self.settlements.next_index), promise);
-            self.register_settlement(self.channels.get_producer(), promise);
+        let decider = self.obtain_decider_id();
+        let has_unknown_followers = promise.is_monitor || self.is_final_attempt(promise);
+        self.add_group(promise, decider, has_unknown_followers);
+    }
+
+    /// Queues the newest dependent of a promise that had settled before.
+    pub(super) fn queue_late_dependent(&mut self, promise: PromiseId, may_settle_promises: bool) {
+        let decider = if may_settle_promises { self.obtain_decider_id() } else { HolderId::KERNEL };
+        let group = self.create_group(promise, decider);
+        let Settlements { groups, sealed_end, running_origin, .. } = &self.settlements;
+        if let Some(&QueuedGroup { index, origin }) = groups.get(&promise).and_then(VecDeque::back)
+            && running_origin.map_or(origin >= *sealed_end, |running| running == origin)
+            && let Some(last) = self.store.get_mut(SettlementKey(index))
+            && last.decider == decider
+        {
+            *last = group;
+            if may_settle_promises {
+                self.alarms.settlement_barrier.record_unknown_followers(index);
+            }
+        } else {
+            self.add_group(promise, decider, may_settle_promises);
         }
     }
 
-    fn register_settlement(&mut self, owner: HolderId, promise: PromiseId) {
+    fn create_group(&mut self, promise: PromiseId, decider: HolderId) -> DependentGroup {
+        let Promise { messages, subscribers, .. } = self.store.get_promise(promise);
+        DependentGroup {
+            promise,
+            message_end: messages.end,
+            subscriber_end: subscribers.end,
+            decider,
+        }
+    }
+
+    fn add_group(&mut self, promise: PromiseId, decider: HolderId, has_unknown_followers: bool) {
+        let row = self.get_promise_mut(promise);
+        row.reference_count += u64::from(!std::mem::replace(&mut row.is_queued, true));
+        let group = self.create_group(promise, decider);
+        self.store.insert(SettlementKey(self.settlements.next_index), group);
+        self.register_group(self.channels.get_producer(), group, has_unknown_followers);
+    }
+
+    fn register_group(
+        &mut self,
+        owner: HolderId,
+        DependentGroup { promise, decider, .. }: DependentGroup,
+        has_unknown_followers: bool,
+    ) {
         let index = self.settlements.next_index;
         self.settlements.next_index += 1;
         let origin = self.settlements.running_origin.unwrap_or(index);
-        self.raise_settlement_barrier(promise, origin);
-        self.track_forwarding(promise);
-        let settlement = Settlement { promise, index, origin, prefetched_end: 0 };
-        self.push_settlement(get_first_turn_task(owner), settlement);
-    }
-
-    /// The queued `promise` may have gained a message or a follower after it settled.
-    pub(super) fn record_late_addition(&mut self, promise: PromiseId) {
-        self.track_forwarding(promise);
-        self.alarms.settlement_barrier.record_unknown_followers(promise);
-    }
-
-    fn track_forwarding(&mut self, promise: PromiseId) {
-        let row = self.store.get_promise(promise);
-        let promises = &mut self.settlements.forwarding_promises;
-        if matches!(row.outcome, Some(Ok(_))) && !row.messages.is_empty() {
-            promises.insert(promise);
-        } else if promises.remove(&promise) && promises.is_empty() {
-            self.resume_waiting_sweeps();
+        self.raise_settlement_barrier(index, promise, origin);
+        if has_unknown_followers {
+            self.alarms.settlement_barrier.record_unknown_followers(index);
         }
+        *self.settlements.group_counts.entry(decider).or_default() += 1;
+        let groups = self.settlements.groups.entry(promise).or_default();
+        groups.push_back(QueuedGroup { index, origin });
+        if groups.len() == 1 {
+            self.begin_forwarding(promise);
+            self.push_settlement(
+                get_first_turn_task(owner),
+                Settlement { promise, prefetched_end: 0 },
+            );
+        }
+    }
+
+    /// Ends the first group of `promise`, and returns whether it has another.
+    fn finish_group(&mut self, promise: PromiseId) -> bool {
+        let Settlements { groups, group_counts, .. } = &mut self.settlements;
+        let queue = groups.get_mut(&promise).expect("promise is queued");
+        let index = queue.pop_front().expect("queued promise has a group").index;
+        let has_more = !queue.is_empty();
+        if !has_more {
+            groups.remove(&promise);
+        }
+        let decider = self.store.remove(SettlementKey(index)).expect("group has a row").decider;
+        let count = group_counts.get_mut(&decider).expect("group is counted");
+        *count -= 1;
+        if *count == 0 {
+            group_counts.remove(&decider);
+            self.report_propagation_progress(decider);
+        }
+        self.lower_settlement_barrier(index);
+        has_more
     }
 
     fn push_settlement(&mut self, task: Task, settlement: Settlement) {
@@ -139,19 +209,6 @@ impl Kernel {
         if queue.len() == 1 {
             self.wake_task(task);
         }
-    }
-
-    /// Whether a result or a message of `component` may still be in a settlement. Its waiting sweep
-    /// is resumed when that changes.
-    pub(crate) fn has_queued_results(&mut self, component: HolderId) -> bool {
-        let Settlements { queues, forwarding_promises, inherited_end, .. } = &self.settlements;
-        let fan_out = Task::new(TaskKind::FanOut, component, WorkClass::Foreground);
-        // A component is charged for each of its messages that waits for a promise.
-        let charge_key = ChargeKey(Sender { shard: self.shard, holder: component });
-        self.settlements.has_first_turns(component)
-            || queues.contains_key(&fan_out)
-            || self.alarms.settlement_barrier.find_oldest_origin(*inherited_end).is_some()
-            || (!forwarding_promises.is_empty() && self.store.get(charge_key).is_some())
     }
 
     /// Runs the first turns of the promises that the running task has settled. `budget_ns` is in
@@ -216,9 +273,6 @@ impl Kernel {
 
     fn end_turn(&mut self, task: Task, settlement: Settlement, has_more: bool) {
         let promise = settlement.promise;
-        let is_inherited = settlement.origin < self.settlements.inherited_end;
-        self.settlements.running_origin = None;
-        self.track_forwarding(promise);
         if has_more {
             let row = self.store.get_promise(promise);
             let owner =
@@ -232,28 +286,33 @@ impl Kernel {
             }
         } else {
             self.get_promise_mut(promise).is_queued = false;
-            self.store.delete(SettlementKey(settlement.index));
-            self.lower_settlement_barrier(promise);
             self.adjust_promise(promise, -1);
-        }
-        if is_inherited || !self.settlements.queues.contains_key(&task) {
-            self.resume_waiting_sweeps();
         }
     }
 
-    /// Returns whether there was a message or a subscriber to serve.
+    /// Serves a message or a subscriber, or ends a group. Returns false once no group is left.
     fn serve_next_dependent(&mut self, promise: PromiseId) -> bool {
         self.store.add_cost(STEP_COST_NS);
-        if let Some(index) = self.get_promise_mut(promise).messages.next() {
-            let message = self.store.remove(PipelinedKey(promise, index));
-            let message = message.expect("message queue is dense");
-            self.remove_charge(get_message_charge(&message));
-            self.store.count_copy(message.arguments.estimate_size());
-            self.forward_message(promise, message);
-            return true;
+        let QueuedGroup { index, origin } = self.settlements.groups[&promise][0];
+        let group = *self.store.get(SettlementKey(index)).expect("group has a row");
+        let Promise { messages, outcome, .. } = self.store.get_promise(promise);
+        // A fulfilled promise gains only messages that were sent before it settled.
+        let has_message = !messages.is_empty()
+            && (messages.start < group.message_end || matches!(outcome, Some(Ok(_))));
+        let subscriber = match has_message {
+            true => None,
+            false => self.pop_subscriber(promise, group.subscriber_end),
+        };
+        if !has_message && subscriber.is_none() {
+            return self.finish_group(promise);
         }
-        let Some(subscriber) = self.pop_subscriber(promise) else { return false };
-        self.notify_subscriber(promise, subscriber);
+        self.settlements.running_origin = Some(origin);
+        let decider = Sender { shard: self.shard, holder: group.decider };
+        self.run_for_decider(decider, |kernel| match subscriber {
+            Some(subscriber) => kernel.notify_subscriber(promise, subscriber),
+            None => kernel.forward_next_message(promise),
+        });
+        self.settlements.running_origin = None;
         true
     }
 
@@ -272,9 +331,13 @@ impl Kernel {
         }
     }
 
-    pub(super) fn pop_subscriber(&mut self, promise: PromiseId) -> Option<Subscriber> {
+    /// Removes the first subscriber before the index `end`.
+    pub(super) fn pop_subscriber(&mut self, promise: PromiseId, end: u64) -> Option<Subscriber> {
         let row = self.get_promise_mut(promise);
-        let (index, end) = (row.subscribers.next()?, row.subscribers.end);
+        if row.subscribers.start >= end {
+            return None;
+        }
+        let index = row.subscribers.next()?;
         let subscriber = match index {
             0 => row.first_subscriber.take(),
             _ => self.store.remove(SubscriberKey(promise, index)),
@@ -285,6 +348,6 @@ impl Kernel {
         let mut range = KeyRange::from_bounds::<SubscriberKey>((promise, index), (promise, end));
         let next = self.store.scan_page::<SubscriberKey>(&mut range, 1).pop();
         self.get_promise_mut(promise).subscribers.start = next.map_or(end, |(key, _)| key.1);
-        self.pop_subscriber(promise)
+        self.pop_subscriber(promise, end)
     }
 }

@@ -107,6 +107,9 @@ impl Kernel {
             return;
         }
         let subscriptions = watcher.subscriptions.clone();
+        if let Some(attempt) = self.find_final_attempt(component, name) {
+            return self.finish_retried_call(component, name, attempt);
+        }
         let summary = self.summarize_outcomes(&subscriptions);
         match self.reserve_backoff(component, summary.callee, summary.retry) {
             Some(delay) => {

@@ -254,6 +254,28 @@ pub enum Subscriber {
     Shard(ShardId),
 }
 
+/// One past the index of each sender's last message in a promise's queue.
+pub type SenderEnds = BTreeMap<Sender, u64>;
+
+/// The messages and subscribers of a settled promise before these indexes, except those of its
+/// earlier groups.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct DependentGroup {
+    pub promise: PromiseId,
+    pub message_end: u64,
+    pub subscriber_end: u64,
+    /// Whose termination proof waits for the group; see [`crate::promises::propagation`].
+    pub decider: HolderId,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Propagation {
+    /// The peer that sent the outcomes, and its ID for their decider.
+    pub source: Sender,
+    /// For each peer, the sequence number of the last segment that passes one of them on.
+    pub last_segments: BTreeMap<ShardId, u64>,
+}
+
 /// A watcher's or command's link to a promise. It owns the subscriber's reference count.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Subscription {

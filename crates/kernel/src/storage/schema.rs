@@ -161,6 +161,8 @@ define_tables! {
     14 Lazy subscribers: SubscriberKey(promise: PromiseId, index: u64) => Subscriber;
     /// Messages sent to a promise from this shard.
     15 Lazy pipelined_messages: PipelinedKey(promise: PromiseId, index: u64) => Box<Message>;
+    /// One past the index of each sender's last message to a promise. Absent for a short queue.
+    100 Lazy pipelined_senders: PipelinedSendersKey(promise: PromiseId) => SenderEnds;
     /// Continuations: watches, joins and timers.
     16 Lazy watchers: WatcherKey(component: HolderId, name: LocalName) => Watcher;
     /// Everything that is due at a service time. `is_session` repeats that field of `holder`.
@@ -175,6 +177,10 @@ define_tables! {
     20 Resident channels: ChannelKey(peer: ShardId) => Channel;
     /// The outbox: unacknowledged channel data, normally one row for each batch and peer.
     21 Lazy segments: SegmentKey(peer: ShardId, sequence: u64) => Segment;
+    /// The deciders in other shards whose outcomes this shard is passing on.
+    101 Resident propagations: PropagationKey(local_id: HolderId) => Propagation;
+    /// The deciders whose outcomes `peer` has acknowledged and is passing on. Never empty.
+    102 Resident peer_propagations: PeerPropagationKey(peer: ShardId) => Vec<HolderId>;
 
     22 Lazy sessions: SessionKey(session: HolderId) => Session;
     /// Finds the session that a token opened with a key in format version 1.
@@ -184,8 +190,8 @@ define_tables! {
     /// discard those, so they do not prevent the release of the name.
     25 Lazy keyed_uses: KeyedUseKey(session: HolderId, name: LocalName) => u64;
 
-    /// The settled promises that have messages to forward or subscribers to notify, oldest first.
-    26 Resident settlements: SettlementKey(index: u64) => PromiseId;
+    /// The messages and subscribers that settled promises have yet to serve, oldest first.
+    26 Resident settlements: SettlementKey(index: u64) => DependentGroup;
     /// Queue of garbage to free, which bounds the work of one step of a cascade.
     27 Lazy garbage: GarbageKey(index: u64) => Garbage;
     /// The sweeper's jobs. `incarnation` is the one that ended, or 0 if the holder did.

@@ -8,7 +8,6 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use rustc_hash::FxHashMap;
-use vatwork_types::ShardId;
 
 use super::alarms::AlarmId;
 use crate::{
@@ -23,13 +22,12 @@ use crate::{
 
 /// A component with more watchers, watched promises and followed ones is assumed to be reached.
 const MAX_EXAMINED_COUNT: usize = 256;
-/// The lower bound of a range.
-const FIRST_PROMISE: PromiseId =
-    PromiseId { shard: ShardId(0), is_monitor: false, epoch: 0, counter: 0 };
 
-/// Whom a settlement can reach, besides the watchers of its promise and of the known followers.
+/// Whom a group of dependents can reach.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Reach {
+    /// The watchers of this promise and of its known followers.
+    Watchers(PromiseId),
     /// The outcome is an object of this component, to which messages are forwarded.
     Component(HolderId),
     /// The outcome is another promise.
@@ -39,6 +37,7 @@ enum Reach {
 }
 
 struct PendingSettlement {
+    promise: PromiseId,
     origin: u64,
     forwarding_reach: Option<Reach>,
 }
@@ -53,10 +52,12 @@ struct HeldTimer {
 
 #[derive(Default)]
 pub struct SettlementBarrier {
-    settlements: FxHashMap<PromiseId, PendingSettlement>,
+    /// By the index of their group.
+    settlements: FxHashMap<u64, PendingSettlement>,
     /// The number of `settlements` in each cascade. Never 0.
     cascade_sizes: BTreeMap<u64, usize>,
-    reaches: BTreeSet<(Reach, u64, PromiseId)>,
+    /// Each with the origin and the index of its group.
+    reaches: BTreeSet<(Reach, u64, u64)>,
     /// In order. No queue is empty.
     held_timers: FxHashMap<HolderId, VecDeque<HeldTimer>>,
     held_timer_count: usize,
@@ -69,31 +70,29 @@ impl SettlementBarrier {
         self.held_timer_count
     }
 
-    pub fn find_oldest_origin(&self, origin_end: u64) -> Option<u64> {
+    fn find_oldest_origin(&self, origin_end: u64) -> Option<u64> {
         self.cascade_sizes.keys().next().copied().filter(|origin| *origin < origin_end)
     }
 
-    pub fn record_unknown_followers(&mut self, promise: PromiseId) {
-        if let Some(settlement) = self.settlements.get(&promise) {
-            self.reaches.insert((Reach::AnyUnsettledPromise, settlement.origin, promise));
-        }
+    pub fn record_unknown_followers(&mut self, index: u64) {
+        self.reaches.insert((Reach::AnyUnsettledPromise, self.settlements[&index].origin, index));
     }
 
-    fn add_settlement(&mut self, promise: PromiseId, settlement: PendingSettlement) {
-        let PendingSettlement { origin, forwarding_reach } = settlement;
+    fn add_settlement(&mut self, index: u64, settlement: PendingSettlement) {
+        let PendingSettlement { promise, origin, forwarding_reach } = settlement;
         *self.cascade_sizes.entry(origin).or_default() += 1;
-        self.reaches.extend(forwarding_reach.map(|reach| (reach, origin, promise)));
-        self.settlements.insert(promise, settlement);
-        if promise.is_monitor {
-            self.record_unknown_followers(promise);
-        }
+        let reaches = forwarding_reach.into_iter().chain([Reach::Watchers(promise)]);
+        self.reaches.extend(reaches.map(|reach| (reach, origin, index)));
+        self.settlements.insert(index, settlement);
     }
 
-    /// Returns the origin of the promise's cascade if that has ended.
-    fn remove_settlement(&mut self, promise: PromiseId) -> Option<u64> {
-        let PendingSettlement { origin, forwarding_reach } = self.settlements.remove(&promise)?;
-        for reach in forwarding_reach.into_iter().chain([Reach::AnyUnsettledPromise]) {
-            self.reaches.remove(&(reach, origin, promise));
+    /// Returns the origin of the group's cascade if that has ended.
+    fn remove_settlement(&mut self, index: u64) -> Option<u64> {
+        let PendingSettlement { promise, origin, forwarding_reach } =
+            self.settlements.remove(&index)?;
+        let reaches = [Reach::Watchers(promise), Reach::AnyUnsettledPromise];
+        for reach in forwarding_reach.into_iter().chain(reaches) {
+            self.reaches.remove(&(reach, origin, index));
         }
         let size = self.cascade_sizes.get_mut(&origin).expect("settlement is in its cascade");
         *size -= 1;
@@ -101,7 +100,7 @@ impl SettlementBarrier {
     }
 
     fn find_reaching_origin(&self, reach: Reach, origin_end: u64) -> Option<u64> {
-        let (first_reach, origin, _) = self.reaches.range((reach, 0, FIRST_PROMISE)..).next()?;
+        let (first_reach, origin, _) = self.reaches.range((reach, 0, 0)..).next()?;
         (*first_reach == reach && *origin < origin_end).then_some(*origin)
     }
 }
@@ -111,7 +110,7 @@ fn get_timer_task(component: HolderId) -> Task {
 }
 
 impl Kernel {
-    pub(crate) fn raise_settlement_barrier(&mut self, promise: PromiseId, origin: u64) {
+    pub(crate) fn raise_settlement_barrier(&mut self, index: u64, promise: PromiseId, origin: u64) {
         let value = self.store.get_promise(promise).outcome.iter().flatten().next();
         let forwarding_reach = match value.and_then(|value| value.as_slot()) {
             Some(Identity::Promise(_)) => Some(Reach::AnyComponent),
@@ -120,12 +119,12 @@ impl Kernel {
             }
             _ => None,
         };
-        let settlement = PendingSettlement { origin, forwarding_reach };
-        self.alarms.settlement_barrier.add_settlement(promise, settlement);
+        let settlement = PendingSettlement { promise, origin, forwarding_reach };
+        self.alarms.settlement_barrier.add_settlement(index, settlement);
     }
 
-    pub(crate) fn lower_settlement_barrier(&mut self, promise: PromiseId) {
-        let Some(origin) = self.alarms.settlement_barrier.remove_settlement(promise) else {
+    pub(crate) fn lower_settlement_barrier(&mut self, index: u64) {
+        let Some(origin) = self.alarms.settlement_barrier.remove_settlement(index) else {
             return;
         };
         let waiters = (origin, HolderId::KERNEL)..(origin + 1, HolderId::KERNEL);
@@ -140,7 +139,7 @@ impl Kernel {
         let barrier = &mut self.alarms.settlement_barrier;
         barrier.held_timer_count += 1;
         let (origin_end, arrival_end) =
-            (self.settlements.get_origin_end(), self.deferred.get_arrival_end());
+            (self.settlements.seal_origins(), self.deferred.get_arrival_end());
         let timers = barrier.held_timers.entry(component).or_default();
         timers.push_back(HeldTimer { alarm, origin_end, arrival_end });
         if timers.len() == 1 {
@@ -199,9 +198,9 @@ impl Kernel {
                     promises.extend(row.wait_state.as_ref().and_then(|state| state.get_awaited()));
                     barrier.find_reaching_origin(Reach::AnyUnsettledPromise, origin_end)
                 }
-                _ => barrier.settlements.get(&promise).map(|settlement| settlement.origin),
+                _ => barrier.find_reaching_origin(Reach::Watchers(promise), origin_end),
             };
-            if origin.is_some_and(|origin| origin < origin_end) {
+            if origin.is_some() {
                 return origin;
             }
         }

@@ -49,7 +49,7 @@ impl Kernel {
             self.store.insert_body(body, bytes);
         }
         for effect in changes.effects.drain(..) {
-            // Messages that an earlier effect's resolution released precede this effect's.
+            // Forwarding what an earlier effect released usually keeps this one out of a backlog.
             self.run_settlements(settlement_limit.saturating_sub(self.store.get_cost_ns()));
             self.apply_effect(component, trace, effect);
         }
@@ -104,7 +104,12 @@ impl Kernel {
         names
     }
 
-    fn update_resolver(&mut self, component: HolderId, name: LocalName, new: Option<HeldResolver>) {
+    pub(crate) fn update_resolver(
+        &mut self,
+        component: HolderId,
+        name: LocalName,
+        new: Option<HeldResolver>,
+    ) {
         let entry = self.get_entry_mut(component, name);
         let Referent::Resolver(old) = entry.referent else { unreachable!("name={name}") };
         match new {
@@ -190,7 +195,8 @@ impl Kernel {
                 self.add_watcher(WatcherKey(component, name), handler, context, trigger, trace);
             }
             Effect::ReplaceContext(name, new) => {
-                let watcher = self.get_watcher_mut(component, name);
+                // The watcher of a retried call can end while its migration yields.
+                let Some(watcher) = self.store.get_mut(WatcherKey(component, name)) else { return };
                 let role = watcher.get_context_role();
                 let old = std::mem::replace(&mut watcher.context, new.clone());
                 self.recount_record(component, role, Some(&old), Some(&new));

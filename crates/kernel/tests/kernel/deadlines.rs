@@ -1,5 +1,7 @@
 //! A timer runs after every event that its shard had saved for its component when it was due.
 
+mod causal_order;
+
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 use rand::{Rng, SeedableRng};
@@ -20,8 +22,20 @@ use crate::{
 type Label = u64;
 
 const TIMER: Label = u64::MAX;
-const METHODS: [&str; 9] =
-    ["record", "set_timer", "send", "retry", "watch", "create", "follow", "resolve", "hold"];
+const METHODS: [&str; 12] = [
+    "record",
+    "set_timer",
+    "send",
+    "retry",
+    "watch",
+    "create",
+    "follow",
+    "resolve",
+    "hold",
+    "call_with_retry",
+    "monitor",
+    "pipeline",
+];
 
 fn record_label(guest: &mut Guest, label: Label) -> GuestResult<()> {
     if label.is_multiple_of(7) {
@@ -51,6 +65,29 @@ fn watch_promise(
         .map(drop)
 }
 
+/// Sends consecutive labels to two promises, resolves both to `receiver`, and sends the rest to that.
+fn pipeline_labels(
+    guest: &mut Guest,
+    (Slot(receiver), message_counts, is_chained): (Slot, [usize; 3], bool),
+) -> GuestResult<()> {
+    let (first, first_resolver) = create_promise(guest)?;
+    let (second, second_resolver) = create_promise(guest)?;
+    let mut labels = 0..;
+    let mut send_labels = |guest: &mut Guest, target, count| {
+        let send = |label| send_label(guest, Slot(target), label, ReplyMode::OneWay).map(drop);
+        labels.by_ref().take(count).try_for_each(send)
+    };
+    send_labels(guest, first, message_counts[0])?;
+    send_labels(guest, second, message_counts[1])?;
+    for (resolver, value) in
+        [(first_resolver, receiver), (second_resolver, if is_chained { first } else { receiver })]
+    {
+        let resolution = Resolution::Fulfill(Value::from_slot(value));
+        guest.run_syscall(Syscall::Resolve { resolver, resolution })?;
+    }
+    send_labels(guest, receiver, message_counts[2])
+}
+
 /// The root holds the resolver of the component's latest promise.
 fn run_method(
     guest: &mut Guest,
@@ -70,6 +107,25 @@ fn run_method(
             guest.write_root(Slot(resolver))?;
             return Ok(to_value([Slot(promise)]));
         }
+        "call_with_retry" => {
+            let (promise, resolver) = create_promise(guest)?;
+            guest.run_syscall(Syscall::MakeResolverDurable { resolver })?;
+            let (target, arguments, reply) =
+                (arguments.slots[0], Value::null(), ReplyMode::Promise);
+            let result = guest.obtain_name(Syscall::Send {
+                target,
+                method: "hold".into(),
+                arguments,
+                reply,
+            })?;
+            watch_promise(guest, result, RETRY_HANDLER, to_record(Slot(resolver)))?;
+            return Ok(to_value([Slot(promise)]));
+        }
+        "monitor" => {
+            let promise = guest.obtain_name(Syscall::Monitor { object: arguments.slots[0] })?;
+            return Ok(to_value([Slot(promise)]));
+        }
+        "pipeline" => pipeline_labels(guest, from_value(&arguments))?,
         "hold" => {
             let resolver = guest.obtain_name(Syscall::TakeResolver)?;
             guest.write_root(Slot(resolver))?;
@@ -129,9 +185,13 @@ struct Scenario {
 
 impl Scenario {
     fn new() -> Self {
+        Self::with_shards(2)
+    }
+
+    fn with_shards(shard_count: u32) -> Self {
         let config = KernelConfig { max_slice_event_count: 1, ..Default::default() };
-        let mut client = Client::with_config(2, config);
-        let manifest = create_manifest(&METHODS, &["record", "retry"], 1);
+        let mut client = Client::with_config(shard_count, config);
+        let manifest = create_manifest(&METHODS, &["record", "retry", RETRY_HANDLER], 1);
         let module = client.engine.register_module(manifest, run_recorder);
         let escrow = from_value(&client.try_spawn(1, module, ()).unwrap());
         Self { client, module, escrow }
@@ -281,7 +341,7 @@ fn timer_that_suspended_its_component_stays_the_next_event_after_a_failover() {
     let mut scenario = Scenario::new();
     let manifest = Manifest {
         on_trap: TrapPolicy::Suspend,
-        ..create_manifest(&METHODS, &["record", "retry"], 1)
+        ..create_manifest(&METHODS, &["record", "retry", RETRY_HANDLER], 1)
     };
     let trapping_module =
         scenario.client.engine.register_module(manifest, |guest, event| match event {

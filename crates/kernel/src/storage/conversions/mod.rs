@@ -1,11 +1,22 @@
 //! How the rows of earlier versions become those of [`super::schema`]. See `docs/formats.md`.
 
-use vatwork_types::format::{Conversion, GroupFormat};
+mod settlements;
 
-use super::{Key, schema::HeaderKey};
+use vatwork_types::format::{Conversion, FormatVersion, GroupFormat, convert_value};
+
+use super::{
+    Key,
+    rows::DependentGroup,
+    schema::{HeaderKey, SettlementKey},
+};
+use crate::identity::PromiseId;
 
 /// [`super::rows::ShardHeader::schema_version`] must stay the header's first field.
 pub const SHARD_FORMAT: GroupFormat =
     GroupFormat { version_key: &[HeaderKey::TAG], conversions: CONVERSIONS };
 
-const CONVERSIONS: &[Conversion] = &[];
+const CONVERSIONS: &[Conversion] = &[Conversion::from_values(
+    FormatVersion::V3,
+    SettlementKey::TAG,
+    convert_value::<PromiseId, DependentGroup>,
+)];

@@ -1,0 +1,164 @@
+//! Keeps each sender's messages in order while fulfilled promises forward them over several steps.
+//!
+//! A sender's *backlog* lists the fulfilled promises that still hold its messages, in the order of their
+//! fulfilment. Only the first may forward them. A new message of that sender joins the backlog as the only
+//! message of a fresh promise, so timers, proofs, quotas and failovers treat it like the others.
+
+use std::collections::VecDeque;
+
+use rustc_hash::FxHashMap;
+use vatwork_abi::Value;
+
+use crate::{
+    Kernel,
+    channels::Sink,
+    identity::{Identity, Message, PromiseId, Sender},
+    quota::get_message_charge,
+    storage::{
+        rows::{Promise, SenderEnds, push_index},
+        schema::{PipelinedKey, PipelinedSendersKey, PromiseKey},
+    },
+};
+
+/// A promise that has received more messages than this has a row in `pipelined_senders`.
+const MAX_UNINDEXED_MESSAGE_COUNT: u64 = 16;
+/// A message that would join a backlog first forwards this many, so no sender can make one grow.
+const FORWARDED_COUNT_PER_SEND: usize = 2;
+
+/// Volatile: a new leader derives it from the queued settlements.
+#[derive(Default)]
+pub struct Forwarding {
+    /// No backlog is empty.
+    backlogs: FxHashMap<Sender, VecDeque<PromiseId>>,
+    /// For each element of a backlog, one past the index of the sender's last message there.
+    message_ends: FxHashMap<(Sender, PromiseId), u64>,
+}
+
+impl Forwarding {
+    pub fn get_first_promise(&self, sender: Sender) -> Option<PromiseId> {
+        self.backlogs.get(&sender)?.front().copied()
+    }
+}
+
+impl Kernel {
+    /// Returns `message` if its sender has no backlog that it has to follow.
+    pub(crate) fn queue_behind_backlog(&mut self, message: Box<Message>) -> Option<Box<Message>> {
+        for _ in 0..FORWARDED_COUNT_PER_SEND {
+            let Some(first) = self.forwarding.get_first_promise(message.sender) else {
+                return Some(message);
+            };
+            self.forward_next_message(first);
+        }
+        let promise = self.names.allocate_promise(self.shard);
+        let (target, row) = (message.target, Promise { reference_count: 1, ..Promise::default() });
+        self.store.insert(PromiseKey(promise), row);
+        self.append_message(promise, message);
+        self.retain_identity(&target);
+        self.settle_promise(promise, Ok(Value::from_slot(target)));
+        self.adjust_promise(promise, -1);
+        None
+    }
+
+    /// Holds `message` until its target, `promise`, is settled.
+    pub(crate) fn pipeline_message(&mut self, promise: PromiseId, mut message: Box<Message>) {
+        self.report_message_waits(&mut message, promise);
+        let row = self.store.get_promise(promise);
+        // A rejection is copied for each message, so it needs the budget of the settlement queue.
+        if !matches!(row.outcome, Some(Ok(_))) {
+            self.append_message(promise, message);
+            return self.request_outcome(promise, true);
+        }
+        match self.forwarding.message_ends.get_mut(&(message.sender, promise)) {
+            Some(end) => {
+                *end = row.messages.end + 1;
+                self.append_message(promise, message);
+            }
+            None => self.forward_message(promise, message),
+        }
+    }
+
+    fn append_message(&mut self, promise: PromiseId, message: Box<Message>) {
+        let end = self.store.get_promise(promise).messages.end + 1;
+        if end > MAX_UNINDEXED_MESSAGE_COUNT {
+            let key = PipelinedSendersKey(promise);
+            let stored_ends = self.store.get_slot(key.clone()).take();
+            let mut ends = stored_ends.unwrap_or_else(|| self.read_sender_ends(promise));
+            ends.insert(message.sender, end);
+            *self.store.get_slot(key) = Some(ends);
+        }
+        let index = push_index(&mut self.get_promise_mut(promise).messages);
+        self.add_charge(get_message_charge(&message));
+        self.check_message_credit(Sink::Promise(promise), &message);
+        self.store.insert(PipelinedKey(promise, index), message);
+    }
+
+    fn get_queued_sender(&mut self, promise: PromiseId, index: u64) -> Sender {
+        self.store.get(PipelinedKey(promise, index)).expect("message queue is dense").sender
+    }
+
+    fn read_sender_ends(&mut self, promise: PromiseId) -> SenderEnds {
+        let mut ends = SenderEnds::new();
+        for index in self.store.get_promise(promise).messages.clone() {
+            ends.insert(self.get_queued_sender(promise, index), index + 1);
+        }
+        ends
+    }
+
+    /// Adds the settled `promise` to the backlog of each sender that it has messages to forward for.
+    pub(super) fn begin_forwarding(&mut self, promise: PromiseId) {
+        let row = self.store.get_promise(promise);
+        if row.messages.is_empty() || !matches!(row.outcome, Some(Ok(_))) {
+            return;
+        }
+        let messages = row.messages.clone();
+        let stored_ends = (messages.end > MAX_UNINDEXED_MESSAGE_COUNT)
+            .then(|| self.store.get(PipelinedSendersKey(promise)).cloned());
+        let ends = stored_ends.flatten().unwrap_or_else(|| self.read_sender_ends(promise));
+        for (sender, end) in ends.into_iter().filter(|(_, end)| *end > messages.start) {
+            self.forwarding.backlogs.entry(sender).or_default().push_back(promise);
+            self.forwarding.message_ends.insert((sender, promise), end);
+        }
+    }
+
+    /// Forwards the first message of the settled `promise`, or else one that has to precede it.
+    pub(super) fn forward_next_message(&mut self, mut promise: PromiseId) {
+        loop {
+            let index = self.store.get_promise(promise).messages.start;
+            let sender = self.get_queued_sender(promise, index);
+            let is_ordered = self.forwarding.message_ends.contains_key(&(sender, promise));
+            match self.forwarding.get_first_promise(sender) {
+                Some(first) if is_ordered && first != promise => promise = first,
+                _ => break,
+            }
+        }
+        let message = self.pop_queued_message(promise);
+        match message.target == Identity::Promise(promise) {
+            true => self.forward_message(promise, message),
+            false => self.route_message(message),
+        }
+    }
+
+    fn pop_queued_message(&mut self, promise: PromiseId) -> Box<Message> {
+        let messages = &mut self.get_promise_mut(promise).messages;
+        let index = messages.next().expect("promise has a message");
+        if messages.is_empty() && messages.end > MAX_UNINDEXED_MESSAGE_COUNT {
+            self.store.delete(PipelinedSendersKey(promise));
+        }
+        let message = self.store.remove(PipelinedKey(promise, index));
+        let message = message.expect("message queue is dense");
+        self.remove_charge(get_message_charge(&message));
+        self.store.count_copy(message.arguments.estimate_size());
+        let (sender, Forwarding { backlogs, message_ends }) =
+            (message.sender, &mut self.forwarding);
+        if message_ends.get(&(sender, promise)) == Some(&(index + 1)) {
+            message_ends.remove(&(sender, promise));
+            let backlog = backlogs.get_mut(&sender).expect("promise is in a backlog");
+            backlog.pop_front();
+            if backlog.is_empty() {
+                backlogs.remove(&sender);
+                self.resume_waiting_sweep(sender.holder);
+            }
+        }
+        message
+    }
+}

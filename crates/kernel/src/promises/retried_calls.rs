@@ -1,0 +1,71 @@
+//! Passes the final outcome of a call with `retry_on_upgrade` to the promise that its author holds.
+//!
+//! The guest's [`RETRY_HANDLER`] would do that only when its notification is delivered, behind the proofs and
+//! timers that have arrived meanwhile. So it is notified only of an upgrade's rejection.
+
+use vatwork_abi::{LocalName, NameKind, RETRY_HANDLER};
+
+use super::settlements::find_upgraded_component;
+use crate::{
+    Kernel,
+    identity::{HolderId, PromiseId, ResolverRole, iter_outcome_slots},
+    storage::{
+        rows::Referent,
+        schema::{EntryKey, PromiseKey, WatcherKey},
+    },
+    transaction::get_schema_name,
+};
+
+pub struct FinalAttempt {
+    /// The settled result of the attempt.
+    result: PromiseId,
+    /// The promise that the author holds, and the name of its resolver.
+    promise: PromiseId,
+    resolver_name: LocalName,
+}
+
+impl Kernel {
+    /// Returns `None` unless the watcher `name` belongs to a retried call that needs no further attempt.
+    pub(crate) fn find_final_attempt(
+        &mut self,
+        component: HolderId,
+        name: LocalName,
+    ) -> Option<FinalAttempt> {
+        let watcher = self.store.get(WatcherKey(component, name))?;
+        let [subscription] = watcher.subscriptions[..] else { return None };
+        let (handler, result) = (watcher.handler, subscription.promise);
+        let mut slots = watcher.context.value.slots.iter();
+        let resolver_name = *slots.rfind(|slot| slot.kind == NameKind::Resolver)?;
+        if get_schema_name(&self.store.get_component(component).schemas, handler) != RETRY_HANDLER
+            || find_upgraded_component(self.store.get_promise(result)).is_some()
+        {
+            return None;
+        }
+        self.store.get_live_incarnation(component)?;
+        let entry = self.store.get(EntryKey(component, resolver_name))?;
+        let Referent::Resolver(held) = entry.referent else { return None };
+        // Only for the component's own promise can a reason pass unwrapped without misleading a caller.
+        let is_own = held.resolver.role == ResolverRole::Explicit
+            && held.resolver.get_creator() == component.to_component(self.shard).into();
+        let attempt = FinalAttempt { result, promise: held.resolver.promise, resolver_name };
+        (is_own && held.is_durable).then_some(attempt)
+    }
+
+    /// Consumes the watcher `name`.
+    pub(super) fn finish_retried_call(
+        &mut self,
+        component: HolderId,
+        name: LocalName,
+        FinalAttempt { result, promise, resolver_name }: FinalAttempt,
+    ) {
+        let outcome = self.copy_outcome(result);
+        self.retain_identities(iter_outcome_slots(&outcome));
+        let callee = self.store.get_promise(result).callee;
+        if let Some(row) = self.store.get_mut(PromiseKey(promise)) {
+            row.callee = callee;
+        }
+        self.update_resolver(component, resolver_name, None);
+        self.remove_watcher(component, name);
+        self.settle_promise(promise, outcome);
+    }
+}

@@ -1,0 +1,109 @@
+//! Proofs, timers and messages follow what preceded them, however its work is divided or routed.
+
+use super::*;
+
+const RESULT: Label = 1;
+const PROOF: Label = 2;
+
+impl Scenario {
+    fn create_monitor(&mut self, component: Spawned) -> Slot {
+        self.client.call_method::<[Slot; 1]>(self.escrow.root, "monitor", component.root)[0]
+    }
+
+    fn watch_result_and_proof(&mut self, promise: Slot, decider: Spawned) {
+        let monitor = self.create_monitor(decider);
+        self.call(self.escrow.root, "watch", (promise, RESULT..RESULT + 1));
+        self.call(self.escrow.root, "watch", (monitor, PROOF..PROOF + 1));
+    }
+
+    fn resolve_and_terminate(&mut self, decider: Spawned) {
+        self.call(decider.root, "resolve", ());
+        self.call(decider.admin, TERMINATE, TerminateArguments { reason: "test".into() });
+    }
+
+    fn call_with_retry(&mut self, caller: Slot, callee: Slot) -> Slot {
+        self.client.call_method::<[Slot; 1]>(caller, "call_with_retry", callee)[0]
+    }
+}
+
+#[test]
+fn proof_and_timer_follow_the_result_of_a_retried_call() {
+    let mut scenario = Scenario::new();
+    let payer = scenario.spawn_peer(2);
+    let promise = scenario.call_with_retry(scenario.escrow.root, payer.root);
+    scenario.watch_result_and_proof(promise, payer);
+    scenario.set_timer(Duration::from_secs(1));
+    scenario.call(scenario.escrow.admin, SUSPEND, ());
+    scenario.resolve_and_terminate(payer);
+    scenario.client.run_for(Duration::from_secs(2));
+    scenario.call(scenario.escrow.admin, RESUME, ());
+    assert_eq!(scenario.read_labels(), [RESULT, PROOF, TIMER]);
+    scenario.client.audit_state();
+}
+
+#[test]
+fn retried_call_is_rejected_with_the_termination_of_its_callee() {
+    let mut scenario = Scenario::new();
+    let payer = scenario.spawn_peer(2);
+    let promise = scenario.call_with_retry(scenario.escrow.root, payer.root).0;
+    scenario.call(payer.admin, TERMINATE, TerminateArguments { reason: "test".into() });
+    let Response::Settled(Err(rejection)) = scenario.client.run_command(Command::Watch { promise })
+    else {
+        panic!("expected a rejection");
+    };
+    assert!(matches!(rejection.reason, Reason::Terminated { .. }), "{rejection:?}");
+}
+
+#[test]
+fn proof_follows_a_result_through_random_followers_fan_outs_and_faults() {
+    for seed in list_seeds() {
+        let (mut scenario, mut random) =
+            (Scenario::with_shards(4), ChaCha8Rng::seed_from_u64(seed));
+        let [escrow, decider, caller, bystander] =
+            [(); 4].map(|()| scenario.spawn_peer(random.random_range(2..=4)));
+        scenario.escrow = escrow;
+        let mut promise = scenario.call_with_retry(caller.root, decider.root);
+        for _ in 0..random.random_range(0..4) {
+            scenario.call(bystander.root, "watch", (promise, 0..random.random_range(0..1500)));
+            let follower = scenario.spawn_peer(random.random_range(2..=4)).root;
+            let followed_promise =
+                std::mem::replace(&mut promise, scenario.create_promise(follower));
+            scenario.call(follower, "follow", followed_promise);
+        }
+        scenario.watch_result_and_proof(promise, decider);
+        scenario.client.run_until_idle();
+        scenario
+            .client
+            .broken_links
+            .insert((random.random_range(2..=4), random.random_range(2..=4)));
+        scenario.resolve_and_terminate(decider);
+        for _ in 0..3 {
+            scenario.client.run_for(ROUND_TIME * (1 << random.random_range(0..10)));
+            scenario.client.restart_leader(random.random_range(2..=4));
+        }
+        scenario.client.broken_links.clear();
+        assert_eq!(scenario.read_labels(), [RESULT, PROOF], "seed={seed}");
+        scenario.client.audit_state();
+    }
+}
+
+#[test]
+fn direct_messages_follow_those_that_fulfilled_promises_still_hold() {
+    for seed in list_seeds() {
+        let (mut scenario, mut random) = (Scenario::new(), ChaCha8Rng::seed_from_u64(seed));
+        scenario.escrow = scenario.spawn_peer(random.random_range(1..=2));
+        let sender = scenario.spawn_peer(2).root;
+        let message_counts = [(); 3].map(|()| random.random_range(1..300));
+        scenario.call(
+            sender,
+            "pipeline",
+            (scenario.escrow.root, message_counts, random.random_bool(0.5)),
+        );
+        if random.random_bool(0.5) {
+            scenario.client.restart_leader(2);
+        }
+        let expected_labels = Vec::from_iter(0..message_counts.iter().sum());
+        assert_eq!(scenario.read_labels(), expected_labels, "seed={seed}");
+        scenario.client.audit_state();
+    }
+}

@@ -1,0 +1,7 @@
+# A proof or timeout overtook a retried result
+
+Found by a model acting as tester. An escrow that used `retry_on_upgrade()` refunded paid trades. The result reached the author's promise only when a hidden handler ran, behind proofs and timers that had arrived meanwhile. That handler also wrapped the callee's `Terminated` as a third party's.
+
+The kernel now passes every outcome except `Upgraded` straight to that promise. This covers compiled modules too.
+
+Test: `proof_and_timer_follow_the_result_of_a_retried_call`.
