@@ -5,8 +5,10 @@
 //! | [`description`], `inference` | A module's layouts, as it declares them or as its type names imply. |
 //! | `paths` | Where a module stores each of its types. |
 //! | [`comparison`] | The differences between two types. |
+//! | `members`, `defaults` | Which member of one module is which of another, and what an absent one reads as. |
 //! | [`stamps`] | Which modules' layouts each stored record has. |
 //! | [`records`] | Whether a module reads every live record. |
+//! | `readers` | Whether it reads them as the running module does. |
 //! | `carried_fields` | Which records can receive the fields that a module carries in its values. |
 //! | [`undeclared`] | The checks of a new module that declares no layouts. |
 //! | [`values`] | The parts of a decoded record. |
@@ -14,9 +16,12 @@
 
 mod carried_fields;
 pub mod comparison;
+mod defaults;
 pub mod description;
 mod inference;
+mod members;
 mod paths;
+mod readers;
 pub mod records;
 pub mod stamps;
 #[cfg(test)]

@@ -15,6 +15,7 @@ use super::{
     comparison::{Cause, Difference, Effect, MemberId, UnknownFieldPolicy, Usage, compare_types},
     description::{ModuleDescription, ReaderKind},
     paths::can_hold_reference_encoding,
+    readers::list_changed_readings,
     stamps::{RecordCounts, SchemaStamps, Stamp, Stamps, Writer},
     values::{Node, ValueInterpreter, select_value},
 };
@@ -335,6 +336,8 @@ impl RecordCheck<'_> {
                     _ => {}
                 }
             }
+            let modules = [writer, self.running, self.new];
+            causes.extend(list_changed_readings(owner, modules, self.budget)?);
             causes.extend(self.find_replaced_field(owner, writer, &differences)?);
             causes.extend(self.find_ambiguous_encoding(owner, writer, &differences)?);
             // A migration would replace the stamp, and so forget a field that an outcome may have.

@@ -10,13 +10,11 @@ mod shapes;
 mod structs;
 mod versions;
 
-use std::collections::BTreeMap;
-
 pub use difference::{Cause, Difference, Effect, MemberId};
 use rustc_hash::FxHashSet;
 use vatwork_abi::layout::{Type, TypeIndex};
 
-use super::{Budget, TooComplex, description::ModuleDescription};
+use super::{Budget, TooComplex, description::ModuleDescription, members::MemberIndex};
 
 type Result<T = ()> = std::result::Result<T, TooComplex>;
 
@@ -188,17 +186,11 @@ impl<'a> Comparison<'a> {
         if is_old_reader {
             std::mem::swap(&mut written, &mut read);
         }
-        let mut readers = BTreeMap::new();
-        for (index, (name, aliases)) in read.iter().enumerate() {
-            for name in aliases.iter().chain([*name]) {
-                self.budget.add_text(name)?;
-                readers.insert(name, index);
-            }
-        }
+        let readers = MemberIndex::new(read.iter().copied(), self.budget)?;
         let (mut pairs, mut is_matched) = (Vec::new(), vec![false; read.len()]);
         for (index, (name, _)) in written.into_iter().enumerate() {
             self.budget.add_text(name)?;
-            let reader = readers.get(name).copied();
+            let reader = readers.find_reader(name);
             reader.into_iter().for_each(|reader| is_matched[reader] = true);
             pairs.push((Some(index), reader));
         }

@@ -5,7 +5,7 @@ use vatwork_abi::layout::{Field, FieldDefault, StructType, Type, TypeIndex, Unkn
 use super::{
     Cause, Comparison, Context, Effect, MemberId, Result, Segment, UnknownFieldPolicy, Usage,
 };
-use crate::layouts::description::ModuleDescription;
+use crate::layouts::{defaults::has_default, description::ModuleDescription};
 
 impl<'a> Comparison<'a> {
     pub(super) fn compare_structs(
@@ -170,8 +170,4 @@ impl<'a> Comparison<'a> {
         };
         self.add_break(segment, Cause::Structure, refusal.into())
     }
-}
-
-fn has_default(field: &Field) -> bool {
-    matches!(field.default, FieldDefault::TypeDefault | FieldDefault::Custom)
 }

@@ -1,5 +1,7 @@
 #![allow(dead_code)]
 
+mod idle_records;
+
 use std::rc::Rc;
 
 use vatwork_abi::{Manifest, Record, SchemaOwner, codec::encode_value};

@@ -1,0 +1,66 @@
+//! Compares what two modules read for an absent field.
+
+use vatwork_abi::layout::{Field, FieldDefault, Type, TypeIndex};
+
+use super::{Budget, TooComplex, description::ModuleDescription, members::MemberIndex};
+
+pub fn has_default(field: &Field) -> bool {
+    matches!(field.default, FieldDefault::TypeDefault | FieldDefault::Custom)
+}
+
+/// Whether both fields have a default, and the layouts show that the two may differ.
+pub fn is_default_changed(
+    (old, old_field): (&ModuleDescription, &Field),
+    (new, new_field): (&ModuleDescription, &Field),
+    budget: &Budget,
+) -> Result<bool, TooComplex> {
+    let are_exact = old.has_declared_layouts() && new.has_declared_layouts();
+    if !are_exact || !has_default(old_field) || !has_default(new_field) {
+        return Ok(false);
+    }
+    Ok(old_field.default != new_field.default
+        || !have_equal_type_defaults((old, old_field.value), (new, new_field.value), budget)?)
+}
+
+/// Whether derived implementations of `Default` give both types the same value.
+fn have_equal_type_defaults(
+    (old, old_root): (&ModuleDescription, TypeIndex),
+    (new, new_root): (&ModuleDescription, TypeIndex),
+    budget: &Budget,
+) -> Result<bool, TooComplex> {
+    let is_number = |name: &str| name.starts_with(['u', 'i', 'f']);
+    let mut pending = vec![(old_root, new_root)];
+    while let Some((old_index, new_index)) = pending.pop() {
+        budget.add_steps(1)?;
+        match (old.get_type(old_index), new.get_type(new_index)) {
+            (Type::Named(old), Type::Named(new)) => pending.push((old.body, new.body)),
+            (Type::Scalar(old), Type::Scalar(new))
+                if old == new || (is_number(old) && is_number(new)) => {}
+            (Type::Optional(_), Type::Optional(_))
+            | (Type::Sequence(_) | Type::Set(_), Type::Sequence(_) | Type::Set(_))
+            | (Type::Map { .. }, Type::Map { .. })
+            | (Type::Enum(_), Type::Enum(_))
+            | (Type::Promise(_), Type::Promise(_))
+            | (Type::Resolver(_), Type::Resolver(_))
+            | (Type::Collection(_), Type::Collection(_)) => {}
+            (Type::Array { element, length }, Type::Array { element: new, length: new_length })
+                if length == new_length =>
+            {
+                pending.push((*element, *new))
+            }
+            (Type::Tuple(old), Type::Tuple(new)) if old.len() == new.len() => {
+                pending.extend(old.iter().copied().zip(new.iter().copied()))
+            }
+            (Type::Struct(old), new_type @ Type::Struct(new)) => {
+                let new_members = MemberIndex::from_type(new_type, budget)?;
+                budget.add_steps(old.fields.len())?;
+                pending.extend(old.fields.iter().filter_map(|field| {
+                    let index = new_members.find_counterpart((&field.name, &field.aliases))?;
+                    Some((field.value, new.fields[index].value))
+                }));
+            }
+            _ => return Ok(false),
+        }
+    }
+    Ok(true)
+}

@@ -1,0 +1,237 @@
+//! Checks that the new module reads a stored record as the running module does.
+//!
+//! Records migrate lazily, so an idle one has the layout of an earlier module. That both modules can
+//! decode it does not make their values equal: an alias, a default or a dropped field lies between
+//! the record and each of them. This file traverses the three layouts together.
+
+use rustc_hash::FxHashSet;
+use vatwork_abi::{
+    SchemaOwner,
+    layout::{Field, Type, TypeIndex},
+};
+
+use super::{
+    Budget, TooComplex,
+    defaults::is_default_changed,
+    description::{ModuleDescription, ReaderKind},
+    members::MemberIndex,
+};
+
+type Result<T = ()> = std::result::Result<T, TooComplex>;
+
+const MIGRATE_HINT: &str = "run `vatwork migrate` first";
+
+/// What the schema versions of a value's type and of its enclosing types declare.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
+struct Discards {
+    /// The running module discards the stored fields that it lacks.
+    by_running: bool,
+    by_new: bool,
+    /// The new module may drop fields of the running one.
+    by_upgrade: bool,
+}
+
+impl Discards {
+    fn add_versions(&mut self, [written, running, new]: [u32; 3]) {
+        self.by_running |= running > written;
+        self.by_new |= new > written;
+        self.by_upgrade |= new > running;
+    }
+}
+
+struct ReaderComparison<'a> {
+    /// The writer, the running module and the new module. Every array of three has this order.
+    modules: [&'a ModuleDescription; 3],
+    budget: &'a Budget,
+    pending: Vec<([TypeIndex; 3], Discards, String)>,
+    visited: FxHashSet<([TypeIndex; 3], Discards)>,
+    causes: Vec<String>,
+}
+
+/// How the values that `new` reads from the records of `owner` that `writer` wrote would differ from
+/// those that `running` reads. It omits what comparing `writer` with `new` refuses.
+pub fn list_changed_readings(
+    owner: &SchemaOwner,
+    modules @ [writer, running, new]: [&ModuleDescription; 3],
+    budget: &Budget,
+) -> Result<Vec<String>> {
+    // An inferred layout shows no aliases, so it does not tell what its module reads.
+    let is_comparable = writer.hash != running.hash && running.has_declared_layouts();
+    let Some(schema) = writer.find_schema(owner).filter(|_| is_comparable) else {
+        return Ok(Vec::new());
+    };
+    let find_reader =
+        |module: &ModuleDescription| module.find_reader(owner, schema.version, budget);
+    let readers = match (find_reader(writer)?, find_reader(running)?, find_reader(new)?) {
+        (Some(written), Some(running), Some(new)) if new.kind != ReaderKind::Undeclared => {
+            [written, running, new]
+        }
+        _ => return Ok(Vec::new()),
+    };
+    let mut discards = Discards::default();
+    discards.add_versions(readers.map(|reader| reader.version));
+    let pending = vec![(readers.map(|reader| reader.body), discards, String::new())];
+    let (visited, causes) = Default::default();
+    let mut comparison = ReaderComparison { modules, budget, pending, visited, causes };
+    while let Some((types, discards, path)) = comparison.pending.pop() {
+        comparison.visit_types(types, discards, &path)?;
+    }
+    Ok(comparison.causes)
+}
+
+impl<'a> ReaderComparison<'a> {
+    /// Skips the types that add nothing to the encoding of a value. Also returns its schema version.
+    fn unwrap_type(&self, side: usize, mut index: TypeIndex) -> Result<(&'a Type, u32)> {
+        let mut version = 1;
+        loop {
+            self.budget.add_steps(1)?;
+            match self.modules[side].get_type(index) {
+                Type::Named(named) => (index, version) = (named.body, version.max(named.version)),
+                Type::Optional(value) => index = *value,
+                body => return Ok((body, version)),
+            }
+        }
+    }
+
+    fn queue_visit(&mut self, types: [TypeIndex; 3], discards: Discards, path: String) -> Result {
+        self.budget.add_text(&path)?;
+        let is_scalar = matches!(self.modules[0].get_type(types[0]), Type::Scalar(_));
+        if !is_scalar && self.visited.insert((types, discards)) {
+            self.pending.push((types, discards, path));
+        }
+        Ok(())
+    }
+
+    fn visit_types(&mut self, types: [TypeIndex; 3], mut discards: Discards, path: &str) -> Result {
+        let [written, running, new] = [0, 1, 2].map(|side| self.unwrap_type(side, types[side]));
+        let unwrapped = [written?, running?, new?];
+        discards.add_versions(unwrapped.map(|(_, version)| version));
+        match unwrapped.map(|(body, _)| body) {
+            bodies @ [Type::Struct(written), Type::Struct(running), Type::Struct(new)] => {
+                let fields = [written, running, new].map(|side| &side.fields[..]);
+                self.visit_fields(bodies, fields, discards, path)
+            }
+            bodies @ [Type::Enum(written), Type::Enum(running), Type::Enum(new)] => {
+                let readers = self.match_members(bodies, path, "::")?;
+                for (variant, readers) in written.variants.iter().zip(readers) {
+                    if let [Some(running_index), Some(new_index)] = readers
+                        && let Some(payload) = variant.payload
+                        && let Some(running) = running.variants[running_index].payload
+                        && let Some(new) = new.variants[new_index].payload
+                    {
+                        let path = join_path(path, "::", &variant.name);
+                        self.queue_visit([payload, running, new], discards, path)?;
+                    }
+                }
+                Ok(())
+            }
+            bodies => {
+                let [written, running, new] = bodies.map(|body| match body {
+                    Type::Promise(_) | Type::Resolver(_) | Type::Collection(_) => Vec::new(),
+                    container => container.list_parts(),
+                });
+                written.into_iter().zip(running).zip(new).try_for_each(
+                    |((written, running), new)| {
+                        self.queue_visit([written, running, new], discards, format!("{path}[]"))
+                    },
+                )
+            }
+        }
+    }
+
+    /// For each written member, those of the running and of the new module that read it. Adds a
+    /// cause if they are not counterparts.
+    fn match_members(
+        &mut self,
+        [written, running, new]: [&'a Type; 3],
+        path: &str,
+        separator: &str,
+    ) -> Result<Vec<[Option<usize>; 2]>> {
+        let [running_names, new_names] = [running, new].map(Type::list_member_names);
+        let running_members = MemberIndex::from_type(running, self.budget)?;
+        let new_members = MemberIndex::from_type(new, self.budget)?;
+        let mut all_readers = Vec::new();
+        for (name, _) in written.list_member_names() {
+            self.budget.add_text(name)?;
+            let readers = [&running_members, &new_members].map(|members| members.find_reader(name));
+            let is_changed = match readers {
+                [Some(running), new] => new != new_members.find_counterpart(running_names[running]),
+                // The running module reads the default for the member that would get this value.
+                [None, Some(new)] => running_members.find_counterpart(new_names[new]).is_some(),
+                [None, None] => false,
+            };
+            if is_changed {
+                let [running, new] = [(readers[0], &running_names), (readers[1], &new_names)].map(
+                    |(reader, names)| match reader {
+                        Some(index) => format!("reads as {:?}", names[index].0),
+                        None => "ignores".into(),
+                    },
+                );
+                self.causes.push(format!(
+                    "they store {:?}, which the running module {running} and the new one {new}: \
+                     keep the aliases as they are, or {MIGRATE_HINT}",
+                    join_path(path, separator, name)
+                ));
+            }
+            all_readers.push(if is_changed { [None; 2] } else { readers });
+        }
+        Ok(all_readers)
+    }
+
+    fn visit_fields(
+        &mut self,
+        bodies: [&'a Type; 3],
+        [written, running, new]: [&'a [Field]; 3],
+        discards: Discards,
+        path: &str,
+    ) -> Result {
+        let all_readers = self.match_members(bodies, path, ".")?;
+        let written_members = MemberIndex::from_type(bodies[0], self.budget)?;
+        let new_members = MemberIndex::from_type(bodies[2], self.budget)?;
+        for (field, readers) in written.iter().zip(all_readers) {
+            let path = join_path(path, ".", &field.name);
+            let cause = match readers {
+                [Some(running_index), Some(new_index)] => {
+                    let types = [field, &running[running_index], &new[new_index]];
+                    self.queue_visit(types.map(|field| field.value), discards, path)?;
+                    continue;
+                }
+                [Some(_), None] if discards.by_new && !discards.by_upgrade => {
+                    "which the running module reads and the new one would discard without a new \
+                     schema version: declare the field"
+                }
+                [Some(index), None] if !discards.by_new && running[index].name != field.name => {
+                    "which the running module reads by an alias, and the new one would keep under \
+                     its former name: declare the field"
+                }
+                [None, Some(_)] if discards.by_running && discards.by_new => {
+                    "which an earlier upgrade discarded and the new module would read again: use \
+                     another name"
+                }
+                _ => continue,
+            };
+            self.causes.push(format!("they store {path:?}, {cause}, or {MIGRATE_HINT}"));
+        }
+        for field in running {
+            let is_written = [&field.name].into_iter().chain(&field.aliases).any(|name| {
+                written_members.find_reader(name).is_some_and(|index| written[index].name == *name)
+            });
+            if !is_written
+                && let Some(index) = new_members.find_counterpart((&field.name, &field.aliases))
+                && let [_, running, new_module] = self.modules
+                && is_default_changed((running, field), (new_module, &new[index]), self.budget)?
+            {
+                self.causes.push(format!(
+                    "they lack {:?}, whose default may differ between the running module and the \
+                     new one: {MIGRATE_HINT}",
+                    join_path(path, ".", &field.name)
+                ));
+            }
+        }
+        Ok(())
+    }
+}
+
+fn join_path(path: &str, separator: &str, name: &str) -> String {
+    if path.is_empty() { name.into() } else { format!("{path}{separator}{name}") }
+}
