@@ -14,7 +14,7 @@ struct Application {
 
 impl Application {
     fn store_session(&mut self, session: Session) -> Value {
-        let response = json!({"id": session.get_id().to_string(), "next_sequence": session.get_next_sequence()});
+        let response = json!({"id": session.get_id().to_string(), "next_sequence": session.get_sequence_end()});
         self.session = Some(session);
         response
     }

@@ -54,7 +54,10 @@ fn list_operations() -> Vec<SessionOperation> {
         SessionOperation::DiscardResults(vec![1..4, 9..10]),
         SessionOperation::KeepAlive,
         SessionOperation::Close,
-        SessionOperation::TakeOver { previous_owner: vatwork_types::ProcessId(6) },
+        SessionOperation::TakeOver {
+            previous_owner: vatwork_types::ProcessId(6),
+            skips_sequences: true,
+        },
         SessionOperation::ForceClose { discards_keys: true },
     ];
     operations.extend(commands.map(|command| SessionOperation::Submit {

@@ -20,6 +20,7 @@ use crate::{
     driver::{Driver, SharedState},
     error::check_limit,
     grpc::GrpcTransport,
+    numbering::Origin,
     reply::Reply,
     session::OpenedSession,
     takeover::take_over_session,
@@ -105,7 +106,7 @@ impl Client {
     }
 
     /// Like [`Self::open_session`], but leaves an existing session with the process that has it.
-    /// Use it for imports and for commands with idempotency keys, under [`Cleanup::Manual`].
+    /// Use it for imports and for commands with idempotency keys.
     pub async fn join_session(&self, options: SessionOptions) -> Result<Session> {
         Ok(self.start_session(self.send_open_request(&options).await?, &options))
     }
@@ -136,7 +137,8 @@ impl Client {
     fn start_session(&self, opened: OpenedSession, options: &SessionOptions) -> Session {
         let keep_alive_interval = Duration::from_secs(options.get_idle_timeout_s().into()) / 5;
         let windows = Windows::new(options.sheds_load, self.shared.limited_bytes.clone());
-        Session::new(self, opened, options.cleanup, keep_alive_interval, windows)
+        let origin = if options.key.is_some() { Origin::OpenedByKey } else { Origin::Anonymous };
+        Session::new(self, opened, origin, options.cleanup, keep_alive_interval, windows)
     }
 
     /// Takes over a session that another process opened, under [`Cleanup::Manual`].
@@ -146,7 +148,14 @@ impl Client {
         let opened = OpenedSession::from_response(response, generate_process_id())?;
         let opened = self.take_over_session(opened).await?;
         let windows = Windows::new(false, self.shared.limited_bytes.clone());
-        Ok(Session::new(self, opened, Cleanup::Manual, RESUMED_KEEP_ALIVE_INTERVAL, windows))
+        Ok(Session::new(
+            self,
+            opened,
+            Origin::Resumed,
+            Cleanup::Manual,
+            RESUMED_KEEP_ALIVE_INTERVAL,
+            windows,
+        ))
     }
 
     /// Sends a raw request until it is answered, and returns its last response.

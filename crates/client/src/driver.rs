@@ -72,7 +72,7 @@ pub(crate) struct Driver {
 }
 
 impl Driver {
-    /// Returns when the last client handle is dropped.
+    /// Returns once the last client handle is dropped and every command is saved or refused.
     pub async fn run(
         shared: Arc<SharedState>,
         mut submissions: mpsc::UnboundedReceiver<Submission>,
@@ -82,17 +82,16 @@ impl Driver {
         let mut driver = Self::new(shared, event_sender);
         let mut timer = pin!(sleep(Duration::ZERO));
         let mut batch = Vec::new();
-        loop {
+        let mut has_handles = true;
+        while has_handles || driver.dispatcher.has_unsaved_commands() {
             let deadline = driver.dispatcher.get_next_deadline();
             if let Some(deadline) = deadline.filter(|deadline| *deadline != timer.deadline()) {
                 timer.as_mut().reset(deadline);
             }
             tokio::select! {
                 Some((id, event)) = events.recv() => driver.handle_event(id, event),
-                count = submissions.recv_many(&mut batch, MAX_FRAME_REQUEST_COUNT) => {
-                    if count == 0 {
-                        return;
-                    }
+                count = submissions.recv_many(&mut batch, MAX_FRAME_REQUEST_COUNT), if has_handles => {
+                    has_handles = count > 0;
                     driver.dispatcher.submit_requests(Instant::now(), batch.drain(..));
                 }
                 Ok(()) = topology.changed() => {

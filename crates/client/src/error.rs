@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use vatwork_abi::{Reason, Rejection, Upgrade, codec::CodecError, services::ServiceError};
 use vatwork_api::json::JsonRejection;
-use vatwork_types::{overload::Overload, request::RequestError};
+use vatwork_types::{SessionId, overload::Overload, request::RequestError};
 
 use crate::Reference;
 
@@ -25,6 +25,13 @@ pub enum Error {
     /// idempotency key may have been, so a retry keeps its key.
     #[error("overloaded, so the message was not sent: {overload} retry_after={retry_after:?}")]
     Overloaded { retry_after: Duration, overload: Overload },
+    /// The session that issued this number has ended and lost its results, or is not known to be
+    /// the one that the key has opened. The command may have run.
+    #[error(
+        "sequence={sequence} was not issued by session={session}, so its outcome is unknown; \
+         only `resume_session` with the ID of the session that issued it can fetch its result"
+    )]
+    ForeignSequence { sequence: u64, session: SessionId },
     /// The kernel refused an [`Operator`](crate::Operator) request. Nothing changed.
     #[error(transparent)]
     Service(#[from] ServiceError),
@@ -73,7 +80,10 @@ impl Error {
             Self::Rejected(rejection) => rejection.is_outcome_unknown(),
             Self::Refused(error) => error.is_outcome_unknown(),
             Self::Codec(error) => error.to_string().starts_with(RESULT_ERROR_PREFIX),
-            Self::Unauthenticated(_) | Self::Protocol(_) | Self::Closed => true,
+            Self::ForeignSequence { .. }
+            | Self::Unauthenticated(_)
+            | Self::Protocol(_)
+            | Self::Closed => true,
             Self::Overloaded { .. } | Self::Service(_) | Self::Unreachable(_) => false,
         }
     }

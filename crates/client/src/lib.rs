@@ -24,6 +24,7 @@ mod error;
 mod grpc;
 mod maintenance;
 mod name_table;
+mod numbering;
 mod operator;
 mod pending;
 mod pool;

@@ -5,24 +5,33 @@
 //! a release: rounds run one at a time, and a release excludes imports.
 
 use std::{
+    convert::Infallible,
+    mem,
     sync::{Arc, Weak},
     time::Duration,
 };
 
-use tokio::{sync::oneshot, time::timeout};
-use vatwork_abi::limits::MAX_SLOT_COUNT;
-use vatwork_types::{ProcessId, SessionId, session::SessionOperation};
+use tokio::{
+    sync::oneshot,
+    time::{sleep, timeout},
+};
+use vatwork_abi::{LocalName, limits::MAX_SLOT_COUNT};
+use vatwork_types::{
+    ProcessId, SessionId,
+    session::{Command, CommandId, SessionOperation},
+};
 
 use crate::{
     Cleanup, Client, Result, Session,
     dispatch::Timing,
+    generate_trace,
     name_table::{Garbage, NameTable},
     session::SessionState,
 };
 
 /// How long less than a batch of garbage waits for a round of cleanup.
 const CLEANUP_DELAY: Duration = Duration::from_secs(2);
-/// Bounds how long a dropped session keeps its client's connections open.
+/// Bounds the cleanup of a dropped session, which otherwise expires after its idle timeout.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub(crate) struct Maintenance {
@@ -32,57 +41,96 @@ pub(crate) struct Maintenance {
     pub session: Weak<SessionState>,
     pub names: Arc<NameTable>,
     pub cleanup: Cleanup,
+    /// Other processes, now or later, may use the session's idempotency keys and imports.
+    pub has_key: bool,
+    pub first_sequence: u64,
     pub keep_alive_interval: Duration,
 }
 
 impl Maintenance {
-    /// `drop_signal` completes when the session's last handle is dropped.
-    pub async fn run(self, drop_signal: oneshot::Receiver<()>) {
+    /// `drop_signal` yields the next sequence number when the session's last handle is dropped.
+    pub async fn run(self, drop_signal: oneshot::Receiver<u64>) {
+        let mut unreleased_names = Vec::new();
+        // A round of cleanup can wait for the control group, so keep-alives must not wait for it.
+        let maintenance = async {
+            tokio::try_join!(self.keep_alive(), self.collect_garbage(&mut unreleased_names))
+        };
         tokio::select! {
-            Err(error) = self.maintain_session() => {
+            Err(error) = maintenance => {
                 tracing::debug!(session = %self.id, %error, "session maintenance stopped");
             }
-            _ = drop_signal => if self.cleanup == Cleanup::Automatic {
-                let close = self.perform_operation(SessionOperation::Close, Timing::AfterAcks);
-                // On failure, the session expires after its idle timeout.
-                let _ = timeout(CLOSE_TIMEOUT, close).await;
+            Ok(next_sequence) = drop_signal => if self.cleanup == Cleanup::Automatic {
+                let cleanup = self.free_session(next_sequence, unreleased_names);
+                let _ = timeout(CLOSE_TIMEOUT, cleanup).await;
             }
         }
     }
 
-    async fn maintain_session(&self) -> Result<()> {
+    async fn keep_alive(&self) -> Result<Infallible> {
         loop {
-            let garbage_signal = self.names.garbage_signal.notified();
-            if timeout(self.keep_alive_interval, garbage_signal).await.is_ok() {
-                let delay = CLEANUP_DELAY.min(self.keep_alive_interval);
-                let _ = timeout(delay, self.names.batch_signal.notified()).await;
-                let garbage = self.names.take_garbage();
-                if self.cleanup == Cleanup::Automatic && self.free_garbage(garbage).await? {
-                    continue;
-                }
-            }
+            sleep(self.keep_alive_interval).await;
             self.perform_operation(SessionOperation::KeepAlive, self.get_piggyback_timing())
                 .await?;
         }
     }
 
-    /// Returns whether anything was sent.
-    async fn free_garbage(&self, Garbage { result_ranges, mut names }: Garbage) -> Result<bool> {
-        for ranges in result_ranges.chunks(MAX_SLOT_COUNT) {
-            let discard = SessionOperation::DiscardResults(ranges.to_vec());
-            self.perform_operation(discard, self.get_piggyback_timing()).await?;
+    /// If this is cancelled, `unreleased_names` has the candidates of the unfinished round.
+    async fn collect_garbage(&self, unreleased_names: &mut Vec<LocalName>) -> Result<Infallible> {
+        loop {
+            self.names.garbage_signal.notified().await;
+            let delay = CLEANUP_DELAY.min(self.keep_alive_interval);
+            let _ = timeout(delay, self.names.batch_signal.notified()).await;
+            let Garbage { result_ranges, names } = self.names.take_garbage();
+            if self.cleanup == Cleanup::Manual {
+                continue;
+            }
+            unreleased_names.extend(names);
+            for ranges in result_ranges.chunks(MAX_SLOT_COUNT) {
+                let discard = SessionOperation::DiscardResults(ranges.to_vec());
+                self.perform_operation(discard, self.get_piggyback_timing()).await?;
+            }
+            self.release_names(unreleased_names).await?;
         }
-        self.names.retain_unused_names(&mut names);
+    }
+
+    /// Empties `names`, unless the session's last handle has been dropped.
+    async fn release_names(&self, names: &mut Vec<LocalName>) -> Result<()> {
+        self.names.retain_unused_names(names);
         if !names.is_empty()
             && let Some(session) = self.session.upgrade().map(Session)
         {
             let _import_exclusion = session.0.release_lock.write().await;
-            self.names.retain_unused_names(&mut names);
-            for names in names.chunks(MAX_SLOT_COUNT) {
+            self.names.retain_unused_names(names);
+            for names in mem::take(names).chunks(MAX_SLOT_COUNT) {
                 session.submit_release(names.to_vec()).await?;
             }
         }
-        Ok(!result_ranges.is_empty() || !names.is_empty())
+        Ok(())
+    }
+
+    /// Closes the session. If it has a key, this frees only what the numbered commands left.
+    async fn free_session(&self, mut next_sequence: u64, mut names: Vec<LocalName>) -> Result<()> {
+        if !self.has_key {
+            return self.perform_operation(SessionOperation::Close, Timing::AfterAcks).await;
+        }
+        let discard_results = |sequences| {
+            let discard = SessionOperation::DiscardResults(vec![sequences]);
+            self.perform_operation(discard, Timing::AfterAcks)
+        };
+        if next_sequence > self.first_sequence {
+            discard_results(self.first_sequence..next_sequence).await?;
+        }
+        names.extend(self.names.take_garbage().names);
+        self.names.retain_unused_names(&mut names);
+        for names in names.chunks(MAX_SLOT_COUNT) {
+            let (id, trace) = (CommandId::Sequence(next_sequence), generate_trace());
+            let command = Command::Release { names: names.to_vec() };
+            let release = SessionOperation::Submit { id, trace, command };
+            self.perform_operation(release, Timing::Immediate).await?;
+            discard_results(next_sequence..next_sequence + 1).await?;
+            next_sequence += 1;
+        }
+        Ok(())
     }
 
     /// Sharing a frame with a command saves a packet and a commit.

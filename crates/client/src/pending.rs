@@ -45,8 +45,8 @@ impl<R> Pending<R> {
         Self { sequence, trace, ..self }
     }
 
-    /// Identifies the command for [`Session::fetch_result`]. `None` if it has a key, or if the
-    /// client refused it at once as invalid or as overload.
+    /// Identifies the command for [`Session::fetch_result`], and needs 63 bits. `None` if it has a
+    /// key, or if the client refused it at once as invalid or as overload.
     pub fn get_sequence(&self) -> Option<u64> {
         self.sequence
     }
@@ -104,6 +104,14 @@ pub(crate) fn decode_done(session: &Session, response: Response) -> Result<()> {
         Response::Done => Ok(()),
         response => decode_result(session, response),
     }
+}
+
+/// The names in the result stay held until [`Session::release`].
+pub(crate) fn decode_pinned_result<R: DeserializeOwned>(
+    session: &Session,
+    response: Response,
+) -> Result<R> {
+    decode_result(session, Response::Settled(decode_raw_outcome(session, response)?))
 }
 
 pub(crate) fn decode_raw_outcome(session: &Session, response: Response) -> Result<Outcome> {

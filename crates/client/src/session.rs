@@ -33,6 +33,7 @@ use crate::{
     error::check_limit,
     maintenance::Maintenance,
     name_table::NameTable,
+    numbering::{Numbering, Origin},
     pending::{self, Decoder},
     reply::{Reply, ReplySender},
     window::{Permit, Windows},
@@ -91,7 +92,8 @@ impl OpenedSession {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Cleanup {
     /// Dropping a [`Pending`] discards its result, dropping a [`Reference`] releases it, and
-    /// dropping everything closes the session.
+    /// dropping everything closes the session. A session with a key may have other users, so it
+    /// stays open, and keeps its imports and the references in its keyed commands' results.
     Automatic,
     /// Nothing is freed until the application says so, so that another process can resume the
     /// session with [`Client::resume_session`]. For that, its commands are admitted in one order,
@@ -112,19 +114,30 @@ pub(crate) struct SessionState {
     process: ProcessId,
     has_numbered_commands: AtomicBool,
     cleanup: Cleanup,
+    origin: Origin,
+    numbering: Numbering,
     /// Locked while a command is queued, so that the queue is in sequence order.
     next_sequence: Mutex<u64>,
     windows: Windows,
     pub names: Arc<NameTable>,
     /// Shared by imports and exclusive for an automatic release.
     pub release_lock: RwLock<()>,
-    _drop_signal: oneshot::Sender<()>,
+    drop_signal: Option<oneshot::Sender<u64>>,
+}
+
+impl Drop for SessionState {
+    fn drop(&mut self) {
+        let drop_signal = self.drop_signal.take().expect("it is taken only here");
+        // The maintenance has stopped if the session has ended.
+        let _ = drop_signal.send(*self.next_sequence.get_mut());
+    }
 }
 
 impl Session {
     pub(crate) fn new(
         client: &Client,
         OpenedSession { id, process, next_sequence, .. }: OpenedSession,
+        origin: Origin,
         cleanup: Cleanup,
         keep_alive_interval: Duration,
         windows: Windows,
@@ -136,16 +149,25 @@ impl Session {
             process,
             has_numbered_commands: AtomicBool::new(false),
             cleanup,
+            origin,
+            numbering: Numbering::new(id, origin),
             next_sequence: Mutex::new(next_sequence),
             windows,
             names: Arc::default(),
             release_lock: RwLock::default(),
-            _drop_signal: drop_sender,
+            drop_signal: Some(drop_sender),
         });
-        let (client, names, session) =
-            (client.clone(), state.names.clone(), Arc::downgrade(&state));
-        let maintenance =
-            Maintenance { client, id, process, session, names, cleanup, keep_alive_interval };
+        let maintenance = Maintenance {
+            client: client.clone(),
+            id,
+            process,
+            session: Arc::downgrade(&state),
+            names: state.names.clone(),
+            cleanup,
+            has_key: origin == Origin::OpenedByKey,
+            first_sequence: next_sequence,
+            keep_alive_interval,
+        };
         tokio::spawn(maintenance.run(drop_receiver));
         Self(state)
     }
@@ -154,10 +176,16 @@ impl Session {
         self.0.id
     }
 
-    /// The sequence number of the next command. Right after resuming a session that had
-    /// [`Cleanup::Manual`], exactly the commands with lower numbers have been admitted.
+    /// The sequence number of the next command. It is above every number that an earlier process
+    /// gave a command of this session, saved or not.
+    pub fn get_sequence_end(&self) -> u64 {
+        self.0.numbering.to_application_sequence(*self.0.next_sequence.lock())
+    }
+
+    #[deprecated = "a lower number no longer shows that a command was saved: call `fetch_result` \
+                    for that, and `get_sequence_end` for the next number"]
     pub fn get_next_sequence(&self) -> u64 {
-        *self.0.next_sequence.lock()
+        self.get_sequence_end()
     }
 
     /// Requires an operator token.
@@ -176,6 +204,10 @@ impl Session {
     async fn perform_import(&self, request: ClientRequest) -> Result<Reference> {
         let _release_exclusion = self.0.release_lock.read().await;
         match self.0.client.perform_request(request, Timing::Immediate).await? {
+            // The processes that share the session get the same name.
+            Response::Imported(name) if self.0.origin == Origin::OpenedByKey => {
+                Ok(self.restore_reference(name))
+            }
             Response::Imported(name) => Ok(Reference::new(self, name)),
             response => Err(Error::from_unexpected_response(response)),
         }
@@ -189,7 +221,12 @@ impl Session {
 
     /// Returns the result of an earlier command, waiting for it if it is pending.
     pub fn fetch_result<R: DeserializeOwned>(&self, id: CommandId) -> Pending<R> {
-        self.submit_fetch(id, pending::decode_result)
+        match id {
+            CommandId::Key(_) if self.0.origin == Origin::OpenedByKey => {
+                self.submit_fetch(id, pending::decode_pinned_result)
+            }
+            _ => self.submit_fetch(id, pending::decode_result),
+        }
     }
 
     /// Like [`Self::fetch_result`]. The names in the outcome stay held until [`Self::release`].
@@ -197,7 +234,13 @@ impl Session {
         self.submit_fetch(id, pending::decode_raw_outcome)
     }
 
-    fn submit_fetch<R>(&self, id: CommandId, decoder: Decoder<R>) -> Pending<R> {
+    fn submit_fetch<R>(&self, mut id: CommandId, decoder: Decoder<R>) -> Pending<R> {
+        if let CommandId::Sequence(sequence) = &mut id {
+            match self.0.numbering.to_kernel_sequence(*sequence, *self.0.next_sequence.lock()) {
+                Ok(kernel_sequence) => *sequence = kernel_sequence,
+                Err(error) => return Pending::from_error(self, error, decoder),
+            }
+        }
         let reply = Reply::new(None);
         self.enqueue_operation(
             RequestOptions::default(),
@@ -210,8 +253,8 @@ impl Session {
 
     /// Frees stored results. Only [`Cleanup::Manual`] needs it.
     pub async fn discard_results(&self, sequences: Range<u64>) -> Result<()> {
-        let (operation, reply) =
-            (SessionOperation::DiscardResults(vec![sequences]), Reply::new(None));
+        let ranges = vec![self.0.numbering.to_kernel_range(sequences)];
+        let (operation, reply) = (SessionOperation::DiscardResults(ranges), Reply::new(None));
         self.enqueue_operation(RequestOptions::default(), operation, &reply, None);
         Pending::new(self, reply, pending::decode_done).await
     }
@@ -307,6 +350,7 @@ impl Session {
             &reply,
             permit,
         );
+        let sequence = self.0.numbering.to_application_sequence(sequence);
         Pending::new(self, reply, decoder).with_identity(Some(sequence), trace)
     }
 
@@ -327,7 +371,10 @@ impl Session {
         reply: &Arc<Reply>,
         permit: Option<Permit>,
     ) {
-        let is_exclusive = operation.requires_owner() || self.0.has_numbered_commands.load(Relaxed);
+        // Only the owner knows that a numbered command without a result will never be admitted.
+        let is_exclusive = operation.requires_owner()
+            || matches!(operation, SessionOperation::Fetch(CommandId::Sequence(_)))
+            || self.0.has_numbered_commands.load(Relaxed);
         let process = if is_exclusive { self.0.process } else { ProcessId::default() };
         let is_automatic = self.0.cleanup == Cleanup::Automatic;
         let names = match &operation {

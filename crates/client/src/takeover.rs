@@ -33,7 +33,8 @@ pub(crate) async fn take_over_session<F: Future<Output = Result<Response>>>(
     }
     while opened.owner != opened.process {
         let process = generate_process_id();
-        let operation = SessionOperation::TakeOver { previous_owner: opened.owner };
+        let operation =
+            SessionOperation::TakeOver { previous_owner: opened.owner, skips_sequences: true };
         let response = send_request(create_request(process, operation)).await?;
         opened = OpenedSession::from_response(response, process)?;
     }
@@ -83,7 +84,7 @@ mod tests {
     #[tokio::test]
     async fn a_session_without_an_owner_is_taken_over() {
         let opened = take_over_from_node(|process, operation| match operation {
-            SessionOperation::TakeOver { previous_owner: ProcessId(0) } => {
+            SessionOperation::TakeOver { previous_owner: ProcessId(0), .. } => {
                 Ok(create_response(process))
             }
             _ => Err(RequestError::SessionFenced { session: SESSION }.into()),

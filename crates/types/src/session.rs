@@ -14,6 +14,11 @@ use crate::{ComponentId, ProcessId, TraceId};
 /// does not keep an idle session from expiring.
 pub const SINGLE_USE_KEY_PREFIX: &str = "\0";
 
+/// How many sequence numbers a takeover skips. No process can hold that many unsaved commands.
+pub const TAKEOVER_SEQUENCE_GAP: u64 = 1 << 32;
+/// A takeover that would skip beyond this sequence number is refused.
+pub const MAX_TAKEOVER_SEQUENCE: u64 = 1 << 60;
+
 /// The bits of a name's counter below its order group.
 pub const ORDER_GROUP_SHIFT: u32 = 44;
 
@@ -65,8 +70,9 @@ pub enum SessionOperation {
     /// `Done`.
     Close,
     /// Makes the request's process the owner, if `previous_owner` still is. A delayed duplicate
-    /// therefore has no effect. Returns `SessionOpened`.
-    TakeOver { previous_owner: ProcessId },
+    /// therefore has no effect. With `skips_sequences`, no number that an earlier process gave an
+    /// unsaved command is used again. Returns `SessionOpened`.
+    TakeOver { previous_owner: ProcessId, skips_sequences: bool },
     /// Operators only, for a session of any client. Like `Close`, but idempotency keys stay until
     /// they expire, unless `discards_keys` is set. Returns `Done`.
     ForceClose { discards_keys: bool },

@@ -36,9 +36,10 @@ impl From<SessionOperation> for Operation {
             }
             SessionOperation::KeepAlive => Self::KeepAlive(Empty {}),
             SessionOperation::Close => Self::Close(Empty {}),
-            SessionOperation::TakeOver { previous_owner: ProcessId(previous_owner) } => {
-                Self::TakeOver(proto::TakeOver { previous_owner })
-            }
+            SessionOperation::TakeOver {
+                previous_owner: ProcessId(previous_owner),
+                skips_sequences,
+            } => Self::TakeOver(proto::TakeOver { previous_owner, skips_sequences }),
             SessionOperation::ForceClose { discards_keys } => {
                 Self::ForceClose(proto::ForceClose { discards_keys })
             }
@@ -68,8 +69,11 @@ impl TryFrom<proto::SessionRequest> for ClientRequest {
             ),
             Operation::KeepAlive(_) => SessionOperation::KeepAlive,
             Operation::Close(_) => SessionOperation::Close,
-            Operation::TakeOver(proto::TakeOver { previous_owner }) => {
-                SessionOperation::TakeOver { previous_owner: ProcessId(previous_owner) }
+            Operation::TakeOver(proto::TakeOver { previous_owner, skips_sequences }) => {
+                SessionOperation::TakeOver {
+                    previous_owner: ProcessId(previous_owner),
+                    skips_sequences,
+                }
             }
             Operation::ForceClose(proto::ForceClose { discards_keys }) => {
                 SessionOperation::ForceClose { discards_keys }

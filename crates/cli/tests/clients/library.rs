@@ -35,7 +35,7 @@ async fn deploy_component(cluster: &TestCluster, module: &str) -> (Client, Refer
     (client, root)
 }
 
-async fn wait_for_refusal(
+pub async fn wait_for_refusal(
     client: &Client,
     session: SessionId,
     operation: SessionOperation,

@@ -229,7 +229,7 @@ async fn repeated_watches_of_a_large_outcome_stop_at_the_sessions_quota() {
         assert!(result_count < 300);
     };
     assert_contains(&error.to_string(), "exceeds session_quota_bytes=268435456");
-    session.discard_results(0..session.get_next_sequence()).await.unwrap();
+    session.discard_results(0..session.get_sequence_end()).await.unwrap();
     session.submit_raw_command(None, command).await.unwrap().unwrap();
     check_peak_memory(&cluster);
 }

@@ -16,6 +16,7 @@ mod monitoring;
 mod multipliers;
 mod outcomes;
 mod projects;
+mod recovery;
 #[cfg(target_os = "linux")]
 mod released_data;
 mod resource_bounds;

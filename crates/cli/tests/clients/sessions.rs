@@ -79,7 +79,9 @@ async fn reopening_or_resuming_a_session_fences_its_previous_process() {
     for total in [1, 2] {
         let root = previous.import_name("counter").await.unwrap();
         cluster.connect().await.join_session(options.clone()).await.unwrap();
-        assert_eq!(root.call::<u64>("increment", &amount).await.unwrap(), total);
+        let call = root.call::<u64>("increment", &amount);
+        let sequence = call.get_sequence().unwrap();
+        assert_eq!(call.await.unwrap(), total);
 
         let client = cluster.connect().await;
         let next = match total {
@@ -94,7 +96,7 @@ async fn reopening_or_resuming_a_session_fences_its_previous_process() {
                 "{result:?}"
             );
         }
-        assert_eq!(next.fetch_result::<u64>(CommandId::Sequence(total)).await.unwrap(), total);
+        assert_eq!(next.fetch_result::<u64>(CommandId::Sequence(sequence)).await.unwrap(), total);
         previous = next;
     }
 }

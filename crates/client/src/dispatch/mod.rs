@@ -142,6 +142,10 @@ impl Dispatcher {
         tick_at.into_iter().chain(self.connections.next_flush_at).min()
     }
 
+    pub fn has_unsaved_commands(&self) -> bool {
+        self.queues.values().any(RequestQueue::has_unsaved_commands)
+    }
+
     pub fn set_topology(&mut self, topology: Arc<Topology>) {
         self.routes.topology = topology;
     }

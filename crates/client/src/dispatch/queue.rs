@@ -173,6 +173,12 @@ impl RequestQueue {
         self.entries.is_empty()
     }
 
+    /// A saved command has become a fetch.
+    pub fn has_unsaved_commands(&self) -> bool {
+        let mut operations = self.entries.values().filter_map(|entry| entry.get_operation());
+        operations.any(|operation| matches!(operation, SessionOperation::Submit { .. }))
+    }
+
     pub fn has_queued_requests(&self) -> bool {
         self.lanes.has_unsent_requests()
     }

@@ -4,11 +4,11 @@
 use vatwork_types::{
     NodeId, ProcessId,
     request::{ReplyAddress, RequestError, Response},
-    session::SessionOperation,
+    session::{MAX_TAKEOVER_SEQUENCE, SessionOperation, TAKEOVER_SEQUENCE_GAP},
 };
 
 use super::create_invalid_error;
-use crate::{Kernel, identity::HolderId};
+use crate::{Kernel, identity::HolderId, transaction::check_limit};
 
 const MAX_FENCED_CONNECTION_COUNT: usize = 16;
 
@@ -75,13 +75,19 @@ impl Kernel {
         session: HolderId,
         process: ProcessId,
         previous_owner: ProcessId,
+        skips_sequences: bool,
     ) -> Result<Response, RequestError> {
         if process == ProcessId::default() {
             return Err(create_invalid_error("take_over requires a process other than 0".into()));
         }
         if self.get_session_details(session).owner == previous_owner {
+            let gap = if skips_sequences { TAKEOVER_SEQUENCE_GAP } else { 0 };
+            let next_sequence = self.get_sequence_end(session) + gap;
+            check_limit("next_sequence", next_sequence, MAX_TAKEOVER_SEQUENCE)
+                .map_err(create_invalid_error)?;
             self.get_session_details_mut(session).owner = process;
             self.close_sequence_gaps(session);
+            self.get_session_mut(session).next_sequence = next_sequence;
         }
         Ok(self.describe_session(session))
     }

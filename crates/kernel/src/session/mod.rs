@@ -175,9 +175,9 @@ impl Kernel {
             SessionOperation::DiscardResults(ranges) => {
                 self.discard_results(session, ranges).map(|()| Some(Response::Done))
             }
-            SessionOperation::TakeOver { previous_owner } => {
-                self.take_over_session(session, options.process, previous_owner).map(Some)
-            }
+            SessionOperation::TakeOver { previous_owner, skips_sequences } => self
+                .take_over_session(session, options.process, previous_owner, skips_sequences)
+                .map(Some),
             SessionOperation::ForceClose { .. } => {
                 unreachable!("it needs no access to the session")
             }

@@ -59,7 +59,7 @@ async fn open_session(context: &TaskContext, key: &str) -> Option<Process> {
                 request = create_request(
                     session,
                     id,
-                    SessionOperation::TakeOver { previous_owner: owner },
+                    SessionOperation::TakeOver { previous_owner: owner, skips_sequences: false },
                 );
             }
             Response::Refused(RequestError::UnknownSession { .. }) => return None,

@@ -98,7 +98,10 @@ fn next_process_continues_after_the_highest_admitted_command_and_closing_leaves_
             assert_eq!(client.run_operation(SessionOperation::Close), Response::Done);
         } else {
             let options = RequestOptions { process: ProcessId(7), ..Default::default() };
-            let operation = SessionOperation::TakeOver { previous_owner: ProcessId::default() };
+            let operation = SessionOperation::TakeOver {
+                previous_owner: ProcessId::default(),
+                skips_sequences: false,
+            };
             let response = run_with_options(&mut client, options, operation);
             assert!(
                 matches!(response, Response::SessionOpened { next_sequence, .. } if next_sequence == sequence + 1)

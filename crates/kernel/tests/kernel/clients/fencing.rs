@@ -2,6 +2,7 @@
 
 use rand::{Rng, SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
+use vatwork_types::session::TAKEOVER_SEQUENCE_GAP;
 
 use super::*;
 
@@ -30,6 +31,33 @@ fn delayed_requests_of_the_previous_process_are_refused() {
         assert_eq!(old.run_operation(&mut client, operation), refusal);
     }
     assert_eq!(new.run_command(&mut client, None, create_call(root, "add", 1)), create_total(2));
+}
+
+#[test]
+fn takeover_skips_the_numbers_of_unsaved_commands_once() {
+    let mut client = Client::new(1);
+    let (_, component) = spawn_component(&mut client, 1);
+    let mut process = Process::open(&mut client, 1, create_principal(2, "payments"), "key", 1);
+    let call = create_call(process.import_root(&mut client, component), "add", 1);
+    assert_eq!(process.run_command(&mut client, None, call.clone()), create_total(1));
+
+    (process.options.process, process.next_sequence) = (ProcessId(2), 2 + TAKEOVER_SEQUENCE_GAP);
+    for _ in 0..2 {
+        let take_over =
+            SessionOperation::TakeOver { previous_owner: ProcessId(1), skips_sequences: true };
+        let response = process.run_operation(&mut client, take_over);
+        assert!(
+            matches!(response, Response::SessionOpened { next_sequence, .. } if next_sequence == process.next_sequence),
+            "{response:?}"
+        );
+    }
+    assert_eq!(process.run_command(&mut client, None, call), create_total(2));
+    for (sequence, expected) in
+        [(1, create_total(1)), (2, Response::Refused(RequestError::NoStoredResult))]
+    {
+        let fetch = SessionOperation::Fetch(CommandId::Sequence(sequence));
+        assert_eq!(process.run_operation(&mut client, fetch), expected);
+    }
 }
 
 #[test]
@@ -87,7 +115,10 @@ fn replaying_all_earlier_requests_neither_runs_them_nor_fences_the_owner() {
         for id in 1..=6 {
             let mut process = Process::open(&mut client, 1, principal, "key", id);
             let root = process.import_root(&mut client, component);
-            let take_over = SessionOperation::TakeOver { previous_owner: ProcessId(id - 1) };
+            let take_over = SessionOperation::TakeOver {
+                previous_owner: ProcessId(id - 1),
+                skips_sequences: true,
+            };
             network.extend([create_open_request("key", 10, id), process.create_request(take_over)]);
             for _ in 0..random.random_range(1..4) {
                 network.shuffle(&mut random);

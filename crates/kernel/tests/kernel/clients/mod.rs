@@ -92,8 +92,10 @@ impl Process {
             if owner == options.process {
                 return opened;
             }
-            response =
-                opened.run_operation(cluster, SessionOperation::TakeOver { previous_owner: owner });
+            response = opened.run_operation(
+                cluster,
+                SessionOperation::TakeOver { previous_owner: owner, skips_sequences: false },
+            );
         }
     }
 
