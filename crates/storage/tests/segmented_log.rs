@@ -330,6 +330,18 @@ fn locked_log_is_not_reported_as_damage() {
     assert!(matches!(result, Err(OpenError::Unavailable { .. })));
 }
 
+#[test]
+fn open_waits_for_the_lock_of_an_exiting_process() {
+    let directory = create_directory();
+    let log = open_log(directory.path());
+    let previous_owner = std::thread::spawn(move || {
+        std::thread::sleep(std::time::Duration::from_millis(300));
+        drop(log);
+    });
+    SegmentedLog::open(directory.path(), OpenMode::Existing, SEGMENT_BYTES).unwrap();
+    previous_owner.join().unwrap();
+}
+
 fn mutate_bytes(bytes: &mut Vec<u8>, random: &mut ChaCha8Rng) {
     let start = random.random_range(0..=bytes.len());
     let end = bytes.len().min(start + [1, 1, 8, 512][random.random_range(0..4)]);

@@ -12,12 +12,13 @@ mod segment;
 mod writer;
 
 use std::{
-    fs::{self, File},
+    fs::{self, File, TryLockError},
     io::{self, ErrorKind},
     ops::Range,
     path::{Path, PathBuf},
     sync::{Arc, mpsc},
     thread::{self, JoinHandle},
+    time::{Duration, Instant},
 };
 
 use bytes::Bytes;
@@ -42,6 +43,22 @@ use crate::{
 };
 
 pub const DEFAULT_SEGMENT_BYTES: u64 = 8 << 20;
+/// A killed process keeps the lock until the operating system has freed its files, which can be
+/// well after it has lost the lock on its pid file.
+const LOCK_TIMEOUT: Duration = Duration::from_secs(10);
+const LOCK_RETRY_DELAY: Duration = Duration::from_millis(10);
+
+fn lock_directory(directory: &Path) -> io::Result<File> {
+    let (file, deadline) = (File::open(directory)?, Instant::now() + LOCK_TIMEOUT);
+    loop {
+        match file.try_lock() {
+            Err(TryLockError::WouldBlock) if Instant::now() < deadline => {
+                thread::sleep(LOCK_RETRY_DELAY)
+            }
+            result => return Ok(result.map(|()| file)?),
+        }
+    }
+}
 
 /// Owns the log's threads. Dropping it syncs every submitted batch and stops them.
 pub struct SegmentedLog {
@@ -120,8 +137,7 @@ impl SegmentedLog {
         if mode == OpenMode::Create {
             fs::create_dir_all(directory)?;
         }
-        let directory_lock = File::open(directory)?;
-        directory_lock.try_lock()?;
+        let directory_lock = lock_directory(directory)?;
         if mode == OpenMode::Create && fs::read_dir(directory)?.next().is_none() {
             Segment::create(directory, 0, segment_bytes)?;
         }
