@@ -66,7 +66,9 @@ def check_limit(parameter: str, value: int, limit: int) -> None:
         raise errors.EncodeError(f"{parameter}={value} exceeds limit={limit}")
 
 
-def check_identifier(parameter: str, text: str) -> None:
+def check_identifier(parameter: str, text: object) -> None:
+    if not isinstance(text, str):
+        raise errors.EncodeError(f"{parameter}={text!r} is not a string")
     check_limit(f"{parameter}_bytes", len(text.encode()), MAX_IDENTIFIER_BYTES)
 
 

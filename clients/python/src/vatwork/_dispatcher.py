@@ -54,6 +54,8 @@ class Submission:
     """Submissions with equal `shard`, `queue_key` and `lane` are sent, and resent, in order."""
     lane: LaneKey = SpecialLane.UNORDERED
     serial_number: int = 0
+    on_enqueue: Callable[[], None] = lambda: None
+    """Called in submission order on the driver's thread, which no signal handler interrupts."""
     on_answer: Callable[[], None] = lambda: None
     """Called at the last response, before any waiter can observe it."""
     permit: Permit | None = None
@@ -170,6 +172,7 @@ class Dispatcher:
         self._serial_numbers = itertools.count(1)
 
     def add_submission(self, submission: Submission) -> None:
+        submission.on_enqueue()
         submission.serial_number = next(self._serial_numbers)
         key = (submission.shard, submission.queue_key)
         if key not in self._queues:

@@ -1,18 +1,20 @@
 """The thread that runs a client's dispatcher over a stream to any reachable node."""
 
 import contextlib
+import os
 import random
 import threading
 import time
 from collections import deque
 from collections.abc import Callable
 from queue import Empty, SimpleQueue
+from typing import cast
 
 from vatwork._dispatcher import Dispatcher, Submission
 from vatwork._stream import Stream
 from vatwork.config import ClientConfig
 from vatwork.errors import ClientClosedError, UnreachableError, VatworkError
-from vatwork.pending import Pending
+from vatwork.pending import PendingOperation, Result, Steps
 from vatwork.v1.gateway_pb2 import Response, ServerFrame, Topology
 
 RECONNECT_DELAY_S = 0.1
@@ -29,6 +31,7 @@ class Driver:
         self.maintenance_tasks: set[Callable[[float], None]] = set()
         """Called periodically on the driver's thread, with the monotonic time."""
         self._config = config
+        self._process_id = os.getpid()
         self._addresses = deque(random.sample(config.endpoints, len(config.endpoints)))
         self._dispatcher = Dispatcher()
         self._events: SimpleQueue[Event] = SimpleQueue()
@@ -43,17 +46,31 @@ class Driver:
     def get_topology(self) -> Topology:
         return self._stream.topology
 
+    def check_process(self) -> None:
+        """A forked process has neither the driver's thread nor a usable stream or lock."""
+        if os.getpid() != self._process_id:
+            error = ClientClosedError(
+                f"the client belongs to process_id={self._process_id}; create a Client after fork"
+            )
+            error.is_outcome_unknown = False
+            raise error
+
     def submit_request(self, submission: Submission) -> None:
+        self.check_process()
         with self._submission_lock:
             if self._final_error is None:
                 self._events.put(submission)
                 return
         submission.set_error(self._final_error)
 
-    def perform_request(self, submission: Submission) -> Response:
+    def perform_request(self, submission: Submission) -> Steps[Response]:
         self.submit_request(submission)
-        Pending(submission, lambda _: None, self.timeout_s).wait_for_result()
+        yield submission
         return submission.get_response()
+
+    def run_operation(self, steps: Steps[Result]) -> Result:
+        """After a timeout, the exception's `pending` continues `steps`."""
+        return cast(Result, PendingOperation(steps, self.timeout_s).wait_for_result())
 
     def close(self) -> None:
         self._is_closing.set()

@@ -1,6 +1,7 @@
 """The handle to one cluster."""
 
 import json
+import math
 import os
 import random
 import secrets
@@ -13,6 +14,7 @@ from vatwork._driver import Driver
 from vatwork._window import ClientBudget, Windows
 from vatwork.config import ClientConfig
 from vatwork.errors import SessionFencedError
+from vatwork.pending import Steps
 from vatwork.session import Session
 from vatwork.v1.gateway_pb2 import Request, SessionOpened
 from vatwork.v1.session_pb2 import AllocatedId, OpenSession, SessionRequest, TakeOver
@@ -58,7 +60,7 @@ class Client:
         *,
         shard: int | None = None,
         key: str | None = None,
-        idle_timeout_s: int = 600,
+        idle_timeout_s: float = 600,
         sheds_load: bool = True,
         takes_over: bool = True,
     ) -> Session:
@@ -73,18 +75,55 @@ class Client:
         """
         if shard is None:
             shard = self._choose_shard() if key is None else FIRST_KERNEL_SHARD
-        key = uuid.uuid4().hex if key is None else key
-        check_identifier("key", key)
+        if key is not None:
+            check_identifier("key", key)
+        steps = self._open_session(shard, key, math.ceil(idle_timeout_s), sheds_load, takes_over)
+        return self._driver.run_operation(steps)
+
+    def resolve_name(self, name: str) -> str:
+        """Returns the ID of a named component, such as `c2.1.17`."""
+        return self._driver.run_operation(self._resolve_name(name))
+
+    def find_shard(self, name: str) -> int:
+        """Returns the shard of a named component. A call from a session there takes one commit."""
+
+        def resolve_shard() -> Steps[int]:
+            return parse_component_id((yield from self._resolve_name(name))).shard
+
+        return self._driver.run_operation(resolve_shard())
+
+    def get_generation(self, name: str) -> tuple[str, int]:
+        """Returns a component's ID and generation. One changes whenever its state is rewound."""
+
+        def request_generation() -> Steps[tuple[str, int]]:
+            component = yield from self._resolve_name(name)
+            request = Request(get_generation=parse_component_id(component))
+            submission = Submission(request, request.get_generation.shard)
+            return component, (yield from self._driver.perform_request(submission)).generation
+
+        return self._driver.run_operation(request_generation())
+
+    def close(self) -> None:
+        """Fails every unanswered request. Sessions that are still open remain until they expire."""
+        self._driver.close()
+
+    def _open_session(
+        self, shard: int, key: str | None, idle_timeout_s: int, sheds_load: bool, takes_over: bool
+    ) -> Steps[Session]:
         process = generate_process_id()
         operation = OpenSession(
             shard=shard,
-            key=key,
+            key=uuid.uuid4().hex if key is None else key,
             idle_timeout_s=idle_timeout_s,
             sheds_load=sheds_load,
             process=process,
         )
-        opened = self._request_session(Request(open_session=operation), shard)
-        if takes_over and not opened.owner and not self._is_fenced(opened, process, shard):
+        opened = yield from self._request_session(Request(open_session=operation), shard)
+        if (
+            takes_over
+            and not opened.owner
+            and not (yield from self._is_fenced(opened, process, shard))
+        ):
             # The node is of release 0.1, which refuses `take_over`. The session stays without an
             # owner after that node's upgrade, so no process ID may be sent.
             process = 0
@@ -93,39 +132,23 @@ class Client:
             process = generate_process_id()
             take_over = TakeOver(previous_owner=opened.owner)
             request = SessionRequest(session=opened.session, process=process, take_over=take_over)
-            opened = self._request_session(Request(session=request), shard)
+            opened = yield from self._request_session(Request(session=request), shard)
         windows = Windows(self._budget, sheds_load)
-        return Session(self._driver, opened, process, idle_timeout_s, windows)
+        return Session(self._driver, opened, process, idle_timeout_s, windows, key is not None)
 
-    def resolve_name(self, name: str) -> str:
-        """Returns the ID of a named component, such as `c2.1.17`."""
+    def _resolve_name(self, name: str) -> Steps[str]:
         check_identifier("name", name)
         request = Request(control_json=json.dumps({"resolve_name": {"name": name}}))
-        response = self._driver.perform_request(Submission(request, CONTROL_SHARD))
+        response = yield from self._driver.perform_request(Submission(request, CONTROL_SHARD))
         return str(json.loads(response.control_json)["component"])
 
-    def find_shard(self, name: str) -> int:
-        """Returns the shard of a named component. A call from a session there takes one commit."""
-        return parse_component_id(self.resolve_name(name)).shard
+    def _request_session(self, request: Request, shard: int) -> Steps[SessionOpened]:
+        return (yield from self._driver.perform_request(Submission(request, shard))).session_opened
 
-    def get_generation(self, name: str) -> tuple[str, int]:
-        """Returns a component's ID and generation. One changes whenever its state is rewound."""
-        component = self.resolve_name(name)
-        request = Request(get_generation=parse_component_id(component))
-        response = self._driver.perform_request(Submission(request, request.get_generation.shard))
-        return component, response.generation
-
-    def close(self) -> None:
-        """Fails every unanswered request. Sessions that are still open remain until they expire."""
-        self._driver.close()
-
-    def _request_session(self, request: Request, shard: int) -> SessionOpened:
-        return self._driver.perform_request(Submission(request, shard)).session_opened
-
-    def _is_fenced(self, opened: SessionOpened, process: int, shard: int) -> bool:
+    def _is_fenced(self, opened: SessionOpened, process: int, shard: int) -> Steps[bool]:
         request = SessionRequest(session=opened.session, process=process, keep_alive=Empty())
         try:
-            self._request_session(Request(session=request), shard)
+            yield from self._request_session(Request(session=request), shard)
         except SessionFencedError:
             return True
         return False

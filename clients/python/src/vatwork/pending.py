@@ -4,11 +4,15 @@ import asyncio
 import threading
 from collections.abc import Callable, Generator
 from concurrent.futures import Future
-from typing import Any
+from typing import Any, TypeVar
 
 from vatwork._dispatcher import Submission
-from vatwork.errors import ResultTimeoutError
-from vatwork.v1.gateway_pb2 import Response
+from vatwork.errors import ResultTimeoutError, VatworkError
+from vatwork.v1.gateway_pb2 import Request, Response
+
+Result = TypeVar("Result")
+Steps = Generator[Submission, None, Result]
+"""An operation that yields each submitted request, and continues once that has its outcome."""
 
 
 class Pending:
@@ -52,3 +56,47 @@ class Pending:
             future.result(timeout_s if timeout_s < threading.TIMEOUT_MAX else None)
         except TimeoutError:
             raise ResultTimeoutError(timeout_s, self) from None
+
+
+class PendingOperation(Pending):
+    """Several requests in turn. Each is submitted only while somebody waits."""
+
+    def __init__(self, steps: Steps[Any], timeout_s: float) -> None:
+        self._steps = steps
+        self._lock = threading.Lock()
+        self._is_finished = False
+        self._result: Any = None
+        self._error: VatworkError | None = None
+        super().__init__(Submission(Request(), 0, outcome=Response()), lambda _: None, timeout_s)
+
+    def wait_for_ack(self, timeout_s: float | None = None) -> None:
+        self.wait_for_result(timeout_s)
+
+    def wait_for_result(self, timeout_s: float | None = None) -> Any:
+        while future := self._run_steps():
+            self._wait_for_future(future, timeout_s)
+        return self._result
+
+    def __await__(self) -> Generator[Any, None, Any]:
+        while future := self._run_steps():
+            yield from asyncio.wrap_future(future).__await__()
+        return self._result
+
+    def _run_steps(self) -> Future[None] | None:
+        """Returns the future of the unanswered request, or None once the operation has finished."""
+        with self._lock:
+            while not self._is_finished:
+                if future := self._submission.find_future(needs_outcome=True):
+                    return future
+                # Replaced below, unless an exception such as KeyboardInterrupt ends the steps.
+                self._is_finished, self._error = True, VatworkError("the operation was interrupted")
+                try:
+                    self._submission = next(self._steps)
+                    self._is_finished, self._error = False, None
+                except StopIteration as stop:
+                    self._result, self._error = stop.value, None
+                except VatworkError as error:
+                    self._error = error
+        if self._error is not None:
+            raise self._error
+        return None

@@ -37,9 +37,8 @@ class Reference:
 
     def call_with_key(self, idempotency_key: str, method: str, /, **arguments: object) -> Any:
         """Like `call`, but returns the stored outcome if the session has used the key before."""
-        return self.session._submit_message(
-            self, method, arguments, idempotency_key=idempotency_key
-        ).wait_for_result()
+        pending = self.session._submit_keyed_call(self, idempotency_key, method, arguments)
+        return pending.wait_for_result()
 
     def send(self, method: str, /, **arguments: object) -> None:
         """Sends a one-way message, and returns once the target's shard has saved it."""

@@ -3,7 +3,6 @@
 import contextlib
 import functools
 import random
-import threading
 import time
 from collections.abc import Mapping
 from typing import Self
@@ -18,7 +17,7 @@ from vatwork.errors import (
     UnauthenticatedError,
     UnknownSessionError,
 )
-from vatwork.pending import Pending
+from vatwork.pending import Pending, Steps
 from vatwork.reference import Reference
 from vatwork.v1.gateway_pb2 import Request, SessionOpened
 from vatwork.v1.session_pb2 import DiscardResults, Release, SessionRequest, Submit
@@ -40,15 +39,16 @@ class Session:
         process: int,
         idle_timeout_s: int,
         windows: Windows,
+        has_key: bool,
     ) -> None:
+        self._has_key = has_key
         self._driver = driver
         self._windows = windows
         self._trace_generator = random.Random()
         self._id = opened.session
         self._process = process
         self._has_numbered_commands = False
-        # Held while a command is queued, so that the queue is in sequence order.
-        self._lock = threading.Lock()
+        # Only the driver's thread numbers commands.
         self._next_sequence = opened.next_sequence
         # The last command of the session's lane, and of each order group since then.
         self._session_sequence = 0
@@ -64,37 +64,61 @@ class Session:
         return self
 
     def __exit__(self, *_exception: object) -> None:
-        self.close()
+        """A session with a key is left open, because a later process needs its stored outcomes."""
+        if self._has_key:
+            self._driver.run_operation(self._leave_session(SessionRequest(keep_alive=Empty())))
+        else:
+            self.close()
 
     def import_name(self, name: str) -> Reference:
         """Returns the root object of the component called `name`."""
         _codec.check_identifier("name", name)
-        submission = self._create_submission(SessionRequest(import_name=name))
-        return Reference._from_name(self, self._driver.perform_request(submission).imported)
+
+        def import_root() -> Steps[Reference]:
+            submission = self._create_submission(SessionRequest(import_name=name))
+            response = yield from self._driver.perform_request(submission)
+            return Reference._from_name(self, response.imported)
+
+        return self._driver.run_operation(import_root())
 
     def release_references(self, *references: Reference) -> None:
         """Lets the cluster free `references`. They and every equal reference become invalid."""
         _codec.check_limit("reference_count", len(references), _codec.MAX_SLOT_COUNT)
         release = Release(names=[reference._to_name(self) for reference in references])
-        # The cluster keeps a name for as long as a stored result mentions it.
-        for discard in self._create_discards():
-            self._driver.perform_request(discard)
-        self._submit_command(Submit(release=release), SpecialLane.AFTER_ACKS).wait_for_result()
+
+        def release_names() -> Steps[None]:
+            # The cluster keeps a name for as long as a stored result mentions it.
+            for discard in self._create_discards():
+                yield from self._driver.perform_request(discard)
+            pending = self._submit_command(Submit(release=release), SpecialLane.AFTER_ACKS)
+            yield pending._submission
+            pending.wait_for_result()
+
+        self._driver.run_operation(release_names())
 
     def close(self) -> None:
         """Waits until every submitted call is saved, then frees the references and results."""
+        request = SessionRequest(close=Empty(), process=self._process)
+        self._driver.run_operation(self._leave_session(request))
+
+    def _leave_session(self, request: SessionRequest) -> Steps[None]:
+        """Stops the keep-alives, and sends `request` once every submitted call is saved."""
         self._driver.maintenance_tasks.discard(self._run_maintenance)
-        submission = self._create_submission(SessionRequest(close=Empty(), process=self._process))
+        submission = self._create_submission(request)
         submission.lane = SpecialLane.AFTER_ACKS
         # In these cases the session has ended, will expire or is another process's.
         with contextlib.suppress(
             UnknownSessionError, SessionFencedError, ClientClosedError, UnauthenticatedError
         ):
-            self._driver.perform_request(submission)
+            yield from self._driver.perform_request(submission)
 
     def _identify_name(self, name: LocalName) -> str:
-        submission = self._create_submission(SessionRequest(identify=name))
-        return format_component_id(self._driver.perform_request(submission).identified)
+        def identify_owner() -> Steps[str]:
+            submission = self._create_submission(SessionRequest(identify=name))
+            response = yield from self._driver.perform_request(submission)
+            return format_component_id(response.identified)
+
+        return self._driver.run_operation(identify_owner())
 
     def _submit_message(
         self,
@@ -105,12 +129,11 @@ class Session:
         is_one_way: bool = False,
         idempotency_key: str | None = None,
     ) -> Pending:
+        self._driver.check_process()
         now, order_group = time.monotonic(), target._counter >> ORDER_GROUP_SHIFT
         _codec.check_identifier("method", method)
         window = self._windows.get_window(now, order_group, method)
         window.check_capacity(now)
-        if idempotency_key is not None:
-            _codec.check_identifier("idempotency_key", idempotency_key)
         # Filling in nested messages copies the arguments once; constructing them, at every level.
         request = Request()
         command = request.session.submit
@@ -127,6 +150,12 @@ class Session:
         permit = window.issue_permit(now, body_bytes)
         return self._submit_request(request, lane, idempotency_key, permit)
 
+    def _submit_keyed_call(
+        self, target: Reference, idempotency_key: str, method: str, arguments: Mapping[str, object]
+    ) -> Pending:
+        _codec.check_identifier("idempotency_key", idempotency_key)
+        return self._submit_message(target, method, arguments, idempotency_key=idempotency_key)
+
     def _create_submission(self, operation: SessionRequest) -> Submission:
         operation.session.CopyFrom(self._id)
         return Submission(Request(session=operation), self._id.shard, queue_key=self)
@@ -135,8 +164,9 @@ class Session:
         request = Request(session=SessionRequest(submit=command))
         return self._submit_request(request, lane, None, None)
 
-    def _set_predecessor(self, operation: SessionRequest, lane: LaneKey) -> None:
-        sequence = operation.submit.id.sequence
+    def _number_command(self, operation: SessionRequest, lane: LaneKey) -> None:
+        operation.submit.id.sequence = sequence = self._next_sequence
+        self._next_sequence += 1
         if lane is SpecialLane.SESSION:
             self._session_sequence, self._group_sequences = sequence, {}
         elif isinstance(lane, int):
@@ -162,15 +192,11 @@ class Session:
         # Processes that make only keyed calls can share the session.
         operation.process = self._process if self._has_numbered_commands else 0
         if idempotency_key is None:
-            with self._lock:
-                command_id.sequence = sequence = self._next_sequence
-                self._next_sequence += 1
-                self._set_predecessor(operation, lane)
-                submission.on_answer = lambda: self._answered_sequences.add(sequence)
-                self._driver.submit_request(submission)
+            submission.on_enqueue = lambda: self._number_command(operation, lane)
+            submission.on_answer = lambda: self._answered_sequences.add(command_id.sequence)
         else:
             command_id.key = idempotency_key
-            self._driver.submit_request(submission)
+        self._driver.submit_request(submission)
         decode_response = functools.partial(_codec.decode_outcome, self)
         return Pending(submission, decode_response, self._driver.timeout_s)
 
