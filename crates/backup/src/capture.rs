@@ -6,7 +6,7 @@ use std::{
     time::{Duration, UNIX_EPOCH},
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use futures::{
     Stream, TryStreamExt,
@@ -39,6 +39,10 @@ const RELEASE_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_CONCURRENT_READ_COUNT: usize = 16;
 /// A chunk that holds a large module must not let its node's other captures expire.
 const MAX_READ_INTERVAL: Duration = Duration::from_millis(250);
+
+#[derive(Debug, thiserror::Error)]
+#[error("a name, a shard or a rollout changed during the capture")]
+struct OutlineChanged;
 
 /// Groups, each with the index of its next chunk.
 type ReadQueue = VecDeque<(ShardId, u64)>;
@@ -79,9 +83,10 @@ pub async fn list_shards(cluster: Cluster<'_>) -> Result<BTreeSet<ShardId>> {
     Ok(run_with_cut(cluster, BTreeSet::new(), Cut::read_outline).await?.0.shards)
 }
 
-/// Whether a change of leader, a failed node or a new shard caused `error`.
+/// Whether a change of leader, a failed node or an operator's concurrent command caused `error`.
 fn is_transient(error: &anyhow::Error) -> bool {
     matches!(error.downcast_ref(), Some(Error::Refused(RequestError::NotFound { .. })))
+        || error.is::<OutlineChanged>()
         || matches!(
             error.downcast_ref(),
             Some(CutError::InvalidChannel { .. } | CutError::InconsistentChannel { .. })
@@ -95,11 +100,15 @@ async fn attempt_capture<S: ChunkSink>(
 ) -> Result<S> {
     let unix_time_us = UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
     let (outline, early_chunks) = run_with_cut(cluster, BTreeSet::new(), Cut::read_outline).await?;
-    let ClusterOutline { shards, generations, .. } = outline;
+    if let Some(reason) = outline.restore.and_then(|progress| progress.describe_wait()) {
+        bail!(reason);
+    }
+    let (shards, generations) = (outline.shards.clone(), outline.generations.clone());
     let mut sink = create_sink(Header { unix_time_us, shards: shards.clone(), generations })?;
     early_chunks.into_iter().try_for_each(|chunk| sink.add_chunk(ShardId::CONTROL, chunk))?;
     let mut checker = CutChecker::new(shards.clone());
-    let read_groups = async |cut: &Cut<'_>| cut.read_groups(&mut sink, &mut checker).await;
+    let read_groups =
+        async |cut: &Cut<'_>| cut.read_groups(&outline, &mut sink, &mut checker).await;
     run_with_cut(cluster, shards, read_groups).await?;
     stale_shards.iter().for_each(|shard| checker.exclude_shard(*shard));
     // A leader that was deposed without knowing it has a successor whose frames name no cut.
@@ -191,7 +200,14 @@ impl Cut<'_> {
         Ok((outline, chunks))
     }
 
-    async fn read_groups(&self, sink: &mut impl ChunkSink, checker: &mut CutChecker) -> Result<()> {
+    /// Fails unless the control group still has `outline`.
+    async fn read_groups(
+        &self,
+        outline: &ClusterOutline,
+        sink: &mut impl ChunkSink,
+        checker: &mut CutChecker,
+    ) -> Result<()> {
+        let mut late_outline = ClusterOutline::default();
         let permits = Semaphore::new(MAX_CONCURRENT_READ_COUNT);
         let queues = self.group_by_holder().into_values();
         let mut chunks =
@@ -200,11 +216,20 @@ impl Cut<'_> {
             (self.cluster.report_progress)(Progress::Transferred(chunk.len()));
             let rows = decode_chunk(&chunk)?;
             match shard {
-                ShardId::CONTROL => chunk = select_late_rows(&rows).into_bytes(),
+                ShardId::CONTROL => {
+                    if !late_outline.is_complete {
+                        late_outline.select_early_rows(&rows);
+                        if late_outline.is_complete && !late_outline.has_same_rows(outline) {
+                            break;
+                        }
+                    }
+                    chunk = select_late_rows(&rows).into_bytes();
+                }
                 _ => checker.add_rows(shard, &rows)?,
             }
             sink.add_chunk(shard, chunk)?;
         }
+        ensure!(late_outline.has_same_rows(outline), OutlineChanged);
         Ok(())
     }
 

@@ -3,13 +3,15 @@
 //!
 //! The rows come from two captures. Names and rollouts refer to components and their upgrades, so
 //! they are captured *before* the shards. A shard refers to modules, so modules, the audit log
-//! and the history of tokens are captured *after* them.
+//! and the history of tokens are captured *after* them. The former rows describe the time of the
+//! shards' cut only if the later capture has them unchanged.
 
 use std::collections::BTreeSet;
 
 use vatwork_types::{
     ComponentId, ShardId,
-    backup::Row,
+    backup::{RestoreProgress, Row},
+    format::Rows,
     rollout::{Rollout, TargetStatus},
     state::{Write, WriteSet},
 };
@@ -19,7 +21,7 @@ use crate::{
     schema::{Table, decode_row},
 };
 
-/// What the earlier capture says about the cluster.
+/// What a capture says about the cluster.
 #[derive(Default)]
 pub struct ClusterOutline {
     /// The kernel shards.
@@ -28,10 +30,18 @@ pub struct ClusterOutline {
     pub generations: BTreeSet<u32>,
     /// No later row of the capture is needed.
     pub is_complete: bool,
+    pub restore: Option<RestoreProgress>,
+    copied_rows: Rows,
 }
 
 impl ClusterOutline {
-    /// Takes the next `rows` of the earlier capture, and returns those to back up.
+    /// Whether both captures have the same shards, names, rollouts and restores.
+    pub fn has_same_rows(&self, other: &Self) -> bool {
+        (&self.shards, &self.restore, &self.copied_rows)
+            == (&other.shards, &other.restore, &other.copied_rows)
+    }
+
+    /// Takes the next `rows` of the capture, and returns those to back up.
     pub fn select_early_rows(&mut self, rows: &[Row<'_>]) -> WriteSet {
         select_rows(rows, |(key, value)| {
             self.is_complete |= Table::ModuleBytes.contains_key(key);
@@ -43,7 +53,12 @@ impl ClusterOutline {
                 let MapChange::Shard(shard, Some(_)) = decode_row(value) else { return false };
                 return shard != ShardId::CONTROL && self.shards.insert(shard);
             }
-            is_copied_row((key, value))
+            if Table::Restore.contains_key(key) {
+                self.restore = Some(decode_row(value));
+            }
+            let is_copied = is_copied_row((key, value));
+            self.copied_rows.extend(is_copied.then(|| (key.to_vec(), value.to_vec())));
+            is_copied
         })
     }
 }

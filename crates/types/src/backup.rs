@@ -13,6 +13,9 @@ use crate::{
     state::{Write, WriteSet},
 };
 
+pub const UNFINISHED_RESTORE_MESSAGE: &str =
+    "a restore is unfinished; if `vatwork restore` was interrupted, run it again";
+
 /// One attempt to capture a consistent state of several groups. Random.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct CutId(pub u64);
@@ -110,6 +113,18 @@ impl RestoreProgress {
 
     pub fn is_replacement(&self) -> bool {
         self.generation == 0
+    }
+
+    /// Why the group does not serve, and the remedy. `None` once it has finished loading.
+    pub fn describe_wait(&self) -> Option<String> {
+        let message = match self.is_replacement() {
+            true => {
+                "its replacement is unfinished; if `vatwork cluster replace-shards` was \
+                 interrupted, run it again for all shards whose status asks for it"
+            }
+            false => UNFINISHED_RESTORE_MESSAGE,
+        };
+        (!self.is_finished).then(|| message.to_owned())
     }
 
     pub fn check_archive(&self, archive: ArchiveId) -> Result<(), RequestError> {

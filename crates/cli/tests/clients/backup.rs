@@ -297,6 +297,14 @@ async fn backup_restarts_and_restore_resumes_after_every_node_crashes() {
             panic!("the restore was not interrupted: {result:?}");
         }
     }
+    let partial_path = target.get_path("partial.backup");
+    target.assert_failure(&format!("backup {partial_path}"), "a restore is unfinished");
+    assert!(!Path::new(&partial_path).exists());
+    wait_until(|| {
+        let status = target.execute("cluster status");
+        let text = String::from_utf8(status.stdout).unwrap();
+        !status.status.success() && text.contains("a restore is unfinished")
+    });
     let other_path = source.get_path("counter.backup");
     target.assert_failure(&format!("restore {other_path}"), "holds another backup");
     target.run(&format!("restore {path}"));

@@ -64,8 +64,12 @@ impl Controller {
     }
 
     pub(super) fn is_restoring(&self) -> bool {
-        let progress: Option<RestoreProgress> = Table::Restore.get_row(&self.state, &[]);
-        progress.is_some_and(|progress| !progress.is_finished)
+        self.describe_restore().is_some()
+    }
+
+    /// `None` unless a restore is unfinished.
+    pub fn describe_restore(&self) -> Option<String> {
+        Table::Restore.get_row::<RestoreProgress>(&self.state, &[])?.describe_wait()
     }
 
     /// A cluster without modules has never had a component.

@@ -60,7 +60,8 @@ impl Worker {
         let status = self.replicator.get_status(shard)?;
         let (kernel, recovery_status) = match self.leaders.get(&shard).map(Leader::get_machine) {
             Some(Machine::Kernel(kernel)) => (Some(kernel), kernel.describe_forced_recovery()),
-            Some(Machine::Loader(loader)) => (None, loader.describe_replacement()),
+            Some(Machine::Loader(loader)) => (None, loader.describe_wait()),
+            Some(Machine::Controller(controller)) => (None, controller.describe_restore()),
             Some(Machine::Migrator(migrator)) => (None, Some(migrator.describe_progress())),
             _ => (None, None),
         };

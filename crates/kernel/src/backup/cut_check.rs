@@ -4,14 +4,20 @@
 //! receiver's cursor lies within its sender's outbox: below it a segment is lost, and above it one
 //! has taken effect without having been sent.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
-use vatwork_types::{ShardId, backup::Row};
+use vatwork_types::{
+    ShardId,
+    backup::{RestoreProgress, Row},
+};
 
 use crate::storage::{
     Key,
     rows::Channel,
-    schema::{ChannelKey, HeaderKey, SCHEMA_VERSION},
+    schema::{ChannelKey, HeaderKey, RestoreKey, SCHEMA_VERSION},
 };
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -22,6 +28,10 @@ pub enum CutError {
     InvalidChannel { shard: ShardId },
     #[error("shard={sender} has outbox={outbox:?}, but shard={receiver} expects sequence={cursor}")]
     InconsistentChannel { sender: ShardId, receiver: ShardId, outbox: Range<u64>, cursor: u64 },
+    #[error(
+        "shard={shard} lacks rows: it was captured during an unfinished `restore` or `replace-shards`"
+    )]
+    IncompleteShard { shard: ShardId },
 }
 
 pub struct CutChecker {
@@ -29,12 +39,14 @@ pub struct CutChecker {
     peers: BTreeMap<Vec<u8>, ShardId>,
     /// By shard and peer.
     channels: BTreeMap<(ShardId, ShardId), Channel>,
+    /// The shards whose rows were still being loaded.
+    incomplete_shards: BTreeSet<ShardId>,
 }
 
 impl CutChecker {
     pub fn new(shards: impl IntoIterator<Item = ShardId>) -> Self {
         let peers = shards.into_iter().map(|shard| (ChannelKey(shard).to_bytes(), shard)).collect();
-        Self { peers, channels: BTreeMap::new() }
+        Self { peers, channels: BTreeMap::new(), incomplete_shards: BTreeSet::new() }
     }
 
     /// The rows of each shard must be added in key order.
@@ -49,18 +61,29 @@ impl CutChecker {
                     let (&peer, channel) = row.ok_or(CutError::InvalidChannel { shard })?;
                     self.channels.insert((shard, peer), channel);
                 }
+                ([RestoreKey::TAG], _)
+                    if !postcard::from_bytes(value)
+                        .is_ok_and(|progress: RestoreProgress| progress.is_finished) =>
+                {
+                    self.incomplete_shards.insert(shard);
+                }
                 _ => {}
             }
         }
         Ok(())
     }
 
-    /// Exempts both ends of the channels of `shard`.
+    /// Exempts `shard`, and both ends of its channels.
     pub fn exclude_shard(&mut self, shard: ShardId) {
+        self.incomplete_shards.remove(&shard);
         self.channels.retain(|&(owner, peer), _| owner != shard && peer != shard);
     }
 
+    /// Also refuses an incomplete shard, whose channels may not have been loaded.
     pub fn check_channels(&self) -> Result<(), CutError> {
+        if let Some(&shard) = self.incomplete_shards.first() {
+            return Err(CutError::IncompleteShard { shard });
+        }
         let unused_channel = Channel::default();
         for (&(shard, peer), channel) in &self.channels {
             let peer_channel = self.channels.get(&(peer, shard)).unwrap_or(&unused_channel);
@@ -113,6 +136,16 @@ mod tests {
             let inbound = Channel { next_inbound_sequence: cursor, ..Channel::default() };
             add_channel(&mut checker, 2, 1, inbound).unwrap();
             assert_eq!(checker.check_channels().is_ok(), (3..=5).contains(&cursor));
+        }
+    }
+
+    #[test]
+    fn shard_must_have_finished_loading() {
+        for is_finished in [false, true] {
+            let mut checker = CutChecker::new([ShardId(1)]);
+            let progress = RestoreProgress { is_finished, ..RestoreProgress::new([0; 32], 1) };
+            checker.add_rows(ShardId(1), &[(&[RestoreKey::TAG], &encode(&progress))]).unwrap();
+            assert_eq!(checker.check_channels().is_ok(), is_finished);
         }
     }
 

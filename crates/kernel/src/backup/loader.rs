@@ -115,11 +115,9 @@ impl ShardLoader {
         Ok(response)
     }
 
-    /// Why the shard does not serve, if a replacement is the cause.
-    pub fn describe_replacement(&self) -> Option<String> {
-        let message = "its replacement is unfinished; if `vatwork cluster replace-shards` was \
-                       interrupted, run it again for all shards whose status asks for it";
-        self.has_unfinished_replacement().then(|| message.to_owned())
+    /// Why the shard does not serve.
+    pub fn describe_wait(&self) -> Option<String> {
+        self.progress?.describe_wait()
     }
 
     fn has_unfinished_replacement(&self) -> bool {

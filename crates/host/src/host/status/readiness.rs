@@ -5,6 +5,7 @@
 
 use vatwork_types::{
     ShardId,
+    backup::UNFINISHED_RESTORE_MESSAGE,
     status::{ReplicaRole, ReplicaSummary},
 };
 
@@ -44,7 +45,8 @@ impl Host {
 
     fn describe_unready_replica(&self, replica: Option<&ReplicaSummary>) -> Option<String> {
         let Some(replica) = replica else { return Some("the node has no replica yet".to_owned()) };
-        if replica.waiting_for.is_some() {
+        // The command that finishes a restore must still reach the nodes.
+        if replica.waiting_for.as_ref().is_some_and(|reason| reason != UNFINISHED_RESTORE_MESSAGE) {
             replica.waiting_for.clone()
         } else if replica.leader.is_none() {
             Some("the replica knows no leader".to_owned())
