@@ -8,12 +8,12 @@ use crate::{
     identity::{HolderId, Sender},
     quota::{
         Charge, IMPORT_BYTES, ROW_BYTES, get_follower_charge, get_message_charge,
-        get_outcome_charge,
+        get_outcome_charge, get_reported_bytes,
     },
     storage::{
         Store,
         rows::{Event, Lane, Object, RecordRole, Referent},
-        schema::{ElementKey, EntryKey, UsageKey, WatcherKey},
+        schema::{ChargeKey, ElementKey, EntryKey, UsageKey, WatcherKey},
     },
 };
 
@@ -52,6 +52,7 @@ impl Scope<'_> {
             _ => self.get_event_bytes(lane),
         };
         let growth_bytes = added_bytes.saturating_sub(self.count_replaced_bytes() + credit_bytes);
+        let used_bytes = used_bytes.saturating_sub(self.count_released_outcome_bytes(lane));
         if growth_bytes == 0 || used_bytes + growth_bytes <= quota_bytes {
             return Ok(());
         }
@@ -125,6 +126,26 @@ impl Scope<'_> {
             }
         }
         bytes
+    }
+
+    /// The usage that ends with the outcomes that only the delivered watcher holds. It is no credit
+    /// against growth, because nothing checked the quota when those outcomes arrived.
+    fn count_released_outcome_bytes(&mut self, lane: Lane) -> u64 {
+        let (holder, sender) = (self.holder, Sender::from(self.transaction.component));
+        let Event::Notification { watcher, .. } = *self.store.peek_event(holder, lane) else {
+            return 0;
+        };
+        let watcher = self.store.get(WatcherKey(holder, watcher));
+        let mut released_bytes = 0;
+        for subscription in watcher.map_or(Vec::new(), |watcher| watcher.subscriptions.clone()) {
+            let promise = self.store.get_promise(subscription.promise);
+            let charge = promise.get_charge(sender.shard).filter(|_| promise.reference_count == 1);
+            released_bytes += charge.map_or(0, |charge| get_own_bytes(sender, charge));
+        }
+        let total_bytes = self.store.get(ChargeKey(sender)).copied().unwrap_or(0);
+        let remaining_bytes = total_bytes.saturating_sub(released_bytes);
+        get_reported_bytes(holder, total_bytes)
+            .abs_diff(get_reported_bytes(holder, remaining_bytes))
     }
 
     /// What the component is charged for the event that the commit consumes.

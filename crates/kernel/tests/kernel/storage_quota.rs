@@ -246,3 +246,40 @@ fn messages_to_an_unreachable_shard_stop_at_the_quota_and_all_arrive() {
     assert_eq!(get_storage(&mut client, sender).queued_bytes, 0);
     assert_eq!(client.call_method::<u64>(target, "add", 0), 10 * success_count);
 }
+
+#[test]
+fn result_that_its_handler_stores_counts_once() {
+    for (result_bytes, callee_shard, expected_letter_count) in
+        [(200_000, 1, 0), (200_000, 2, 0), (270_000, 2, 1)]
+    {
+        let mut client = create_client();
+        let manifest = create_manifest(&["fetch", "read"], &["store"], 1);
+        let module = client.engine.register_module(manifest, move |guest, event| {
+            match event {
+                Event::Start { .. } => guest.write_root(())?,
+                Event::Message { method, .. } if method == "read" => {
+                    return Ok(Completion::Return(to_value("x".repeat(result_bytes))));
+                }
+                Event::Message { arguments, .. } => {
+                    let Slot(callee) = from_value(&arguments);
+                    let promise =
+                        guest.obtain_name(create_send(callee, "read", ReplyMode::Promise))?;
+                    let (promises, context) = (vec![promise], to_record(()));
+                    guest.run_syscall(Syscall::Watch {
+                        promises,
+                        handler: "store".into(),
+                        context,
+                    })?;
+                }
+                _ => guest.write_root("x".repeat(result_bytes))?,
+            }
+            Ok(Completion::Return(Value::null()))
+        });
+        let [caller, callee] = [1, callee_shard]
+            .map(|shard| from_value::<Spawned>(&client.try_spawn(shard, module, ()).unwrap()).root);
+        client.call_method::<()>(caller, "fetch", callee);
+        let state_bytes = get_storage(&mut client, caller).state_bytes;
+        assert_eq!(client.list_dead_letters(caller).len(), expected_letter_count);
+        assert_eq!(state_bytes > 200_000, expected_letter_count == 0);
+    }
+}
