@@ -69,7 +69,9 @@ impl Simulation {
             Report::Components(summaries) => summaries,
             report => panic!("expected components, but got report={report:?}"),
         };
-        self.execute_queries(queries).into_iter().flat_map(get_summaries).collect()
+        let summaries = self.execute_queries(queries).into_iter().flat_map(get_summaries);
+        // Epoch 0 names no component, but the owner of a shard's own dead letters.
+        summaries.filter(|summary| summary.component.epoch != Epoch(0)).collect()
     }
 
     fn open_sessions(&mut self, openings: Vec<RequestBody>) -> Vec<SessionId> {

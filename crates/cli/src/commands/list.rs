@@ -65,7 +65,9 @@ pub fn run(arguments: Arguments) -> Result<()> {
 
 impl Arguments {
     fn is_selected(&self, summary: &ComponentSummary) -> bool {
-        (self.all || !matches!(summary.status, ComponentStatus::Terminated { .. }))
+        (self.all
+            || (self.problems && summary.dead_letter_count > 0)
+            || !matches!(summary.status, ComponentStatus::Terminated { .. }))
             && (!self.problems || has_problem(summary))
             && self.labels.iter().all(|(key, value)| summary.labels.get(key) == Some(value))
     }

@@ -12,7 +12,7 @@ use crate::{
     quota::get_dead_letter_charge,
     storage::{
         rows::{Component, Event, Lane, StoredDeadLetter},
-        schema::{ComponentKey, DeadLetterKey},
+        schema::{ComponentKey, DeadLetterContextKey, DeadLetterKey},
     },
     transaction::get_schema_name,
 };
@@ -70,21 +70,59 @@ impl Kernel {
         let (sequence, unix_time_us) = (usage.last_dead_letter_sequence, self.now.unix_us);
         let cause = describe_reason(reason);
         let summary = DeadLetter { sequence, unix_time_us, trace, entry_point, cause };
+        if let Event::Notification { watcher, .. } = event
+            && let Some(context) = self.format_context(component, watcher)
+        {
+            self.store.insert(DeadLetterContextKey(component, sequence), context);
+        }
         let letter = StoredDeadLetter { summary, event };
         self.add_charge(get_dead_letter_charge(component.to_component(self.shard).into(), &letter));
         self.store.insert(DeadLetterKey(component, sequence), letter);
     }
 
-    /// Sends the dead letter again, as a new message from `requester`.
+    /// Sends the dead letter again, as a new message from `requester`. A component's spawn keeps
+    /// its sender, and so its tree. A refused letter is kept unchanged.
+    ///
+    /// All letters for `component` itself join its notification lane. So they keep the order of
+    /// their redelivery, and precede any termination proof or timer that arrives later.
     pub(crate) fn redeliver_dead_letter(
         &mut self,
         component: HolderId,
         sequence: u64,
         requester: Sender,
     ) -> Result<(), ServiceError> {
+        let letter = self.store.get(DeadLetterKey(component, sequence));
+        let own_id = component.to_component(self.shard);
+        let (is_recipient, parent) =
+            match &letter.ok_or(ServiceError::UnknownDeadLetter { sequence })?.event {
+                Event::Message(message) => (
+                    matches!(message.target, Identity::Object(object) if object.owner == own_id),
+                    (message.target == Identity::Spawner && !message.sender.holder.is_session)
+                        .then_some(message.sender),
+                ),
+                _ => (true, None),
+            };
+        // Only the shard of `parent` knows the ancestors, and a terminated component sends nothing.
+        if let Some(Sender { shard, holder }) = parent
+            && (shard != self.shard || self.store.get_live_incarnation(holder).is_none())
+        {
+            let message = format!(
+                "parent={} has terminated or is in another shard, so the new component would be \
+                 outside its tree: discard the dead letter, and have a component repeat the spawn",
+                holder.to_component(shard)
+            );
+            return Err(ServiceError::StartFailed { message });
+        }
+        if is_recipient && self.store.get_live_incarnation(component).is_none() {
+            return Err(ServiceError::AlreadyTerminated);
+        }
         match self.take_dead_letter(component, sequence)? {
+            Event::Message(mut message) if is_recipient => {
+                (message.sender, message.preceding_notification_end) = (requester, 0);
+                self.push_event(component, Lane::Notifications, Event::Message(message));
+            }
             Event::Message(mut message) => {
-                message.sender = requester;
+                message.sender = parent.unwrap_or(requester);
                 // The requester's token was not checked for this message's method.
                 if matches!(message.target, Identity::Admin(_)) {
                     message.forward_count = 1;
@@ -113,6 +151,9 @@ impl Kernel {
     ) -> Result<Event, ServiceError> {
         let letter = self.store.remove(DeadLetterKey(component, sequence));
         let letter = letter.ok_or(ServiceError::UnknownDeadLetter { sequence })?;
+        if let Event::Notification { .. } = letter.event {
+            self.store.remove(DeadLetterContextKey(component, sequence));
+        }
         self.store.get_usage_mut(component).dead_letter_count -= 1;
         let owner = component.to_component(self.shard).into();
         self.remove_charge(get_dead_letter_charge(owner, &letter));

@@ -1,14 +1,14 @@
 //! Reports the contents of one dead letter.
 
-use vatwork_abi::Value;
+use vatwork_abi::{LocalName, Value};
 use vatwork_types::{ComponentId, inspect::DeadLetterDetails, request::RequestError};
 
 use crate::{
     Kernel,
-    identity::Identity,
+    identity::{HolderId, Identity},
     storage::{
         rows::Event,
-        schema::{DeadLetterKey, WatcherKey},
+        schema::{DeadLetterContextKey, DeadLetterKey, WatcherKey},
     },
 };
 
@@ -30,14 +30,22 @@ impl Kernel {
                 (Some(sender.to_string()), Some(format_slots(&arguments, format_identity)))
             }
             &Event::Notification { watcher, .. } => {
-                let row = self.store.get(WatcherKey(holder, watcher));
-                let context = row.map(|row| row.context.clone());
-                let context = context.map(|record| self.store.inline_record(record));
-                (None, context.map(|record| format_slots(&record.value, ToString::to_string)))
+                // Letters from format versions 1 and 2 have no copy.
+                let copy = self.store.get(DeadLetterContextKey(holder, sequence)).cloned();
+                (None, copy.or_else(|| self.format_context(holder, watcher)))
             }
             Event::Migration(_) => (None, None),
         };
         Ok(DeadLetterDetails { summary, sender, arguments: arguments.unwrap_or_else(Value::null) })
+    }
+
+    pub(crate) fn format_context(
+        &mut self,
+        holder: HolderId,
+        watcher: LocalName,
+    ) -> Option<Value<String>> {
+        let context = self.store.get(WatcherKey(holder, watcher))?.context.clone();
+        Some(format_slots(&self.store.inline_record(context).value, ToString::to_string))
     }
 }
 

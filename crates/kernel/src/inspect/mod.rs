@@ -108,14 +108,18 @@ impl Kernel {
     }
 
     fn list_components(&mut self, after: Option<ComponentId>, limit: u32) -> Vec<ComponentSummary> {
-        let mut after = ComponentKey(after.map_or(HolderId::KERNEL, HolderId::from));
+        let mut after = after.map(|component| ComponentKey(component.into()));
         loop {
-            let page = self.read_page((), Some(after), limit);
+            let page = self.read_page((), after, limit);
             let Some((last_key, _)) = page.last() else { return Vec::new() };
-            after = last_key.clone();
+            after = Some(last_key.clone());
             let summaries: Vec<_> = page
                 .into_iter()
                 .filter_map(|(key, row)| self.summarize_component(key.0, row))
+                .filter(|summary| {
+                    summary.dead_letter_count > 0
+                        || HolderId::from(summary.component) != HolderId::KERNEL
+                })
                 .collect();
             if !summaries.is_empty() {
                 return summaries;

@@ -142,6 +142,8 @@ define_tables! {
     /// The most recent log records.
     7 Lazy logs: LogKey(component: HolderId, sequence: u64) => LogRecord;
     8 Lazy dead_letters: DeadLetterKey(component: HolderId, sequence: u64) => StoredDeadLetter;
+    /// A copy of each failed handler's context, without counts. It outlasts the handler's watcher.
+    135 Lazy dead_letter_contexts: DeadLetterContextKey(component: HolderId, sequence: u64) => vatwork_abi::Value<String>;
 
     /// Reference tables. An own object's entry includes its record.
     9 Bulk entries: EntryKey(holder: HolderId, name: LocalName) => Entry;

@@ -4,6 +4,7 @@ mod admission;
 mod cache_budget;
 mod channels;
 mod clients;
+mod dead_letters;
 mod deadlines;
 mod disk_limits;
 mod fair_shares;

@@ -468,3 +468,47 @@ fn client_token_cannot_terminate_a_tree_directly_through_a_promise_or_by_redeliv
     );
     client.audit_state();
 }
+
+#[test]
+fn redelivered_spawn_stays_in_its_tree_or_is_refused() {
+    for child_shard in [1, 2] {
+        let (mut client, growth) = start_cluster(2, 1);
+        let manifest = create_manifest(&["spawn"], &[], 1);
+        let module = client.engine.register_module(manifest, |guest, event| {
+            if let Event::Message { arguments, .. } = event {
+                let (growth, shard): (Growth, u32) = from_value(&arguments);
+                let request = SpawnArguments {
+                    module: growth.module,
+                    arguments: to_value(growth),
+                    labels: Default::default(),
+                    placement: Placement::Shard(shard),
+                };
+                send_message(guest, growth.spawner.0, SPAWN, &request, ReplyMode::OneWay)?;
+            }
+            guest.write_root(()).map(|()| Completion::Return(Value::null()))
+        });
+        let parent: Spawned = from_value(&client.try_spawn(1, module, ()).unwrap());
+        for _ in 0..2 {
+            let arguments = (Growth { height: 0, ..growth }, child_shard);
+            client.call_method::<()>(parent.root, "spawn", arguments);
+            client.run_until_idle();
+        }
+        let child = list_running(&mut client)[1].component;
+        let admin = import_capability(&mut client, Capability::Admin(child));
+        terminate_tree(&mut client, admin);
+        client.run_until_idle();
+
+        let has_letter = |summary: &ComponentSummary| summary.dead_letter_count == 1;
+        let owner = list_components(&mut client).into_iter().find(has_letter).unwrap().component;
+        let admin = import_capability(&mut client, Capability::Admin(owner));
+        let arguments = DeadLetterArguments { sequence: 1 };
+        let is_accepted = client.try_call(admin, REDELIVER_DEAD_LETTER, arguments).is_ok();
+        client.run_until_idle();
+        assert_eq!(is_accepted, child_shard == 1);
+        assert_eq!(list_components(&mut client).iter().any(has_letter), !is_accepted);
+        assert_eq!(list_running(&mut client).len(), 1 + usize::from(is_accepted));
+        terminate_tree(&mut client, parent.admin);
+        assert_eq!(list_running(&mut client), []);
+        client.audit_state();
+    }
+}
