@@ -5,7 +5,7 @@ The buyer's escrow is close to its storage quota, so `lock_leg` still fits. The 
 
 import time
 
-from market import DEPOSIT, IS_CONTROL, Cluster, Market, get_funds, run_reproduction
+from market import DEPOSIT, IS_CONTROL, Cluster, Market, get_funds, run_reproduction, wait_until
 from vatwork.errors import RejectionError
 
 
@@ -31,13 +31,18 @@ def run_scenario():
             print(f"trade={index} outcome_unknown={error.is_outcome_unknown} {error!r} causes={error.causes}")
             if len(rejections) == 6:
                 break
-    print("before closing:", get_funds(buyer))
-    # The operator's remedy: raise the quota. The contract then closes normally.
+        except TimeoutError:
+            # The outcome is unknown, so either none or both of the legs may commit.
+            break
+    # The operator's remedy: raise the quota. The contract then closes, before any escrow is resumed.
     cluster.stop_nodes()
     cluster.node_flags = []
     cluster.start_nodes()
     contract["root"].call("close_contract")
     time.sleep(3)
+    for account in (buyer, *sellers):
+        cluster.run_command("resume", account["root"].identify())
+    assert wait_until(lambda: not any(any(get_funds(account)["locked"].values()) for account in (buyer, *sellers)), 60)
     funds = [get_funds(account) for account in (buyer, *sellers)]
     print(*funds, sep="\n")
     print("dead letters:", cluster.query_json("dead-letters", buyer["root"].identify()))

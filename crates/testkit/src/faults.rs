@@ -28,6 +28,15 @@ impl TestCluster {
         FormerLeader(former_leader)
     }
 
+    /// Fails every shard over to a leader with `storage_quota_bytes`. With 0, every delivery that
+    /// grows its component traps.
+    pub fn restart_with_storage_quota(&mut self, storage_quota_bytes: u64) {
+        self.factory.config.storage_quota_bytes = storage_quota_bytes;
+        for shard in 1..=self.factory.component_shard_count {
+            self.crash_leader(shard);
+        }
+    }
+
     /// Lets a former leader finish its work. Returns the batches that it proposed, none of which
     /// commits.
     pub fn resume_former_leader(&mut self, FormerLeader(mut shard): FormerLeader) -> Vec<Batch> {

@@ -3,5 +3,6 @@
 mod exchange;
 mod terminations;
 mod trades;
+mod traps;
 mod upgrades;
 mod versions;
