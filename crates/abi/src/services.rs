@@ -12,8 +12,16 @@ use crate::{
 
 /// `Spawner.spawn(SpawnArguments) -> Spawned`
 pub const SPAWN: &str = "spawn";
+/// `Spawner.cancel_spawn(KeyArguments) -> SpawnStatus`: refuses, from now on, the spawn with this
+/// key in the shard of the calling session. Operators only.
+pub const CANCEL_SPAWN: &str = "cancel_spawn";
 /// `Admin.upgrade(UpgradeArguments) -> UpgradeReport`
 pub const UPGRADE: &str = "upgrade";
+/// `Admin.cancel_upgrade(KeyArguments) -> null`: refuses later upgrades with this key.
+pub const CANCEL_UPGRADE: &str = "cancel_upgrade";
+/// `Admin.clear_upgrade_key(IncarnationArguments) -> null`: removes the key from the history record
+/// of the upgrade that started the incarnation.
+pub const CLEAR_UPGRADE_KEY: &str = "clear_upgrade_key";
 /// `Admin.terminate(TerminateArguments) -> null`
 pub const TERMINATE: &str = "terminate";
 /// `Admin.terminate_tree(TerminateArguments) -> null`: also ends every descendant. Operators only.
@@ -37,6 +45,31 @@ pub struct SpawnArguments {
     pub arguments: Value,
     pub labels: BTreeMap<String, String>,
     pub placement: Placement,
+    /// Identifies this request for `cancel_spawn`. A shard creates one component for each key.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub key: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyArguments {
+    pub key: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct IncarnationArguments {
+    pub incarnation: Incarnation,
+}
+
+/// What became of a spawn with a key.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum SpawnStatus {
+    /// It has created no component, and never will.
+    Cancelled,
+    /// It has been admitted, and its `start` has yet to commit or fail.
+    Pending,
+    /// The ID of the component that it created.
+    Committed(String),
 }
 
 /// The shard of a new component.
@@ -63,6 +96,9 @@ pub struct UpgradeArguments {
     #[serde(with = "nested_value")]
     pub arguments: Value,
     pub options: UpgradeOptions,
+    /// Kept in the component's history, where the requester can recognize its own upgrade.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub key: Option<String>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -127,4 +163,6 @@ pub enum ServiceError {
     UnknownDeadLetter { sequence: u64 },
     #[error("migration failed: {message}")]
     MigrationFailed { message: String },
+    #[error("the request was cancelled")]
+    Cancelled,
 }

@@ -93,6 +93,12 @@ pub async fn import_root(session: &Session, name_or_id: &str) -> Result<Referenc
     })
 }
 
+/// Identifies a command by its `parameters`, so that a repetition can recognize its effect.
+pub fn compute_fingerprint(parameters: &impl serde::Serialize) -> String {
+    let json = serde_json::to_vec(parameters).expect("a command's parameters are serializable");
+    vatwork_types::hash_module(&json).to_string()
+}
+
 pub fn parse_label(text: &str) -> Result<(String, String)> {
     let (key, value) = text.split_once('=').context("expected KEY=VALUE")?;
     Ok((key.to_owned(), value.to_owned()))

@@ -4,7 +4,7 @@ use vatwork_pins::Pins;
 use vatwork_types::{
     ComponentId, RolloutId, ShardId,
     backup::RestoreProgress,
-    control::AuditRecord,
+    control::{AuditRecord, NameReservation},
     rollout::{Rollout, TargetStatus},
 };
 
@@ -44,6 +44,7 @@ fn encodings_are_pinned() {
         ForcedRecoveryCount: u64,
         IsReplicaCountChosen: bool,
         TokenHistories: TokenHistory,
+        NameReservations: NameReservation,
     }
     pins.add_group_conversions(CONTROL_FORMAT);
     pins.assert_pinned("control");

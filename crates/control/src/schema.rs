@@ -7,6 +7,7 @@
 //! | `m`, module hash | the module's size, once all of its chunks are stored |
 //! | `w`, module hash, index | a chunk of the module, unencoded |
 //! | `n`, name | `ComponentId` |
+//! | `e`, name | `NameReservation` |
 //! | `s`, key of `AddShard` | `ShardId` |
 //! | `i` | the last added `ShardId` |
 //! | `a`, sequence | `AuditRecord` |
@@ -57,6 +58,7 @@ pub enum Table {
     IsReplicaCountChosen = b'p',
     TokenHistories = b'h',
     ForcedRecoveryCount = b'F',
+    NameReservations = b'e',
 }
 
 impl Table {

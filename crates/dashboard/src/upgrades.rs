@@ -137,8 +137,15 @@ mod tests {
     fn create_report(unix_time_us: u64, cleanup_count: u64) -> UpgradeProgress {
         let (module, pending) =
             (ModuleHash([0; 32]), SweepCounts { rejection_count: 0, cleanup_count });
-        let record =
-            UpgradeRecord { unix_time_us, module, incarnation: 2, failure: None, pause_us: None };
+        let record = UpgradeRecord {
+            unix_time_us,
+            module,
+            incarnation: 2,
+            failure: None,
+            pause_us: None,
+            key: None,
+            final_trap_count: 0,
+        };
         let component = "c1.1.1".parse().unwrap();
         UpgradeProgress { component, module_name: String::new(), record, total: pending, pending }
     }

@@ -55,7 +55,7 @@ pub fn create_test_manifest(version: u32) -> Manifest {
 
 pub fn encode_spawn(module: ModuleHash, shard: u32) -> Value {
     let (arguments, placement) = (Value::null(), Placement::Shard(shard));
-    to_value(SpawnArguments { module, arguments, labels: BTreeMap::new(), placement })
+    to_value(SpawnArguments { module, arguments, labels: BTreeMap::new(), placement, key: None })
 }
 
 pub fn run_idle_guest(guest: &mut Guest, _: Event) -> GuestResult {
@@ -231,8 +231,12 @@ pub fn upgrade_to_manifest(input: &[u8]) {
         kernels.engine.register_module(manifest, |_, _| Ok(Completion::Return(Value::null()))),
     );
     let Spawned { root, admin } = kernels.components[0];
-    let upgrade =
-        UpgradeArguments { module, arguments: Value::null(), options: UpgradeOptions::default() };
+    let upgrade = UpgradeArguments {
+        module,
+        arguments: Value::null(),
+        options: UpgradeOptions::default(),
+        key: None,
+    };
     kernels.submit_call(admin.0, UPGRADE, to_value(upgrade));
     kernels.submit_call(admin.0, MIGRATE, Value::null());
     kernels.run_rounds(10);

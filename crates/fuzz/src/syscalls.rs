@@ -125,6 +125,7 @@ impl Generator<'_> {
                         arguments,
                         labels: BTreeMap::new(),
                         placement,
+                        key: None,
                     }),
                 )
             }
@@ -136,6 +137,7 @@ impl Generator<'_> {
                         module: (number != 2).then_some(module),
                         arguments,
                         options,
+                        key: None,
                     }),
                 )
             }

@@ -49,7 +49,8 @@ impl SpawnerRef {
         arguments: &impl Serialize,
         SpawnOptions { labels, placement }: SpawnOptions,
     ) -> Call<Spawned<Root>> {
-        let arguments = SpawnArguments { module, arguments: encode(arguments), labels, placement };
+        let arguments =
+            SpawnArguments { module, arguments: encode(arguments), labels, placement, key: None };
         self.0.invoke(services::SPAWN, &arguments)
     }
 }
@@ -75,7 +76,7 @@ impl AdminRef {
         let arguments = encode(arguments);
         self.0.invoke(
             services::UPGRADE,
-            &UpgradeArguments { module: Some(module), arguments, options },
+            &UpgradeArguments { module: Some(module), arguments, options, key: None },
         )
     }
 
@@ -86,7 +87,10 @@ impl AdminRef {
         options: UpgradeOptions,
     ) -> Call<UpgradeReport> {
         let arguments = encode(arguments);
-        self.0.invoke(services::UPGRADE, &UpgradeArguments { module: None, arguments, options })
+        self.0.invoke(
+            services::UPGRADE,
+            &UpgradeArguments { module: None, arguments, options, key: None },
+        )
     }
 
     pub fn terminate(self, reason: impl Into<String>) -> Call<()> {

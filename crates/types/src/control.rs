@@ -130,6 +130,13 @@ pub enum ControlRequest {
     SetReplicaCount {
         replica_count: u32,
     },
+    /// Replaces the reservation of `name` if its key is `expected_key`; `None` stands for no
+    /// reservation in both fields. Returns `Reservation`, as of after the request.
+    ExchangeReservation {
+        name: String,
+        expected_key: Option<String>,
+        reservation: Option<NameReservation>,
+    },
 }
 
 impl ControlRequest {
@@ -162,6 +169,18 @@ pub enum ControlResponse {
         first_boot_id: u64,
         last_shard: ShardId,
     },
+    Reservation(Option<NameReservation>),
+}
+
+/// Tells the next deployment of a name where to find the spawn of one that has not finished.
+/// Binding the name removes it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NameReservation {
+    pub shard: ShardId,
+    /// The key of the spawn.
+    pub key: String,
+    /// Equal for deployments that repeat each other.
+    pub fingerprint: Option<String>,
 }
 
 impl From<ControlResponse> for Response {

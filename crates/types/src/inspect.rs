@@ -239,6 +239,25 @@ pub struct UpgradeRecord {
     /// For a committed upgrade, how long neither version could receive a delivery: from the leader's
     /// last clock reading before the switch to its first one after it.
     pub pause_us: Option<u64>,
+    /// The request's key, until it is cleared.
+    #[serde(default)]
+    pub key: Option<String>,
+    /// The traps of the incarnation that this record started. Set when the incarnation ends.
+    #[serde(default)]
+    pub final_trap_count: u64,
+}
+
+impl UpgradeRecord {
+    /// The `key` of the records of format versions 1 and 2, whose requests had none.
+    pub const UNKNOWN_KEY: &str = "unknown";
+}
+
+impl ComponentDetails {
+    /// The record of the spawn or upgrade that started `incarnation`, if the history still has it.
+    pub fn find_start(&self, incarnation: Incarnation) -> Option<&UpgradeRecord> {
+        let mut records = self.history.iter();
+        records.find(|record| record.failure.is_none() && record.incarnation == incarnation)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

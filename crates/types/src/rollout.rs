@@ -113,7 +113,8 @@ pub enum TargetOutcome {
     Failed {
         cause: String,
     },
-    /// The component terminated or got another module after the rollout was planned.
+    /// The component terminated or was upgraded by another request after the rollout was planned,
+    /// or a rollback cancelled its upgrade.
     Skipped {
         cause: String,
     },
@@ -172,6 +173,18 @@ pub struct RolloutProgress {
 }
 
 impl Rollout {
+    /// The key of this rollout's upgrades. A forced recovery of the control group can reuse an ID.
+    pub fn get_upgrade_key(&self) -> String {
+        format!("rollout {} created {}", self.id, self.creation_unix_time_us)
+    }
+
+    /// Whether a client may have requested the upgrade of the target at `index`, with a result that
+    /// `outcome` does not show. A failed upgrade can succeed when another client repeats it.
+    pub fn is_target_in_doubt(&self, index: u32, outcome: Option<&TargetOutcome>) -> bool {
+        index < self.get_next_index().saturating_add(self.plan.concurrency)
+            && matches!(outcome, None | Some(TargetOutcome::Failed { .. }))
+    }
+
     /// The index of the first target without an outcome. Targets are processed in order.
     pub fn get_next_index(&self) -> u32 {
         self.progress.upgraded_count + self.progress.failed_count + self.progress.skipped_count

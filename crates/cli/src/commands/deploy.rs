@@ -68,6 +68,8 @@ pub fn run(arguments: Arguments) -> Result<()> {
     upload.connection.run_command(async |operator| {
         operator.check_name_is_available(name).await?;
         let module = operator.upload_module(wasm).await?;
+        let placement = (arguments.shard, arguments.dedicated);
+        let fingerprint = input::compute_fingerprint(&(module, &start_arguments, &labels, placement));
         let shard = arguments.select_shard(operator).await?;
         let session = operator.get_pool().get_session(shard).await?;
         let start_arguments =
@@ -75,11 +77,11 @@ pub fn run(arguments: Arguments) -> Result<()> {
         let options =
             SpawnOptions { labels, placement: Placement::Shard(shard.0), session: Some(session) };
         let component = operator
-            .deploy(name, module, &EncodedArguments(start_arguments), options)
+            .deploy_with_fingerprint(name, module, &EncodedArguments(start_arguments), options, Some(fingerprint))
             .await?
             .component;
         upload.output.print_summary(
-            &json!({"name": name, "component": component, "module": module, "shard": shard}),
+            &json!({"name": name, "component": component, "module": module, "shard": component.shard}),
             format_args!(
                 "Deployed {name} as {component}: {} {}, module {module:.12}",
                 manifest.name, manifest.version

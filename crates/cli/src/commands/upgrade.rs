@@ -1,18 +1,28 @@
 //! `vatwork upgrade` and `vatwork rollback`
+//!
+//! The upgrade's history record keeps the command's fingerprint as its key until the command has
+//! printed its result. A command that finds its own fingerprint there repeats an interrupted one.
 
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail};
 use serde::Serialize;
 use vatwork_abi::{
-    Incarnation, ModuleHash,
-    services::{UpgradeOptions, UpgradeReport},
+    Incarnation, ModuleHash, Value,
+    services::{ServiceError, UpgradeOptions, UpgradeReport},
 };
-use vatwork_client::{EncodedArguments, Error};
-use vatwork_types::{ComponentId, inspect::UpgradeRecord};
+use vatwork_client::{EncodedArguments, Error, Operator};
+use vatwork_types::{
+    ComponentId,
+    inspect::{ComponentSummary, UpgradeRecord},
+};
 
 use super::upgrade_impact::Impact;
-use crate::{connection::ComponentOptions, input, output::Text};
+use crate::{
+    connection::{ComponentOptions, resolve_component},
+    input,
+    output::Text,
+};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -46,7 +56,7 @@ struct SwitchOptions {
     /// Proceed although the new version removes methods, or changes their parameters or results
     #[arg(long)]
     allow_removed_methods: bool,
-    /// Refuse unless this is the current incarnation, so that repeating the command is safe
+    /// Refuse unless this is the current incarnation
     #[arg(long, value_name = "INCARNATION")]
     expected_incarnation: Option<Incarnation>,
 }
@@ -62,9 +72,30 @@ struct Report {
     impact: Option<Impact>,
 }
 
+/// What an earlier, interrupted run of the same command did.
+#[derive(Serialize)]
+struct RepetitionReport {
+    component: ComponentId,
+    is_repetition: bool,
+    module: ModuleHash,
+    incarnation: Incarnation,
+}
+
+enum SwitchOutcome {
+    Performed(Report),
+    Repeated(RepetitionReport),
+}
+
 enum ModuleSource {
     Wasm(Vec<u8>),
     /// `None` stands for the previous incarnation.
+    History(Option<Incarnation>),
+}
+
+/// A [`ModuleSource`] after the upload.
+#[derive(Clone, Copy, Serialize)]
+enum ModuleChoice {
+    Uploaded(ModuleHash),
     History(Option<Incarnation>),
 }
 
@@ -85,27 +116,93 @@ fn switch_module(
     let SwitchOptions { arguments, dry_run, allow_removed_methods, expected_incarnation } = switch;
     let options = UpgradeOptions { dry_run, allow_removed_methods, expected_incarnation };
     let arguments = input::read_arguments(&arguments)?;
-    target.run_command(async |operator, component| {
-        let session = operator.get_pool().get_session(component.shard).await?;
-        let arguments =
-            EncodedArguments(input::resolve_references(operator, &session, arguments).await?);
-        let module = match source {
-            ModuleSource::Wasm(wasm) => Some(operator.upload_module(wasm).await?),
-            ModuleSource::History(incarnation) => {
-                find_earlier_module(operator.get_component(component).await?.history, incarnation)?
+    let connection = &target.connection;
+    connection.run_without_timeout(async |operator| {
+        let outcome = perform_switch(operator, &target.name, source, arguments, options);
+        let (component, incarnation) = match connection.apply_timeout(outcome).await? {
+            SwitchOutcome::Performed(report) => {
+                target
+                    .output
+                    .print_report(&report, |text| describe_report(text, &target.name, &report))?;
+                (report.component, report.upgrade.incarnation)
+            }
+            SwitchOutcome::Repeated(
+                report @ RepetitionReport { component, module, incarnation, .. },
+            ) => {
+                let summary = format!(
+                    "An interrupted run of this command already upgraded {} to incarnation \
+                     {incarnation}: module {module:.12}",
+                    target.name
+                );
+                target.output.print_summary(&report, summary)?;
+                (component, incarnation)
             }
         };
-        let upgrade = match operator.upgrade(component, module, &arguments, options).await {
-            Err(Error::Service(error)) => bail!("{} is unchanged: {error}", target.name),
+        let clear_key = operator.clear_upgrade_key(component, incarnation);
+        if !dry_run && connection.apply_timeout(clear_key).await.is_err() {
+            eprintln!(
+                "warning: the upgrade is complete, but the next run of this command may count as \
+                 its repetition; pass --expected-incarnation {incarnation} to upgrade again"
+            );
+        }
+        Ok(())
+    })
+}
+
+async fn perform_switch(
+    operator: &Operator,
+    name: &str,
+    source: ModuleSource,
+    arguments: Value<String>,
+    options: UpgradeOptions,
+) -> Result<SwitchOutcome> {
+    let component = resolve_component(operator, name).await?;
+    let UpgradeOptions { dry_run, expected_incarnation, .. } = options;
+    let choice = match source {
+        ModuleSource::Wasm(wasm) => ModuleChoice::Uploaded(operator.upload_module(wasm).await?),
+        ModuleSource::History(incarnation) => ModuleChoice::History(incarnation),
+    };
+    let key = Some(input::compute_fingerprint(&(choice, &arguments)));
+    let session = operator.get_pool().get_session(component.shard).await?;
+    let arguments =
+        EncodedArguments(input::resolve_references(operator, &session, arguments).await?);
+    let mut pinned_incarnation = expected_incarnation;
+    loop {
+        let details = operator.get_component(component).await?;
+        let ComponentSummary { module, incarnation, .. } = details.summary;
+        if !dry_run
+            && details.find_start(incarnation).is_some_and(|record| record.key == key)
+            && pinned_incarnation.is_none_or(|expected| expected == incarnation - 1)
+        {
+            let report = RepetitionReport { component, is_repetition: true, module, incarnation };
+            return Ok(SwitchOutcome::Repeated(report));
+        }
+        let module = match choice {
+            ModuleChoice::Uploaded(module) => Some(module),
+            ModuleChoice::History(earlier) => find_earlier_module(details.history, earlier)?,
+        };
+        // The request of an interrupted run may be queued or in transit. Only one of the two can
+        // replace this incarnation.
+        let expected = pinned_incarnation.unwrap_or(incarnation);
+        let options = UpgradeOptions { expected_incarnation: Some(expected), ..options.clone() };
+        let result = operator.upgrade_with_key(component, module, &arguments, options, key.clone());
+        let upgrade = match result.await {
+            Err(Error::Service(ServiceError::IncarnationMismatch { .. }))
+                if expected == incarnation =>
+            {
+                // After another upgrade, the previous module is the one that is being replaced.
+                pinned_incarnation = pinned_incarnation.or(module.is_none().then_some(expected));
+                continue;
+            }
+            Err(Error::Service(error)) => bail!("{name} is unchanged: {error}"),
             result => result?,
         };
         let impact = match dry_run {
             true => Some(Impact::fetch(operator, component, upgrade.incarnation - 1).await?),
             false => None,
         };
-        let report = Report { component, dry_run, upgrade, impact };
-        target.output.print_report(&report, |text| describe_report(text, &target.name, &report))
-    })
+        return Ok(SwitchOutcome::Performed(Report { component, dry_run, upgrade, impact }));
+    }
 }
 
 /// `None` lets the kernel choose the previous module.

@@ -331,6 +331,7 @@ async fn spawn_into_a_propagated_shard_needs_no_retry() {
         arguments: session.encode_value(&NoArguments {}).unwrap(),
         labels: BTreeMap::new(),
         placement: Placement::Shard(new_shard.0),
+        key: None,
     };
     let spawn_once = async {
         operator.wait_for_shard_propagation(new_shard, CONDITION_TIMEOUT).await.unwrap();

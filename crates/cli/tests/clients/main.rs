@@ -8,6 +8,7 @@ mod cluster_commands;
 mod component_commands;
 mod generations;
 mod http;
+mod interruptions;
 mod library;
 #[cfg(target_os = "linux")]
 mod limits;

@@ -7,7 +7,9 @@ use std::{
 
 use futures::future::try_join_all;
 use serde_json::{Value, json};
-use vatwork_client::{NoArguments, Operator, SpawnOptions};
+use vatwork_client::{
+    Error, NoArguments, Operator, ServiceError, SpawnOptions, types::rollout::Rollout,
+};
 
 use crate::support::{TestCluster, assert_contains, wait_until};
 
@@ -166,6 +168,54 @@ fn components_that_changed_after_planning_are_not_upgraded_again() {
 
     let progress = &cluster.run_json("rollout resume 1 --force")["rollout"]["progress"];
     let counts = ["upgraded_count", "failed_count", "skipped_count"].map(|key| &progress[key]);
-    assert_eq!(counts, [2, 1, 2]);
+    assert_eq!(counts, [1, 1, 3]);
     assert_eq!(count_incarnations(&cluster), [(1, 1), (2, 3)]);
+    assert_contains(&cluster.run("rollout rollback 1 --allow-removed-methods"), "1 of 1");
+}
+
+#[test]
+fn soak_without_a_delivery_halts_the_rollout_until_it_is_forced() {
+    let cluster = start_cluster(1, "counter_v1", 3);
+    cluster.assert_failure("rollout start counter_v2.wasm --label tier=a --soak 1s", "no canary");
+    assert_eq!(count_incarnations(&cluster), [(1, 2), (2, 1)]);
+    assert_contains(&cluster.run("rollout resume 1 --force"), "3 of 3");
+}
+
+#[test]
+fn traps_count_after_their_canaries_are_rolled_back_or_terminated() {
+    let cluster = start_cluster(1, "test_worker_v2", 4);
+    let start = "rollout start test_worker_v1.wasm --label tier=a --canary 2 --soak 1h";
+    let command = BackgroundCommand::start(&cluster, start);
+    wait_for_upgrades(&cluster, 2);
+    drop(command);
+    for (index, action) in ["rollback", "terminate"].into_iter().enumerate() {
+        let canary = get_target(&cluster, index);
+        cluster.run(&format!(r#"call {canary} process_job {{"job":13}} --one-way"#));
+        wait_until(|| cluster.run_json(&format!("inspect {canary}"))["summary"]["trap_count"] == 1);
+        cluster.run(&format!("{action} {canary}"));
+    }
+    cluster.assert_failure("rollout resume 1", "trap_count=2");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rollback_refuses_a_batch_that_is_still_in_flight() {
+    let cluster = TestCluster::start(1);
+    for name in ["first", "second"] {
+        cluster.run(&format!("deploy {name} counter_v1.wasm --label tier=a"));
+    }
+    cluster.assert_failure("rollout start counter_v2.wasm --label tier=a --soak 1s", "halted");
+    assert_contains(&cluster.run("rollout rollback 1 --allow-removed-methods"), "1 of 1");
+
+    let rollout: Rollout = serde_json::from_value(get_first_rollout(&cluster)).unwrap();
+    let component = get_target(&cluster, 1).parse().unwrap();
+    let module = cluster.run("upload counter_v2.wasm").parse().ok();
+    let (operator, key) = (Operator::new(&cluster.connect().await), rollout.get_upgrade_key());
+    let upgrade = operator.upgrade_with_key(
+        component,
+        module,
+        &NoArguments {},
+        Default::default(),
+        Some(key),
+    );
+    assert!(matches!(upgrade.await, Err(Error::Service(ServiceError::Cancelled))));
 }

@@ -1,22 +1,24 @@
 //! Calls to the `Spawner` and to `Admin` objects.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use vatwork_abi::{
-    ModuleHash, Reason, Value,
+    Incarnation, ModuleHash, Reason, Value,
     services::{
-        self, DeadLetterArguments, Placement, ServiceError, SpawnArguments, TerminateArguments,
-        UpgradeArguments, UpgradeOptions, UpgradeReport,
+        self, DeadLetterArguments, IncarnationArguments, KeyArguments, Placement, ServiceError,
+        SpawnArguments, SpawnStatus, TerminateArguments, UpgradeArguments, UpgradeOptions,
+        UpgradeReport,
     },
 };
 use vatwork_types::{
-    ComponentId, ShardId, control::ControlRequest, inspect::ComponentStatus, request::RequestError,
-    session::Capability,
+    ComponentId, ShardId, inspect::ComponentStatus, request::RequestError, session::Capability,
 };
 
 use super::{MAP_POLL_INTERVAL, Operator};
 use crate::{Error, NoArguments, Reference, Result, Session};
+
+const SPAWN_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Debug, Default)]
 pub struct SpawnOptions {
@@ -61,7 +63,17 @@ impl Operator {
         &self,
         module: ModuleHash,
         arguments: &impl StartArguments,
+        options: SpawnOptions,
+    ) -> Result<Deployment> {
+        self.spawn_with_key(module, arguments, options, None).await
+    }
+
+    pub(super) async fn spawn_with_key(
+        &self,
+        module: ModuleHash,
+        arguments: &impl StartArguments,
         SpawnOptions { labels, placement, session }: SpawnOptions,
+        key: Option<String>,
     ) -> Result<Deployment> {
         #[derive(Deserialize)]
         struct Spawned {
@@ -70,7 +82,7 @@ impl Operator {
         }
         let spawner = self.get_spawner(session).await?;
         let arguments = arguments.encode_arguments(spawner.get_session())?;
-        let arguments = SpawnArguments { module, arguments, labels, placement };
+        let arguments = SpawnArguments { module, arguments, labels, placement, key };
         let Spawned { root, admin } = loop {
             match call_service(&spawner, services::SPAWN, &arguments).await {
                 // The leader of the spawner's shard has yet to receive the map that adds `shard`.
@@ -83,6 +95,29 @@ impl Operator {
             }
         };
         Ok(Deployment { component: root.identify().await?, root, admin })
+    }
+
+    /// Returns the component that the spawn with `key` has created in `shard`. If there is none,
+    /// there never will be.
+    pub(super) async fn cancel_spawn(
+        &self,
+        shard: ShardId,
+        key: &str,
+    ) -> Result<Option<ComponentId>> {
+        if !self.has_shard(shard).await? {
+            return Ok(None);
+        }
+        let spawner = self.get_spawner(Some(self.pool.get_session(shard).await?)).await?;
+        let arguments = KeyArguments { key: key.to_owned() };
+        loop {
+            match call_service(&spawner, services::CANCEL_SPAWN, &arguments).await? {
+                SpawnStatus::Cancelled => return Ok(None),
+                SpawnStatus::Pending => tokio::time::sleep(SPAWN_POLL_INTERVAL).await,
+                SpawnStatus::Committed(id) => {
+                    return id.parse().map(Some).map_err(|_| Error::from_unexpected_response(id));
+                }
+            }
+        }
     }
 
     async fn has_shard(&self, shard: ShardId) -> Result<bool> {
@@ -99,41 +134,6 @@ impl Operator {
             session.import(Capability::Spawner).await
         };
         self.spawners.get_or_create(key, import_spawner).await
-    }
-
-    /// Spawns a component and binds `name` to it. `name` must be free or name a terminated
-    /// component.
-    pub async fn deploy(
-        &self,
-        name: &str,
-        module: ModuleHash,
-        arguments: &impl StartArguments,
-        options: SpawnOptions,
-    ) -> Result<Deployment> {
-        let predecessor = self.check_name_is_available(name).await?;
-        let deployment = self.spawn(module, arguments, options).await?;
-        if let Some(component) = predecessor {
-            self.send_control(ControlRequest::UnbindName { name: name.to_owned(), component })
-                .await?;
-        }
-        if let Err(error) = self.bind_name(name, deployment.component).await {
-            self.terminate(deployment.component, "its name could not be bound").await?;
-            return Err(error);
-        }
-        Ok(deployment)
-    }
-
-    /// Fails if a live component has `name`. Returns the terminated or lost one that has it, if any.
-    pub async fn check_name_is_available(&self, name: &str) -> Result<Option<ComponentId>> {
-        let component = match self.client.resolve_name(name).await {
-            Err(Error::Refused(RequestError::NotFound { .. })) => return Ok(None),
-            result => result?,
-        };
-        if !self.is_live(component).await? {
-            return Ok(Some(component));
-        }
-        let message = format!("name={name:?} is already bound to component={component}");
-        Err(RequestError::Conflict { message }.into())
     }
 
     /// False once `component` has terminated or is lost.
@@ -153,10 +153,36 @@ impl Operator {
         arguments: &impl StartArguments,
         options: UpgradeOptions,
     ) -> Result<UpgradeReport> {
+        self.upgrade_with_key(component, module, arguments, options, None).await
+    }
+
+    /// Like [`Self::upgrade`]. The upgrade's record in the component's history has `key`.
+    pub async fn upgrade_with_key(
+        &self,
+        component: ComponentId,
+        module: Option<ModuleHash>,
+        arguments: &impl StartArguments,
+        options: UpgradeOptions,
+        key: Option<String>,
+    ) -> Result<UpgradeReport> {
         let arguments =
             arguments.encode_arguments(&self.pool.get_session(component.shard).await?)?;
-        let arguments = UpgradeArguments { module, arguments, options };
+        let arguments = UpgradeArguments { module, arguments, options, key };
         self.call_admin(component, services::UPGRADE, &arguments).await
+    }
+
+    /// Once this returns, an upgrade with `key` either is in the component's history or is refused.
+    pub async fn cancel_upgrade(&self, component: ComponentId, key: String) -> Result<()> {
+        self.call_admin(component, services::CANCEL_UPGRADE, &KeyArguments { key }).await
+    }
+
+    pub async fn clear_upgrade_key(
+        &self,
+        component: ComponentId,
+        incarnation: Incarnation,
+    ) -> Result<()> {
+        let arguments = IncarnationArguments { incarnation };
+        self.call_admin(component, services::CLEAR_UPGRADE_KEY, &arguments).await
     }
 
     pub async fn terminate(&self, component: ComponentId, reason: &str) -> Result<()> {

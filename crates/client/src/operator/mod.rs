@@ -1,6 +1,7 @@
 //! Administration. Everything here requires an operator token.
 
 mod cluster;
+mod deployment;
 mod inspection;
 mod lifecycle;
 mod sessions;

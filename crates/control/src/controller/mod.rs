@@ -254,6 +254,9 @@ impl Controller {
             ControlRequest::UnbindName { name, component } => {
                 self.unbind_name(context, &name, component)?
             }
+            ControlRequest::ExchangeReservation { name, expected_key, reservation } => {
+                result = Some(self.exchange_reservation(&name, expected_key, reservation)?)
+            }
             ControlRequest::ResolveName { name } => result = Some(self.resolve_name(&name)?),
             ControlRequest::ListNames { after, limit } => {
                 result = Some(self.list_names(after, limit))

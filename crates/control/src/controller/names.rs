@@ -1,7 +1,10 @@
 //! The names of components.
 
 use vatwork_types::{
-    ComponentId, abi::limits::MAX_IDENTIFIER_BYTES, control::ControlResponse, request::RequestError,
+    ComponentId,
+    abi::limits::MAX_IDENTIFIER_BYTES,
+    control::{ControlResponse, NameReservation},
+    request::RequestError,
 };
 
 use super::{Controller, RequestContext, check_length, get_page_size};
@@ -22,6 +25,7 @@ impl Controller {
             }
             None => {
                 Table::Names.put_row(&mut self.state, name.as_bytes(), &component);
+                self.state.delete(&Table::NameReservations.encode_key(name.as_bytes()));
                 self.append_audit_record(
                     context,
                     format!("bind name={name:?} component={component}"),
@@ -45,6 +49,31 @@ impl Controller {
             );
         }
         Ok(())
+    }
+
+    pub(super) fn exchange_reservation(
+        &mut self,
+        name: &str,
+        expected_key: Option<String>,
+        reservation: Option<NameReservation>,
+    ) -> Result<ControlResponse, RequestError> {
+        check_length("name", name, MAX_IDENTIFIER_BYTES)?;
+        if let Some(NameReservation { key, fingerprint, .. }) = &reservation {
+            check_length("key", key, MAX_IDENTIFIER_BYTES)?;
+            if let Some(fingerprint) = fingerprint {
+                check_length("fingerprint", fingerprint, MAX_IDENTIFIER_BYTES)?;
+            }
+        }
+        let (table, name) = (Table::NameReservations, name.as_bytes());
+        let current: Option<NameReservation> = table.get_row(&self.state, name);
+        if current.as_ref().map(|current| &current.key) != expected_key.as_ref() {
+            return Ok(ControlResponse::Reservation(current));
+        }
+        match &reservation {
+            Some(reservation) => table.put_row(&mut self.state, name, reservation),
+            None => self.state.delete(&table.encode_key(name)),
+        }
+        Ok(ControlResponse::Reservation(reservation))
     }
 
     pub(super) fn resolve_name(&self, name: &str) -> Result<ControlResponse, RequestError> {

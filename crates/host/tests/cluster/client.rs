@@ -86,6 +86,7 @@ impl Session {
             arguments: encode_value(&BTreeMap::<String, u64>::new()).unwrap(),
             labels: BTreeMap::new(),
             placement: Placement::Shard(shard.0),
+            key: None,
         };
         let request_id =
             self.submit_call(cluster, spawner, SPAWN, encode_value(&arguments).unwrap());

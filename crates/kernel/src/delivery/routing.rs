@@ -43,6 +43,9 @@ impl Kernel {
         self.inline_service_arguments(&mut message);
         let shard = match message.target {
             Identity::Promise(promise) => return self.pipeline_message(promise, message),
+            Identity::Spawner if message.method == vatwork_abi::services::CANCEL_SPAWN => {
+                return self.answer_spawn_cancellation(message);
+            }
             Identity::Spawner => {
                 if message.sender.holder.is_session {
                     self.queue_spawn_record(&message);

@@ -59,8 +59,10 @@ impl Kernel {
                 self.handle_dead_letter_request(component)
             }
             (_, services::TERMINATE_TREE) => return self.run_tree_termination(component),
+            (_, services::CLEAR_UPGRADE_KEY) => self.clear_upgrade_key(component),
             (Status::Terminated { .. }, _) => Err(create_failure(&ServiceError::AlreadyTerminated)),
             (_, services::UPGRADE) => return self.prepare_upgrade(component),
+            (_, services::CANCEL_UPGRADE) => self.cancel_upgrade(component),
             (_, services::MIGRATE) => match self.check_no_arguments(component) {
                 Ok(()) => return self.begin_migration(component),
                 refusal => refusal,

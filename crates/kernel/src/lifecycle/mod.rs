@@ -3,6 +3,7 @@
 pub mod admin;
 mod compatibility;
 mod feeders;
+mod history;
 mod migration;
 pub mod module_rows;
 pub mod modules;

@@ -5,18 +5,23 @@ use std::collections::BTreeSet;
 
 use vatwork_abi::{
     Rejection,
-    services::{self, Placement, ServiceError, SpawnArguments, UpgradeOptions},
+    services::{
+        self, KeyArguments, Placement, ServiceError, SpawnArguments, SpawnStatus, UpgradeOptions,
+    },
 };
 use vatwork_types::ShardId;
 
-use super::admin::{create_no_such_method, decode_arguments, get_indexed_arguments};
+use super::{
+    admin::{create_no_such_method, decode_arguments, get_indexed_arguments},
+    history::check_request_key,
+};
 use crate::{
     Kernel,
-    delivery::routing::create_failure,
+    delivery::routing::{create_failure, create_plain_value},
     identity::{HolderId, Identity, Message},
     storage::{
         rows::{Component, Event, Lane, Status},
-        schema::{ComponentKey, TreeMemberKey},
+        schema::{ComponentKey, KeyedSpawnKey, TreeMemberKey},
     },
     transaction::check_limit,
     trees::Ancestry,
@@ -68,6 +73,7 @@ fn decode_spawn_request(message: &Message) -> Result<SpawnArguments, Rejection<I
     check_limit("label_count", arguments.labels.len(), MAX_LABEL_COUNT)
         .and(check_limit("label_bytes", lengths.max().unwrap_or(0), max_bytes))
         .map_err(|message| vatwork_abi::Reason::InvalidArguments { message })?;
+    check_request_key(arguments.key.as_deref())?;
     Ok(arguments)
 }
 
@@ -95,6 +101,9 @@ impl Kernel {
             Err(rejection) => return self.return_to_sender(request, rejection),
         };
         let component = self.names.allocate_holder(false);
+        if let Some(key) = arguments.key {
+            self.store.insert(KeyedSpawnKey(key), Some(component));
+        }
         let row = Component::new(Status::Spawning, arguments.module, arguments.labels);
         self.store.insert(ComponentKey(component), row);
         if let Some(ancestry) = ancestry {
@@ -113,7 +122,52 @@ impl Kernel {
                 .and_then(|()| self.check_descendant_counts(ancestry))
                 .map_err(|message| create_failure(&ServiceError::StartFailed { message }))?;
         }
-        decode_spawn_request(request)
+        let arguments = decode_spawn_request(request)?;
+        match arguments.key.clone().and_then(|key| self.store.get(KeyedSpawnKey(key))) {
+            Some(_) => Err(create_failure(&ServiceError::Cancelled)),
+            None => Ok(arguments),
+        }
+    }
+
+    /// The spawn at the head of `component`'s admin lane has failed.
+    pub(super) fn release_spawn_key(&mut self, component: HolderId) {
+        let request = self.store.peek_message(component, Lane::Admin);
+        if let Ok(SpawnArguments { key: Some(key), .. }) = decode_arguments(request) {
+            self.store.delete(KeyedSpawnKey(key));
+        }
+    }
+
+    pub(crate) fn answer_spawn_cancellation(&mut self, mut request: Box<Message>) {
+        match self.cancel_spawn(&request) {
+            Ok(status) => {
+                self.end_transit(&mut request);
+                self.drop_resolvers(&mut request.arguments);
+                self.fulfill_request(&request, create_plain_value(&status));
+            }
+            Err(rejection) => self.return_to_sender(request, rejection),
+        }
+    }
+
+    fn cancel_spawn(&mut self, request: &Message) -> Result<SpawnStatus, Rejection<Identity>> {
+        // It leaves a permanent row. The session's shard has checked the token only if the command
+        // named the `Spawner` itself.
+        if !request.sender.holder.is_session || request.forward_count > 0 {
+            return Err(create_failure(
+                "only an operator can call cancel_spawn, and not through a promise or a redelivery",
+            ));
+        }
+        let KeyArguments { key } = decode_arguments(request)?;
+        check_request_key(Some(&key))?;
+        let component = *self.store.get_slot(KeyedSpawnKey(key)).get_or_insert(None);
+        Ok(match component {
+            None => SpawnStatus::Cancelled,
+            Some(component) if self.store.find_component(component).is_none() => {
+                SpawnStatus::Pending
+            }
+            Some(component) => {
+                SpawnStatus::Committed(component.to_component(self.shard).to_string())
+            }
+        })
     }
 
     pub(super) fn prepare_spawn(&mut self, component: HolderId) {

@@ -26,6 +26,8 @@ const UNKNOWN_END: u64 = u64::MAX;
 impl Kernel {
     pub(crate) fn terminate_component(&mut self, component: HolderId, reason: String) {
         self.set_status(component, Status::Terminated { reason, has_proof: false });
+        let incarnation = self.store.get_component(component).incarnation;
+        self.record_final_traps(component, incarnation);
         let row = self.store.get_component_mut(component);
         for module in [Some(row.module), row.previous_module.take()].into_iter().flatten() {
             self.adjust_module_use(module, -1);

@@ -5,17 +5,18 @@
 //! transaction. Its commit changes the component's row, which by itself ends everything transient:
 //! the sweeper only tells waiters and reclaims space.
 
-use std::{rc::Rc, task::Poll, time::Duration};
+use std::{rc::Rc, task::Poll};
 
 use vatwork_abi::{
     ModuleHash, Rejection, Value,
-    services::{ServiceError, Spawned, UpgradeArguments, UpgradeOptions, UpgradeReport},
+    services::{self, ServiceError, Spawned, UpgradeArguments, UpgradeOptions, UpgradeReport},
 };
-use vatwork_types::{MonotonicTime, engine::GuestModule, inspect::UpgradeRecord};
+use vatwork_types::{MonotonicTime, engine::GuestModule};
 
 use super::{
     admin::{create_index_slot, decode_arguments, encode_result, get_slot_indexes},
     compatibility::Verdict,
+    history::check_request_key,
     start_budget::limit_start,
     upgrade_check::{AcceptedModule, find_root_record},
 };
@@ -26,15 +27,13 @@ use crate::{
         dead_letters::{describe_reason, truncate_text},
         routing::{create_failure, create_plain_value},
     },
-    identity::{HolderId, Identity},
+    identity::{HolderId, Identity, Message},
     storage::{
         rows::{Lane, Status},
-        schema::{ComponentKey, HistoryKey},
+        schema::ComponentKey,
     },
     transaction::{Transaction, Version},
 };
-
-const HISTORY_CAPACITY: usize = 128;
 
 /// What is decided before `start` runs.
 pub struct StartPlan {
@@ -45,15 +44,26 @@ pub struct StartPlan {
     pause_start: MonotonicTime,
 }
 
+/// `request` is a spawn or an upgrade that has been validated.
+fn find_upgrade_key(request: &Message) -> Option<String> {
+    let is_upgrade = request.method == services::UPGRADE;
+    is_upgrade.then(|| decode_arguments::<UpgradeArguments>(request).ok()?.key).flatten()
+}
+
 impl Kernel {
     pub(super) fn prepare_upgrade(&mut self, component: HolderId) {
         let request = decode_arguments(self.store.peek_message(component, Lane::Admin));
-        let UpgradeArguments { module, arguments, options } = match request {
+        let request = request.and_then(|request: UpgradeArguments| {
+            check_request_key(request.key.as_deref()).map(|()| request)
+        });
+        let UpgradeArguments { module, arguments, options, key } = match request {
             Ok(request) => request,
             Err(rejection) => return self.answer_admin_request(component, Err(rejection)),
         };
+        let is_cancelled = key.is_some_and(|key| self.is_upgrade_cancelled(component, &key));
         let row = self.store.get_component(component);
         let module = match options.expected_incarnation {
+            _ if is_cancelled => Err(ServiceError::Cancelled),
             Some(expected) if expected != row.incarnation => {
                 Err(ServiceError::IncarnationMismatch { expected, actual: row.incarnation })
             }
@@ -138,6 +148,7 @@ impl Kernel {
         } else {
             let request = self.pop_message(component, Lane::Admin);
             self.switch_version(component, &plan, transaction.get_version());
+            self.append_history(component, plan.module, find_upgrade_key(&request), None);
             self.close_credit_account(component);
             let previous_bytes = self.store.get_usage(component).get_state_bytes();
             self.commit_transaction(transaction);
@@ -185,11 +196,11 @@ impl Kernel {
             if let Some(displaced_module) = row.previous_module.replace(old_module) {
                 self.adjust_module_use(displaced_module, -1);
             }
+            self.record_final_traps(component, ended_incarnation);
             self.store.get_usage_mut(component).incarnation_trap_count = 0;
             self.sweep_incarnation(component, ended_incarnation);
             self.unmeasured_pause = Some((component, plan.pause_start));
         }
-        self.append_history(component, plan.module, None);
     }
 
     pub(super) fn fail_start(
@@ -199,34 +210,18 @@ impl Kernel {
         is_dry_run: bool,
         error: ServiceError,
     ) {
+        let is_spawn = self.store.find_component(component).is_none();
+        if is_spawn {
+            self.release_spawn_key(component);
+        }
         self.answer_admin_request(component, Err(create_failure(&error)));
-        if self.store.find_component(component).is_none() {
+        if is_spawn {
             self.store.delete(ComponentKey(component));
             self.names.remove_holder(component);
             self.remove_tree_member(component);
         } else if !is_dry_run {
-            self.append_history(component, module, Some(truncate_text(error.to_string())));
+            self.append_history(component, module, None, Some(truncate_text(error.to_string())));
         }
         self.prune_modules(component);
-    }
-
-    fn append_history(&mut self, component: HolderId, module: ModuleHash, failure: Option<String>) {
-        let incarnation = self.store.get_component(component).incarnation;
-        let unix_time_us = self.now.unix_us;
-        let record = UpgradeRecord { unix_time_us, module, incarnation, failure, pause_us: None };
-        self.track_upgrade(component, &record);
-        let history = self.store.get_slot(HistoryKey(component)).get_or_insert_default();
-        if history.len() == HISTORY_CAPACITY {
-            history.remove(1);
-        }
-        history.push(record);
-    }
-
-    pub(crate) fn record_pause(&mut self, component: HolderId, pause: Duration) {
-        if let Some(record) =
-            self.store.get_mut(HistoryKey(component)).and_then(|all| all.last_mut())
-        {
-            record.pause_us = Some(pause.as_micros() as u64);
-        }
     }
 }

@@ -5,7 +5,7 @@ mod fingerprint;
 use vatwork_abi::{
     LocalName, NameKind, Value,
     limits::{MAX_KEY_BYTES, MAX_SLOT_COUNT},
-    services::TERMINATE_TREE,
+    services::{CANCEL_SPAWN, TERMINATE_TREE},
 };
 use vatwork_types::{
     TraceId,
@@ -59,13 +59,17 @@ impl Action {
     }
 
     /// `terminate_tree` ends components whose `Admin` the session lacks. An operator could import those.
+    /// `cancel_spawn` stores a row that no quota covers.
     fn check_authority(&self, principal: Principal) -> Result<(), String> {
-        let terminates_tree = self.get_message().is_some_and(|message| {
-            matches!(message.target, Identity::Admin(_)) && message.method == TERMINATE_TREE
-        });
-        match terminates_tree && !principal.is_operator {
-            true => Err(format!("method={TERMINATE_TREE} requires an operator token")),
-            false => Ok(()),
+        let Some(message) = self.get_message().filter(|_| !principal.is_operator) else {
+            return Ok(());
+        };
+        match (message.target, message.method.as_str()) {
+            (Identity::Admin(_), method @ TERMINATE_TREE)
+            | (Identity::Spawner, method @ CANCEL_SPAWN) => {
+                Err(format!("method={method} requires an operator token"))
+            }
+            _ => Ok(()),
         }
     }
 

@@ -139,6 +139,8 @@ define_tables! {
     5 Lazy usage: UsageKey(holder: HolderId) => Usage;
     /// The spawn and the most recent upgrade attempts.
     6 Lazy history: HistoryKey(component: HolderId) => Vec<UpgradeRecord>;
+    /// The component of each spawn with a key, or `None` if the spawn was cancelled.
+    130 Lazy keyed_spawns: KeyedSpawnKey(key: String) => Option<HolderId>;
     /// The most recent log records.
     7 Lazy logs: LogKey(component: HolderId, sequence: u64) => LogRecord;
     8 Lazy dead_letters: DeadLetterKey(component: HolderId, sequence: u64) => StoredDeadLetter;

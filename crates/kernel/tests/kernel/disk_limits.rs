@@ -87,8 +87,13 @@ fn spawn_runaway_spawner(
     };
     spawn_runaway(client, shard, Slot(spawner), move |target| {
         let (labels, placement) = (Default::default(), Placement::Shard(SMALL_SHARD));
-        let arguments =
-            to_value(SpawnArguments { module, arguments: Value::null(), labels, placement });
+        let arguments = to_value(SpawnArguments {
+            module,
+            arguments: Value::null(),
+            labels,
+            placement,
+            key: None,
+        });
         Syscall::Send { target, method: SPAWN.into(), arguments, reply }
     })
 }
@@ -276,7 +281,9 @@ fn upgrade_that_stores_much_succeeds_despite_full_disks() {
     let Spawned { admin, .. } = from_value(&client.try_spawn(1, module, ()).unwrap());
     set_free_bytes(&mut client, 1, [RESERVE_BYTES; 3]);
     let (module, arguments, options) = (Some(module), Value::null(), Default::default());
-    client.try_call(admin, UPGRADE, UpgradeArguments { module, arguments, options }).unwrap();
+    client
+        .try_call(admin, UPGRADE, UpgradeArguments { module, arguments, options, key: None })
+        .unwrap();
 }
 
 /// Each upgrade adds 500 KB to the returned component.
@@ -285,7 +292,7 @@ fn start_upgrade_loop(client: &mut Client) -> (Spawned, ModuleHash) {
     let target: Spawned = from_value(&client.try_spawn(SMALL_SHARD, module, ()).unwrap());
     spawn_runaway(client, 1, target.admin, move |target| {
         let (module, arguments, options) = (Some(module), Value::null(), Default::default());
-        let arguments = to_value(UpgradeArguments { module, arguments, options });
+        let arguments = to_value(UpgradeArguments { module, arguments, options, key: None });
         Syscall::Send { target, method: UPGRADE.into(), arguments, reply: ReplyMode::OneWay }
     });
     (target, module)

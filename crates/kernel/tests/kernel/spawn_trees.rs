@@ -51,8 +51,13 @@ fn send_message(
 fn spawn_children(guest: &mut Guest, growth: Growth) -> GuestResult<()> {
     let Some(height) = growth.height.checked_sub(1) else { return Ok(()) };
     let (arguments, labels) = (to_value(Growth { height, ..growth }), Default::default());
-    let request =
-        SpawnArguments { module: growth.module, arguments, labels, placement: Placement::Any };
+    let request = SpawnArguments {
+        module: growth.module,
+        arguments,
+        labels,
+        placement: Placement::Any,
+        key: None,
+    };
     (0..growth.child_count).try_for_each(|_| {
         send_message(guest, growth.spawner.0, SPAWN, &request, ReplyMode::Promise)
     })
@@ -478,6 +483,7 @@ fn redelivered_spawn_stays_in_its_tree_or_is_refused() {
             if let Event::Message { arguments, .. } = event {
                 let (growth, shard): (Growth, u32) = from_value(&arguments);
                 let request = SpawnArguments {
+                    key: None,
                     module: growth.module,
                     arguments: to_value(growth),
                     labels: Default::default(),

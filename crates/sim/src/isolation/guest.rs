@@ -335,5 +335,5 @@ fn create_context(script: Script) -> vatwork_abi::Record {
 /// The arguments of a spawn whose `start` runs `script`.
 pub fn encode_spawn(module: ModuleHash, script: Script, placement: Placement) -> Value {
     let arguments = encode_script(script);
-    to_value(SpawnArguments { module, arguments, labels: Default::default(), placement })
+    to_value(SpawnArguments { module, arguments, labels: Default::default(), placement, key: None })
 }

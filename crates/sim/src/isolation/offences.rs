@@ -113,7 +113,8 @@ fn spawn_pair(scenario: &mut Scenario) -> (Slot, Slot) {
 
 fn upgrade_component(scenario: &mut Scenario, admin: Slot, start: Script) -> StageResult<bool> {
     let (module, arguments) = (Some(scenario.module), encode_script(start));
-    let arguments = to_value(UpgradeArguments { module, arguments, options: Default::default() });
+    let arguments =
+        to_value(UpgradeArguments { module, arguments, options: Default::default(), key: None });
     scenario.execute_call(admin, UPGRADE, &arguments)
 }
 

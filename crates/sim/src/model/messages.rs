@@ -76,7 +76,7 @@ fn parse_message(method: &str, arguments: Value) -> (MessageKind, Value) {
             (MessageKind::Spawn(module), arguments)
         }
         UPGRADE => {
-            let UpgradeArguments { module, arguments, options } = from_value(&arguments);
+            let UpgradeArguments { module, arguments, options, .. } = from_value(&arguments);
             (MessageKind::Upgrade(module, options), arguments)
         }
         _ => (MessageKind::OtherAdminRequest, arguments),

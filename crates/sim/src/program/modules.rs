@@ -106,7 +106,13 @@ impl Modules {
             false => Placement::Shard(random.random_range(1..=shard_count)),
         };
         let module = self.choose_module(random);
-        to_value(SpawnArguments { module, arguments, labels: Default::default(), placement })
+        to_value(SpawnArguments {
+            module,
+            arguments,
+            labels: Default::default(),
+            placement,
+            key: None,
+        })
     }
 
     pub fn create_upgrade(&self, arguments: Value, random: &mut impl Rng) -> Value {
@@ -116,6 +122,6 @@ impl Modules {
             ..UpgradeOptions::default()
         };
         let module = random.random_bool(0.85).then(|| self.choose_module(random));
-        to_value(UpgradeArguments { module, arguments, options })
+        to_value(UpgradeArguments { module, arguments, options, key: None })
     }
 }

@@ -101,7 +101,8 @@ impl TaskContext {
         let receiver = self.access_workload(move |workload| {
             workload.get_session(session).id?;
             let arguments = workload.create_start_arguments(session);
-            let arguments = to_value(UpgradeArguments { module: Some(module), arguments, options });
+            let arguments =
+                to_value(UpgradeArguments { module: Some(module), arguments, options, key: None });
             Some(workload.submit_call(session, admin, UPGRADE, arguments).observe_response())
         });
         receiver.await?.await.ok()

@@ -1,16 +1,17 @@
 //! The requests of a rollout. `--timeout` applies to each, not to the whole command.
 
-use std::collections::HashMap;
+use std::{collections::HashMap, ops::Range};
 
 use anyhow::Result;
+use futures::{StreamExt, TryStreamExt, stream};
 use vatwork_client::{Error, Operator, generate_key};
 use vatwork_types::{
     ComponentId, RolloutId,
     control::{ControlRequest, ControlResponse},
-    inspect::ComponentSummary,
+    inspect::{ComponentStatus, ComponentSummary, UpgradeRecord},
     rollout::{
         MAX_BATCH_SIZE, MAX_ROLLOUT_TEXT_BYTES, Rollout, RolloutPlan, RolloutRequest,
-        RolloutResponse, Target, TargetStatus, Transition,
+        RolloutResponse, Target, TargetOutcome, TargetStatus, Transition,
     },
 };
 
@@ -75,42 +76,124 @@ impl Cluster<'_> {
     }
 
     pub async fn list_targets(self, rollout: RolloutId) -> Result<Vec<TargetStatus>> {
+        self.list_target_range(rollout, 0..u32::MAX).await
+    }
+
+    /// The result ends with the page that has the last of `indexes`.
+    pub async fn list_target_range(
+        self,
+        rollout: RolloutId,
+        indexes: Range<u32>,
+    ) -> Result<Vec<TargetStatus>> {
         let mut targets = Vec::new();
-        loop {
-            let first_index = targets.len().try_into()?;
+        while targets.len() < indexes.len() {
+            let first_index = indexes.start + u32::try_from(targets.len())?;
             match self.send_request(RolloutRequest::ListTargets { rollout, first_index }).await? {
-                RolloutResponse::Targets(page) if page.is_empty() => return Ok(targets),
+                RolloutResponse::Targets(page) if page.is_empty() => break,
                 RolloutResponse::Targets(page) => targets.extend(page),
                 response => return Err(Error::from_unexpected_response(response).into()),
             }
         }
+        Ok(targets)
     }
 
     pub async fn list_components(self) -> Result<Vec<ComponentSummary>> {
         self.connection.apply_timeout(self.operator.list_components()).await
     }
 
-    /// Returns the targets whose latest incarnation is the one that the rollout starts. The shards
-    /// decide this, so it includes upgrades whose batch was never recorded.
+    /// Returns the targets that the rollout has upgraded, whether or not their batch was recorded.
     pub async fn find_upgraded_targets(
         self,
+        rollout: &Rollout,
         targets: &[TargetStatus],
-    ) -> Result<Vec<(Target, ComponentSummary)>> {
+    ) -> Result<Vec<UpgradedTarget>> {
         let summaries = self.list_components().await?.into_iter();
         let mut summaries: HashMap<ComponentId, _> =
             summaries.map(|summary| (summary.component, summary)).collect();
-        Ok(targets
-            .iter()
-            .filter_map(|status| Some((status.target, summaries.remove(&status.target.component)?)))
-            .filter(|(target, summary)| target.is_new_version(summary.incarnation, summary.module))
-            .collect())
+        let candidates = (0..).zip(targets).filter_map(|(index, status)| {
+            let TargetStatus { target, ref outcome } = *status;
+            let summary = summaries.remove(&target.component)?;
+            let is_recorded = *outcome == Some(TargetOutcome::Upgraded);
+            (summary.incarnation > target.previous_incarnation
+                && (is_recorded || rollout.is_target_in_doubt(index, outcome.as_ref())))
+            .then_some((target, summary, is_recorded))
+        });
+        let inspections = stream::iter(candidates).map(async |(target, summary, is_recorded)| {
+            let trap_count = summary.incarnation_trap_count;
+            let mut upgraded = UpgradedTarget { target, summary, trap_count };
+            if is_recorded && upgraded.is_current() {
+                return Ok(Some(upgraded));
+            }
+            let record = self.find_upgrade_record(target).await?;
+            if let Some(record) = record.as_ref().filter(|_| !upgraded.is_current()) {
+                upgraded.trap_count = record.final_trap_count;
+            }
+            let is_own =
+                is_recorded || record.is_some_and(|record| is_own_upgrade(rollout, &record));
+            anyhow::Ok(is_own.then_some(upgraded))
+        });
+        let upgraded: Vec<_> = inspections.buffered(MAX_BATCH_SIZE as usize).try_collect().await?;
+        Ok(upgraded.into_iter().flatten().collect())
     }
 
-    /// Counts the traps of the incarnations that the rollout has started.
-    pub async fn count_traps(self, targets: &[TargetStatus]) -> Result<u64> {
-        let upgraded_targets = self.find_upgraded_targets(targets).await?;
-        Ok(upgraded_targets.iter().map(|(_, summary)| summary.incarnation_trap_count).sum())
+    /// Returns the record of the upgrade that `target` describes, whoever requested it.
+    pub async fn find_upgrade_record(self, target: Target) -> Result<Option<UpgradeRecord>> {
+        let details = self.operator.get_component(target.component);
+        let details = self.connection.apply_timeout(details).await?;
+        let record = details.find_start(target.previous_incarnation + 1);
+        Ok(record.filter(|record| record.module == target.module).cloned())
     }
+
+    /// Ends the upgrades that other commands may have in flight. `rollout` must have ended.
+    pub async fn cancel_upgrades(self, rollout: &Rollout, targets: &[TargetStatus]) -> Result<()> {
+        let targets = (0..)
+            .zip(targets)
+            .filter(|(index, status)| rollout.is_target_in_doubt(*index, status.outcome.as_ref()));
+        let cancellations = stream::iter(targets).map(|(_, status)| {
+            let component = status.target.component;
+            self.connection.apply_timeout(async move {
+                match self.operator.cancel_upgrade(component, rollout.get_upgrade_key()).await {
+                    Err(error) if self.operator.is_live(component).await? => Err(error),
+                    _ => Ok(()),
+                }
+            })
+        });
+        cancellations.buffer_unordered(MAX_BATCH_SIZE as usize).try_collect().await
+    }
+}
+
+/// A target that a rollout has upgraded.
+pub struct UpgradedTarget {
+    pub target: Target,
+    pub summary: ComponentSummary,
+    /// The traps of the incarnation that the rollout started, even if it has ended.
+    pub trap_count: u64,
+}
+
+impl UpgradedTarget {
+    /// Whether the component has had no later upgrade.
+    pub fn is_latest(&self) -> bool {
+        self.target.is_new_version(self.summary.incarnation, self.summary.module)
+    }
+
+    /// Whether the component still runs the incarnation that the rollout started.
+    pub fn is_current(&self) -> bool {
+        self.is_latest() && is_live(&self.summary)
+    }
+}
+
+pub fn is_live(summary: &ComponentSummary) -> bool {
+    !matches!(summary.status, ComponentStatus::Terminated { .. })
+}
+
+/// A record of an earlier format version has no requester, and can match only a rollout of that time.
+pub fn is_own_upgrade(rollout: &Rollout, record: &UpgradeRecord) -> bool {
+    let key = record.key.as_deref();
+    key == Some(&rollout.get_upgrade_key()) || key == Some(UpgradeRecord::UNKNOWN_KEY)
+}
+
+pub fn count_traps(upgraded_targets: &[UpgradedTarget]) -> u64 {
+    upgraded_targets.iter().map(|upgraded| upgraded.trap_count).sum()
 }
 
 /// Shortens `text` to the length that the control group stores.

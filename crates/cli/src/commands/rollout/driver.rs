@@ -16,19 +16,27 @@ use vatwork_types::{
     },
 };
 
-use super::cluster::{Cluster, truncate_text};
+use super::{
+    canaries::CanaryActivity,
+    cluster::{Cluster, UpgradedTarget, count_traps, is_own_upgrade, truncate_text},
+};
 use crate::input;
 
 const SOAK_POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// A trap check lists every component, so checking after each batch would take quadratic time. The
 /// next check is due after this multiple of the quickest one's duration.
 const TRAP_CHECK_INTERVAL_FACTOR: u32 = 4;
+const IDLE_CANARIES_REASON: &str = "no canary had a delivery to the new version during the soak";
 
 pub struct Driver<'a> {
     cluster: Cluster<'a>,
     /// The latest response of the control group.
     rollout: Rollout,
+    /// Their outcomes are those of the batches up to `outcome_count`.
     targets: Vec<TargetStatus>,
+    outcome_count: u32,
+    /// The operator has forced the rollout past a soak without deliveries.
+    accepts_idle_canaries: bool,
     next_trap_check: Instant,
     min_trap_check_duration: Duration,
     progress_bar: ProgressBar,
@@ -42,8 +50,10 @@ impl<'a> Driver<'a> {
         let progress_bar = create_progress_bar(targets.len());
         Ok(Self {
             cluster,
+            outcome_count: rollout.get_next_index(),
             rollout,
             targets,
+            accepts_idle_canaries: false,
             next_trap_check: Instant::now(),
             min_trap_check_duration: Duration::MAX,
             progress_bar,
@@ -51,8 +61,9 @@ impl<'a> Driver<'a> {
     }
 
     pub async fn end_halt(&mut self) -> Result<()> {
-        if let RolloutState::Halted { .. } = self.rollout.state {
-            let trap_count = self.cluster.count_traps(&self.targets).await?;
+        if let RolloutState::Halted { reason } = &self.rollout.state {
+            self.accepts_idle_canaries = reason == IDLE_CANARIES_REASON;
+            let trap_count = count_traps(&self.find_upgraded_targets().await?);
             self.apply_transition(Transition::Resume { trap_count }).await?;
         }
         Ok(())
@@ -78,7 +89,7 @@ impl<'a> Driver<'a> {
         self.progress_bar.set_message("upgrading");
         let (first_index, size) = (self.rollout.get_next_index(), self.rollout.get_batch_size());
         let is_check_due = size == 0 || Instant::now() >= self.next_trap_check;
-        if is_check_due && let Some(halt) = self.check_traps().await? {
+        if is_check_due && let (Some(halt), _) = self.check_traps().await? {
             return self.apply_transition(halt).await;
         }
         if size == 0 {
@@ -93,33 +104,53 @@ impl<'a> Driver<'a> {
     }
 
     async fn process_target(&self, target: Target) -> Result<TargetOutcome> {
-        let error = match upgrade_target(self.cluster, &self.rollout.plan, target, false).await? {
+        let key = Some(self.rollout.get_upgrade_key());
+        let error = match upgrade_target(self.cluster, &self.rollout.plan, target, key).await? {
             Ok(_) => return Ok(TargetOutcome::Upgraded),
             Err(error) => error,
         };
         let cause = truncate_text(error.to_string());
         Ok(match error {
-            ServiceError::IncarnationMismatch { .. } if self.was_upgraded(target).await? => {
+            ServiceError::IncarnationMismatch { .. } | ServiceError::Cancelled
+                if self.was_upgraded(target).await? =>
+            {
                 TargetOutcome::Upgraded
             }
-            ServiceError::IncarnationMismatch { .. } | ServiceError::AlreadyTerminated => {
-                TargetOutcome::Skipped { cause }
-            }
+            ServiceError::IncarnationMismatch { .. }
+            | ServiceError::AlreadyTerminated
+            | ServiceError::Cancelled => TargetOutcome::Skipped { cause },
             _ => TargetOutcome::Failed { cause },
         })
     }
 
     /// Whether another driver, or one that crashed, has performed the upgrade.
     async fn was_upgraded(&self, target: Target) -> Result<bool> {
-        let Cluster { operator, connection } = self.cluster;
-        let details = connection.apply_timeout(operator.get_component(target.component)).await?;
-        Ok(details.history.iter().any(|record| {
-            record.failure.is_none() && target.is_new_version(record.incarnation, record.module)
-        }))
+        let record = self.cluster.find_upgrade_record(target).await?;
+        Ok(record.is_some_and(|record| is_own_upgrade(&self.rollout, &record)))
+    }
+
+    /// First reads the outcomes that any driver has recorded since the last call.
+    async fn find_upgraded_targets(&mut self) -> Result<Vec<UpgradedTarget>> {
+        let next_index = self.rollout.get_next_index();
+        if self.outcome_count < next_index {
+            let page = self
+                .cluster
+                .list_target_range(self.rollout.id, self.outcome_count..next_index)
+                .await?;
+            let first_index = self.outcome_count as usize;
+            self.targets.splice(first_index..first_index + page.len(), page);
+            self.outcome_count = next_index;
+        }
+        self.cluster.find_upgraded_targets(&self.rollout, &self.targets).await
     }
 
     /// Each driver times the soak on its own monotonic clock, so no clock step can shorten it.
     async fn soak_canaries(&mut self) -> Result<()> {
+        if self.accepts_idle_canaries {
+            let (halt, _) = self.check_traps().await?;
+            return self.apply_transition(halt.unwrap_or(Transition::EndSoak)).await;
+        }
+        let mut activity = CanaryActivity::default();
         let (revision, start_time) = (self.rollout.revision, Instant::now());
         let duration = Duration::from_millis(self.rollout.plan.soak_duration_ms);
         self.progress_bar.suspend(|| {
@@ -128,8 +159,14 @@ impl<'a> Driver<'a> {
         while self.rollout.revision == revision {
             let remaining = duration.saturating_sub(start_time.elapsed());
             self.progress_bar.set_message(format!("soaking, {} s left", remaining.as_secs()));
-            let end_of_soak = remaining.is_zero().then_some(Transition::EndSoak);
-            if let Some(transition) = self.check_traps().await?.or(end_of_soak) {
+            let (halt, canaries) = self.check_traps().await?;
+            activity.record_sample(&canaries);
+            let end_of_soak =
+                remaining.is_zero().then(|| match duration.is_zero() || activity.has_delivery() {
+                    true => Transition::EndSoak,
+                    false => Transition::Halt { reason: IDLE_CANARIES_REASON.to_owned() },
+                });
+            if let Some(transition) = halt.or(end_of_soak) {
                 return self.apply_transition(transition).await;
             }
             let check_delay = self.next_trap_check.saturating_duration_since(Instant::now());
@@ -141,20 +178,21 @@ impl<'a> Driver<'a> {
 
     /// Returns a halt if the traps exceed the limit. The check then stays due, because the control
     /// group ignores the halt if another driver has changed the state.
-    async fn check_traps(&mut self) -> Result<Option<Transition>> {
+    async fn check_traps(&mut self) -> Result<(Option<Transition>, Vec<UpgradedTarget>)> {
         let start_time = Instant::now();
-        let total_count = self.cluster.count_traps(&self.targets).await?;
+        let upgraded_targets = self.find_upgraded_targets().await?;
+        let total_count = count_traps(&upgraded_targets);
         let count = total_count.saturating_sub(self.rollout.progress.accepted_trap_count);
         let limit = self.rollout.plan.max_trap_count;
         if count > limit {
             let reason = format!("trap_count={count} of upgraded components exceeds limit={limit}");
-            return Ok(Some(Transition::Halt { reason }));
+            return Ok((Some(Transition::Halt { reason }), upgraded_targets));
         }
         // A check that waited for a failover says nothing about the cost of the next one.
         self.min_trap_check_duration = self.min_trap_check_duration.min(start_time.elapsed());
         self.next_trap_check =
             Instant::now() + self.min_trap_check_duration * TRAP_CHECK_INTERVAL_FACTOR;
-        Ok(None)
+        Ok((None, upgraded_targets))
     }
 
     async fn apply_transition(&mut self, transition: Transition) -> Result<()> {
@@ -164,14 +202,15 @@ impl<'a> Driver<'a> {
 }
 
 /// The inner error is a definite refusal. After an outer one, the outcome is unknown.
+/// Without the rollout's `key`, this is a dry run.
 pub async fn upgrade_target(
     Cluster { operator, connection }: Cluster<'_>,
     plan: &RolloutPlan,
     target: Target,
-    dry_run: bool,
+    key: Option<String>,
 ) -> Result<Result<UpgradeReport, ServiceError>> {
     let options = UpgradeOptions {
-        dry_run,
+        dry_run: key.is_none(),
         allow_removed_methods: plan.allow_removed_methods,
         expected_incarnation: Some(target.previous_incarnation),
     };
@@ -179,8 +218,13 @@ pub async fn upgrade_target(
         let session = operator.get_pool().get_session(target.component.shard).await?;
         let arguments = input::resolve_references(operator, &session, plan.arguments.clone());
         let arguments = EncodedArguments(arguments.await?);
-        match operator.upgrade(target.component, Some(target.module), &arguments, options).await {
+        let Target { component, module, .. } = target;
+        match operator.upgrade_with_key(component, Some(module), &arguments, options, key).await {
             Err(Error::Service(error)) => Ok(Err(error)),
+            // The component was lost with its shard.
+            Err(_) if !operator.is_live(component).await? => {
+                Ok(Err(ServiceError::AlreadyTerminated))
+            }
             result => anyhow::Ok(Ok(result?)),
         }
     };

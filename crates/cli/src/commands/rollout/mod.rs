@@ -1,5 +1,6 @@
 //! `vatwork rollout`
 
+mod canaries;
 mod cluster;
 mod driver;
 mod planning;
@@ -22,7 +23,7 @@ pub enum Command {
     Resume {
         #[command(flatten)]
         options: RolloutOptions,
-        /// Continue a halted rollout, accepting the failures and traps so far
+        /// Continue a halted rollout, accepting the failures and traps so far, or idle canaries
         #[arg(long)]
         force: bool,
     },

@@ -6,13 +6,13 @@ use anyhow::{Result, bail, ensure};
 use vatwork_abi::{ModuleHash, Value};
 use vatwork_types::{
     hash_module,
-    inspect::{ComponentStatus, ComponentSummary},
+    inspect::ComponentSummary,
     rollout::{MAX_BATCH_SIZE, RolloutPlan, RolloutState, Target, Transition},
 };
 
 use super::{
     CommonOptions, RolloutOptions,
-    cluster::{Cluster, truncate_text},
+    cluster::{Cluster, is_live, truncate_text},
     driver::Driver,
     finish_rollout, report,
 };
@@ -115,10 +115,6 @@ impl Selector {
     }
 }
 
-fn is_live(summary: &ComponentSummary) -> bool {
-    !matches!(summary.status, ComponentStatus::Terminated { .. })
-}
-
 fn create_target(summary: &ComponentSummary, module: ModuleHash) -> Target {
     Target {
         component: summary.component,
@@ -160,15 +156,19 @@ pub fn run_rollback(arguments: RollbackArguments) -> Result<()> {
         arguments;
     let arguments = input::read_arguments(&plan.arguments)?;
     common.run_command(async |cluster| {
-        let rollout = cluster.get_rollout(id).await?;
+        let mut rollout = cluster.get_rollout(id).await?;
         if !plan.dry_run && rollout.state != RolloutState::Completed {
-            cluster.apply_transition(&rollout, Transition::Abort).await?;
+            rollout = cluster.apply_transition(&rollout, Transition::Abort).await?;
         }
-        let upgraded = cluster.find_upgraded_targets(&cluster.list_targets(id).await?).await?;
-        let targets = upgraded
+        let targets = cluster.list_targets(id).await?;
+        if !plan.dry_run {
+            cluster.cancel_upgrades(&rollout, &targets).await?;
+        }
+        let upgraded_targets = cluster.find_upgraded_targets(&rollout, &targets).await?;
+        let targets = upgraded_targets
             .iter()
-            .filter(|(_, summary)| is_live(summary))
-            .map(|(target, summary)| create_target(summary, target.previous_module))
+            .filter(|upgraded| upgraded.is_current())
+            .map(|upgraded| create_target(&upgraded.summary, upgraded.target.previous_module))
             .collect();
         let description = format!("rollback of rollout {id}");
         let selection = Selection { description, targets, arguments, canary_count };

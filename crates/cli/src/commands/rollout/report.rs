@@ -94,7 +94,7 @@ pub async fn print_preview(
 ) -> Result<()> {
     let progress_bar = create_progress_bar(targets.len()).with_message("dry run");
     let previews = stream::iter(targets).map(async |&target| {
-        let result = upgrade_target(cluster, plan, target, true).await?;
+        let result = upgrade_target(cluster, plan, target, None).await?;
         progress_bar.inc(1);
         let failure = result.as_ref().err().map(ToString::to_string);
         anyhow::Ok(TargetPreview { component: target.component, upgrade: result.ok(), failure })

@@ -1,13 +1,17 @@
 //! How the rows of earlier versions become those of [`super::schema`]. See `docs/formats.md`.
 
 mod settlements;
+mod v2_history;
 
-use vatwork_types::format::{Conversion, FormatVersion, GroupFormat, convert_value};
+use vatwork_types::{
+    format::{Conversion, FormatVersion, GroupFormat, convert_value},
+    inspect::UpgradeRecord,
+};
 
 use super::{
     Key,
     rows::DependentGroup,
-    schema::{HeaderKey, SettlementKey},
+    schema::{HeaderKey, HistoryKey, SettlementKey},
 };
 use crate::identity::PromiseId;
 
@@ -15,8 +19,15 @@ use crate::identity::PromiseId;
 pub const SHARD_FORMAT: GroupFormat =
     GroupFormat { version_key: &[HeaderKey::TAG], conversions: CONVERSIONS };
 
-const CONVERSIONS: &[Conversion] = &[Conversion::from_values(
-    FormatVersion::V3,
-    SettlementKey::TAG,
-    convert_value::<PromiseId, DependentGroup>,
-)];
+const CONVERSIONS: &[Conversion] = &[
+    Conversion::from_values(
+        FormatVersion::V3,
+        SettlementKey::TAG,
+        convert_value::<PromiseId, DependentGroup>,
+    ),
+    Conversion::from_values(
+        FormatVersion::V3,
+        HistoryKey::TAG,
+        convert_value::<v2_history::History, Vec<UpgradeRecord>>,
+    ),
+];

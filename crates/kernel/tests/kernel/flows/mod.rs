@@ -76,7 +76,8 @@ fn run_producer(guest: &mut Guest, event: Event) -> GuestResult {
                     from_value(&arguments);
                 let (arguments, labels, placement) =
                     (to_value(Some(stream)), Default::default(), Placement::Shard(1));
-                let request = to_value(SpawnArguments { module, arguments, labels, placement });
+                let request =
+                    to_value(SpawnArguments { module, arguments, labels, placement, key: None });
                 (0..child_count)
                     .try_for_each(|_| send_message(guest, spawner, SPAWN, request.clone()))?;
             }

@@ -212,7 +212,7 @@ fn tree_termination_during_a_bulk_delivery_leaves_no_body_and_no_pending_sweep()
     let module =
         client.engine.register_module(create_manifest(&["write"], &["fire"], 1), run_writer);
     let (arguments, labels, placement) = (Value::null(), Default::default(), Placement::Any);
-    let request = SpawnArguments { module, arguments, labels, placement };
+    let request = SpawnArguments { module, arguments, labels, placement, key: None };
     let writer: Spawned = client.call_method(parent.root, "spawn", (Slot(spawner), request));
 
     let request_id = client.submit_command(create_call(writer.root, "write", 1));

@@ -81,6 +81,7 @@ pub fn create_upgrade(module: ModuleHash, arguments: impl Serialize) -> UpgradeA
         module: Some(module),
         arguments: to_value(arguments),
         options: Default::default(),
+        key: None,
     }
 }
 
@@ -184,7 +185,7 @@ impl Client {
         self.try_call(
             Slot(spawner),
             SPAWN,
-            SpawnArguments { module, arguments, labels: Default::default(), placement },
+            SpawnArguments { module, arguments, labels: Default::default(), placement, key: None },
         )
     }
 

@@ -1,0 +1,81 @@
+//! Operators' commands that are interrupted and repeated.
+
+use std::{collections::BTreeMap, fs::File};
+
+use vatwork_abi::services::{self, SpawnArguments};
+use vatwork_client::{
+    Capability, NoArguments, Operator, Placement, Reference, ShardId,
+    types::control::{ControlRequest, NameReservation},
+};
+
+use crate::support::{TestCluster, assert_contains};
+
+/// Runs a command that takes effect, and then fails because it cannot print its result.
+fn run_without_output(cluster: &TestCluster, arguments: &str) {
+    let output = File::create("/dev/full").unwrap();
+    assert!(!cluster.create_command(arguments).stdout(output).status().unwrap().success());
+}
+
+fn get_incarnation(cluster: &TestCluster) -> u64 {
+    cluster.run_json("list")[0]["incarnation"].as_u64().unwrap()
+}
+
+#[test]
+fn repeated_upgrade_or_rollback_takes_effect_once_unless_the_first_printed_its_result() {
+    let cluster = TestCluster::start(1);
+    cluster.run("deploy counter counter_v1.wasm");
+    let commands = ["upgrade counter counter_v2.wasm", "rollback counter --allow-removed-methods"];
+    for (command, incarnation) in commands.into_iter().zip(2..) {
+        run_without_output(&cluster, command);
+        assert_eq!(get_incarnation(&cluster), incarnation);
+        run_without_output(&cluster, command);
+        assert_contains(&cluster.run(command), "already upgraded");
+        assert_eq!(get_incarnation(&cluster), incarnation);
+    }
+    assert_contains(&cluster.run(commands[1]), "Upgraded counter to incarnation 4");
+
+    run_without_output(&cluster, commands[0]);
+    let report = cluster.run(&format!("{} --expected-incarnation 5", commands[0]));
+    assert_contains(&report, "Upgraded counter to incarnation 6");
+}
+
+/// The first step of a deployment, with `name` as the key of its spawn.
+async fn reserve_name(operator: &Operator, name: &str) {
+    let reservation = NameReservation { shard: ShardId(1), key: name.into(), fingerprint: None };
+    let (name, reservation) = (name.to_owned(), Some(reservation));
+    let request = ControlRequest::ExchangeReservation { name, expected_key: None, reservation };
+    operator.send_control(request).await.unwrap();
+}
+
+/// The second step of a deployment. Returns whether it created a component.
+async fn spawn_with_key(cluster: &TestCluster, operator: &Operator, key: &str) -> bool {
+    let session = operator.get_pool().get_session(ShardId(1)).await.unwrap();
+    let arguments = SpawnArguments {
+        module: cluster.run("upload counter_v1.wasm").parse().unwrap(),
+        arguments: session.encode_value(&NoArguments {}).unwrap(),
+        labels: BTreeMap::new(),
+        placement: Placement::Shard(1),
+        key: Some(key.to_owned()),
+    };
+    let spawner = session.import(Capability::Spawner).await.unwrap();
+    spawner.call::<BTreeMap<String, Reference>>(services::SPAWN, &arguments).await.is_ok()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn deployment_completes_or_cancels_an_interrupted_one() {
+    let cluster = TestCluster::start(1);
+    let operator = Operator::new(&cluster.connect().await);
+    reserve_name(&operator, "spawned").await;
+    assert!(spawn_with_key(&cluster, &operator, "spawned").await);
+    cluster.assert_failure("deploy spawned counter_v2.wasm", "an earlier deployment created");
+
+    reserve_name(&operator, "delayed").await;
+    cluster.run("deploy delayed counter_v1.wasm");
+    assert!(!spawn_with_key(&cluster, &operator, "delayed").await);
+
+    let rows = cluster.run_json("list");
+    let mut names: Vec<_> =
+        rows.as_array().unwrap().iter().map(|row| row["name"].as_str()).collect();
+    names.sort_unstable();
+    assert_eq!(names, [Some("delayed"), Some("spawned")]);
+}

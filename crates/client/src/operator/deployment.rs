@@ -1,0 +1,160 @@
+//! Spawns a component and binds its name, so that an interruption between the two is recoverable.
+//!
+//! A deployment first reserves the name with the shard and the key of its spawn. One that finds
+//! another's reservation cancels that spawn, or gives the name to the component that it created.
+
+use vatwork_abi::{
+    ModuleHash,
+    services::{Placement, ServiceError},
+};
+use vatwork_types::{
+    ComponentId, ShardId,
+    control::{ControlRequest, ControlResponse, NameReservation},
+    request::RequestError,
+    session::Capability,
+};
+
+use super::{Deployment, Operator, SpawnOptions, StartArguments};
+use crate::{Error, Result, generate_key};
+
+impl Operator {
+    /// Spawns a component and binds `name` to it. `name` must be free or name a terminated
+    /// component. If an interrupted deployment of `name` has created a component, that one gets the
+    /// name, and this call is a `Conflict`.
+    pub async fn deploy(
+        &self,
+        name: &str,
+        module: ModuleHash,
+        arguments: &impl StartArguments,
+        options: SpawnOptions,
+    ) -> Result<Deployment> {
+        self.deploy_with_fingerprint(name, module, arguments, options, None).await
+    }
+
+    /// Like [`Self::deploy`], but returns the component of an interrupted deployment that had the
+    /// same `fingerprint`.
+    pub async fn deploy_with_fingerprint(
+        &self,
+        name: &str,
+        module: ModuleHash,
+        arguments: &impl StartArguments,
+        options: SpawnOptions,
+        fingerprint: Option<String>,
+    ) -> Result<Deployment> {
+        let shard = match options.placement {
+            Placement::Shard(shard) => ShardId(shard),
+            Placement::Any => self.client.get_topology().choose_shard()?,
+        };
+        let reservation = NameReservation { shard, key: generate_key(), fingerprint };
+        if let Some(component) = self.reserve_name(name, &reservation).await? {
+            let session = match options.session {
+                Some(session) => session,
+                None => self.pool.get_session(component.shard).await?,
+            };
+            let root = session.import(Capability::Root(component)).await?;
+            let admin = session.import(Capability::Admin(component)).await?;
+            return Ok(Deployment { component, root, admin });
+        }
+        let spawn_component = async {
+            self.check_name_is_available(name).await?;
+            let options = SpawnOptions { placement: Placement::Shard(shard.0), ..options };
+            self.spawn_with_key(module, arguments, options, Some(reservation.key.clone())).await
+        };
+        match spawn_component.await {
+            Ok(deployment) => {
+                self.bind_deployed_name(name, deployment.component).await.map(|()| deployment)
+            }
+            Err(Error::Service(ServiceError::Cancelled)) => {
+                Err(create_conflict(format!("another deployment of name={name:?} has taken over")))
+            }
+            Err(error @ (Error::Service(_) | Error::Refused(RequestError::Conflict { .. }))) => {
+                self.exchange_reservation(name, Some(reservation.key), None).await?;
+                Err(error)
+            }
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Stores `reservation`, or completes the earlier deployment that it repeats and returns that
+    /// one's component.
+    async fn reserve_name(
+        &self,
+        name: &str,
+        reservation: &NameReservation,
+    ) -> Result<Option<ComponentId>> {
+        let mut expected_key = None;
+        loop {
+            let exchange =
+                self.exchange_reservation(name, expected_key.take(), Some(reservation.clone()));
+            let Some(current) = exchange.await? else { continue };
+            if current.key == reservation.key {
+                return Ok(None);
+            }
+            if let Some(component) = self.cancel_spawn(current.shard, &current.key).await?
+                && self.is_live(component).await?
+            {
+                self.bind_deployed_name(name, component).await?;
+                if current.fingerprint.is_some() && current.fingerprint == reservation.fingerprint {
+                    return Ok(Some(component));
+                }
+                return Err(create_conflict(format!(
+                    "name={name:?} is already bound to component={component}, which an earlier \
+                     deployment created; upgrade or terminate that component"
+                )));
+            }
+            expected_key = Some(current.key);
+        }
+    }
+
+    async fn exchange_reservation(
+        &self,
+        name: &str,
+        expected_key: Option<String>,
+        reservation: Option<NameReservation>,
+    ) -> Result<Option<NameReservation>> {
+        let name = name.to_owned();
+        let request = ControlRequest::ExchangeReservation { name, expected_key, reservation };
+        match self.send_control(request).await? {
+            Some(ControlResponse::Reservation(reservation)) => Ok(reservation),
+            response => Err(Error::from_unexpected_response(response)),
+        }
+    }
+
+    /// Terminates `component` if another live one has the name, which only `bind_name` can cause.
+    async fn bind_deployed_name(&self, name: &str, component: ComponentId) -> Result<()> {
+        if let Some(predecessor) = self.find_named_component(name).await?
+            && predecessor != component
+            && !self.is_live(predecessor).await?
+        {
+            let request =
+                ControlRequest::UnbindName { name: name.to_owned(), component: predecessor };
+            self.send_control(request).await?;
+        }
+        let result = self.bind_name(name, component).await;
+        if let Err(Error::Refused(RequestError::Conflict { .. })) = result {
+            self.terminate(component, "its name could not be bound").await?;
+        }
+        result
+    }
+
+    /// Fails if a live component has `name`. Returns the terminated or lost one that has it, if any.
+    pub async fn check_name_is_available(&self, name: &str) -> Result<Option<ComponentId>> {
+        match self.find_named_component(name).await? {
+            Some(component) if self.is_live(component).await? => Err(create_conflict(format!(
+                "name={name:?} is already bound to component={component}"
+            ))),
+            component => Ok(component),
+        }
+    }
+
+    async fn find_named_component(&self, name: &str) -> Result<Option<ComponentId>> {
+        match self.client.resolve_name(name).await {
+            Err(Error::Refused(RequestError::NotFound { .. })) => Ok(None),
+            result => result.map(Some),
+        }
+    }
+}
+
+fn create_conflict(message: String) -> Error {
+    RequestError::Conflict { message }.into()
+}

@@ -1,0 +1,112 @@
+//! Each component's record of its spawn and its most recent upgrade attempts.
+
+use std::time::Duration;
+
+use vatwork_abi::{
+    Incarnation, ModuleHash, Reason, Rejection,
+    limits::MAX_IDENTIFIER_BYTES,
+    services::{IncarnationArguments, KeyArguments, ServiceError},
+};
+use vatwork_types::inspect::UpgradeRecord;
+
+use super::admin::decode_arguments;
+use crate::{
+    Kernel,
+    identity::{HolderId, Identity},
+    storage::{rows::Lane, schema::HistoryKey},
+    transaction::check_limit,
+};
+
+const HISTORY_CAPACITY: usize = 128;
+
+pub fn check_request_key(key: Option<&str>) -> Result<(), Rejection<Identity>> {
+    check_limit("key_bytes", key.map_or(0, str::len), MAX_IDENTIFIER_BYTES)
+        .map_err(|message| Reason::InvalidArguments { message }.into())
+}
+
+impl Kernel {
+    pub(super) fn append_history(
+        &mut self,
+        component: HolderId,
+        module: ModuleHash,
+        key: Option<String>,
+        failure: Option<String>,
+    ) {
+        let record = UpgradeRecord {
+            unix_time_us: self.now.unix_us,
+            module,
+            incarnation: self.store.get_component(component).incarnation,
+            failure,
+            pause_us: None,
+            key,
+            final_trap_count: 0,
+        };
+        self.track_upgrade(component, &record);
+        let history = self.store.get_slot(HistoryKey(component)).get_or_insert_default();
+        if history.len() == HISTORY_CAPACITY {
+            history.remove(1);
+        }
+        history.push(record);
+    }
+
+    pub(crate) fn record_pause(&mut self, component: HolderId, pause: Duration) {
+        if let Some(record) =
+            self.store.get_mut(HistoryKey(component)).and_then(|all| all.last_mut())
+        {
+            record.pause_us = Some(pause.as_micros() as u64);
+        }
+    }
+
+    /// Keeps the trap count of `incarnation`, which is ending.
+    pub(super) fn record_final_traps(&mut self, component: HolderId, incarnation: Incarnation) {
+        let trap_count = self.store.get_usage(component).incarnation_trap_count;
+        if trap_count > 0
+            && let Some(record) = self.find_start_record(component, incarnation)
+        {
+            record.final_trap_count = trap_count;
+        }
+    }
+
+    fn find_start_record(
+        &mut self,
+        component: HolderId,
+        incarnation: Incarnation,
+    ) -> Option<&mut UpgradeRecord> {
+        let mut records = self.store.get_mut(HistoryKey(component))?.iter_mut();
+        records.find(|record| record.failure.is_none() && record.incarnation == incarnation)
+    }
+
+    pub(super) fn clear_upgrade_key(
+        &mut self,
+        component: HolderId,
+    ) -> Result<(), Rejection<Identity>> {
+        let request = self.store.peek_message(component, Lane::Admin);
+        let IncarnationArguments { incarnation } = decode_arguments(request)?;
+        if let Some(record) = self.find_start_record(component, incarnation) {
+            record.key = None;
+        }
+        Ok(())
+    }
+
+    /// Records an attempt that failed with [`ServiceError::Cancelled`], which refuses later ones.
+    pub(super) fn cancel_upgrade(
+        &mut self,
+        component: HolderId,
+    ) -> Result<(), Rejection<Identity>> {
+        let KeyArguments { key } =
+            decode_arguments(self.store.peek_message(component, Lane::Admin))?;
+        check_request_key(Some(&key))?;
+        if !self.is_upgrade_cancelled(component, &key) {
+            let module = self.store.get_component(component).module;
+            let failure = ServiceError::Cancelled.to_string();
+            self.append_history(component, module, Some(key), Some(failure));
+        }
+        Ok(())
+    }
+
+    pub(super) fn is_upgrade_cancelled(&mut self, component: HolderId, key: &str) -> bool {
+        let failure = Some(ServiceError::Cancelled.to_string());
+        let mut records = self.store.get(HistoryKey(component)).into_iter().flatten();
+        records.any(|record| record.key.as_deref() == Some(key) && record.failure == failure)
+    }
+}

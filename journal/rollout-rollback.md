@@ -1,0 +1,21 @@
+# `rollout rollback` undid too little, or too much
+
+**Found by** models acting as testers.
+
+**Symptoms.** With `rollout start` still running, `rollout rollback` exited with 0 and 16 components ended on the new module. The rollback
+of an aborted rollout also undid the seven upgrades of a later one.
+
+**Causes.** Aborting did not stop a batch in flight. A target counted as upgraded if it ran the module in the next incarnation, whoever
+had requested that.
+
+**Fix.** Each upgrade carries its rollout's key into the history. After the abort, `rollback` cancels that key in the admin lane of each
+target in doubt: the next batch, and those that failed. An upgrade is then either in the history or refused. Records of earlier format
+versions have no key, and are attributed as before.
+
+A target that another command upgraded to the same module now counts as skipped. The test
+`components_that_changed_after_planning_are_not_upgraded_again` expected it to count as upgraded, which was this bug.
+
+**Tests.** `crates/cli/tests/clients/rollouts.rs`, and the reproductions `known/rollout_rollback_misses_batch` and
+`operator/rollback_of_other_rollout`.
+
+**Cost.** One commit for each target in doubt, whose history shows a cancelled attempt.
