@@ -14,6 +14,7 @@
 //! `node.toml` of a sole founder. No other configuration or credential is ever overwritten here.
 
 use std::{
+    collections::{BTreeMap, BTreeSet},
     fs::{self, File},
     io::{self, Write},
     num::NonZeroU32,
@@ -155,7 +156,7 @@ impl ClusterDirectory {
             InitialToken { id: token.id.0.to_be_bytes(), secret_hash: token.record.secret_hash };
         let cluster = build_cluster_file(shape, nodes, operator_token)?;
         let authority = CertificateAuthority::generate(cluster.cluster_id)?.export_identity(&[])?;
-        let members = cluster.nodes.iter().take(MAX_CLIENT_ENDPOINT_COUNT);
+        let members = interleave_failure_domains(&cluster.nodes).take(MAX_CLIENT_ENDPOINT_COUNT);
         let client_config = ClientConfig {
             endpoints: members.map(|member| member.client_address.to_string()).collect(),
             token: token.text,
@@ -188,9 +189,11 @@ impl ClusterDirectory {
         let last_node = nodes.iter().map(|node| node.member.id.0).max().unwrap_or(0);
         let last_node = last_node.max(self.get_next_node_id()?.0 - 1);
         replace_file(&self.0, LAST_NODE_FILE, &format!("{last_node}\n"))?;
-        members.retain(|member| cluster.nodes.iter().all(|founder| founder.id != member.id));
+        let is_added =
+            |member: &&Member| cluster.nodes.iter().all(|founder| founder.id != member.id);
         let list_seeds = |node: NodeId| {
-            let seeds = members.iter().filter(|member| member.id != node).take(MAX_SEED_COUNT);
+            let candidates = members.iter().filter(is_added).filter(|member| member.id != node);
+            let seeds = interleave_failure_domains(candidates).take(MAX_SEED_COUNT);
             let seeds = seeds.map(|member| (member.id, member.peer_address.to_string()));
             Some(SeedList(seeds.collect())).filter(|seeds| !seeds.0.is_empty())
         };
@@ -202,7 +205,7 @@ impl ClusterDirectory {
         {
             self.add_seeds(founder.id, seeds)?;
         }
-        self.add_client_endpoints(nodes)
+        self.add_client_endpoints(&members, nodes)
     }
 
     /// Keeps the other lines of the file, if it still exists, and the seeds that it has.
@@ -224,10 +227,20 @@ impl ClusterDirectory {
         replace_file(&self.get_node_directory(node), NODE_CONFIG_FILE, &text)
     }
 
-    fn add_client_endpoints(&self, nodes: &[NodeSpecification]) -> Result<()> {
+    /// Keeps every endpoint. Above the limit, adds a node only if its failure domain has none, until
+    /// the endpoints span as many domains as the limit.
+    fn add_client_endpoints(&self, members: &[Member], nodes: &[NodeSpecification]) -> Result<()> {
         self.update_client_config(|config| {
-            for endpoint in nodes.iter().map(|node| node.member.client_address.to_string()) {
-                if config.endpoints.len() < MAX_CLIENT_ENDPOINT_COUNT
+            for member in interleave_failure_domains(nodes.iter().map(|node| &node.member)) {
+                let endpoint = member.client_address.to_string();
+                let is_listed =
+                    |other: &&Member| config.endpoints.contains(&other.client_address.to_string());
+                let listed_members = members.iter().filter(is_listed);
+                let domains =
+                    BTreeSet::from_iter(listed_members.map(|other| &other.failure_domain));
+                let adds_domain = domains.len() < MAX_CLIENT_ENDPOINT_COUNT
+                    && !domains.contains(&member.failure_domain);
+                if (config.endpoints.len() < MAX_CLIENT_ENDPOINT_COUNT || adds_domain)
                     && !config.endpoints.contains(&endpoint)
                 {
                     config.endpoints.push(endpoint);
@@ -300,6 +313,20 @@ impl ClusterDirectory {
         ];
         write_private_files(&self.get_node_directory(member.id), &files)
     }
+}
+
+/// Takes the failure domains in turn, so that any prefix spans as many of them as it can.
+fn interleave_failure_domains<'a>(
+    members: impl IntoIterator<Item = &'a Member>,
+) -> impl Iterator<Item = &'a Member> {
+    let (mut counts_by_domain, mut ranked_members) = (BTreeMap::<_, usize>::new(), Vec::new());
+    for member in members {
+        let rank = counts_by_domain.entry(&member.failure_domain).or_default();
+        ranked_members.push((*rank, member));
+        *rank += 1;
+    }
+    ranked_members.sort_by_key(|&(rank, _)| rank);
+    ranked_members.into_iter().map(|(_, member)| member)
 }
 
 fn build_cluster_file(

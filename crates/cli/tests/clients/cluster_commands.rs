@@ -7,10 +7,10 @@ use tokio::{
     io::copy_bidirectional,
     net::{TcpListener, TcpStream},
 };
-use vatwork_client::SessionPool;
+use vatwork_client::{ClientConfig, SessionPool};
 use vatwork_types::{NodeId, ShardId, session::Capability};
 
-use crate::support::{TestCluster, assert_contains, wait_until};
+use crate::support::{BINARY, TestCluster, assert_contains, expect_success, wait_until};
 
 /// Returns the report of `cluster status`, whether or not a shard is unavailable.
 fn read_status(cluster: &TestCluster) -> String {
@@ -228,4 +228,21 @@ async fn command_retries_its_first_connection() {
         }
     });
     assert_contains(&cluster.run("cluster status"), "1 of 1 nodes");
+}
+
+#[test]
+fn endpoints_span_the_failure_domains() {
+    let directory = tempfile::tempdir().unwrap();
+    let add_zones = |zones: &[&str], flags: &[&str]| {
+        let hosts =
+            zones.iter().flat_map(|zone| (0..20).map(move |index| format!("{zone}{index}@{zone}")));
+        let mut command = std::process::Command::new(BINARY);
+        command.args(["cluster", "init", "--output-dir"]).arg(directory.path());
+        expect_success(command.args(flags).args(hosts).output().unwrap());
+        let config = ClientConfig::load(&directory.path().join("client.toml")).unwrap();
+        ["a", "b", "c"]
+            .map(|zone| config.endpoints.iter().filter(|host| host.starts_with(zone)).count())
+    };
+    assert_eq!(add_zones(&["a", "b"], &[]), [8, 8, 0]);
+    assert_eq!(add_zones(&["c"], &["--add"]), [8, 8, 1]);
 }
