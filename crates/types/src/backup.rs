@@ -43,9 +43,9 @@ pub enum BackupRequest {
 /// `Resume`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum CutStep {
-    /// From now on, the leader captures its state before it accepts a frame that was sent after the
-    /// sender's capture. Every shard must be prepared before any captures.
-    Prepare,
+    /// The `Prepare` of releases 0.1 and 0.2, which cannot decode this build's rows. Always refused.
+    #[serde(rename = "Prepare")]
+    ObsoletePrepare,
     /// Captures the state, unless a frame has caused that already. A shard then holds back its
     /// responses, so that no client can carry a later effect to a shard that has yet to capture.
     Capture,
@@ -57,6 +57,11 @@ pub enum CutStep {
         chunk_index: u64,
     },
     Release,
+    /// The first step. From now on, the leader captures its state before it accepts a frame that was
+    /// sent after the sender's capture. Every shard must be prepared before any captures. The
+    /// requester must check the format version before it decodes a row.
+    #[serde(rename = "CheckedPrepare")]
+    Prepare,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

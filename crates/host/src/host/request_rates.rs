@@ -61,7 +61,7 @@ fn get_interval(body: &RequestBody) -> Option<Duration> {
         ) => {
             match step {
                 CutStep::Prepare => Some(CUT_INTERVAL),
-                CutStep::Read { .. } => Some(CHUNK_INTERVAL),
+                CutStep::Read { .. } | CutStep::ObsoletePrepare => Some(CHUNK_INTERVAL),
                 // Delaying these would prolong the hold of other clients' responses.
                 CutStep::Capture | CutStep::Resume | CutStep::Release => None,
             }

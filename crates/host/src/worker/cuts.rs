@@ -209,6 +209,11 @@ impl Cuts {
         step: CutStep,
     ) -> Result<Response, RequestError> {
         let (shard, token) = (self.shard, client.token);
+        if step == CutStep::ObsoletePrepare {
+            let message = "this command is too old to read the cluster's stored data; use the \
+                           vatwork command of the nodes' release";
+            return Err(RequestError::Invalid { message: message.into() });
+        }
         self.charge_holds(now);
         if step == CutStep::Prepare && !self.cuts.contains_key(&id) {
             self.debts.check_debt(now, token, MAX_DEBT)?;
@@ -223,7 +228,7 @@ impl Cuts {
         let cut = self.cuts.get_mut(&id).ok_or_else(|| describe_lost_cut(shard))?;
         cut.expiry_time = now + IDLE_TIMEOUT;
         match step {
-            CutStep::Prepare => {}
+            CutStep::Prepare | CutStep::ObsoletePrepare => {}
             CutStep::Capture => self.capture_state(now, id),
             CutStep::Resume => match cut.hold {
                 Hold::Until(_) | Hold::Resumed => {
