@@ -15,6 +15,7 @@ use std::{
 
 use vatwork_storage::rocks::{exit_immediately, set_damage_handler};
 
+use crate::monitoring::logging::flush_log;
 use crate::signals::is_shutdown_requested;
 
 /// Both variables pass state from one run to the next, and are not settings.
@@ -37,6 +38,7 @@ pub fn exit_with_supervisor() {
     std::thread::spawn(|| {
         if std::io::stdin().read_exact(&mut [0]).is_err() {
             tracing::warn!("stopping because the supervising process has exited");
+            flush_log();
             exit_immediately(1);
         }
         IS_DETACHED.store(true, Ordering::Relaxed);
@@ -70,6 +72,7 @@ pub(crate) fn restart_process() {
     if IS_DETACHED.load(Ordering::Relaxed) {
         command.env(DETACHED_VARIABLE, "1");
     }
+    flush_log();
     let error = command.exec();
     tracing::error!(%error, "cannot restart");
 }

@@ -18,7 +18,9 @@ use crate::{
     learned_seeds::LearnedSeeds,
     markers::Markers,
     monitoring::{
-        endpoints::build_monitoring_routes, logging::install_logger, slow_steps::SlowStepLog,
+        endpoints::build_monitoring_routes,
+        logging::{flush_log, install_logger},
+        slow_steps::SlowStepLog,
     },
     peer::{Authenticator, PeerLinks},
     process::{DirectoryLock, compute_connection_limits, raise_file_limit},
@@ -42,6 +44,17 @@ pub fn run_node(config: &NodeConfig, formats: BuildFormats) -> Result<()> {
     let cluster = ClusterFile::load(&config.cluster_file)?;
     let tls = TlsConfigs::load(config)?;
     install_logger(config.log_level, config.log_format);
+    let result = run_until_stopped(config, &cluster, tls, formats);
+    flush_log();
+    result
+}
+
+fn run_until_stopped(
+    config: &NodeConfig,
+    cluster: &ClusterFile,
+    tls: TlsConfigs,
+    formats: BuildFormats,
+) -> Result<()> {
     raise_file_limit();
     restart_on_damage();
     let _lock = DirectoryLock::acquire(&config.data_dir)?;
@@ -49,7 +62,7 @@ pub fn run_node(config: &NodeConfig, formats: BuildFormats) -> Result<()> {
         .max_blocking_threads(MAX_BLOCKING_THREAD_COUNT)
         .enable_all()
         .build()?;
-    let event_loop = runtime.block_on(serve_node(config, &cluster, tls, formats));
+    let event_loop = runtime.block_on(serve_node(config, cluster, tls, formats));
     // The sockets close first, so that peers and clients do not wait while the store is flushed.
     runtime.shutdown_background();
     let event_loop = event_loop?;
