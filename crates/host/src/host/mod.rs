@@ -83,8 +83,9 @@ pub struct Host {
     disk_spaces: Arc<[(NodeId, DiskSpace)]>,
     /// The leader and term of each local replica that knows a leader.
     replica_leaders: BTreeMap<ShardId, (NodeId, u64)>,
-    /// For each node that has sent a request through a relay, the latest such relay.
-    response_relays: BTreeMap<NodeId, NodeId>,
+    /// For each node that has sent a request through a relay, the latest such relay, and whether the
+    /// node's latest request came that way.
+    response_relays: BTreeMap<NodeId, (NodeId, bool)>,
     /// Peers whose inputs for a shard were dropped in this turn.
     misrouted_inputs: BTreeSet<(NodeId, ShardId)>,
     gossip_neighbours: BTreeSet<NodeId>,

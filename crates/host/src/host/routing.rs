@@ -153,7 +153,9 @@ impl Host {
     ) {
         if let LeaderInput::Request(request) = &input {
             if request.reply_to.node != from {
-                self.response_relays.insert(request.reply_to.node, from);
+                self.response_relays.insert(request.reply_to.node, (from, true));
+            } else if let Some((_, is_latest)) = self.response_relays.get_mut(&from) {
+                *is_latest = false;
             }
             if let Err(error) = self.admit_request(now, request) {
                 return self.send_response(now, request.reply_to, Response::Refused(error));
@@ -207,9 +209,16 @@ impl Host {
     pub(super) fn send_response(&mut self, now: Now, reply_to: ReplyAddress, response: Response) {
         if reply_to.node != self.config.node {
             let relay = self.response_relays.get(&reply_to.node).copied();
-            let next_hop = relay
-                .filter(|&relay| !self.peers.is_up(reply_to.node) && self.peers.is_up(relay))
-                .unwrap_or(reply_to.node);
+            // This node may not monitor the origin, which then counts as up despite a failed link.
+            let next_hop = match relay {
+                Some((relay, is_latest))
+                    if self.peers.is_up(relay)
+                        && (is_latest || !self.peers.is_up(reply_to.node)) =>
+                {
+                    relay
+                }
+                _ => reply_to.node,
+            };
             self.peers.send_message(next_hop, &PeerMessage::Response { reply_to, response });
         } else if reply_to.connection_id != HOST_CONNECTION_ID {
             self.outputs.responses.push((reply_to, response));
