@@ -113,7 +113,7 @@ impl Kernel {
             self.adjust_queued_retries(component, 1);
         }
         if let Some(message) = message {
-            self.signal_levels(component, new_count, message);
+            self.signal_levels(component, lane, new_count, message);
             self.add_charge(get_message_charge(message));
         }
         self.check_lane_credit(component, lane, lane_length, &event);

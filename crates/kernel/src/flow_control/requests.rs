@@ -191,9 +191,9 @@ impl Kernel {
             let bounds = self.store.get(LaneKey(target.into(), lane));
             let lane_length = bounds.map_or(0, |bounds| count_foreground_messages(lane, bounds));
             state = self.admission.describe_queue(target.into(), lane_length);
-            level = endpoint.and_then(|endpoint| {
-                self.downstream.find_fed_level(target.into(), endpoint.method, now)
-            });
+            level = self
+                .find_shared_lane_level(target.into(), lane, message)
+                .or_else(|| self.downstream.find_fed_level(target.into(), endpoint?.method, now));
         } else {
             state = self.admission.describe_queue(session, 0);
             state.byte_count += self
@@ -218,6 +218,7 @@ impl Kernel {
     pub(crate) fn signal_levels(
         &mut self,
         component: HolderId,
+        lane: Lane,
         lane_length: u64,
         message: &Message,
     ) {
@@ -225,14 +226,15 @@ impl Kernel {
         if message.retry.length > 0 || (sender.shard == self.shard && sender.holder.is_session) {
             return;
         }
+        let credit_level = self.find_shared_lane_level(component, lane, message);
         let find_level = |admission: &Admission, lane_length| {
             let target = Some(component.to_component(self.shard));
             let state = QueueState { target, ..admission.describe_queue(component, lane_length) };
             admission.decide(&state).to_level()
         };
         let own_level = find_level(&self.admission, lane_length);
-        let result_level = self.find_result_level(component, message);
-        if own_level.or(result_level).is_none() && !self.downstream.has_levels(now) {
+        let output_level = credit_level.or_else(|| self.find_result_level(component, message));
+        if own_level.or(output_level).is_none() && !self.downstream.has_levels(now) {
             return;
         }
         let Some(endpoint) = get_endpoint(message) else { return };
@@ -241,7 +243,7 @@ impl Kernel {
         let fed_level = self.downstream.find_fed_level(component, endpoint.method, now);
         let own_level = own_level.filter(|_| lane_length > 1 || common_level.is_none());
         for (holder, level) in
-            [(Some(sender.holder), own_level.or(result_level)), (None, fed_level.or(common_level))]
+            [(Some(sender.holder), own_level.or(output_level)), (None, fed_level.or(common_level))]
         {
             match level {
                 Some(level) if sender.shard == self.shard => {

@@ -5,7 +5,7 @@ mod commands;
 mod fencing;
 mod lifecycle;
 mod listing;
-mod order;
+pub mod order;
 mod quota;
 mod results;
 mod sequences;

@@ -17,7 +17,7 @@ use crate::{
 };
 
 /// The control group has no sessions, so no real sender has this lane.
-const SEQUENTIAL_LANE: Lane = Lane::Messages(Sender {
+pub const SEQUENTIAL_LANE: Lane = Lane::Messages(Sender {
     shard: ShardId::CONTROL,
     holder: HolderId { is_session: true, ..HolderId::KERNEL },
 });

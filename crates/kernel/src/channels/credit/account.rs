@@ -9,11 +9,12 @@ use vatwork_types::{ComponentId, MonotonicTime};
 
 use super::{QueueSize, Sink, WaitChain};
 use crate::{
+    flow_control::downstream::MethodId,
     storage::rows::Lane,
     tuning::{
         CYCLE_CREDIT_COUNTS, CYCLE_CREDIT_PERIOD, MAX_CREDIT_REVIEW_INTERVAL,
         MAX_CYCLE_CREDIT_LENGTH, MAX_OVERDRAFT_DELAY, MIN_CREDIT_REVIEW_INTERVAL, OVERDRAFT_PERIOD,
-        QUEUE_REPORT_LIFETIME,
+        QUEUE_REPORT_LIFETIME, SHARED_LANE_CREDIT_COUNT,
     },
 };
 
@@ -23,6 +24,8 @@ pub struct Consumption {
     pub lane: Lane,
     pub lane_length: u64,
     pub byte_count: u64,
+    /// The delivered method, if `lane` is the one that all clients' sequential messages share.
+    pub shared_method: Option<MethodId>,
 }
 
 impl Consumption {
@@ -47,6 +50,8 @@ struct Balance {
     held_lanes: VecDeque<(Consumption, u64)>,
     /// When the sink first waited for a lane that waited for it, since it had its ordinary credit.
     cycle_time: Option<MonotonicTime>,
+    /// The methods that were not held only because their lane is shared, since the sink had credit.
+    overdrawing_methods: BTreeSet<MethodId>,
 }
 
 impl Balance {
@@ -139,6 +144,7 @@ impl Account {
             use_time: now,
             held_lanes: VecDeque::new(),
             cycle_time: None,
+            overdrawing_methods: BTreeSet::new(),
         });
         balance.message_bytes = balance.message_bytes.max(message_bytes);
     }
@@ -175,6 +181,12 @@ impl Account {
             let can_overdraw = balance.held_lanes.is_empty()
                 && balance.paid_time <= now + MAX_CREDIT_REVIEW_INTERVAL;
             if !is_released && !can_overdraw {
+                if let Some(method) = consumption.shared_method
+                    && size.byte_count <= self.credit_bytes.saturating_mul(SHARED_LANE_CREDIT_COUNT)
+                {
+                    balance.overdrawing_methods.insert(method);
+                    continue;
+                }
                 balance.held_lanes.push_back((consumption, byte_count));
                 self.held_lanes.insert(consumption.lane);
                 return false;
@@ -187,6 +199,14 @@ impl Account {
             self.balances.get_mut(&sink).expect("it was just read").paid_time = paid_time;
         }
         true
+    }
+
+    /// Whether further messages for `method` must stay out of the shared lane. A refusal keeps the
+    /// balance open, as a held lane would.
+    pub fn refuse_shared_message(&mut self, method: MethodId, now: MonotonicTime) -> bool {
+        let mut balances = self.balances.values_mut();
+        let balance = balances.find(|balance| balance.overdrawing_methods.contains(&method));
+        balance.map(|balance| balance.use_time = now).is_some()
     }
 
     /// Returns whether `lane` has to wait because `preceding_lane` is held.
@@ -247,6 +267,7 @@ impl Account {
             let mut size = balance.subtract_cycle_credit(size, credit_bytes, now);
             if size.get_weighted_bytes() <= credit_bytes {
                 (self.credit_time, balance.paid_time) = (now, now);
+                balance.overdrawing_methods.clear();
             }
             let (mut paid_time, was_held) =
                 (balance.paid_time.max(now), !balance.held_lanes.is_empty());
@@ -350,7 +371,7 @@ mod tests {
         backlog_bytes: u64,
         now: MonotonicTime,
     ) -> bool {
-        let consumption = Consumption { lane, lane_length, byte_count: 1000 };
+        let consumption = Consumption { lane, lane_length, byte_count: 1000, shared_method: None };
         account.admit_delivery(
             consumption,
             &[(SINK, 1000)].into(),
