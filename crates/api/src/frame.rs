@@ -105,17 +105,23 @@ pub fn estimate_response_size(response: &Response) -> usize {
             .chain(&rejection.causes)
             .map(|reason| match reason {
                 vatwork_abi::Reason::Failed { error } => error.estimate_size(),
-                _ => ENVELOPE_BYTES,
+                reason => ENVELOPE_BYTES + measure_encoding(reason),
             })
             .sum(),
         Response::Control(response) => match &**response {
             ControlResponse::Module(wasm) => wasm.len(),
             ControlResponse::Component(_) => 0,
-            _ => REPORT_BYTES,
+            response => REPORT_BYTES + measure_encoding(response),
         },
         Response::Backup(BackupResponse::Chunk(chunk)) => chunk.len(),
-        Response::Report(_) => REPORT_BYTES,
+        Response::Report(report) => REPORT_BYTES + measure_encoding(report),
+        Response::Refused(error) => measure_encoding(error),
         _ => 0,
     };
     ENVELOPE_BYTES + payload_bytes
+}
+
+fn measure_encoding(value: &impl serde::Serialize) -> usize {
+    postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default())
+        .expect("nodes exchange responses in this encoding")
 }

@@ -186,6 +186,10 @@ impl Kernel {
         if action.is_exempt_from_quota() {
             return Ok(action);
         }
+        let can_wait = matches!(action, Action::Call { .. } | Action::Watch(_));
+        if can_wait && self.is_reply_budget_exhausted(session) {
+            return Err(STORAGE_REFUSAL);
+        }
         match self.judge_command(session, id) {
             QuotaVerdict::Admit => Ok(action),
             QuotaVerdict::Wait => Err(STORAGE_REFUSAL),

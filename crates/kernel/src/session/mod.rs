@@ -7,6 +7,7 @@ mod lifecycle;
 mod listing;
 pub mod order;
 mod quota;
+mod reply_budget;
 mod results;
 mod sequences;
 mod tokens;
@@ -42,6 +43,7 @@ const REQUEST_COST_NS: u64 = 500;
 pub struct Sessions {
     activities: FxHashMap<HolderId, SessionActivity>,
     tokens: tokens::Tokens,
+    reply_budget: reply_budget::ReplyBudget,
 }
 
 /// A new leader restarts every idle timeout, so that keeping a session alive costs no write.
@@ -57,6 +59,7 @@ struct SessionActivity {
 impl Sessions {
     pub fn shrink_to_fit(&mut self) {
         self.activities.shrink_to_fit();
+        self.reply_budget.remove_idle_clients();
         self.activities.values_mut().for_each(|activity| activity.pending_replies.shrink_to_fit());
     }
 

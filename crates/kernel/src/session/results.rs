@@ -51,6 +51,7 @@ pub struct PendingReply {
     earlier_addresses: Vec<ReplyAddress>,
     /// The batch number and output index of an `Accepted` that `Settled` makes redundant.
     acceptance: Option<(u64, usize)>,
+    _charge: super::reply_budget::ReplyCharge,
 }
 
 impl PendingReply {
@@ -120,7 +121,18 @@ impl Kernel {
         id: CommandId,
     ) -> Result<(), RequestError> {
         self.check_copied_results()?;
+        if self.is_reply_budget_exhausted(session)
+            && let Some(result) = self.store.get(ResultKey(session, id.clone()))
+            && matches!(result.state, CommandState::Pending(_))
+        {
+            return Err(COPY_REFUSAL);
+        }
         self.report_result(reply_to, session, id)
+    }
+
+    pub(super) fn is_reply_budget_exhausted(&mut self, session: HolderId) -> bool {
+        let client = self.get_session_details(session).client;
+        self.sessions.reply_budget.is_exhausted(client)
     }
 
     /// Sends the command's current state, and directs a later `Settled` to `reply_to`.
@@ -153,11 +165,15 @@ impl Kernel {
             let pending_replies = &mut self.sessions.get_activity(session).pending_replies;
             let addresses =
                 pending_replies.get(&id).into_iter().flat_map(PendingReply::iter_addresses);
-            let earlier_addresses = addresses
+            let earlier_addresses: Vec<_> = addresses
                 .filter(|address| *address != reply_to)
                 .take(MAX_EARLIER_ADDRESS_COUNT)
                 .collect();
-            pending_replies.insert(id, PendingReply { reply_to, earlier_addresses, acceptance });
+            let client = self.get_session_details(session).client;
+            let _charge =
+                self.sessions.reply_budget.charge_reply(client, &id, earlier_addresses.len());
+            let pending = PendingReply { reply_to, earlier_addresses, acceptance, _charge };
+            self.sessions.get_activity(session).pending_replies.insert(id, pending);
         }
         if final_response.is_none() || promise.is_some() {
             self.send_response(reply_to, Response::Accepted { promise });
