@@ -29,6 +29,7 @@ def enter_mount_namespace() -> None:
 
 class LoopDiskCluster(Cluster):
     disk_bytes = DISK_BYTES
+    is_bootstrapped = False
 
     def __init__(self, *arguments: object) -> None:
         super().__init__(*arguments)
@@ -49,6 +50,10 @@ class LoopDiskCluster(Cluster):
             subprocess.run(["mkfs.ext4", "-q", "-m", "0", "-b", "4096", image], check=True)
             self.mount_disk(node)
             shutil.copytree(self.directory / f"original-{node}", self.get_node_directory(node), dirs_exist_ok=True)
+            if node == 1 and not self.is_bootstrapped:
+                self.is_bootstrapped = True
+                config_path = self.get_node_directory(node) / "node.toml"
+                subprocess.run([self.binary, "node", "bootstrap", "--config", config_path], check=True)
         super().start_node(node)
 
     def send_ioctl(self, node: int, request: int, argument: int = 0) -> None:
