@@ -37,7 +37,7 @@ def read_manifest() -> list[Reproduction]:
         match line.partition("#")[0].split():
             case []:
                 pass
-            case ["pass" | "fail" | "manual" as expectation, requirement, script, *arguments] if (
+            case ["pass" | "race" | "fail" | "manual" as expectation, requirement, script, *arguments] if (
                 requirement in requirements and (SCRIPT_DIRECTORY / f"{script}.py").exists()
             ):
                 reproductions.append(Reproduction(expectation, requirements[requirement], script, arguments))
@@ -78,7 +78,9 @@ def run_reproduction(reproduction: Reproduction, is_control: bool, log_directory
     log_path = log_directory / f"{reproduction.name.replace('/', '-').replace(' ', '')}.log"
     start_s = time.monotonic()
     exit_code = run_script(reproduction.script, reproduction.arguments + ["--control"] * is_control, log_path)
-    if is_control or reproduction.expectation != "fail":
+    if reproduction.expectation == "race" and exit_code == 2 and not is_control:
+        result = "inconclusive"
+    elif is_control or reproduction.expectation != "fail":
         result = "passed" if exit_code == 0 else "FAILED"
     else:
         result = "unexpected pass" if exit_code == 0 else "expected failure" if exit_code == 1 else "inconclusive"
