@@ -6,6 +6,7 @@ import math
 import re
 import time
 import uuid
+from collections import OrderedDict, defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from datetime import timedelta
 from decimal import Decimal
@@ -141,8 +142,15 @@ def test_keyed_call_ignores_the_order_of_maps_and_sets(cluster, session):
     # 0 and 8 collide in a small set, so each of these sets keeps its insertion order.
     first = {"tags": set(range(0, 9, 8)), "owner": catalog}
     second = {"owner": catalog, "tags": set(range(8, -1, -8))}
-    for value in (first, second):
+    for value in (first, second, OrderedDict(second), defaultdict(int, second)):
         result = catalog.call_with_key("order", "echo_value", value=value)
         assert result == {"owner": catalog, "tags": [0, 8]}
     with pytest.raises(errors.ConflictError):
         catalog.call_with_key("order", "echo_value", value={"owner": catalog, "tags": {0}})
+
+
+def test_keyed_call_ignores_the_order_of_nested_sets(cluster, session):
+    catalog = session.import_name(cluster.deploy_component("test_catalog"))
+    for elements in ([0, 8], [8, 0]):
+        value = {frozenset(elements), frozenset([4])}
+        assert catalog.call_with_key("nested", "echo_value", value=value) == [[0, 8], [4]]

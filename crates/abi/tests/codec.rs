@@ -1,6 +1,9 @@
 //! The body codec: round trips, agreement with the library's value type, limits and errors.
 
-use std::{collections::BTreeMap, fmt::Debug};
+use std::{
+    collections::{BTreeMap, HashSet},
+    fmt::Debug,
+};
 
 use cbor4ii::core::{Value as Item, enc::Encode, utils::BufWriter};
 use proptest::prelude::*;
@@ -182,4 +185,15 @@ fn slots_are_collected_and_checked() {
     assert_eq!(decode_body::<Slot>(&[0xa1, 0xf6, 0]).unwrap_err(), "slot_index=0 is out of range");
     let expected = "invalid type: integer 5, expected a reference";
     assert_eq!(decode_body::<Slot>(&[5]).unwrap_err(), expected);
+}
+
+#[test]
+fn equal_hash_sets_have_equal_encodings() {
+    let create_slot = |counter: u64| Slot(format!("object:1.{counter}").parse().unwrap());
+    let create_sets = || {
+        let slots: HashSet<_> = (1..50).map(create_slot).collect();
+        (HashSet::<u64>::from_iter(0..50), slots)
+    };
+    assert_eq!(encode_value(&create_sets()).unwrap(), encode_value(&create_sets()).unwrap());
+    assert_round_trip(create_sets());
 }

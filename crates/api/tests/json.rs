@@ -13,9 +13,7 @@ use vatwork_abi::{
     codec::{Slot, decode_value, encode_value},
     limits::{MAX_BODY_BYTES, MAX_NESTING_DEPTH, MAX_SLOT_COUNT},
 };
-use vatwork_api::json::{
-    JsonBody, JsonRejection, TranscodeError, parse_canonical_json, parse_json,
-};
+use vatwork_api::json::{JsonBody, JsonRejection, TranscodeError, parse_json};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 enum Sample {
@@ -116,9 +114,7 @@ fn duplicate_key_is_refused_with_its_path() {
         (r#"{"legs": [{}, {"fees": {"x": 1, "\u0078": null}}]}"#, "duplicate key `legs[1].fees.x`"),
         (r#"{"a": {"$map": [[1, 1], [2, 2], [1, 3]]}}"#, "duplicate key `a[2]`"),
     ] {
-        for parse_document in [parse_json, parse_canonical_json] {
-            assert_eq!(parse_document(json.as_bytes()).unwrap_err().to_string(), expected);
-        }
+        assert_eq!(parse_json(json.as_bytes()).unwrap_err().to_string(), expected);
     }
     parse_json(br#"{"a": {"a": 1}, "b": {"a": 1}}"#).unwrap();
 }

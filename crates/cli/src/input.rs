@@ -8,8 +8,8 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::try_join_all;
-use vatwork_abi::{Manifest, Value, limits::MAX_MODULE_BYTES};
-use vatwork_api::json::{MAX_JSON_BYTES, parse_canonical_json, parse_json};
+use vatwork_abi::{LocalName, Manifest, Value, limits::MAX_MODULE_BYTES};
+use vatwork_api::json::{MAX_JSON_BYTES, parse_json};
 use vatwork_client::{Operator, Reference, Session};
 use vatwork_types::session::Capability;
 
@@ -24,12 +24,23 @@ pub fn read_module(path: &Path) -> Result<(Vec<u8>, Manifest)> {
 }
 
 /// Parses JSON text, the file after `@`, or for `-` standard input. Its references are unresolved.
+/// A local name is refused, because the command's own session would resolve it to another referent.
 pub fn read_arguments(source: &str) -> Result<Value<String>> {
-    read_call_arguments(source, false)
+    let arguments = read_call_arguments(source)?;
+    arguments.slots.iter().try_for_each(|text| refuse_local_name(text))?;
+    Ok(arguments)
 }
 
-/// Like [`read_arguments`]. With an idempotency key, the order of fields has no effect on the value.
-pub fn read_call_arguments(source: &str, has_idempotency_key: bool) -> Result<Value<String>> {
+pub fn refuse_local_name(text: &str) -> Result<()> {
+    ensure!(
+        text.parse::<LocalName>().is_err(),
+        "local name {text} is valid only in a call with the --session that received it"
+    );
+    Ok(())
+}
+
+/// Like [`read_arguments`], but accepts local names.
+pub fn read_call_arguments(source: &str) -> Result<Value<String>> {
     let json = match source.strip_prefix('@') {
         Some(path) => read_file(path.as_ref(), MAX_JSON_BYTES)?,
         None if source == "-" => {
@@ -37,9 +48,7 @@ pub fn read_call_arguments(source: &str, has_idempotency_key: bool) -> Result<Va
         }
         None => source.into(),
     };
-    let parse_document = if has_idempotency_key { parse_canonical_json } else { parse_json };
-    parse_document(&json)
-        .context(r#"cannot parse the arguments, which have the form '{"amount": 2}'"#)
+    parse_json(&json).context(r#"cannot parse the arguments, which have the form '{"amount": 2}'"#)
 }
 
 fn read_file(path: &Path, max_bytes: usize) -> Result<Vec<u8>> {

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import dataclasses
 import struct
-from collections.abc import Mapping
+from collections.abc import Mapping, Set
 from datetime import date, datetime, timedelta
 from decimal import Decimal
 from fractions import Fraction
@@ -37,27 +37,31 @@ def encode_duration(encoder: cbor2.CBOREncoder, duration: timedelta) -> None:
     encoder.encode({"secs": seconds, "nanos": duration.microseconds * 1000})
 
 
+def format_sort_key(element: object) -> str:
+    """Like `repr`, but independent of the order in which nested sets iterate."""
+    if isinstance(element, frozenset):
+        return f"frozenset({sorted(map(format_sort_key, element))})"
+    if isinstance(element, tuple):
+        return f"({', '.join(map(format_sort_key, element))})"
+    if dataclasses.is_dataclass(element):
+        values = tuple(getattr(element, field.name) for field in dataclasses.fields(element))
+        return type(element).__qualname__ + format_sort_key(values)
+    return repr(element)
+
+
+def encode_set(encoder: cbor2.CBOREncoder, elements: Set[object]) -> None:
+    """A set's order differs between processes, and a repeated keyed call must have equal arrays."""
+    encoder.encode(sorted(elements, key=format_sort_key))
+
+
 # By default cbor2 tags most of these types and writes non-finite floats in 16 bits, which
 # components refuse.
 ENCODERS: dict[type, Any] = {
     **dict.fromkeys([Decimal, Fraction, UUID, complex, date, datetime], refuse_type),
     timedelta: encode_duration,
     float: lambda encoder, number: encoder.write(b"\xfb" + struct.pack(">d", number)),
-    set: lambda encoder, elements: encoder.encode(list(elements)),
-    frozenset: lambda encoder, elements: encoder.encode(list(elements)),
-}
-
-
-def encode_sorted_map(encoder: cbor2.CBOREncoder, entries: dict[Any, Any]) -> None:
-    encoder.encode_map({key: entries[key] for key in sorted(entries, key=repr)})
-
-
-# The kernel compares bytes to tell a repeated call from a reused idempotency key, and the order of
-# a set of strings differs between processes.
-CANONICAL_ENCODERS: dict[type, Any] = ENCODERS | {
-    dict: encode_sorted_map,
-    set: lambda encoder, elements: encoder.encode(sorted(elements, key=repr)),
-    frozenset: lambda encoder, elements: encoder.encode(sorted(elements, key=repr)),
+    set: encode_set,
+    frozenset: encode_set,
 }
 
 
@@ -72,7 +76,7 @@ def check_identifier(parameter: str, text: object) -> None:
     check_limit(f"{parameter}_bytes", len(text.encode()), MAX_IDENTIFIER_BYTES)
 
 
-def encode_value(session: Session, value: object, output: Value, *, is_canonical: bool) -> int:
+def encode_value(session: Session, value: object, output: Value) -> int:
     """Fills in the empty `output`, and returns the size of its body."""
     slots: list[LocalName] = []
 
@@ -86,9 +90,8 @@ def encode_value(session: Session, value: object, output: Value, *, is_canonical
         else:
             refuse_type(encoder, item)
 
-    encoders = CANONICAL_ENCODERS if is_canonical else ENCODERS
     try:
-        body = cbor2.dumps(value, default=encode_object, encoders=encoders)
+        body = cbor2.dumps(value, default=encode_object, encoders=ENCODERS)
     except (cbor2.CBORError, RecursionError, UnicodeError) as error:
         raise errors.EncodeError(f"cannot encode the arguments: {error}") from error
     check_limit("body_bytes", len(body), MAX_BODY_BYTES)

@@ -141,9 +141,7 @@ class Session:
         request.session.needs_receipt = is_one_way
         invocation.target.CopyFrom(target._to_name(self))
         invocation.method = method
-        body_bytes = _codec.encode_value(
-            self, arguments, invocation.arguments, is_canonical=idempotency_key is not None
-        )
+        body_bytes = _codec.encode_value(self, arguments, invocation.arguments)
         # A name without an order group, such as a promise, may reach any component.
         is_session_ordered = order_group == 0 and idempotency_key is None
         lane = SpecialLane.SESSION if is_session_ordered else order_group

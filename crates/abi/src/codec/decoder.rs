@@ -39,7 +39,7 @@ fn convert_ascii(bytes: &[u8]) -> Option<&str> {
 /// Whether `T` is the generic type `Instance` with any parameters. Serde's data model does not
 /// distinguish a set from a sequence. The compiler evaluates this.
 #[inline(always)]
-fn is_instance_of<T, Instance>(parameters: &str) -> bool {
+pub(super) fn is_instance_of<T, Instance>(parameters: &str) -> bool {
     let name = type_name::<Instance>().as_bytes();
     type_name::<T>().as_bytes().starts_with(&name[..name.len() - parameters.len()])
 }

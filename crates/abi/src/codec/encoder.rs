@@ -226,6 +226,19 @@ impl<'a> ser::Serializer for &'a mut Encoder {
         self.begin_container(ContainerKind::Array, length)
     }
 
+    /// Sorts a `HashSet`, so that a client's repeated call matches its idempotency key.
+    #[cfg(not(target_family = "wasm"))]
+    fn collect_seq<I: IntoIterator<Item: Serialize>>(self, elements: I) -> Result {
+        if !super::decoder::is_instance_of::<I, &std::collections::HashSet<u8>>("u8>") {
+            return write_elements(self, elements.into_iter());
+        }
+        let mut elements = Vec::from_iter(elements);
+        elements.sort_by_cached_key(|element| {
+            super::encode_value(element).ok().map(|value| (value.body, value.slots))
+        });
+        write_elements(self, elements.into_iter())
+    }
+
     fn serialize_tuple(self, length: usize) -> Result<Container<'a>> {
         self.begin_container(ContainerKind::Array, Some(length))
     }
@@ -265,6 +278,17 @@ impl<'a> ser::Serializer for &'a mut Encoder {
     fn is_human_readable(&self) -> bool {
         false
     }
+}
+
+#[cfg(not(target_family = "wasm"))]
+fn write_elements(encoder: &mut Encoder, elements: impl Iterator<Item: Serialize>) -> Result {
+    let (min_length, max_length) = elements.size_hint();
+    let length = max_length.filter(|length| *length == min_length);
+    let array = encoder.begin_container(ContainerKind::Array, length)?;
+    for element in elements {
+        element.serialize(&mut *array.encoder)?;
+    }
+    array.write_end()
 }
 
 macro_rules! implement_container {

@@ -16,7 +16,7 @@ mod parse;
 mod render;
 
 use base64::engine::general_purpose::STANDARD as BASE64;
-pub use parse::{parse_canonical_json, parse_json};
+pub use parse::parse_json;
 pub use render::{JsonBody, JsonReason, JsonRejection};
 use vatwork_abi::limits::MAX_BODY_BYTES;
 

@@ -23,23 +23,13 @@ type Result<T = ()> = std::result::Result<T, TranscodeError>;
 
 /// Converts `json` to a value whose slots are the texts of its `$ref` markers.
 pub fn parse_json(json: &[u8]) -> Result<Value<String>> {
-    transcode_json(json, false)
-}
-
-/// Like [`parse_json`], but documents that differ only in the order of their objects' keys yield
-/// equal values. The kernel compares bytes to tell a repeated call from a reused idempotency key.
-pub fn parse_canonical_json(json: &[u8]) -> Result<Value<String>> {
-    transcode_json(json, true)
-}
-
-fn transcode_json(json: &[u8], sorts_keys: bool) -> Result<Value<String>> {
     check_limit("json_bytes", json.len(), MAX_JSON_BYTES)?;
     // Windows programs start UTF-8 files with a byte order mark.
     let json = json.strip_prefix("\u{feff}".as_bytes()).unwrap_or(json);
     let document =
         JsonValue::parse(json, false).map_err(|error| InvalidJson(error.description(json)))?;
     let body = BufWriter::new(Vec::with_capacity(json.len()));
-    let mut encoder = Encoder { body, slots: Vec::new(), sorts_keys };
+    let mut encoder = Encoder { body, slots: Vec::new() };
     encoder.write_value(&document, 0)?;
     let value = Value { body: encoder.body.into_inner(), slots: encoder.slots };
     check_limit("body_bytes", value.body.len(), MAX_BODY_BYTES)?;
@@ -61,7 +51,6 @@ const INFALLIBLE_WRITE: &str = "writing to memory does not fail";
 struct Encoder {
     body: BufWriter,
     slots: Vec<String>,
-    sorts_keys: bool,
 }
 
 impl Encoder {
@@ -101,11 +90,6 @@ impl Encoder {
             }
             JsonValue::Object(entries) => match entries.as_slice() {
                 [(key, content)] if is_marker(key) => self.write_marker(key, content, depth)?,
-                entries if self.sorts_keys => {
-                    let mut entries = entries.to_vec();
-                    entries.sort_by(|left, right| left.0.cmp(&right.0));
-                    self.write_object(&entries, depth)?;
-                }
                 entries => self.write_object(entries, depth)?,
             },
         }

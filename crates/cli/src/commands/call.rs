@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Result, anyhow};
 use serde::Serialize;
 use serde_json::json;
-use vatwork_abi::{LocalName, Reason, Rejection};
+use vatwork_abi::{Reason, Rejection};
 use vatwork_api::json::{JsonBody, JsonRejection, TranscodeError};
 use vatwork_client::{
     Cleanup, Error, Operator, Reference, SessionOptions, generate_single_use_key,
@@ -98,22 +98,18 @@ type CallOutcome = Result<JsonBody, (Rejection, Option<ComponentId>)>;
 impl Arguments {
     /// Sets `trace` once the call is submitted.
     fn perform_call(&self, trace: &mut Option<TraceId>) -> Result<CallOutcome> {
-        let value =
-            match input::read_call_arguments(&self.arguments, self.idempotency_key.is_some()) {
-                Err(ref error)
-                    if let Some(error @ TranscodeError::DuplicateKey { .. }) =
-                        error.downcast_ref() =>
-                {
-                    let reason = Reason::InvalidArguments { message: error.to_string() };
-                    return Ok(Err((reason.into(), None)));
-                }
-                result => result?,
-            };
-        for text in value.slots.iter().chain([&self.target]) {
-            ensure!(
-                self.session.is_some() || text.parse::<LocalName>().is_err(),
-                "local name {text} is valid only in the --session that received it"
-            );
+        let value = match input::read_call_arguments(&self.arguments) {
+            Err(ref error)
+                if let Some(error @ TranscodeError::DuplicateKey { .. }) = error.downcast_ref() =>
+            {
+                let reason = Reason::InvalidArguments { message: error.to_string() };
+                return Ok(Err((reason.into(), None)));
+            }
+            result => result?,
+        };
+        if self.session.is_none() {
+            let mut texts = value.slots.iter().chain([&self.target]);
+            texts.try_for_each(|text| input::refuse_local_name(text))?;
         }
         let call = async |operator: &Operator| {
             let target = self.import_target(operator).await?;

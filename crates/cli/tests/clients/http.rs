@@ -85,7 +85,7 @@ fn keyed_request_can_be_repeated_with_its_fields_in_another_order() {
             "components/catalog/call/echo_value",
             &options,
         );
-        assert_eq!(response, (200, r#"{"result":{"a":2,"b":1}}"#.to_owned()));
+        assert_eq!(response, (200, r#"{"result":{"b":1,"a":2}}"#.to_owned()));
     }
 }
 

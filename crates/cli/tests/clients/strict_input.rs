@@ -72,3 +72,30 @@ fn repeated_label_is_refused() {
     let command = "deploy counter counter_v1.wasm --label desk=a --label desk=b";
     cluster.assert_failure(command, r#"--label repeats key="desk""#);
 }
+
+#[test]
+fn keyed_call_keeps_the_order_of_its_maps_and_is_repeated_in_any_order() {
+    let cluster = TestCluster::start(1);
+    cluster.run("deploy catalog test_catalog.wasm");
+    let first = r#"{"b":{"$map":[[2,0],[1,0]]},"a":1}"#;
+    let client = HttpClient::new(&cluster, 1);
+    for value in [first, r#"{"a":1,"b":{"$map":[[1,0],[2,0]]}}"#] {
+        let arguments = format!(r#"{{"value":{value}}}"#);
+        let options = ["-H", "Idempotency-Key: order", "-d", &arguments];
+        let response = client.send_request("POST", "components/catalog/call/echo_value", &options);
+        assert_eq!(response, (200, format!(r#"{{"result":{first}}}"#)));
+        let command =
+            format!("call catalog echo_value {arguments} --session a --idempotency-key b");
+        assert_eq!(cluster.run(&format!("{command} --json")), first);
+    }
+}
+
+#[test]
+fn local_name_is_refused_outside_its_session() {
+    let cluster = TestCluster::start(1);
+    cluster.run("deploy counter counter_v1.wasm");
+    let arguments = r#"{"peer":{"$ref":"object:1.1"}}"#;
+    for command in ["deploy other counter_v1.wasm", "upgrade counter counter_v2.wasm"] {
+        cluster.assert_failure(&format!("{command} {arguments}"), "local name object:1.1");
+    }
+}

@@ -32,7 +32,7 @@ pub(super) async fn invoke_method<const IS_ONE_WAY: bool>(
     body: JsonText,
 ) -> ApiResult {
     context.caller.check_name(&name)?;
-    let arguments = body.parse_arguments(&context)?;
+    let arguments = body.parse_arguments()?;
     if !arguments.slots.is_empty() {
         return Err(ApiError::from_invalid_input(
             "a $ref requires a session; see POST /v1/sessions",

@@ -15,9 +15,7 @@ use vatwork_abi::{
     codec::{NoArguments, decode_arguments},
     limits::MAX_IDENTIFIER_BYTES,
 };
-use vatwork_api::json::{
-    JsonBody, JsonReason, JsonRejection, TranscodeError, parse_canonical_json, parse_json,
-};
+use vatwork_api::json::{JsonBody, JsonReason, JsonRejection, TranscodeError, parse_json};
 use vatwork_types::{ComponentId, TraceId, session::Command};
 
 use super::{ApiError, error::render_error};
@@ -115,10 +113,8 @@ impl JsonText {
         decode_arguments(&Value { body, slots: Vec::new() }).map_err(ApiError::from_invalid_input)
     }
 
-    pub fn parse_arguments(self, context: &Context) -> ApiResult<Value> {
-        let parse_body =
-            if context.idempotency_key.is_some() { parse_canonical_json } else { parse_json };
-        let arguments = parse_body(&self.0).map_err(|error| match error {
+    pub fn parse_arguments(self) -> ApiResult<Value> {
+        let arguments = parse_json(&self.0).map_err(|error| match error {
             TranscodeError::TooLarge { .. } => describe_excess(error),
             TranscodeError::DuplicateKey { .. } => {
                 let reason = Reason::<LocalName>::InvalidArguments { message: error.to_string() };

@@ -64,7 +64,7 @@ pub(super) async fn invoke_method<const IS_ONE_WAY: bool>(
     body: JsonText,
 ) -> ApiResult {
     let command =
-        build_invocation(IS_ONE_WAY, parse_name(&target)?, method, body.parse_arguments(&context)?);
+        build_invocation(IS_ONE_WAY, parse_name(&target)?, method, body.parse_arguments()?);
     submit_command(context, session, command).await
 }
 

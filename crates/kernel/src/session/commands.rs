@@ -1,5 +1,6 @@
 //! Admits and performs a session's commands, each exactly once.
 
+mod canonical;
 mod fingerprint;
 
 use vatwork_abi::{
@@ -14,7 +15,7 @@ use vatwork_types::{
     session::{Command, CommandId, RequestOptions},
 };
 
-use self::fingerprint::{compute_fingerprint, is_same_command};
+use self::fingerprint::is_same_command;
 use super::{
     RequestContext, create_invalid_error, quota::QuotaVerdict, results::create_stale_target_error,
 };
@@ -94,7 +95,7 @@ impl Kernel {
     ) -> Result<(), RequestError> {
         let RequestContext { reply_to, principal, .. } = context;
         let is_stale = options.is_target_cached && self.has_ended_target(session, &command);
-        let fingerprint = compute_fingerprint(&id, &command, trace);
+        let fingerprint = self.compute_fingerprint(session, &id, &command, trace);
         // A key belongs to one component, so a stored one must not answer a new request, which is
         // for the successor. A resend must get its answer, or it would run on the successor too.
         if is_stale && matches!(id, CommandId::Key(_)) {
