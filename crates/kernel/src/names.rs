@@ -1,19 +1,24 @@
 //! Allocation and layout of names.
 //!
-//! Invariant: every name contains an epoch that was committed before the name was issued, and a
+//! Invariant: an allocated name contains an epoch that was committed before the name was issued, and a
 //! counter that only rises within that epoch. Counters are never stored or rolled back, so
 //! neither a crash nor a failed transaction can make a name appear twice.
 //!
 //! A local name's `counter` is `lifetime << 44 | serial`. The lifetime is the incarnation that a
 //! transient object or a resolver belongs to, and 0 otherwise. An abandoned object is therefore
 //! recognised from its name alone, and the sweeper leaves no row behind for it.
-//! A session has no incarnations, so its names hold their order group in those bits.
+//!
+//! A session's names for references are [derived](derive_session_name) instead. A session has no
+//! incarnations, so they hold their order group in the bits of the lifetime.
 
 use rustc_hash::FxHashMap;
 use vatwork_abi::{Incarnation, LocalName, NameKind};
 use vatwork_types::ShardId;
 
-use crate::identity::{HolderId, PromiseId};
+use crate::{
+    identity::{HolderId, Identity, PromiseId},
+    storage::encode,
+};
 
 const SERIAL_BITS: u32 = vatwork_types::session::ORDER_GROUP_SHIFT;
 /// A new epoch starts here, which leaves 2^43 names for the time that it takes to commit.
@@ -35,6 +40,24 @@ pub fn get_serial(name: LocalName) -> u64 {
 
 pub fn compose_name(kind: NameKind, lifetime: Incarnation, epoch: u64, serial: u64) -> LocalName {
     LocalName { kind, epoch, counter: u64::from(lifetime) << SERIAL_BITS | serial }
+}
+
+/// The name that `session` of `shard` has for `identity`: 107 bits of a hash of all three.
+///
+/// Clients copy names between sessions and keep them after a release or a session's end. Such a name
+/// designates its first referent or nothing, and receiving that referent again restores it.
+pub fn derive_session_name(
+    shard: ShardId,
+    session: HolderId,
+    identity: Identity,
+    order_group: u32,
+) -> LocalName {
+    let hash = blake3::hash(&encode(&(shard, session, identity)));
+    let (words, _) = hash.as_bytes().as_chunks();
+    let [epoch, serial] = [words[0], words[1]].map(u64::from_le_bytes);
+    // The serial 0 is reserved for roots.
+    let serial = serial >> (u64::BITS - SERIAL_BITS) | 1;
+    compose_name(identity.get_name_kind(), order_group, epoch, serial)
 }
 
 pub fn get_root_name(component: HolderId) -> LocalName {

@@ -28,6 +28,7 @@ use vatwork_types::{
 use crate::{
     Kernel,
     identity::{HolderId, Identity},
+    names::derive_session_name,
     storage::{
         KeyRange,
         rows::{Entry, Referent, Session, SessionDetails},
@@ -226,7 +227,7 @@ impl Kernel {
     fn hold_identity(&mut self, session: HolderId, identity: Identity) -> LocalName {
         let Some(&name) = self.store.get(ImportNameKey(identity, session)) else {
             let order_group = sequences::compute_order_group(identity);
-            let name = self.names.allocate_name(session, identity.get_name_kind(), order_group);
+            let name = derive_session_name(self.shard, session, identity, order_group);
             self.insert_import(session, name, identity, 1);
             let import_count = self.store.get_usage_mut(session).live.imports;
             self.charge_count(session, import_count);

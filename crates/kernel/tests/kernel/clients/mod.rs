@@ -2,6 +2,7 @@
 
 mod fencing;
 mod keys;
+mod names;
 mod order;
 mod quotas;
 
