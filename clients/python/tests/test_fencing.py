@@ -1,5 +1,6 @@
 """Several processes that open one session."""
 
+import time
 import uuid
 
 import pytest
@@ -54,3 +55,26 @@ def test_session_without_an_owner_is_taken_over(cluster, client, monkeypatch):
         patch.setattr("vatwork.client.generate_process_id", lambda: 0)
         client.open_session(key=key, takes_over=False)
     assert client.open_session(key=key).import_name(name).call("increment", amount=1) == 1
+
+
+def test_keyed_call_with_an_expired_deadline_does_not_run(cluster, client):
+    session = client.open_session()
+    counter = session.import_name(cluster.deploy_component("counter_v1"))
+    assert counter.call_with_key("first", "increment", amount=1) == 1
+    assert session._key_deadline > 0
+    session._key_deadline = 1
+    with pytest.raises(errors.NotFoundError) as refusal:
+        counter.call_with_key("second", "increment", amount=1)
+    assert refusal.value.is_outcome_unknown
+    assert counter.call_with_key("first", "increment", amount=1) == 1
+    assert counter.call("get") == 1
+
+
+def test_key_deadline_advances_while_the_session_is_busy(cluster, client):
+    counter = client.open_session(idle_timeout_s=8).import_name(
+        cluster.deploy_component("counter_v1")
+    )
+    end_time = time.monotonic() + 9
+    while time.monotonic() < end_time:
+        counter.call("get")
+    assert counter.call_with_key("invoice", "increment", amount=1) == 1

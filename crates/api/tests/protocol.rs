@@ -147,7 +147,13 @@ fn every_response_survives_encoding() {
     ];
     let responses = [
         Response::Done,
-        Response::SessionOpened { session, next_sequence: 7, owner: vatwork_types::ProcessId(8) },
+        Response::SessionOpened {
+            session,
+            next_sequence: 7,
+            owner: vatwork_types::ProcessId(8),
+            idle_timeout_s: 9,
+            key_deadline: 10,
+        },
         Response::Imported(name),
         Response::Generation(0),
         Response::Identified(parse_id("c1.2.3")),

@@ -1,6 +1,6 @@
 //! The handle to one cluster.
 
-use std::{future::poll_fn, sync::Arc, time::Duration};
+use std::{future::poll_fn, sync::Arc};
 
 use tokio::sync::mpsc;
 use vatwork_abi::{Outcome, limits::MAX_IDENTIFIER_BYTES};
@@ -29,8 +29,6 @@ use crate::{
 };
 
 const FIRST_KERNEL_SHARD: ShardId = ShardId(1);
-/// A resumed session's idle timeout is unknown.
-const RESUMED_KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(2);
 
 /// One driver task and at most one connection per node, shared by all clones and sessions.
 #[derive(Clone)]
@@ -117,7 +115,7 @@ impl Client {
             (None, Some(_)) => FIRST_KERNEL_SHARD,
             (None, None) => self.get_topology().choose_shard()?,
         };
-        let key = options.key.clone().unwrap_or_else(generate_key);
+        let key = options.key.clone().unwrap_or_else(generate_single_use_key);
         check_limit("key_bytes", key.len(), MAX_IDENTIFIER_BYTES)?;
         let (idle_timeout_s, process) = (options.get_idle_timeout_s(), generate_process_id());
         let request = ShardRequest::OpenSession {
@@ -135,10 +133,9 @@ impl Client {
     }
 
     fn start_session(&self, opened: OpenedSession, options: &SessionOptions) -> Session {
-        let keep_alive_interval = Duration::from_secs(options.get_idle_timeout_s().into()) / 5;
         let windows = Windows::new(options.sheds_load, self.shared.limited_bytes.clone());
         let origin = if options.key.is_some() { Origin::OpenedByKey } else { Origin::Anonymous };
-        Session::new(self, opened, origin, options.cleanup, keep_alive_interval, windows)
+        Session::new(self, opened, origin, options.cleanup, windows)
     }
 
     /// Takes over a session that another process opened, under [`Cleanup::Manual`].
@@ -148,14 +145,7 @@ impl Client {
         let opened = OpenedSession::from_response(response, generate_process_id())?;
         let opened = self.take_over_session(opened).await?;
         let windows = Windows::new(false, self.shared.limited_bytes.clone());
-        Ok(Session::new(
-            self,
-            opened,
-            Origin::Resumed,
-            Cleanup::Manual,
-            RESUMED_KEEP_ALIVE_INTERVAL,
-            windows,
-        ))
+        Ok(Session::new(self, opened, Origin::Resumed, Cleanup::Manual, windows))
     }
 
     /// Sends a raw request until it is answered, and returns its last response.
@@ -217,7 +207,7 @@ pub fn generate_key() -> String {
     format!("{:032x}", rand::random::<u128>())
 }
 
-/// Returns a random key for a command that only this client's resending repeats.
+/// Returns a random key for a session or a command that only this client's resending repeats.
 pub fn generate_single_use_key() -> String {
     SINGLE_USE_KEY_PREFIX.to_owned() + &generate_key()
 }

@@ -7,15 +7,16 @@
 use std::{
     convert::Infallible,
     mem,
-    sync::{Arc, Weak},
+    sync::{Arc, Weak, atomic::Ordering::Relaxed},
     time::Duration,
 };
 
 use tokio::{
     sync::oneshot,
-    time::{sleep, timeout},
+    time::{Instant, sleep_until, timeout},
 };
 use vatwork_abi::{LocalName, limits::MAX_SLOT_COUNT};
+use vatwork_api::ClientRequest;
 use vatwork_types::{
     ProcessId, SessionId,
     session::{Command, CommandId, SessionOperation},
@@ -26,7 +27,7 @@ use crate::{
     dispatch::Timing,
     generate_trace,
     name_table::{Garbage, NameTable},
-    session::SessionState,
+    session::{OpenedSession, SessionState},
 };
 
 /// How long less than a batch of garbage waits for a round of cleanup.
@@ -66,11 +67,19 @@ impl Maintenance {
         }
     }
 
+    /// The interval starts at the request, so a late response is followed by a fresh `key_deadline`.
     async fn keep_alive(&self) -> Result<Infallible> {
+        let mut request_time = Instant::now();
         loop {
-            sleep(self.keep_alive_interval).await;
-            self.perform_operation(SessionOperation::KeepAlive, self.get_piggyback_timing())
-                .await?;
+            sleep_until(request_time + self.keep_alive_interval).await;
+            request_time = Instant::now();
+            let request = ClientRequest::from_operation(self.id, SessionOperation::KeepAlive);
+            let response =
+                self.client.perform_request(request, self.get_piggyback_timing()).await?;
+            let opened = OpenedSession::from_response(response, self.process)?;
+            if let Some(session) = self.session.upgrade() {
+                session.key_deadline.fetch_max(opened.key_deadline, Relaxed);
+            }
         }
     }
 

@@ -5,7 +5,7 @@ use std::{
     ops::Range,
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -38,6 +38,10 @@ use crate::{
     reply::{Reply, ReplySender},
     window::{Permit, Windows},
 };
+
+const KEEP_ALIVES_PER_IDLE_TIMEOUT: u32 = 5;
+/// For a session whose node does not report its idle timeout.
+const DEFAULT_KEEP_ALIVE_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Debug)]
 pub struct SessionOptions {
@@ -75,14 +79,21 @@ pub(crate) struct OpenedSession {
     pub process: ProcessId,
     pub owner: ProcessId,
     next_sequence: u64,
+    /// 0 from a node before release 0.3.
+    pub idle_timeout_s: u32,
+    pub key_deadline: u64,
 }
 
 impl OpenedSession {
     pub fn from_response(response: Response, process: ProcessId) -> Result<Self> {
         match response {
-            Response::SessionOpened { session: id, next_sequence, owner } => {
-                Ok(Self { id, process, owner, next_sequence })
-            }
+            Response::SessionOpened {
+                session: id,
+                next_sequence,
+                owner,
+                idle_timeout_s,
+                key_deadline,
+            } => Ok(Self { id, process, owner, next_sequence, idle_timeout_s, key_deadline }),
             response => Err(Error::from_unexpected_response(response)),
         }
     }
@@ -118,6 +129,8 @@ pub(crate) struct SessionState {
     numbering: Numbering,
     /// Locked while a command is queued, so that the queue is in sequence order.
     next_sequence: Mutex<u64>,
+    /// From the newest `SessionOpened`.
+    pub key_deadline: AtomicU64,
     windows: Windows,
     pub names: Arc<NameTable>,
     /// Shared by imports and exclusive for an automatic release.
@@ -136,12 +149,15 @@ impl Drop for SessionState {
 impl Session {
     pub(crate) fn new(
         client: &Client,
-        OpenedSession { id, process, next_sequence, .. }: OpenedSession,
+        OpenedSession { id, process, next_sequence, idle_timeout_s, key_deadline, .. }: OpenedSession,
         origin: Origin,
         cleanup: Cleanup,
-        keep_alive_interval: Duration,
         windows: Windows,
     ) -> Self {
+        let keep_alive_interval = match idle_timeout_s {
+            0 => DEFAULT_KEEP_ALIVE_INTERVAL,
+            _ => Duration::from_secs(idle_timeout_s.into()) / KEEP_ALIVES_PER_IDLE_TIMEOUT,
+        };
         let (drop_sender, drop_receiver) = oneshot::channel();
         let state = Arc::new(SessionState {
             client: client.clone(),
@@ -152,6 +168,7 @@ impl Session {
             origin,
             numbering: Numbering::new(id, origin),
             next_sequence: Mutex::new(next_sequence),
+            key_deadline: AtomicU64::new(key_deadline),
             windows,
             names: Arc::default(),
             release_lock: RwLock::default(),
@@ -276,7 +293,8 @@ impl Session {
         self.submit_command(None, Ok(Command::Release { names }), pending::decode_done)
     }
 
-    /// Waits until every earlier command is saved, then frees everything that the session holds.
+    /// Waits until every earlier command is saved, then frees the session's references and numbered
+    /// results. Opening it by its key continues with its idempotency keys.
     pub async fn close(&self) -> Result<()> {
         let SessionState { client, id, process, .. } = &*self.0;
         client
@@ -292,7 +310,8 @@ impl Session {
         self.submit_command(key, Ok(command), pending::decode_raw_outcome)
     }
 
-    /// Like [`Self::submit_raw_command`]. The session supplies `options.process`.
+    /// Like [`Self::submit_raw_command`]. The session supplies `options.process` and
+    /// `options.key_deadline`.
     pub fn submit_raw_command_with(
         &self,
         options: RequestOptions,
@@ -330,7 +349,7 @@ impl Session {
         if let Some(key) = key {
             let (id, reply) = (CommandId::Key(key), Reply::new(None));
             self.enqueue_operation(
-                options,
+                RequestOptions { key_deadline: self.0.key_deadline.load(Relaxed), ..options },
                 SessionOperation::Submit { id, trace, command },
                 &reply,
                 permit,

@@ -53,7 +53,13 @@ mod tests {
     const SESSION: SessionId = SessionId { shard: ShardId(1), epoch: Epoch(1), counter: 1 };
 
     fn create_response(owner: ProcessId) -> Response {
-        Response::SessionOpened { session: SESSION, next_sequence: 1, owner }
+        Response::SessionOpened {
+            session: SESSION,
+            next_sequence: 1,
+            owner,
+            idle_timeout_s: 1,
+            key_deadline: 0,
+        }
     }
 
     /// Takes over a session for which the node has reported no owner.

@@ -91,7 +91,13 @@ fn echo_request(request: Request) -> Response {
         RequestBody::Shard(shard, ShardRequest::OpenSession { process, .. }) => {
             let session =
                 SessionId { shard, epoch: Epoch(1), counter: request.reply_to.request_id };
-            Response::SessionOpened { session, next_sequence: 1, owner: process }
+            Response::SessionOpened {
+                session,
+                next_sequence: 1,
+                owner: process,
+                idle_timeout_s: 600,
+                key_deadline: 0,
+            }
         }
         RequestBody::Shard(
             _,

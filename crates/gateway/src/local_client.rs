@@ -18,7 +18,7 @@ use crate::{
     budget::{Holder, Owner},
     exchange::OVERLOADED,
     gateway::GatewayState,
-    http::Targets,
+    http::{KeyDeadlines, Targets},
 };
 
 /// Bounds one token's requests that are not yet saved, including those whose caller has left.
@@ -27,6 +27,7 @@ const MAX_UNACKNOWLEDGED_BYTES: usize = 16 << 20;
 pub(crate) struct LocalClient {
     pub client: Client,
     pub targets: Targets,
+    pub key_deadlines: KeyDeadlines,
 }
 
 impl Gateway {
@@ -42,7 +43,8 @@ impl Gateway {
                     caller: Arc::downgrade(caller),
                 };
                 let client = Client::from_transport(transport, vec![String::new()]).await?;
-                Result::Ok(LocalClient { client, targets: Targets::default() })
+                let (targets, key_deadlines) = Default::default();
+                Result::Ok(LocalClient { client, targets, key_deadlines })
             })
         };
         let local_client = caller.local_client.get_or_try_init(create_client).await?;

@@ -12,7 +12,7 @@ use crate::{
     control::{ControlRequest, ControlResponse},
     inspect::{Query, Report},
     overload::{Cause, Overload},
-    session::{RequestOptions, SessionOperation},
+    session::{Capability, RequestOptions, SessionOperation},
 };
 
 /// The authenticated caller, set by the node that accepted the connection.
@@ -53,6 +53,18 @@ impl RequestBody {
         match self {
             Self::Shard(shard, _) | Self::Backup(shard, _) => *shard,
             Self::Control(_) => ShardId::CONTROL,
+        }
+    }
+
+    /// The shard of the component that this request imports. Messages to it would wait for ever if
+    /// that shard did not exist.
+    pub fn get_imported_shard(&self) -> Option<ShardId> {
+        let Self::Shard(_, ShardRequest::Session { operation, .. }) = self else { return None };
+        match operation {
+            SessionOperation::Import(Capability::Root(id) | Capability::Admin(id)) => {
+                Some(id.shard)
+            }
+            _ => None,
         }
     }
 
@@ -104,6 +116,10 @@ pub enum Response {
         next_sequence: u64,
         /// The only process that can submit numbered commands.
         owner: ProcessId,
+        /// The session's own, which a later `OpenSession` does not change.
+        idle_timeout_s: u32,
+        /// For [`RequestOptions::key_deadline`]. It is nearly `idle_timeout_s` ahead.
+        key_deadline: u64,
     },
     Imported(LocalName),
     Identified(ComponentId),
@@ -132,7 +148,7 @@ pub enum RequestError {
     OutOfSequence { expected: u64 },
     #[error("session={session} has expired, is closed or never existed")]
     UnknownSession { session: SessionId },
-    #[error("no stored result: the command was never admitted, or its result was discarded")]
+    #[error("no stored result: the command has not been admitted, or its result is gone")]
     NoStoredResult,
     /// For a command, the sequence number is consumed and a resend gets the same error.
     #[error("invalid request: {message}")]

@@ -10,8 +10,8 @@ use vatwork_abi::{LocalName, Value};
 
 use crate::{ComponentId, ProcessId, TraceId};
 
-/// Starts a key that only deduplicates the resends of one request. Nobody repeats it later, so it
-/// does not keep an idle session from expiring.
+/// Starts a key that only deduplicates the resends of one request. Nobody repeats it later, so such
+/// a command keeps no idle session from expiring, and such a session keeps no key after `Close`.
 pub const SINGLE_USE_KEY_PREFIX: &str = "\0";
 
 /// How many sequence numbers a takeover skips. No process can hold that many unsaved commands.
@@ -46,6 +46,10 @@ pub struct RequestOptions {
     /// A numbered command needs only this one to be admitted before it, or none if it is 0. Without
     /// it, the command needs all earlier ones. See [`get_order_group`].
     pub predecessor: Option<u64>,
+    /// From this service time on, a keyed command without a stored result is refused as
+    /// `NoStoredResult`, because an earlier attempt's result may have expired. Every attempt of one
+    /// submission has the same value, from a `SessionOpened` that preceded the first. 0 is no limit.
+    pub key_deadline: u64,
 }
 
 /// Each variant names its `Response`. Every operation restarts the idle timeout.
@@ -66,15 +70,15 @@ pub enum SessionOperation {
     DiscardResults(Vec<Range<u64>>),
     /// Returns `SessionOpened`.
     KeepAlive,
-    /// Releases everything that the session holds. Saved messages are still delivered. Returns
-    /// `Done`.
+    /// Releases the session's references and numbered results. Saved messages are still delivered,
+    /// and idempotency keys stay until they expire. Returns `Done`.
     Close,
     /// Makes the request's process the owner, if `previous_owner` still is. A delayed duplicate
     /// therefore has no effect. With `skips_sequences`, no number that an earlier process gave an
     /// unsaved command is used again. Returns `SessionOpened`.
     TakeOver { previous_owner: ProcessId, skips_sequences: bool },
-    /// Operators only, for a session of any client. Like `Close`, but idempotency keys stay until
-    /// they expire, unless `discards_keys` is set. Returns `Done`.
+    /// Operators only, for a session of any client. Like `Close`, but references stay as long as
+    /// idempotency keys do. `discards_keys` frees both at once. Returns `Done`.
     ForceClose { discards_keys: bool },
 }
 

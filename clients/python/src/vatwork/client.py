@@ -22,6 +22,8 @@ from vatwork.v1.value_pb2 import Empty
 
 CONTROL_SHARD = 0
 FIRST_KERNEL_SHARD = 1
+# Nobody opens such a session again, so closing it frees its idempotency keys too.
+SINGLE_USE_KEY_PREFIX = "\0"
 
 
 def generate_process_id() -> int:
@@ -113,7 +115,7 @@ class Client:
         process = generate_process_id()
         operation = OpenSession(
             shard=shard,
-            key=uuid.uuid4().hex if key is None else key,
+            key=SINGLE_USE_KEY_PREFIX + uuid.uuid4().hex if key is None else key,
             idle_timeout_s=idle_timeout_s,
             sheds_load=sheds_load,
             process=process,

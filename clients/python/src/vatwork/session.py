@@ -55,6 +55,9 @@ class Session:
         self._group_sequences: dict[int, int] = {}
         # The commands whose result has arrived and is not known to be discarded.
         self._answered_sequences: set[int] = set()
+        self._key_deadline = opened.key_deadline
+        # An existing session keeps its own timeout, which nodes before release 0.3 do not report.
+        idle_timeout_s = opened.idle_timeout_s or idle_timeout_s
         self._keep_alive_interval_s = idle_timeout_s / KEEP_ALIVES_PER_IDLE_TIMEOUT
         self._keep_alive_time = time.monotonic() + self._keep_alive_interval_s
         self._last_maintenance: Submission | None = None
@@ -97,7 +100,7 @@ class Session:
         self._driver.run_operation(release_names())
 
     def close(self) -> None:
-        """Waits until every submitted call is saved, then frees the references and results."""
+        """Waits until every submitted call is saved, then frees all but the idempotency keys."""
         request = SessionRequest(close=Empty(), process=self._process)
         self._driver.run_operation(self._leave_session(request))
 
@@ -193,7 +196,7 @@ class Session:
             submission.on_enqueue = lambda: self._number_command(operation, lane)
             submission.on_answer = lambda: self._answered_sequences.add(command_id.sequence)
         else:
-            command_id.key = idempotency_key
+            command_id.key, operation.key_deadline = idempotency_key, self._key_deadline
         self._driver.submit_request(submission)
         decode_response = functools.partial(_codec.decode_outcome, self)
         return Pending(submission, decode_response, self._driver.timeout_s)
@@ -218,17 +221,19 @@ class Session:
         return submission
 
     def _run_maintenance(self, now: float) -> None:
-        """Discards results or keeps the session alive, with one round in flight at a time."""
+        """Discards results and keeps the session alive, with one round in flight at a time."""
         if (last_maintenance := self._last_maintenance) is not None:
             if last_maintenance.outcome is None:
                 return
             if isinstance(last_maintenance.outcome, Exception):
                 self._driver.maintenance_tasks.discard(self._run_maintenance)
                 return
+            new_deadline = last_maintenance.outcome.session_opened.key_deadline
+            self._key_deadline = max(self._key_deadline, new_deadline)
         submissions = self._create_discards()
-        if not submissions and self._keep_alive_time <= now:
+        if self._keep_alive_time <= now:
             submissions.append(self._create_submission(SessionRequest(keep_alive=Empty())))
+            self._keep_alive_time = now + self._keep_alive_interval_s
         for submission in submissions:
             self._driver.submit_request(submission)
             self._last_maintenance = submission
-            self._keep_alive_time = now + self._keep_alive_interval_s

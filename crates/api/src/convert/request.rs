@@ -94,6 +94,7 @@ fn encode_session_request(
         is_sequential: options.is_sequential,
         needs_receipt: options.needs_receipt,
         predecessor: options.predecessor,
+        key_deadline: options.key_deadline,
     })
 }
 

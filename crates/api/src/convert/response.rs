@@ -57,10 +57,19 @@ impl From<Response> for Body {
     fn from(response: Response) -> Self {
         match response {
             Response::Done => Self::Done(Empty {}),
-            Response::SessionOpened { session, next_sequence, owner } => {
-                let session = Some(session.into());
-                Self::SessionOpened(proto::SessionOpened { session, next_sequence, owner: owner.0 })
-            }
+            Response::SessionOpened {
+                session,
+                next_sequence,
+                owner,
+                idle_timeout_s,
+                key_deadline,
+            } => Self::SessionOpened(proto::SessionOpened {
+                session: Some(session.into()),
+                next_sequence,
+                owner: owner.0,
+                idle_timeout_s,
+                key_deadline,
+            }),
             Response::Imported(name) => Self::Imported(name.into()),
             Response::Identified(component) => Self::Identified(component.into()),
             Response::Accepted { promise } => {
@@ -94,6 +103,8 @@ impl TryFrom<Body> for Response {
                 session: require_field(opened.session, "SessionOpened.session")?.into(),
                 next_sequence: opened.next_sequence,
                 owner: ProcessId(opened.owner),
+                idle_timeout_s: opened.idle_timeout_s,
+                key_deadline: opened.key_deadline,
             },
             Body::Imported(name) => Self::Imported(name.try_into()?),
             Body::Identified(component) => Self::Identified(component.into()),

@@ -85,6 +85,7 @@ impl TryFrom<proto::SessionRequest> for ClientRequest {
             needs_receipt: request.needs_receipt,
             is_target_cached: false,
             predecessor: request.predecessor,
+            key_deadline: request.key_deadline,
         };
         Ok(Self::with_options(session, options, operation))
     }

@@ -298,6 +298,16 @@ impl RequestQueue {
                 let delay = Duration::from_millis(retry_after_ms.max(1).into());
                 self.rewind_lane(lane, Some(now + delay));
             }
+            // The shard no longer directs the outcome to this request.
+            Response::Refused(RequestError::Overloaded { retry_after_ms, .. })
+                if let Phase::Accepted { refetch_at } = entry.phase =>
+            {
+                self.refetch_schedule.remove(&(refetch_at, serial_number));
+                let refetch_at = refetch_at.min(now + Duration::from_millis(retry_after_ms.into()));
+                self.refetch_schedule.insert((refetch_at, serial_number));
+                let entry = self.entries.get_mut(&serial_number).expect("it was just found");
+                entry.phase = Phase::Accepted { refetch_at };
+            }
             Response::Refused(RequestError::OutOfSequence { .. }) if is_current => {
                 self.rewind_lane(lane, None);
                 self.delay_resend(now);

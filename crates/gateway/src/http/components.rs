@@ -5,7 +5,7 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use serde_json::json;
-use tokio::sync::OwnedSemaphorePermit;
+use tokio::{sync::OwnedSemaphorePermit, time::Instant};
 use vatwork_abi::{LocalName, NameKind, Outcome, Value};
 use vatwork_client::{Client, Error, Pending, Reference, generate_single_use_key};
 use vatwork_types::{
@@ -17,7 +17,7 @@ use vatwork_types::{
 
 use super::{
     message::{ApiResult, Head, JsonText, build_invocation, render_outcome},
-    targets::Target,
+    targets::{KEY_RETENTION, Target},
 };
 use crate::{http::ApiError, local_client::LocalClient};
 
@@ -38,10 +38,15 @@ pub(super) async fn invoke_method<const IS_ONE_WAY: bool>(
             "a $ref requires a session; see POST /v1/sessions",
         ));
     }
-    let LocalClient { client, targets } = context.get_local_client().await?;
+    let LocalClient { client, targets, .. } = context.get_local_client().await?;
     let size = (REQUEST_OVERHEAD_BYTES + arguments.body.len()) as u32;
-    let invocation =
-        Invocation { client, is_one_way: IS_ONE_WAY, key: context.idempotency_key.clone(), size };
+    let invocation = Invocation {
+        client,
+        is_one_way: IS_ONE_WAY,
+        key: context.idempotency_key.clone(),
+        size,
+        start_time: Instant::now(),
+    };
     // The component whose ended session may have saved the command, and the error that says so.
     let mut unknown_outcome = None;
     if let Some(target) = targets.find_cached_target(&name) {
@@ -85,6 +90,7 @@ struct Invocation<'a> {
     key: Option<String>,
     /// In bytes.
     size: u32,
+    start_time: Instant,
 }
 
 impl Invocation<'_> {
@@ -110,11 +116,13 @@ impl Invocation<'_> {
         Ok((root.clone(), UnsavedCommand(Some((pending, permit))).wait_for_ack().await?))
     }
 
-    /// Without a key, a command whose session has ended may have been saved.
+    /// A command whose session has ended may have been saved, and only an unexpired key tells.
     fn can_repeat_after(&self, error: &Error) -> bool {
         match error {
             Error::Refused(RequestError::NotFound { .. }) => true,
-            Error::Refused(RequestError::UnknownSession { .. }) => self.key.is_some(),
+            Error::Refused(RequestError::UnknownSession { .. }) => {
+                self.key.is_some() && self.start_time.elapsed() < KEY_RETENTION / 2
+            }
             _ => false,
         }
     }
@@ -128,7 +136,7 @@ impl Invocation<'_> {
 
 pub(super) async fn fetch_result(Head(context, (name, key)): Head<(String, String)>) -> ApiResult {
     context.caller.check_name(&name)?;
-    let LocalClient { client, targets } = context.get_local_client().await?;
+    let LocalClient { client, targets, .. } = context.get_local_client().await?;
     let target = targets.get_verified_target(client, &name).await?;
     let root = target.get_keyed_root(client).await?;
     let outcome = root.get_session().fetch_raw_outcome(CommandId::Key(key)).await?;

@@ -3,6 +3,7 @@
 mod body;
 mod components;
 mod error;
+mod key_deadlines;
 mod message;
 mod sessions;
 mod targets;
@@ -16,6 +17,7 @@ use axum::{
 };
 pub(crate) use body::{discard_body, read_body};
 pub use error::ApiError;
+pub(crate) use key_deadlines::KeyDeadlines;
 pub(crate) use targets::Targets;
 use vatwork_api::json::MAX_JSON_BYTES;
 

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 use vatwork_abi::Value;
 use vatwork_api::ClientRequest;
-use vatwork_client::{Error, generate_key, generate_single_use_key, generate_trace};
+use vatwork_client::{Error, generate_single_use_key, generate_trace};
 use vatwork_types::{
     SessionId, TraceId,
     request::{RequestBody, Response, ShardRequest},
@@ -15,6 +15,7 @@ use vatwork_types::{
 use super::message::{
     ApiResult, Context, Head, JsonText, build_invocation, parse_name, render_outcome,
 };
+use crate::local_client::LocalClient;
 
 const DEFAULT_IDLE_TIMEOUT_S: u32 = 3600;
 
@@ -33,7 +34,7 @@ pub(super) async fn open_session(Head(context, ()): Head<()>, body: JsonText) ->
     };
     let idle_timeout_s = idle_timeout_s.unwrap_or(DEFAULT_IDLE_TIMEOUT_S);
     let request = ShardRequest::OpenSession {
-        key: generate_key(),
+        key: generate_single_use_key(),
         idle_timeout_s,
         sheds_load: true,
         process: Default::default(),
@@ -97,7 +98,9 @@ async fn submit_command(mut context: Context, session: SessionId, command: Comma
     let id = CommandId::Key(context.idempotency_key.take().unwrap_or_else(generate_single_use_key));
     let trace = generate_trace();
     let operation = SessionOperation::Submit { id, trace, command };
-    let options = RequestOptions { is_sequential: true, ..RequestOptions::default() };
+    let LocalClient { client, key_deadlines, .. } = context.get_local_client().await?;
+    let key_deadline = key_deadlines.get_deadline(client, session).await?;
+    let options = RequestOptions { is_sequential: true, key_deadline, ..RequestOptions::default() };
     perform_request(&context, ClientRequest::with_options(session, options, operation), Some(trace))
         .await
 }

@@ -26,7 +26,7 @@ use vatwork_types::{
 };
 
 /// How long a result is kept under its idempotency key.
-const KEY_RETENTION: Duration = Duration::from_secs(24 * 60 * 60);
+pub(super) const KEY_RETENTION: Duration = Duration::from_secs(24 * 60 * 60);
 const IDLE_EVICTION_INTERVAL: Duration = Duration::from_secs(120);
 /// Estimated size of one target's requests that are not yet saved.
 const MAX_UNSAVED_BYTES: usize = 4 << 20;

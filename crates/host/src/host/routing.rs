@@ -32,6 +32,11 @@ impl Host {
             return self.send_response(now, reply_to, Response::Refused(error));
         }
         let map = self.map_cache.get_map();
+        let unknown_shard = [Some(request.body.get_shard()), request.body.get_imported_shard()]
+            .into_iter()
+            .flatten()
+            .find(|shard| !map.shards.contains_key(shard))
+            .filter(|_| !matches!(request.body, RequestBody::Control(_)));
         match request.body {
             RequestBody::Control(ControlRequest::GetClusterMap) => {
                 let response = ControlResponse::ClusterMap(Box::new((**map).clone()));
@@ -43,9 +48,7 @@ impl Host {
             ) => {
                 self.handle_recovery_request(now, node, boot_id, request);
             }
-            RequestBody::Shard(shard, _) | RequestBody::Backup(shard, _)
-                if !map.shards.contains_key(&shard) =>
-            {
+            _ if let Some(shard) = unknown_shard => {
                 self.route_input(
                     now,
                     ShardId::CONTROL,

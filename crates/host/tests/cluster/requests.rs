@@ -17,6 +17,7 @@ use vatwork_types::{
     inspect::Query,
     module_chunks::{get_chunk, get_next_chunk_index},
     request::{Principal, RequestBody, RequestError, Response, ShardRequest},
+    session::{Capability, SessionOperation},
 };
 
 use crate::{
@@ -118,6 +119,26 @@ fn a_request_for_a_shard_without_a_kernel_is_refused() {
             matches!(response, Response::Refused(RequestError::NotFound { .. })),
             "{response:?}"
         );
+    }
+}
+
+#[test]
+fn an_import_from_a_shard_that_does_not_exist_is_refused() {
+    let mut cluster = start_cluster(3);
+    let (key, process) = ("key".to_owned(), Default::default());
+    let request =
+        ShardRequest::OpenSession { key, idle_timeout_s: 600, sheds_load: false, process };
+    let response =
+        cluster.execute_request(NodeId(2), OPERATOR, RequestBody::Shard(ShardId(1), request));
+    let Response::SessionOpened { session, .. } = response else { panic!("response={response:?}") };
+    let component = "c99.1.1".parse().unwrap();
+    for capability in [Capability::Root(component), Capability::Admin(component)] {
+        let operation = SessionOperation::Import(capability);
+        let request = ShardRequest::Session { session, options: Default::default(), operation };
+        let response =
+            cluster.execute_request(NodeId(2), OPERATOR, RequestBody::Shard(ShardId(1), request));
+        let message = "shard=99 does not exist".to_owned();
+        assert_eq!(response, Response::Refused(RequestError::NotFound { message }));
     }
 }
 

@@ -32,7 +32,7 @@ use crate::{
 };
 
 /// Ends the forwarding of a message around promises that are fulfilled with each other.
-const MAX_FORWARD_COUNT: u8 = 64;
+pub const MAX_FORWARD_COUNT: u8 = 64;
 
 impl Kernel {
     /// Creates the record of `promise` with one count, which the caller owns.

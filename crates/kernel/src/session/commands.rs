@@ -26,6 +26,7 @@ use crate::{
     identity::{
         HolderId, Identity, Message, PromiseId, Resolver, ResolverRole, RetryChain, Sender,
     },
+    promises::MAX_FORWARD_COUNT,
     storage::{
         rows::{CommandResult, CommandState, Session, Subscriber},
         schema::{PromiseKey, ResultKey},
@@ -104,8 +105,14 @@ impl Kernel {
                 return Err(create_stale_target_error());
             }
         }
+        self.discard_earlier_refusal(session, &id, fingerprint);
         if self.is_resend(reply_to, session, &id, options.predecessor, fingerprint)? {
             return self.repeat_result(reply_to, session, id);
+        }
+        if matches!(id, CommandId::Key(_))
+            && (1..=self.get_service_time_us()).contains(&options.key_deadline)
+        {
+            return Err(RequestError::NoStoredResult);
         }
         let action = match is_stale {
             true => Action::Refuse(CommandState::StaleTarget),
@@ -140,6 +147,18 @@ impl Kernel {
             self.send_message(message);
         }
         Ok(())
+    }
+
+    /// A command that was invalid had no effect, so its key is free for another submission. The
+    /// refusal is stored only so that a delayed attempt of the refused one cannot run.
+    fn discard_earlier_refusal(&mut self, session: HolderId, id: &CommandId, fingerprint: [u8; 8]) {
+        if let CommandId::Key(_) = id
+            && let Some(result) = self.store.get(ResultKey(session, id.clone()))
+            && matches!(result.state, CommandState::Invalid(_))
+            && result.fingerprint != fingerprint
+        {
+            self.discard_result(session, id.clone());
+        }
     }
 
     fn is_resend(
@@ -299,9 +318,12 @@ impl Kernel {
 
     fn create_send(&mut self, mut message: Box<Message>, options: RequestOptions) -> Action {
         let RequestOptions { is_sequential, needs_receipt, .. } = options;
-        let is_remote =
-            message.target.get_component().is_some_and(|owner| owner.shard != self.shard);
-        if is_remote && (is_sequential || needs_receipt) {
+        // A fulfilled promise can lead to another shard, or have earlier messages to forward first.
+        let has_transit = match message.target {
+            Identity::Promise(promise) => self.is_resolved_to_object(promise),
+            target => target.get_component().is_some_and(|owner| owner.shard != self.shard),
+        };
+        if has_transit && (is_sequential || needs_receipt) {
             let role =
                 if is_sequential { ResolverRole::Receipt } else { ResolverRole::PlainReceipt };
             self.attach_reply(&mut message, role);
@@ -311,6 +333,18 @@ impl Kernel {
             self.attach_reply(&mut message, ResolverRole::SequentialSend);
         }
         Action::Send(message)
+    }
+
+    /// Whether this shard knows that a message to `promise` waits for no further resolution.
+    fn is_resolved_to_object(&mut self, mut promise: PromiseId) -> bool {
+        for _ in 0..=MAX_FORWARD_COUNT {
+            let Some(Ok(value)) = &self.store.get_promise(promise).outcome else { return false };
+            match value.as_slot() {
+                Some(&Identity::Promise(next)) => promise = next,
+                target => return target.is_some(),
+            }
+        }
+        false
     }
 
     fn validate_message(
@@ -382,11 +416,7 @@ impl Kernel {
             }
             Action::Refuse(state) => result.state = state,
             Action::Release(names) => {
-                for name in names {
-                    if self.get_name_count(session, name) == 1 {
-                        self.adjust_name(session, name, -1);
-                    }
-                }
+                names.into_iter().for_each(|name| self.release_name(session, name));
                 self.update_account(session);
             }
         }

@@ -1,6 +1,6 @@
 //! Opens, ends and closes sessions.
 //!
-//! A session *ends* when its tokens are revoked, an operator closes it, or its shard is restored or
+//! A session *ends* when its tokens are revoked, a request closes it, or its shard is restored or
 //! recovered by force. Its ID is then refused for ever. Its rows stay while it has idempotency keys,
 //! and opening it by its key continues them under a new ID. *Closing* frees the rows.
 
@@ -9,6 +9,7 @@ use std::{collections::BTreeMap, time::Duration};
 use vatwork_abi::limits::MAX_KEY_BYTES;
 use vatwork_types::{
     ClientId, ProcessId, SessionId,
+    overload::Cause,
     request::{Principal, RequestError, Response},
     session::{CommandId, SINGLE_USE_KEY_PREFIX},
 };
@@ -22,8 +23,8 @@ use crate::{
         KeyRange,
         rows::{Alarm, CommandResult, CommandState, Session, SessionDetails, Usage},
         schema::{
-            ClientSessionKey, ResultKey, SessionAliasKey, SessionDetailsKey, SessionIndexKey,
-            SessionKey, UsageKey,
+            ClientSessionKey, ClosingSessionKey, ResultKey, SessionAliasKey, SessionDetailsKey,
+            SessionIndexKey, SessionKey, UsageKey,
         },
     },
     transaction::check_limit,
@@ -32,6 +33,8 @@ use crate::{
 /// The least idle timeout while a request waits for a result. Clients repeat it every 5 minutes.
 const WAITING_TIMEOUT: Duration = Duration::from_secs(600);
 const KEY_PAGE_ROW_COUNT: usize = 64;
+const PAGE_INTERVAL: Duration = Duration::from_millis(1);
+const CLOSING_REFUSAL: RequestError = RequestError::from_overload(Cause::SessionStorage, 20);
 
 pub struct SessionSettings {
     pub key: String,
@@ -52,26 +55,36 @@ impl Kernel {
             return Err(create_invalid_error("idle_timeout_s=0 must be positive".to_owned()));
         }
         self.sessions.tokens.check_token(principal.token)?;
-        let session = match self.reopen_session(principal, process, &settings.key) {
-            Some(session) => session,
-            None => self.create_session(principal, process, settings)?,
-        };
+        let session = self.find_keyed_session(principal, &settings.key);
+        // The release in progress would remove the names that the new process receives.
+        if session.is_some_and(|session| self.release_closed_rows(session)) {
+            return Err(CLOSING_REFUSAL);
+        }
+        let session =
+            match session.and_then(|session| self.reopen_session(session, principal, process)) {
+                Some(session) => session,
+                None => self.create_session(principal, process, settings)?,
+            };
         self.record_request(session, principal)?;
         self.sessions.get_activity(session).writers.readmit_connection(reply_to);
         Ok(self.describe_session(session))
     }
 
-    fn reopen_session(
-        &mut self,
-        principal: Principal,
-        process: ProcessId,
-        key: &str,
-    ) -> Option<HolderId> {
+    fn find_keyed_session(&mut self, principal: Principal, key: &str) -> Option<HolderId> {
         let store = &mut self.store;
         let stand_in = get_stand_in_token(principal.client);
-        let session = (store.get(SessionIndexKey(principal.token, key.to_owned())).copied())
+        (store.get(SessionIndexKey(principal.token, key.to_owned())).copied())
             .or_else(|| store.get(ClientSessionKey(principal.client, key.to_owned())).copied())
-            .or_else(|| store.get(SessionIndexKey(stand_in, key.to_owned())).copied())?;
+            .or_else(|| store.get(SessionIndexKey(stand_in, key.to_owned())).copied())
+    }
+
+    /// `None` if the session had ended and has no keys left.
+    fn reopen_session(
+        &mut self,
+        session: HolderId,
+        principal: Principal,
+        process: ProcessId,
+    ) -> Option<HolderId> {
         self.assign_client(session, principal.client);
         if !self.is_session_live(session) {
             self.end_session(session);
@@ -252,7 +265,7 @@ impl Kernel {
             self.sessions.get_activity(session).unexamined_results = Some(range);
         }
         // The check must follow the alarm of a result that is due at the same time.
-        self.schedule_idle_check(session, retention.unwrap_or_default() + Duration::from_millis(1));
+        self.schedule_idle_check(session, retention.unwrap_or_default() + PAGE_INTERVAL);
     }
 
     /// A lower bound for a pending call. `None` if repeating the command has no second effect, or
@@ -305,6 +318,9 @@ impl Kernel {
             self.queue_discard(session, sequences);
         }
         self.close_unless_keys_remain(session);
+        if self.release_closed_rows(session) {
+            self.schedule_idle_check(session, PAGE_INTERVAL);
+        }
     }
 
     pub(super) fn close_session(&mut self, session: HolderId) {
@@ -312,6 +328,7 @@ impl Kernel {
         self.close_sequence_gaps(session);
         let row = self.store.remove(SessionKey(session)).expect("session is open");
         self.cancel_alarm(session, row.alarm);
+        self.store.remove(ClosingSessionKey(session));
         let details = self.store.get_mut(SessionDetailsKey(session)).map(|details| {
             details.has_ended = true;
             details.clone()

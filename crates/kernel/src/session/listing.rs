@@ -1,6 +1,6 @@
 //! Describes sessions to operators.
 
-use vatwork_types::{SessionId, inspect::SessionSummary};
+use vatwork_types::{SessionId, inspect::SessionSummary, session::SINGLE_USE_KEY_PREFIX};
 
 use crate::{
     Kernel,
@@ -21,7 +21,7 @@ impl Kernel {
                 session: self.get_session_id(session),
                 first_id: session.to_session(self.shard),
                 token: row.token,
-                key: row.key,
+                key: row.key.trim_start_matches(SINGLE_USE_KEY_PREFIX).to_owned(),
                 has_ended: !self.is_session_live(session),
                 idle_s: self.get_idle_time(session).as_secs(),
                 idle_timeout_s: row.idle_timeout_s,

@@ -1,6 +1,7 @@
 //! Durable client sessions: their requests and their reference tables.
 
 mod admin_records;
+pub mod closing;
 mod commands;
 mod fencing;
 mod lifecycle;
@@ -19,7 +20,7 @@ use results::PendingReply;
 use rustc_hash::FxHashMap;
 use vatwork_abi::{LocalName, NameKind};
 use vatwork_types::{
-    MonotonicTime, SessionId,
+    MonotonicTime, SessionId, ShardId,
     hashing::SeededHashMap,
     request::{Principal, ReplyAddress, RequestError, Response, ShardRequest},
     session::{Capability, CommandId, RequestOptions, SessionOperation},
@@ -118,9 +119,15 @@ impl Kernel {
     }
 
     fn describe_session(&mut self, session: HolderId) -> Response {
-        let next_sequence = self.get_session(session).next_sequence;
-        let owner = self.get_session_details(session).owner;
-        Response::SessionOpened { session: self.get_session_id(session), next_sequence, owner }
+        let &Session { next_sequence, idle_timeout_s, .. } = self.get_session(session);
+        let retention = self.get_idle_timeout(session);
+        Response::SessionOpened {
+            session: self.get_session_id(session),
+            next_sequence,
+            owner: self.get_session_details(session).owner,
+            idle_timeout_s,
+            key_deadline: self.issue_deadline(retention),
+        }
     }
 
     fn get_session(&mut self, session: HolderId) -> &Session {
@@ -187,7 +194,7 @@ impl Kernel {
             }
             SessionOperation::KeepAlive => Ok(Some(self.describe_session(session))),
             SessionOperation::Close => {
-                self.close_session(session);
+                self.close_keeping_keys(session);
                 Ok(Some(Response::Done))
             }
         }
@@ -216,8 +223,15 @@ impl Kernel {
                 Identity::Spawner
             }
         };
-        if let Some(component) = identity.get_component().filter(|owner| owner.shard == self.shard)
-        {
+        let Some(component) = identity.get_component() else { return Ok(identity) };
+        // The row that holds a shard's own dead letters has an `Admin`, but no root.
+        let is_kernel_root = matches!(capability, Capability::Root(_))
+            && HolderId::from(component) == HolderId::KERNEL;
+        if is_kernel_root || component.shard == ShardId::CONTROL {
+            let message = format!("component={component} does not exist");
+            return Err(RequestError::NotFound { message });
+        }
+        if component.shard == self.shard {
             self.require_component(component)?;
         }
         Ok(identity)
@@ -233,10 +247,22 @@ impl Kernel {
             self.charge_count(session, import_count);
             return name;
         };
+        self.hold_name(session, name);
+        name
+    }
+
+    /// `name` must have an entry.
+    fn hold_name(&mut self, session: HolderId, name: LocalName) {
         if self.get_name_count(session, name) == 0 {
             self.adjust_name(session, name, 1);
         }
-        name
+    }
+
+    /// Does nothing if `name` is not held, or occurs in a result with a sequence number.
+    fn release_name(&mut self, session: HolderId, name: LocalName) {
+        if self.get_name_count(session, name) == 1 {
+            self.adjust_name(session, name, -1);
+        }
     }
 
     /// 1 while the session holds `name`, plus its occurrences in results with sequence numbers.

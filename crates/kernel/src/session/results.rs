@@ -33,8 +33,9 @@ const MAX_IMMEDIATE_DISCARD_COUNT: u64 = 1 << 14;
 
 /// Bounds the copies of stored results that wait for a commit. A small request can cause a large one.
 const MAX_COPIED_RESULT_BYTES: usize = 16 << 20;
-/// An older request is answered only if its client repeats it.
+/// An older request gets [`WAITER_REFUSAL`], so that its client repeats it.
 const MAX_EARLIER_ADDRESS_COUNT: usize = 255;
+const WAITER_REFUSAL: RequestError = RequestError::from_overload(Cause::NodeBuffers, 1000);
 
 pub fn create_stale_target_error() -> RequestError {
     RequestError::NotFound { message: "the cached target has terminated or is lost".to_owned() }
@@ -127,6 +128,13 @@ impl Kernel {
         {
             return Err(COPY_REFUSAL);
         }
+        // The receiver may be another process, whose names must not expire with the key.
+        if let CommandId::Key(_) = id {
+            let result = self.store.get(ResultKey(session, id.clone()));
+            let names =
+                Vec::from_iter(result.into_iter().flat_map(CommandResult::iter_names).copied());
+            names.into_iter().for_each(|name| self.hold_name(session, name));
+        }
         self.report_result(reply_to, session, id)
     }
 
@@ -160,15 +168,16 @@ impl Kernel {
                 Some(Response::Refused(create_invalid_error(message.clone())))
             }
         };
+        let mut evicted_address = None;
         if final_response.is_none() {
             let acceptance = promise.is_none().then_some((self.batch_number, self.outputs.len()));
             let pending_replies = &mut self.sessions.get_activity(session).pending_replies;
             let addresses =
                 pending_replies.get(&id).into_iter().flat_map(PendingReply::iter_addresses);
-            let earlier_addresses: Vec<_> = addresses
-                .filter(|address| *address != reply_to)
-                .take(MAX_EARLIER_ADDRESS_COUNT)
-                .collect();
+            let mut addresses = addresses.filter(|address| *address != reply_to);
+            let earlier_addresses =
+                Vec::from_iter(addresses.by_ref().take(MAX_EARLIER_ADDRESS_COUNT));
+            evicted_address = addresses.last();
             let client = self.get_session_details(session).client;
             let _charge =
                 self.sessions.reply_budget.charge_reply(client, &id, earlier_addresses.len());
@@ -177,6 +186,9 @@ impl Kernel {
         }
         if final_response.is_none() || promise.is_some() {
             self.send_response(reply_to, Response::Accepted { promise });
+        }
+        if let Some(address) = evicted_address {
+            self.send_response(address, Response::Refused(WAITER_REFUSAL));
         }
         if let Some(response) = final_response {
             self.send_result_copy(reply_to, response);

@@ -224,6 +224,9 @@ define_tables! {
     /// Of the 64 sequence numbers from `64 * index`, those that are admitted ahead of the session's
     /// `next_sequence`. Lower bits have no meaning.
     66 Lazy sequence_bits: SequenceBitsKey(session: HolderId, index: u64) => u64;
+    /// Present until a session that was closed with idempotency keys holds nothing else.
+    120 Lazy closing_sessions: ClosingSessionKey(session: HolderId)
+        => crate::session::closing::ClosingSession;
     /// The sums over each client's sessions.
     39 Lazy client_accounts: ClientAccountKey(client: ClientId) => ClientAccount;
 

@@ -4,12 +4,16 @@
 //! stored value. The service time can therefore fall behind at a failover, but it never jumps ahead.
 //! See `journal/timers.md`.
 
+use std::time::Duration;
+
 use vatwork_types::MonotonicTime;
 
 use crate::Kernel;
 
 /// A batch stores the service time if the stored value is this old.
 const RESOLUTION_US: u64 = 100_000;
+/// A deadline can be early by this fraction of its delay, so that few of them cause a write.
+const DEADLINE_LAG_DIVISOR: u64 = 10;
 /// While a timer is pending, an idle shard commits the service time after this fraction of the
 /// remaining delay, within these bounds.
 const CHECKPOINT_DIVISOR: u64 = 16;
@@ -46,6 +50,16 @@ impl Kernel {
     /// The wall-clock time at which the service time is expected to reach `time_us`.
     pub(crate) fn estimate_unix_us(&self, time_us: u64) -> u64 {
         self.now.unix_us.saturating_add(time_us.saturating_sub(self.get_service_time_us()))
+    }
+
+    /// Returns a service time about `delay` ahead. Once an alarm that is set later with `delay` has
+    /// fired, it has passed under every leader.
+    pub(crate) fn issue_deadline(&mut self, delay: Duration) -> u64 {
+        let delay_us = delay.as_micros() as u64;
+        if self.get_service_time_us() > self.clock.stored_us + delay_us / DEADLINE_LAG_DIVISOR {
+            self.store_service_time();
+        }
+        (self.clock.stored_us + delay_us).saturating_sub(RESOLUTION_US)
     }
 
     fn store_service_time(&mut self) {

@@ -29,8 +29,9 @@ pub fn replace_shard(client: &mut Client) {
 
 fn list_lost_messages(client: &mut Client) -> Vec<DeadLetter> {
     let holder = ComponentId { shard: ShardId(LOST_SHARD), epoch: Epoch(0), counter: 0 };
-    let holder = client.import_root(holder);
-    client.list_dead_letters(holder)
+    let import = SessionOperation::Import(Capability::Admin(holder));
+    let Response::Imported(admin) = client.run_operation(import) else { panic!("no Admin") };
+    client.list_dead_letters(Slot(admin))
 }
 
 /// Answers a call with the objects that its argument creates, so that they pass through its shard.

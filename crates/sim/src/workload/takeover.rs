@@ -51,7 +51,7 @@ async fn open_session(context: &TaskContext, key: &str) -> Option<Process> {
     let mut request = RequestBody::Shard(SHARD, opening);
     loop {
         match context.send_request(request).await {
-            Response::SessionOpened { session, next_sequence, owner } if owner == id => {
+            Response::SessionOpened { session, next_sequence, owner, .. } if owner == id => {
                 return Some(Process { id, session, next_sequence });
             }
             Response::SessionOpened { session, owner, .. } => {

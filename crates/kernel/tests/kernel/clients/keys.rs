@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use vatwork_abi::Value;
+
 use super::*;
 
 /// Opens the session as a new process would, and makes the same keyed call each time.
@@ -150,4 +152,139 @@ fn idle_session_that_a_key_keeps_still_recognizes_a_single_use_key() {
     client.call_method::<()>(service.admin, RESUME, ());
     client.run_until_idle();
     assert_eq!(client.call_method::<u64>(service.root, "add", 0), 201);
+}
+
+#[test]
+fn closed_session_keeps_its_keys_and_nothing_else() {
+    let mut client = Client::new(1);
+    let ((_, component), principal) = (spawn_component(&mut client, 1), create_principal(2, "a"));
+    for is_reopened_at_once in [false, true] {
+        let mut process = expect_total(&mut client, principal, component, 1);
+        let root = process.import_root(&mut client, component);
+        for _ in 0..3 {
+            let call = create_call(root, "create", ("durable", 500, ()));
+            let response = process.run_command(&mut client, None, call);
+            assert!(matches!(response, Response::Settled(Ok(_))), "{response:?}");
+        }
+        assert_eq!(process.run_operation(&mut client, SessionOperation::Close), Response::Done);
+        if is_reopened_at_once {
+            let request_id =
+                client.send_request(1, principal, create_open_request("payments", 10, 0));
+            let response = client.wait_for_response(request_id);
+            assert!(
+                matches!(response, Response::Refused(RequestError::Overloaded { .. })),
+                "{response:?}"
+            );
+            client.restart_leader(1);
+        }
+        assert_ended(&mut client, process);
+        client.run_for(Duration::from_secs(1));
+        let summary = &list_sessions(&mut client)[0];
+        assert_eq!((summary.result_count, summary.reference_count), (1, 0));
+        client.audit_state();
+    }
+    expect_total(&mut client, principal, component, 1);
+    client.run_for(Duration::from_secs(21));
+    assert_eq!(list_sessions(&mut client), []);
+    client.audit_state();
+}
+
+#[test]
+fn closing_frees_the_keys_of_a_session_that_nobody_can_open_again() {
+    let mut client = Client::new(1);
+    let (_, component) = spawn_component(&mut client, 1);
+    let key = format!("{SINGLE_USE_KEY_PREFIX}random");
+    let mut process = Process::open(&mut client, 1, create_principal(2, "a"), &key, 0);
+    let call = create_call(process.import_root(&mut client, component), "add", 1);
+    process.run_command(&mut client, Some("invoice"), call);
+    process.run_operation(&mut client, SessionOperation::Close);
+    assert_eq!(list_sessions(&mut client), []);
+}
+
+/// A new leader continues from the stored service time, which is behind in an idle shard.
+#[test]
+fn resend_with_a_key_deadline_never_runs_again() {
+    for (idle_s, restart_interval) in [(0, 1000), (8, 1000), (8, 7), (0, 1)] {
+        let mut client = Client::new(1);
+        let (service, component) = spawn_component(&mut client, 1);
+        let mut process = Process::open(&mut client, 1, create_principal(2, "a"), "key", 0);
+        let call = create_call(process.import_root(&mut client, component), "add", 1);
+        client.run_for(Duration::from_secs(idle_s));
+        let response = process.run_operation(&mut client, SessionOperation::KeepAlive);
+        let Response::SessionOpened { key_deadline, idle_timeout_s: 10, .. } = response else {
+            panic!("response={response:?}");
+        };
+        process.options.key_deadline = key_deadline;
+        let mut responses = Vec::new();
+        for index in 0..100 {
+            if index % restart_interval == 0 {
+                client.restart_leader(1);
+            }
+            responses.push(process.run_command(&mut client, Some("invoice"), call.clone()));
+            client.run_for(Duration::from_millis(300));
+            client.call_method::<u64>(service.root, "add", 0);
+        }
+        responses.dedup();
+        assert_eq!(responses, [create_total(1), Response::Refused(RequestError::NoStoredResult)]);
+        assert_eq!(client.call_method::<u64>(service.root, "add", 0), 1);
+    }
+}
+
+#[test]
+fn reference_from_a_repeated_key_outlasts_the_key() {
+    let mut client = Client::new(1);
+    let (_, component) = spawn_component(&mut client, 1);
+    let mut process = Process::open(&mut client, 1, create_principal(2, "a"), "key", 0);
+    let root = process.import_root(&mut client, component);
+    let call = create_call(root, "create", ("durable", 1, ()));
+    let response = process.run_command(&mut client, Some("open"), call.clone());
+    let Response::Settled(Ok(Value { slots: names, .. })) = response.clone() else {
+        panic!("response={response:?}");
+    };
+    process.run_command(&mut client, None, Command::Release { names: names.clone() });
+    client.run_for(Duration::from_secs(8));
+    assert_eq!(process.run_command(&mut client, Some("open"), call), response);
+    client.run_for(Duration::from_secs(8));
+    let call = create_call(Slot(names[0]), "add", 1);
+    assert_eq!(process.run_command(&mut client, None, call), create_total(1));
+    client.audit_state();
+}
+
+#[test]
+fn invalid_keyed_command_is_refused_again_only_for_its_own_resends() {
+    let mut client = Client::new(1);
+    let (_, component) = spawn_component(&mut client, 1);
+    let mut process = Process::open(&mut client, 1, create_principal(2, "a"), "key", 0);
+    let root = process.import_root(&mut client, component);
+    process.run_command(&mut client, None, Command::Release { names: vec![root.0] });
+    let create_submission = |trace| SessionOperation::Submit {
+        id: CommandId::Key("invoice".into()),
+        trace: TraceId(trace),
+        command: create_call(root, "add", 1),
+    };
+    for _ in 0..2 {
+        assert_invalid(process.run_operation(&mut client, create_submission(1)), "reference table");
+        process.import_root(&mut client, component);
+    }
+    for trace in [2, 3] {
+        assert_eq!(process.run_operation(&mut client, create_submission(trace)), create_total(1));
+    }
+    client.audit_state();
+}
+
+#[test]
+fn every_waiter_for_a_key_gets_the_outcome_or_is_told_to_repeat() {
+    let mut client = Client::new(1);
+    let ((service, component), principal) =
+        (spawn_component(&mut client, 1), create_principal(2, "a"));
+    client.call_method::<()>(service.admin, SUSPEND, ());
+    let request_ids =
+        Vec::from_iter((0..300).map(|_| repeat_keyed_call(&mut client, principal, component).1));
+    client.call_method::<()>(service.admin, RESUME, ());
+    for (index, request_id) in request_ids.into_iter().enumerate() {
+        match client.wait_for_response(request_id) {
+            Response::Refused(RequestError::Overloaded { .. }) => assert!(index < 44),
+            response => assert_eq!(response, create_total(1)),
+        }
+    }
 }

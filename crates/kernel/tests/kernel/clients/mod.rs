@@ -86,7 +86,7 @@ impl Process {
         let mut response = cluster.wait_for_response(request_id);
         let options = RequestOptions { process: ProcessId(process), ..Default::default() };
         loop {
-            let Response::SessionOpened { session, next_sequence, owner } = response else {
+            let Response::SessionOpened { session, next_sequence, owner, .. } = response else {
                 panic!("response={response:?}");
             };
             let opened = Self { principal, session, next_sequence, options };

@@ -59,7 +59,10 @@ fn keyed_call_gets_its_outcome_after_its_target_is_released_and_imported_again()
     for _ in 0..3 {
         let root = process.import_root(&mut client, component);
         let call = create_call(root, "add", 1);
-        assert_eq!(process.run_command(&mut client, Some("invoice"), call.clone()), create_total(1));
+        assert_eq!(
+            process.run_command(&mut client, Some("invoice"), call.clone()),
+            create_total(1)
+        );
         process.run_command(&mut client, None, Command::Release { names: vec![root.0] });
         client.run_until_idle();
         assert_eq!(list_sessions(&mut client)[0].reference_count, 0);
@@ -67,4 +70,18 @@ fn keyed_call_gets_its_outcome_after_its_target_is_released_and_imported_again()
         client.restart_leader(1);
     }
     client.audit_state();
+}
+
+#[test]
+fn control_group_and_dead_letter_row_have_no_root() {
+    let mut client = Client::new(2);
+    let process = Process::open(&mut client, 1, OPERATOR, "desk", 1);
+    for id in ["c1.0.0", "c2.0.0", "c0.1.1"] {
+        let import = SessionOperation::Import(Capability::Root(id.parse().unwrap()));
+        let response = process.run_operation(&mut client, import);
+        assert!(
+            matches!(response, Response::Refused(RequestError::NotFound { .. })),
+            "{response:?}"
+        );
+    }
 }

@@ -142,3 +142,24 @@ fn resend_of_a_saved_keyed_call_gets_its_outcome_after_its_cached_target_has_ter
     client.restart_leader(1);
     assert_eq!(process.run_operation(&mut client, submission), create_total(5));
 }
+
+#[test]
+fn send_to_a_resolved_promise_is_answered_once_its_target_has_it() {
+    let mut client = Client::new(2);
+    let (service, component) = spawn_component(&mut client, 2);
+    let (mut process, root) = open_sequential_session(&mut client, 1, 2, component);
+    let (target, method, arguments) = (root.0, "identify".into(), to_value(()));
+    let call = Command::Call { target, method, arguments, names_promise: true };
+    let request_id = process.send_command(&mut client, None, call);
+    client.run_until_idle();
+    let Response::Accepted { promise: Some(promise) } = client.responses[&request_id][0] else {
+        panic!("the call names no promise");
+    };
+    for total in 1..=3 {
+        let response = process.run_command(&mut client, None, create_send(Slot(promise), "add", 1));
+        assert_eq!(response, Response::Settled(Ok(to_value(()))));
+        assert_eq!(client.call_method::<u64>(service.root, "add", 0), total);
+    }
+    client.run_until_idle();
+    client.audit_state();
+}
