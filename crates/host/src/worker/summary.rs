@@ -1,5 +1,6 @@
 //! Describes a worker's replicas to the host.
 
+use vatwork_replication::count_forced_recoveries;
 use vatwork_types::{
     ShardId,
     status::{ReplicaRole, ReplicaSummary},
@@ -58,14 +59,19 @@ impl Worker {
 
     fn summarize_replica(&self, shard: ShardId) -> Option<ReplicaSummary> {
         let status = self.replicator.get_status(shard)?;
+        let is_leader = status.role == ReplicaRole::Leader;
+        let is_forced = shard != ShardId::CONTROL && count_forced_recoveries(status.term) > 0;
         let (kernel, recovery_status) = match self.leaders.get(&shard).map(Leader::get_machine) {
             Some(Machine::Kernel(kernel)) => (Some(kernel), kernel.describe_forced_recovery()),
             Some(Machine::Loader(loader)) => (None, loader.describe_wait()),
             Some(Machine::Controller(controller)) => (None, controller.describe_restore()),
             Some(Machine::Migrator(migrator)) => (None, Some(migrator.describe_progress())),
+            // Only its kernel can tell whether a forced shard serves.
+            None if is_leader && is_forced => {
+                (None, Some("the new leader has yet to check the forced recovery".to_owned()))
+            }
             _ => (None, None),
         };
-        let is_leader = status.role == ReplicaRole::Leader;
         Some(ReplicaSummary {
             shard,
             role: status.role,
