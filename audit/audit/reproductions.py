@@ -32,6 +32,7 @@ class Reproduction:
 
 def read_manifest() -> list[Reproduction]:
     requirements = {"-": True, "root": os.getuid() == 0, "release-0.1": "VATWORK_PREVIOUS_BINARY" in os.environ}
+    requirements["release-0.2"] = "VATWORK_0_2_BINARY" in os.environ
     reproductions = []
     for line in (SCRIPT_DIRECTORY / "manifest.txt").read_text().splitlines():
         match line.partition("#")[0].split():
