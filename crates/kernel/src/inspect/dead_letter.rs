@@ -29,10 +29,8 @@ impl Kernel {
                 self.store.inline_body(&mut arguments);
                 (Some(sender.to_string()), Some(format_slots(&arguments, format_identity)))
             }
-            &Event::Notification { watcher, .. } => {
-                // Letters from format versions 1 and 2 have no copy.
-                let copy = self.store.get(DeadLetterContextKey(holder, sequence)).cloned();
-                (None, copy.or_else(|| self.format_context(holder, watcher)))
+            Event::Notification { .. } => {
+                (None, self.store.get(DeadLetterContextKey(holder, sequence)).cloned())
             }
             Event::Migration(_) => (None, None),
         };
@@ -49,7 +47,7 @@ impl Kernel {
     }
 }
 
-fn format_slots<N>(value: &Value<N>, format_slot: fn(&N) -> String) -> Value<String> {
+pub(crate) fn format_slots<N>(value: &Value<N>, format_slot: fn(&N) -> String) -> Value<String> {
     Value { body: value.body.clone(), slots: value.slots.iter().map(format_slot).collect() }
 }
 

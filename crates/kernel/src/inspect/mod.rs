@@ -5,6 +5,8 @@ mod dead_letter;
 mod queue_heads;
 mod trace;
 
+pub(crate) use dead_letter::format_slots;
+
 use std::collections::BTreeMap;
 
 use vatwork_abi::{Incarnation, LocalName, NameKind};

@@ -4,6 +4,7 @@
 //! an import of the body in the component's reference table, so it is counted, swept and recounted like
 //! any other name. No guest can use the name.
 
+use bytes::Bytes;
 use vatwork_abi::{LocalName, NameKind, Record};
 
 use super::{BodyId, read_body};
@@ -14,7 +15,7 @@ use crate::{
     storage::{
         Store, decode, encode,
         rows::Garbage,
-        schema::{BodyKey, ImportNameKey},
+        schema::{BodyChunkKey, BodyKey, ImportNameKey},
     },
 };
 
@@ -41,14 +42,22 @@ pub fn measure_record(record: &Record) -> (usize, usize) {
     }
 }
 
+/// Turns a copy of a stored record into what the guest wrote.
+pub fn inline_record_body(
+    mut record: Record,
+    read_chunk: impl FnMut(BodyChunkKey) -> Option<Bytes>,
+) -> Record {
+    if let Some(body) = find_record_body(&record) {
+        record.value.slots.pop();
+        record.value.body = read_body(body, read_chunk);
+    }
+    record
+}
+
 impl Store {
-    /// Turns a copy of a stored record into what the guest wrote.
-    pub fn inline_record(&mut self, mut record: Record) -> Record {
-        if let Some(body) = find_record_body(&record) {
-            record.value.slots.pop();
-            record.value.body = read_body(body, |key| self.read_chunk(key));
-        }
-        record
+    /// See [`inline_record_body`].
+    pub fn inline_record(&mut self, record: Record) -> Record {
+        inline_record_body(record, |key| self.read_chunk(key))
     }
 }
 

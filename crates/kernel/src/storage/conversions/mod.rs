@@ -1,5 +1,6 @@
 //! How the rows of earlier versions become those of [`super::schema`]. See `docs/formats.md`.
 
+mod dead_letters;
 mod settlements;
 mod v2_history;
 
@@ -11,7 +12,7 @@ use vatwork_types::{
 use super::{
     Key,
     rows::DependentGroup,
-    schema::{HeaderKey, HistoryKey, SettlementKey},
+    schema::{DeadLetterKey, HeaderKey, HistoryKey, SettlementKey},
 };
 use crate::identity::PromiseId;
 
@@ -30,4 +31,5 @@ const CONVERSIONS: &[Conversion] = &[
         HistoryKey::TAG,
         convert_value::<v2_history::History, Vec<UpgradeRecord>>,
     ),
+    Conversion::from_rows(FormatVersion::V3, DeadLetterKey::TAG, dead_letters::copy_context),
 ];
