@@ -80,7 +80,7 @@ pub async fn capture_cluster<S: ChunkSink>(
 
 /// Returns the kernel shards. Unlike a node's copy of the cluster map, this is never out of date.
 pub async fn list_shards(cluster: Cluster<'_>) -> Result<BTreeSet<ShardId>> {
-    Ok(run_with_cut(cluster, BTreeSet::new(), Cut::read_outline).await?.0.shards)
+    Ok(run_with_cut(cluster, BTreeSet::new(), false, Cut::read_outline).await?.0.shards)
 }
 
 /// Whether a change of leader, a failed node or an operator's concurrent command caused `error`.
@@ -99,7 +99,8 @@ async fn attempt_capture<S: ChunkSink>(
     create_sink: impl Fn(Header) -> Result<S>,
 ) -> Result<S> {
     let unix_time_us = UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
-    let (outline, early_chunks) = run_with_cut(cluster, BTreeSet::new(), Cut::read_outline).await?;
+    let (outline, early_chunks) =
+        run_with_cut(cluster, BTreeSet::new(), false, Cut::read_outline).await?;
     if let Some(reason) = outline.restore.and_then(|progress| progress.describe_wait()) {
         bail!(reason);
     }
@@ -109,7 +110,7 @@ async fn attempt_capture<S: ChunkSink>(
     let mut checker = CutChecker::new(shards.clone());
     let read_groups =
         async |cut: &Cut<'_>| cut.read_groups(&outline, &mut sink, &mut checker).await;
-    run_with_cut(cluster, shards, read_groups).await?;
+    run_with_cut(cluster, shards, stale_shards.is_empty(), read_groups).await?;
     stale_shards.iter().for_each(|shard| checker.exclude_shard(*shard));
     // A leader that was deposed without knowing it has a successor whose frames name no cut.
     checker.check_channels()?;
@@ -120,10 +121,11 @@ async fn attempt_capture<S: ChunkSink>(
 async fn run_with_cut<'a, T>(
     cluster: Cluster<'a>,
     shards: BTreeSet<ShardId>,
+    must_be_serving: bool,
     read: impl AsyncFnOnce(&Cut<'a>) -> Result<T>,
 ) -> Result<T> {
     let mut cut = Cut { cluster, id: CutId(rand::random()), shards, holders: BTreeMap::new() };
-    let result = match cut.capture_groups().await {
+    let result = match cut.capture_groups(must_be_serving).await {
         Ok(()) => read(&cut).await,
         Err(error) => Err(error),
     };
@@ -157,8 +159,11 @@ impl Cut<'_> {
         }
     }
 
-    async fn capture_groups(&mut self) -> Result<()> {
+    async fn capture_groups(&mut self, must_be_serving: bool) -> Result<()> {
         try_join_all(self.iter_groups().map(|shard| self.run_step(shard, CutStep::Prepare)))
+            .await?;
+        let checked_shards = self.shards.iter().filter(|_| must_be_serving);
+        try_join_all(checked_shards.map(|&shard| self.run_step(shard, CutStep::CheckServing)))
             .await?;
         for groups in [self.shards.clone(), [ShardId::CONTROL].into()] {
             try_join_all(groups.iter().map(|&shard| self.run_step(shard, CutStep::Capture)))

@@ -41,18 +41,20 @@ impl LearnedSeeds {
     }
 
     /// Forgets only the nodes that `map` has removed, because it may come from an old store.
-    pub(crate) fn record_map(&mut self, map: &ClusterMap) {
+    /// Returns whether the seeds changed.
+    pub(crate) fn record_map(&mut self, map: &ClusterMap) -> bool {
         let added_nodes = map.nodes.iter().filter(|(node, _)| !self.founders.contains(node));
         let mut seeds = self.seeds.clone();
         seeds.0.extend(added_nodes.map(|(&node, peer)| (node, peer.peer_address.clone())));
         seeds.0.retain(|node, _| !map.removed_nodes.contains(node));
         if seeds == self.seeds {
-            return;
+            return false;
         }
         match write_seeds(&self.data_directory, seeds.clone()) {
             Ok(()) => self.seeds = seeds,
             Err(error) => tracing::warn!(%error, file = FILE_NAME, "cannot record the seeds"),
         }
+        true
     }
 }
 

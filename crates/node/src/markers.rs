@@ -15,7 +15,7 @@ use vatwork_types::cluster_map::ClusterMap;
 
 /// Lets the first founder create the cluster, once.
 const PERMIT_FILE_NAME: &str = "bootstrap-permit";
-/// Rewritten at each start, and invalid in a copy of the directory.
+/// Rewritten at each start and each change of the seeds, and invalid in a copy of the directory.
 const IDENTITY_FILE_NAME: &str = "directory-identity";
 
 /// Declares that the cluster of the first founder with `data_directory` has never run.

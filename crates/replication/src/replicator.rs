@@ -125,16 +125,17 @@ impl Replicator {
     }
 
     /// Sets the nodes that may have joined the group since the local disk was written. A recovering
-    /// replica that knows of no other voter needs their answers, and waits while `nodes` is `None`.
+    /// replica that knows of no other voter needs their answers, and waits until `is_complete`.
     /// Initially there are none.
     pub fn set_possible_members(
         &mut self,
         now: MonotonicTime,
         shard: ShardId,
-        nodes: Option<BTreeSet<NodeId>>,
+        nodes: BTreeSet<NodeId>,
+        is_complete: bool,
     ) {
         if let Some((replica, _)) = self.get_replica_mut(now, shard) {
-            replica.set_possible_members(nodes);
+            replica.set_possible_members(nodes, is_complete);
         }
     }
 

@@ -23,6 +23,8 @@ pub struct ReplicaStatus {
     pub last_term: u64,
     pub commit_index: u64,
     pub applied_index: u64,
+    /// False while the replica needs a snapshot for its rows.
+    pub has_state: bool,
     pub log_bytes: u64,
     pub waiting_for: Option<WaitReason>,
 }

@@ -229,9 +229,12 @@ impl TestCluster {
                 }
                 Output::FetchModule(module) => {
                     shard.kernel.handle_module(now, module, self.registry.get(&module).cloned());
+                    shard.is_storing_module = true;
                 }
             }
         }
+        // Commits precede slices, so no delivery runs between an upgrade's request and its start.
+        shard.is_storing_module = shard.is_storing_module && shard.seal_batch(now);
     }
 }
 

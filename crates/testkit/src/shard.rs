@@ -26,7 +26,14 @@ impl LeaderFactory {
         let mut kernel =
             Kernel::new(id, 0, config, reader, self.engine.clone(), self.created_count, now);
         kernel.set_shards((1..=self.component_shard_count).map(|number| (ShardId(number), false)));
-        Shard { id, kernel, state, uncommitted: VecDeque::new(), holds_commits: false }
+        Shard {
+            id,
+            kernel,
+            state,
+            uncommitted: VecDeque::new(),
+            holds_commits: false,
+            is_storing_module: false,
+        }
     }
 }
 
@@ -36,6 +43,8 @@ pub(crate) struct Shard {
     state: MemoryState,
     pub uncommitted: VecDeque<Batch>,
     pub holds_commits: bool,
+    /// A fetched module may have more chunks to write.
+    pub is_storing_module: bool,
 }
 
 impl Shard {

@@ -62,6 +62,9 @@ pub enum CutStep {
     /// requester must check the format version before it decodes a row.
     #[serde(rename = "CheckedPrepare")]
     Prepare,
+    /// Sent after `Prepare`. Refused by a forced shard that has not been found consistent with its
+    /// peers, which the captured rows cannot show.
+    CheckServing,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -125,6 +125,9 @@ pub struct ReplicaSummary {
     pub last_term: u64,
     pub commit_index: u64,
     pub applied_index: u64,
+    /// False while the replica needs a snapshot for its rows.
+    #[serde(default)]
+    pub has_state: bool,
     pub log_bytes: u64,
     /// Why the replica does not take part in its group yet.
     pub waiting_for: Option<String>,

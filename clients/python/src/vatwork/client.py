@@ -13,7 +13,7 @@ from vatwork._dispatcher import Submission
 from vatwork._driver import Driver
 from vatwork._window import ClientBudget, Windows
 from vatwork.config import ClientConfig
-from vatwork.errors import SessionFencedError
+from vatwork.errors import EncodeError, SessionFencedError
 from vatwork.pending import Steps
 from vatwork.session import Session
 from vatwork.v1.gateway_pb2 import Request, SessionOpened
@@ -79,6 +79,8 @@ class Client:
             shard = self._choose_shard() if key is None else FIRST_KERNEL_SHARD
         if key is not None:
             check_identifier("key", key)
+        if not 0 <= idle_timeout_s < 2**32:
+            raise EncodeError(f"idle_timeout_s={idle_timeout_s} is outside 0 to 2**32 - 1")
         steps = self._open_session(shard, key, math.ceil(idle_timeout_s), sheds_load, takes_over)
         return self._driver.run_operation(steps)
 

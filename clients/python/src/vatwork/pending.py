@@ -27,6 +27,7 @@ class Pending:
         self._submission = submission
         self._decode_response = decode_response
         self._timeout_s = timeout_s
+        self._awaited: tuple[Future[None], asyncio.Future[None]] | None = None
 
     @property
     def trace(self) -> int:
@@ -45,8 +46,15 @@ class Pending:
 
     def __await__(self) -> Generator[Any, None, Any]:
         if future := self._submission.find_future(needs_outcome=True):
-            yield from asyncio.wrap_future(future).__await__()
+            yield from self._wrap_future(future).__await__()
         return self._decode_response(self._submission.get_response())
+
+    def _wrap_future(self, future: Future[None]) -> asyncio.Future[None]:
+        """Reuses the wrapper, because `future` keeps a callback for each until it is done."""
+        loop, awaited = asyncio.get_running_loop(), self._awaited
+        if awaited is None or awaited[0] is not future or awaited[1].get_loop() is not loop:
+            awaited = self._awaited = (future, asyncio.wrap_future(future))
+        return asyncio.shield(awaited[1])
 
     def _wait_for_future(self, future: Future[None] | None, timeout_s: float | None) -> None:
         if future is None:
@@ -79,7 +87,7 @@ class PendingOperation(Pending):
 
     def __await__(self) -> Generator[Any, None, Any]:
         while future := self._run_steps():
-            yield from asyncio.wrap_future(future).__await__()
+            yield from self._wrap_future(future).__await__()
         return self._result
 
     def _run_steps(self) -> Future[None] | None:

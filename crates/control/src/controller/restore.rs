@@ -47,6 +47,8 @@ impl Controller {
             RestoreStep::Load { chunk_index, chunk } if progress.is_next_chunk(chunk_index)? => {
                 decode_chunk(&chunk)?.into_iter().try_for_each(|row| self.restore_row(row))?;
                 progress.loaded_chunk_count += 1;
+                // The shards resume, and place their spawns, before this group's `Finish`.
+                self.mark_dedicated_shards();
             }
             RestoreStep::Finish if !progress.is_finished => {
                 self.mark_dedicated_shards();

@@ -63,7 +63,9 @@ fn get_interval(body: &RequestBody) -> Option<Duration> {
                 CutStep::Prepare => Some(CUT_INTERVAL),
                 CutStep::Read { .. } | CutStep::ObsoletePrepare => Some(CHUNK_INTERVAL),
                 // Delaying these would prolong the hold of other clients' responses.
-                CutStep::Capture | CutStep::Resume | CutStep::Release => None,
+                CutStep::CheckServing | CutStep::Capture | CutStep::Resume | CutStep::Release => {
+                    None
+                }
             }
         }
         RequestBody::Backup(_, BackupRequest::Restore(..) | BackupRequest::BeginRestore { .. }) => {

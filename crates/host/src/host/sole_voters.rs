@@ -24,8 +24,8 @@ const LISTENING_TICK_COUNT: u32 = count_ticks(Duration::from_millis(600));
 pub(super) struct PossibleMembers {
     /// The map version in each peer's last packet, if it was above this node's.
     newer_map_versions: BTreeMap<NodeId, u64>,
-    /// The last value that the workers were sent.
-    nodes: Option<BTreeSet<NodeId>>,
+    /// The last nodes that the workers were sent, and whether the set was complete.
+    sent_nodes: Option<(BTreeSet<NodeId>, bool)>,
 }
 
 impl Host {
@@ -71,16 +71,18 @@ impl Host {
         let versions = &mut self.possible_members.newer_map_versions;
         versions
             .retain(|peer, version| *version > map.version && !map.removed_nodes.contains(peer));
-        let are_known = versions.is_empty()
+        let is_complete = versions.is_empty()
             && !config.is_disk_copied
             && self.tick_count >= LISTENING_TICK_COUNT;
-        let nodes = are_known.then(|| {
-            let nodes = map.nodes.keys().chain(config.seeds.keys()).copied();
-            nodes.filter(|node| !map.removed_nodes.contains(node)).collect()
-        });
-        if nodes != self.possible_members.nodes {
-            self.workers.broadcast_command(now, || Command::SetPossibleMembers(nodes.clone()));
-            self.possible_members.nodes = nodes;
+        let nodes = map.nodes.keys().chain(config.seeds.keys()).copied();
+        let nodes = BTreeSet::from_iter(nodes.filter(|node| !map.removed_nodes.contains(node)));
+        // An incomplete set is queried too, so that `vouch` cannot overlook a reachable replica.
+        let update = Some((nodes.clone(), is_complete));
+        if update != self.possible_members.sent_nodes {
+            let create_command =
+                || Command::SetPossibleMembers { nodes: nodes.clone(), is_complete };
+            self.workers.broadcast_command(now, create_command);
+            self.possible_members.sent_nodes = update;
         }
     }
 }

@@ -39,6 +39,14 @@ impl Worker {
             }
             (_, None) => return,
             (BackupRequest::Cut(id, step), Some(leader)) => {
+                if step == CutStep::CheckServing
+                    && let Machine::Kernel(kernel) = leader.get_machine()
+                    && let Some(reason) = kernel.describe_forced_recovery()
+                {
+                    let message = format!("shard={shard} is unavailable: {reason}");
+                    let error = RequestError::Conflict { message };
+                    return self.release_response(shard, reply_to, Err(error));
+                }
                 let result =
                     leader.cuts.run_step(now.monotonic, self.config.node, client, id, step);
                 // A commit confirms the leadership, so that a deposed leader's old state is never

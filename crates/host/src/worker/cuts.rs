@@ -228,7 +228,7 @@ impl Cuts {
         let cut = self.cuts.get_mut(&id).ok_or_else(|| describe_lost_cut(shard))?;
         cut.expiry_time = now + IDLE_TIMEOUT;
         match step {
-            CutStep::Prepare | CutStep::ObsoletePrepare => {}
+            CutStep::Prepare | CutStep::ObsoletePrepare | CutStep::CheckServing => {}
             CutStep::Capture => self.capture_state(now, id),
             CutStep::Resume => match cut.hold {
                 Hold::Until(_) | Hold::Resumed => {

@@ -183,11 +183,21 @@ impl Worker {
                 self.replicator
                     .open_replica(now.monotonic, shard)
                     .expect("the host has checked the replica");
-                self.replicator.set_possible_members(now.monotonic, shard, None);
+                self.replicator.set_possible_members(
+                    now.monotonic,
+                    shard,
+                    Default::default(),
+                    false,
+                );
             }
-            Command::SetPossibleMembers(nodes) => {
+            Command::SetPossibleMembers { nodes, is_complete } => {
                 for shard in self.replicator.list_shards() {
-                    self.replicator.set_possible_members(now.monotonic, shard, nodes.clone());
+                    self.replicator.set_possible_members(
+                        now.monotonic,
+                        shard,
+                        nodes.clone(),
+                        is_complete,
+                    );
                 }
             }
             Command::BootstrapGroup { shard, is_disk_current } => {

@@ -33,7 +33,10 @@ pub enum Command {
     /// A sole voter then waits for [`Self::SetPossibleMembers`].
     OpenReplica(ShardId),
     /// The nodes that a sole voter must query. `None` while they are unknown.
-    SetPossibleMembers(Option<BTreeSet<NodeId>>),
+    SetPossibleMembers {
+        nodes: BTreeSet<NodeId>,
+        is_complete: bool,
+    },
     BootstrapGroup {
         shard: ShardId,
         /// The node cannot have lost a replica of `shard`.

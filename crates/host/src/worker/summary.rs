@@ -85,6 +85,7 @@ impl Worker {
             last_term: status.last_term,
             commit_index: status.commit_index,
             applied_index: status.applied_index,
+            has_state: status.has_state,
             log_bytes: status.log_bytes,
             waiting_for: status.waiting_for.map(|reason| reason.to_string()).or(recovery_status),
             stalls: if is_leader { self.stalls.list_stalls(shard) } else { Vec::new() },

@@ -185,7 +185,10 @@ impl EventLoop {
         }
         if let Some(cluster_map) = cluster_map {
             self.markers.record_map(&cluster_map);
-            self.learned_seeds.record_map(&cluster_map);
+            // Otherwise an earlier copy that is restored in place would keep the current marker.
+            if self.learned_seeds.record_map(&cluster_map) && !self.markers.is_disk_copied {
+                self.markers.renew_identity();
+            }
             self.code_client.set_cluster_map(cluster_map.clone());
             self.gateway.set_cluster_map(cluster_map);
         }

@@ -213,6 +213,7 @@ impl Replica {
             last_term: log.last_term(),
             commit_index: log.committed,
             applied_index: if self.has_state { log.applied } else { 0 },
+            has_state: self.has_state,
             log_bytes: log.store.get_bytes_after(0),
             waiting_for: self.get_wait_reason(),
         }

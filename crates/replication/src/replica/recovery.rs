@@ -149,10 +149,10 @@ impl Replica {
         self.start_recovery_query(environment);
     }
 
-    pub fn set_possible_members(&mut self, nodes: Option<BTreeSet<NodeId>>) {
+    pub fn set_possible_members(&mut self, nodes: BTreeSet<NodeId>, is_complete: bool) {
         if self.recovery.is_recovering {
-            self.recovery.are_possible_members_unknown = nodes.is_none();
-            self.recovery.possible_members = nodes.unwrap_or_default();
+            self.recovery.are_possible_members_unknown = !is_complete;
+            self.recovery.possible_members = nodes;
             self.schedule_immediate_step();
         }
     }

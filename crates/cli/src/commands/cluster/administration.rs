@@ -230,7 +230,7 @@ fn find_newer_replica(
 ) -> Option<NodeId> {
     let replicas = statuses.iter().flat_map(|(&node, status)| {
         (status.replicas.iter())
-            .filter(|replica| replica.shard == survivor.shard && replica.applied_index > 0)
+            .filter(|replica| replica.shard == survivor.shard && replica.has_state)
             .map(move |replica| ((replica.last_term, replica.last_index), node))
     });
     let (position, node) = replicas.max()?;

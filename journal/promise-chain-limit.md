@@ -1,0 +1,8 @@
+# A long chain of promises fails a message
+
+- **Found by:** a model acting as a tester.
+- **How it showed:** A message through 66 promises, each fulfilled with the next, was rejected with an error that names `max_length=64`.
+- **Cause:** The count that ends a message in a cycle also ends it in a chain. The manual omitted the limit.
+- **Fix:** None; the limit is now stated. Telling a chain from a cycle needs the visited promises in each forwarded message.
+- **Test:** `connectors/promise_chain_limit`, which is expected to fail.
+- **Cost:** None.
