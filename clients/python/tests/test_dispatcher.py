@@ -30,6 +30,18 @@ def deliver_response(dispatcher, now, **fields):
     dispatcher.handle_frame(ServerFrame(responses=[Response(**fields)]), now)
 
 
+def test_refusal_of_a_resent_keyed_call_leaves_its_outcome_unknown():
+    for attempt_count in (1, 2):
+        dispatcher = Dispatcher()
+        submission = Submission(Request(session={"submit": {"id": {"key": "a"}}}), shard=1, lane=1)
+        dispatcher.add_submission(submission)
+        for now in range(attempt_count):
+            dispatcher.handle_stream_loss(now)
+            [(request_id, _)] = take_attempts(dispatcher, now)
+        deliver_response(dispatcher, 2, request_id=request_id, refused={"invalid": "quota"})
+        assert submission.outcome.is_outcome_unknown == (attempt_count > 1)
+
+
 def test_overload_resends_in_order_after_the_delay_and_stale_refusals_are_ignored():
     dispatcher = create_dispatcher([1] * 3)
     dispatcher.add_submission(Submission(Request(), shard=1, lane=SpecialLane.AFTER_ACKS))

@@ -21,6 +21,9 @@ pub enum Error {
     /// The latest attempt of the request was not performed.
     #[error(transparent)]
     Refused(RequestError),
+    /// A resend was refused for a reason that can change, so an earlier attempt may still run.
+    #[error("{0}; an earlier attempt of the request may still take effect")]
+    ResendRefused(RequestError),
     /// This submission was not saved and will never be delivered. An earlier one with the same
     /// idempotency key may have been, so a retry keeps its key.
     #[error("overloaded, so the message was not sent: {overload} retry_after={retry_after:?}")]
@@ -80,7 +83,8 @@ impl Error {
             Self::Rejected(rejection) => rejection.is_outcome_unknown(),
             Self::Refused(error) => error.is_outcome_unknown(),
             Self::Codec(error) => error.to_string().starts_with(RESULT_ERROR_PREFIX),
-            Self::ForeignSequence { .. }
+            Self::ResendRefused(_)
+            | Self::ForeignSequence { .. }
             | Self::Unauthenticated(_)
             | Self::Protocol(_)
             | Self::Closed => true,

@@ -17,6 +17,7 @@
 //! overload it can instead fail with [`Error::Overloaded`], and then has no effect.
 
 mod client;
+mod deferred_releases;
 mod discovery;
 mod dispatch;
 mod driver;

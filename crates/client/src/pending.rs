@@ -3,7 +3,7 @@
 use std::{
     pin::Pin,
     sync::Arc,
-    task::{Context, Poll},
+    task::{Context, Poll, ready},
 };
 
 use serde::de::DeserializeOwned;
@@ -27,12 +27,21 @@ pub struct Pending<R> {
     reply: Arc<Reply>,
     decoder: Decoder<R>,
     sequence: Option<u64>,
+    /// Of the stored result that this reads.
+    kernel_sequence: Option<u64>,
     trace: TraceId,
 }
 
 impl<R> Pending<R> {
     pub(crate) fn new(session: &Session, reply: Arc<Reply>, decoder: Decoder<R>) -> Self {
-        Self { session: session.clone(), reply, decoder, sequence: None, trace: TraceId(0) }
+        Self {
+            session: session.clone(),
+            reply,
+            decoder,
+            sequence: None,
+            kernel_sequence: None,
+            trace: TraceId(0),
+        }
     }
 
     pub(crate) fn from_error(session: &Session, error: Error, decoder: Decoder<R>) -> Self {
@@ -43,6 +52,14 @@ impl<R> Pending<R> {
 
     pub(crate) fn with_identity(self, sequence: Option<u64>, trace: TraceId) -> Self {
         Self { sequence, trace, ..self }
+    }
+
+    pub(crate) fn with_kernel_sequence(self, kernel_sequence: Option<u64>) -> Self {
+        Self { kernel_sequence, ..self }
+    }
+
+    pub(crate) fn get_kernel_sequence(&self) -> Option<u64> {
+        self.kernel_sequence
     }
 
     /// Identifies the command for [`Session::fetch_result`], and needs 63 bits. `None` if it has a
@@ -72,6 +89,7 @@ impl<R> Pending<R> {
         let promise = self.reply.wait_for_ack().await?.ok_or_else(|| RequestError::Invalid {
             message: "only call_pipelined names its result promise".into(),
         })?;
+        self.session.record_arrivals(self.kernel_sequence, [promise]);
         Ok(Reference::new(&self.session, promise))
     }
 }
@@ -80,7 +98,18 @@ impl<R> Future for Pending<R> {
     type Output = Result<R>;
 
     fn poll(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Result<R>> {
-        self.reply.poll_result(context).map(|response| (self.decoder)(&self.session, response?))
+        let (session, sequence) = (&self.session, self.kernel_sequence);
+        let response = ready!(self.reply.poll_result(context))?;
+        match &response {
+            Response::Settled(Ok(value)) => {
+                session.record_arrivals(sequence, value.slots.iter().copied())
+            }
+            Response::Settled(Err(error)) => {
+                session.record_arrivals(sequence, error.iter_slots().copied())
+            }
+            _ => {}
+        }
+        Poll::Ready((self.decoder)(session, response))
     }
 }
 

@@ -29,6 +29,7 @@ use vatwork_types::{
 
 use crate::{
     Client, Error, Pending, Reference, Result,
+    deferred_releases::DeferredReleases,
     dispatch::{LaneKey, Submission, Timing},
     error::check_limit,
     maintenance::Maintenance,
@@ -133,7 +134,9 @@ pub(crate) struct SessionState {
     pub key_deadline: AtomicU64,
     windows: Windows,
     pub names: Arc<NameTable>,
-    /// Shared by imports and exclusive for an automatic release.
+    /// Empty under [`Cleanup::Automatic`].
+    deferred_releases: Mutex<DeferredReleases>,
+    /// Shared by imports, and exclusive for an automatic or deferred release.
     pub release_lock: RwLock<()>,
     drop_signal: Option<oneshot::Sender<u64>>,
 }
@@ -171,6 +174,7 @@ impl Session {
             key_deadline: AtomicU64::new(key_deadline),
             windows,
             names: Arc::default(),
+            deferred_releases: Mutex::default(),
             release_lock: RwLock::default(),
             drop_signal: Some(drop_sender),
         });
@@ -220,13 +224,28 @@ impl Session {
 
     async fn perform_import(&self, request: ClientRequest) -> Result<Reference> {
         let _release_exclusion = self.0.release_lock.read().await;
-        match self.0.client.perform_request(request, Timing::Immediate).await? {
-            // The processes that share the session get the same name.
-            Response::Imported(name) if self.0.origin == Origin::OpenedByKey => {
-                Ok(self.restore_reference(name))
+        let name = match self.0.client.perform_request(request, Timing::Immediate).await? {
+            Response::Imported(name) => name,
+            response => return Err(Error::from_unexpected_response(response)),
+        };
+        self.record_arrivals(None, [name]);
+        // The processes that share the session get the same name.
+        Ok(match self.0.origin {
+            Origin::OpenedByKey => self.restore_reference(name),
+            _ => Reference::new(self, name),
+        })
+    }
+
+    /// The application receives `names`, from the result of `kernel_sequence` if there is one.
+    pub(crate) fn record_arrivals(
+        &self,
+        kernel_sequence: Option<u64>,
+        names: impl IntoIterator<Item = LocalName>,
+    ) {
+        if self.0.cleanup == Cleanup::Manual {
+            for name in names {
+                self.0.deferred_releases.lock().record_arrival(name, kernel_sequence);
             }
-            Response::Imported(name) => Ok(Reference::new(self, name)),
-            response => Err(Error::from_unexpected_response(response)),
         }
     }
 
@@ -252,9 +271,12 @@ impl Session {
     }
 
     fn submit_fetch<R>(&self, mut id: CommandId, decoder: Decoder<R>) -> Pending<R> {
+        let mut result_sequence = None;
         if let CommandId::Sequence(sequence) = &mut id {
             match self.0.numbering.to_kernel_sequence(*sequence, *self.0.next_sequence.lock()) {
-                Ok(kernel_sequence) => *sequence = kernel_sequence,
+                Ok(kernel_sequence) => {
+                    (*sequence, result_sequence) = (kernel_sequence, Some(kernel_sequence))
+                }
                 Err(error) => return Pending::from_error(self, error, decoder),
             }
         }
@@ -265,15 +287,34 @@ impl Session {
             &reply,
             None,
         );
-        Pending::new(self, reply, decoder)
+        Pending::new(self, reply, decoder).with_kernel_sequence(result_sequence)
     }
 
     /// Frees stored results. Only [`Cleanup::Manual`] needs it.
     pub async fn discard_results(&self, sequences: Range<u64>) -> Result<()> {
-        let ranges = vec![self.0.numbering.to_kernel_range(sequences)];
-        let (operation, reply) = (SessionOperation::DiscardResults(ranges), Reply::new(None));
+        let sequences = self.0.numbering.to_kernel_range(sequences);
+        let sequences = sequences.start..sequences.end.max(sequences.start);
+        self.submit_discard(sequences.clone()).await?;
+        let has_releases = self.0.deferred_releases.lock().has_released_names(sequences.clone());
+        let _import_exclusion = match has_releases {
+            true => Some(self.0.release_lock.write().await),
+            false => None,
+        };
+        let names = self.0.deferred_releases.lock().record_discard(sequences);
+        for names in names.chunks(MAX_SLOT_COUNT) {
+            let release = self.submit_release(names.to_vec());
+            let sequence = release.get_kernel_sequence().expect("a valid release has a number");
+            release.await?;
+            self.submit_discard(sequence..sequence + 1).await?;
+        }
+        Ok(())
+    }
+
+    fn submit_discard(&self, kernel_sequences: Range<u64>) -> Pending<()> {
+        let operation = SessionOperation::DiscardResults(vec![kernel_sequences]);
+        let reply = Reply::new(None);
         self.enqueue_operation(RequestOptions::default(), operation, &reply, None);
-        Pending::new(self, reply, pending::decode_done).await
+        Pending::new(self, reply, pending::decode_done)
     }
 
     /// Releases names that are held in raw form or under [`Cleanup::Manual`].
@@ -284,7 +325,10 @@ impl Session {
             Cleanup::Automatic => {
                 names.into_iter().for_each(|name| drop(Reference::new(self, name)))
             }
-            Cleanup::Manual => self.submit_release(names).await?,
+            Cleanup::Manual => {
+                names.iter().for_each(|name| self.0.deferred_releases.lock().record_release(*name));
+                self.submit_release(names).await?
+            }
         }
         Ok(())
     }
@@ -369,8 +413,9 @@ impl Session {
             &reply,
             permit,
         );
-        let sequence = self.0.numbering.to_application_sequence(sequence);
-        Pending::new(self, reply, decoder).with_identity(Some(sequence), trace)
+        Pending::new(self, reply, decoder)
+            .with_identity(Some(self.0.numbering.to_application_sequence(sequence)), trace)
+            .with_kernel_sequence(Some(sequence))
     }
 
     /// Only messages are limited: other commands cause no delivery.

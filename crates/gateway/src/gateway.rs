@@ -5,6 +5,7 @@ use std::sync::Arc;
 use axum::http::HeaderMap;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
+use tokio::sync::watch;
 use tonic::Status;
 use vatwork_api::{ShardRoute, Topology};
 use vatwork_types::{
@@ -31,6 +32,7 @@ pub(crate) struct GatewayState {
     pub backend: Arc<dyn Backend>,
     pub budgets: MemoryBudgets,
     pub tables: Mutex<Tables>,
+    pub is_cut_off: watch::Sender<bool>,
 }
 
 #[derive(Default)]
@@ -49,8 +51,9 @@ impl Gateway {
         // A response addressed to this node's previous process must match no connection.
         let tables =
             Tables { last_connection_id: rand::random_range(0..1 << 62), ..Tables::default() };
-        let budgets = MemoryBudgets::default();
-        Self(Arc::new(GatewayState { node, backend, budgets, tables: Mutex::new(tables) }))
+        let (budgets, is_cut_off) = Default::default();
+        let tables = Mutex::new(tables);
+        Self(Arc::new(GatewayState { node, backend, budgets, tables, is_cut_off }))
     }
 
     /// Queues each response on its connection, if that is still open.
@@ -108,7 +111,11 @@ impl Gateway {
         if tables.map.is_none() {
             return Err(Status::unavailable(format!("node={} is starting", self.0.node)));
         }
-        tables.callers.authenticate(headers)
+        // The token may be newer than the map of a node that is cut off.
+        tables.callers.authenticate(headers).map_err(|status| match self.describe_isolation() {
+            Some(message) => Status::unavailable(format!("cannot verify the token: {message}")),
+            None => status,
+        })
     }
 
     /// Returns the new connection's ID.

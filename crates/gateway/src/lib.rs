@@ -14,6 +14,7 @@ mod gateway;
 mod grpc;
 mod head_timer;
 mod http;
+mod isolation;
 mod limits;
 mod listener;
 mod local_client;

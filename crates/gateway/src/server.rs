@@ -5,7 +5,7 @@ use std::{convert::Infallible, io, sync::Arc, time::Duration};
 use axum::{
     Router,
     body::Body,
-    http::{Request, Version, request::Parts},
+    http::{Request, StatusCode, Version, request::Parts},
     response::{IntoResponse, Response},
 };
 use futures::FutureExt;
@@ -89,7 +89,7 @@ impl Gateway {
                 self.0.budgets.responses.evict_expired_leases(TRANSFER_TIMEOUT);
             }
         };
-        match futures::future::join(accept_task, expiry_task).await {}
+        match futures::future::join3(accept_task, expiry_task, self.watch_isolation()).await {}
     }
 }
 
@@ -221,6 +221,11 @@ impl Server {
             Ok(result) => result,
             Err(error) => return error.into_response(),
         };
+        if head.uri.path() == "/healthz"
+            && let Some(message) = self.gateway.describe_isolation()
+        {
+            return (StatusCode::SERVICE_UNAVAILABLE, message + "\n").into_response();
+        }
         let _guard = match is_monitoring {
             true => Some(caller.status_lock.lock().await),
             false => None,

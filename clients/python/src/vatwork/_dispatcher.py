@@ -91,6 +91,18 @@ class Submission:
         sheds_load = self.permit is not None and self.permit.window.sheds_load
         return is_keyed and sheds_load and self.attempt_count == 1
 
+    def can_outlast_refusal(self, refusal: Refusal) -> bool:
+        """Whether an earlier attempt can be admitted although a later one got `refusal`.
+
+        The shard does not keep a key's refusal, and permission also depends on the relaying node.
+        """
+        operation = self.request.session
+        is_command = operation.HasField("submit") or operation.HasField("fetch")
+        return self.attempt_count > 1 and (
+            (refusal.HasField("invalid") and operation.submit.id.HasField("key"))
+            or (refusal.HasField("permission_denied") and is_command)
+        )
+
     def set_error(self, error: errors.VatworkError) -> None:
         self.outcome = error
         self.wake_waiters()
@@ -309,7 +321,8 @@ def create_fetch(request: Request) -> Request:
 def publish_response(submission: Submission, response: Response) -> None:
     if response.HasField("refused"):
         error = convert_refusal(response.refused)
-        error.is_outcome_unknown = response.refused.outcome_unknown
+        may_still_run = submission.can_outlast_refusal(response.refused)
+        error.is_outcome_unknown = response.refused.outcome_unknown or may_still_run
         submission.set_error(error)
         return
     submission.is_acknowledged = True

@@ -1,6 +1,6 @@
 """The thread that runs a client's dispatcher over a stream to any reachable node."""
 
-import contextlib
+import math
 import os
 import random
 import threading
@@ -13,12 +13,14 @@ from typing import cast
 from vatwork._dispatcher import Dispatcher, Submission
 from vatwork._stream import Stream
 from vatwork.config import ClientConfig
-from vatwork.errors import ClientClosedError, UnreachableError, VatworkError
+from vatwork.errors import ClientClosedError, UnauthenticatedError, UnreachableError, VatworkError
 from vatwork.pending import PendingOperation, Result, Steps
 from vatwork.v1.gateway_pb2 import Response, ServerFrame, Topology
 
 RECONNECT_DELAY_S = 0.1
 MAINTENANCE_INTERVAL_S = 0.25
+# How long every reachable node may refuse the token. A new token takes a moment to reach them.
+REFUSAL_TIMEOUT_S = 2.0
 
 Event = Submission | tuple[Stream, ServerFrame | VatworkError] | None
 
@@ -121,7 +123,7 @@ class Driver:
             match event[1]:
                 case ServerFrame() as frame:
                     self._dispatcher.handle_frame(frame, time.monotonic())
-                case UnreachableError():
+                case UnreachableError() | UnauthenticatedError():
                     self._replace_stream()
                 case error:
                     raise error
@@ -129,14 +131,21 @@ class Driver:
     def _replace_stream(self) -> None:
         self._stream.close()
         self._dispatcher.handle_stream_loss(time.monotonic())
+        refusal_deadline = math.inf
         while not self._is_closing.wait(RECONNECT_DELAY_S):
-            with contextlib.suppress(UnreachableError):
+            try:
                 self._stream = self._open_stream()
                 return
+            except UnreachableError:
+                refusal_deadline = math.inf
+            except UnauthenticatedError:
+                if time.monotonic() >= refusal_deadline:
+                    raise
+                refusal_deadline = min(refusal_deadline, time.monotonic() + REFUSAL_TIMEOUT_S)
 
     def _open_stream(self) -> Stream:
         """Tries each known address once, the most recently used one last."""
-        failures = []
+        failures, refusals = [], []
         for address in list(self._addresses):
             if self._is_closing.is_set():
                 break
@@ -146,6 +155,9 @@ class Driver:
             except UnreachableError as error:
                 failures.append(str(error))
                 continue
+            except UnauthenticatedError as error:
+                refusals.append(error)
+                continue
             self._addresses.extendleft(set(stream.topology.nodes.values()) - set(self._addresses))
             return stream
-        raise UnreachableError("; ".join(failures))
+        raise refusals[0] if refusals else UnreachableError("; ".join(failures))

@@ -122,3 +122,17 @@ async fn dropping_every_handle_cancels_no_call() {
     };
     timeout(Duration::from_secs(60), wait_for_total).await.unwrap();
 }
+
+#[tokio::test]
+async fn manual_session_can_release_a_name_before_it_discards_its_result() {
+    let cluster = TestCluster::start(1);
+    cluster.run("deploy catalog test_catalog.wasm");
+    let session = cluster.connect().await.open_session(create_options(Cleanup::Manual)).await;
+    let session = session.unwrap();
+    let catalog = session.import_name("catalog").await.unwrap();
+    let product: Reference = catalog.call("create_product", &json!({"stock": 1})).await.unwrap();
+    session.release(vec![product.get_name()]).await.unwrap();
+    session.discard_results(0..session.get_sequence_end()).await.unwrap();
+    let result = product.identify().await;
+    assert!(matches!(result, Err(Error::Refused(RequestError::Invalid { .. }))), "{result:?}");
+}

@@ -6,7 +6,10 @@ use tokio::time::Instant;
 use vatwork_api::{ClientFrame, ClientRequest, ServerFrame, TARGET_FRAME_BYTES};
 use vatwork_types::NodeId;
 
-use super::{Action, coalescing::Coalescer, compute_backoff, compute_transfer_allowance};
+use super::{
+    Action, coalescing::Coalescer, compute_backoff, compute_transfer_allowance,
+    slow_link::SlowLinkAllowance,
+};
 
 /// How long requests wait for a first connection to a node before they use another node.
 const FIRST_CONNECT_WAIT: Duration = Duration::from_millis(250);
@@ -54,6 +57,8 @@ struct Connection {
     state: State,
     /// Failures since the last frame from this node.
     failure_count: u32,
+    /// When a ping timed out, unless the node has been connected since.
+    timed_out_at: Option<Instant>,
 }
 
 #[derive(Default)]
@@ -63,6 +68,7 @@ pub(super) struct Connections {
     /// When the first frame that is waiting for more requests is due.
     pub next_flush_at: Option<Instant>,
     pub actions: Vec<Action>,
+    pub slow_link: SlowLinkAllowance,
 }
 
 impl Connections {
@@ -71,6 +77,7 @@ impl Connections {
         let connection = self.connections.entry(node).or_insert_with(|| Connection {
             state: State::Disconnected { retry_at: now },
             failure_count: 0,
+            timed_out_at: None,
         });
         if matches!(connection.state, State::Disconnected { retry_at } if retry_at <= now) {
             connection.state = State::Connecting { started_at: now };
@@ -96,6 +103,9 @@ impl Connections {
     pub fn handle_connected(&mut self, now: Instant, node: NodeId) {
         let Some(connection) = self.connections.get_mut(&node) else { return };
         let State::Connecting { started_at } = connection.state else { return };
+        if let Some(timed_out_at) = connection.timed_out_at.take() {
+            self.slow_link.handle_reconnection(now, timed_out_at);
+        }
         connection.state = State::Connected(OpenConnection {
             received_at: now,
             ping_deadline: None,
@@ -109,9 +119,12 @@ impl Connections {
     }
 
     pub fn handle_frame(&mut self, now: Instant, node: NodeId, frame: &ServerFrame) {
-        if let Some(Connection { state: State::Connected(open), failure_count }) =
+        if let Some(Connection { state: State::Connected(open), failure_count, .. }) =
             self.connections.get_mut(&node)
         {
+            if open.ping_deadline.is_some_and(|deadline| now >= deadline) {
+                self.slow_link.renew(now);
+            }
             (open.received_at, open.ping_deadline, *failure_count) = (now, None, 0);
             frame.responses.iter().for_each(|(id, _)| open.coalescer.handle_response(now, *id));
         }
@@ -135,7 +148,12 @@ impl Connections {
             open.ping_deadline = Some(now.max(open.transfer_deadline) + open.ping_timeout);
             self.actions.push(Action::Send(node, ClientFrame::default()));
         }
-        open.ping_deadline.is_none_or(|deadline| now < deadline)
+        let allowance = self.slow_link.get_duration(now);
+        let is_alive = open.ping_deadline.is_none_or(|deadline| now < deadline + allowance);
+        if !is_alive {
+            self.connections.get_mut(&node).expect("it is open").timed_out_at = Some(now);
+        }
+        is_alive
     }
 
     /// Adds a request of about `size` bytes to the next frame for `node`, which is connected.

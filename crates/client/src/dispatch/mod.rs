@@ -8,6 +8,7 @@ mod queue;
 mod routes;
 #[cfg(test)]
 mod simulation;
+mod slow_link;
 #[cfg(test)]
 mod tests;
 
@@ -256,7 +257,7 @@ impl Dispatcher {
         let mut silent_nodes = Vec::new();
         for (key, queue) in &mut self.queues {
             if let Some(node) = queue.node {
-                if queue.check_timeouts(now) {
+                if queue.check_timeouts(now, self.connections.slow_link.get_duration(now)) {
                     self.routes.avoid_node(key.0, node);
                 }
                 if !self.connections.check_liveness(now, node) && !silent_nodes.contains(&node) {

@@ -127,6 +127,18 @@ impl Entry {
         if is_ready { Readiness::Ready { sequence, size: self.size } } else { Readiness::Blocked }
     }
 
+    /// Whether an earlier attempt can be admitted although a later one got `error`. The shard does
+    /// not keep a key's refusal, and permission also depends on the relaying node.
+    fn can_outlast_refusal(&self, error: &RequestError) -> bool {
+        use SessionOperation::{Fetch, Submit};
+        self.send_count > 1
+            && matches!(
+                (self.get_operation(), error),
+                (Some(Submit { id: CommandId::Key(_), .. }), RequestError::Invalid { .. })
+                    | (Some(Submit { .. } | Fetch(_)), RequestError::PermissionDenied { .. })
+            )
+    }
+
     /// Whether `Overloaded` is the final answer. After a second attempt, the first could still
     /// arrive, and a numbered command would leave a gap.
     fn can_be_withdrawn(&self) -> bool {
@@ -385,6 +397,8 @@ impl RequestQueue {
             entry.get_operation(),
             Some(SessionOperation::Close | SessionOperation::ForceClose { .. })
         );
+        let is_refusal_uncertain =
+            matches!(&response, Response::Refused(error) if entry.can_outlast_refusal(error));
         // The caller may submit its next message as soon as it has this result.
         drop(entry.permit);
         if entry.timing == Timing::AfterAcks {
@@ -398,6 +412,7 @@ impl RequestQueue {
             {
                 Ok(Response::Done)
             }
+            Response::Refused(error) if is_refusal_uncertain => Err(Error::ResendRefused(error)),
             Response::Refused(error) => Err(error.into()),
             response => Ok(response),
         });
@@ -436,13 +451,14 @@ impl RequestQueue {
     }
 
     /// Queues the fetches that are due. Returns whether the requests in flight have timed out.
-    pub fn check_timeouts(&mut self, now: Instant) -> bool {
+    pub fn check_timeouts(&mut self, now: Instant, slow_link_allowance: Duration) -> bool {
         if self.refetch_schedule.first().is_some_and(|(refetch_at, _)| *refetch_at < now) {
             let later_schedule = self.refetch_schedule.split_off(&(now, 0));
             let due_schedule = mem::replace(&mut self.refetch_schedule, later_schedule);
             self.queue_fetches(due_schedule);
         }
         let deadline = self.progress_at
+            + slow_link_allowance
             + compute_backoff(MIN_ACK_TIMEOUT, self.failure_count / 3, MAX_ACK_TIMEOUT);
         if self.lanes.count_all_in_flight() == 0
             || now < deadline
@@ -469,29 +485,54 @@ fn mark_queued(entries: &mut FxHashMap<u64, Box<Entry>>, serial_number: u64) {
 mod tests {
     use std::{sync::Arc, task::Poll};
 
+    use vatwork_types::TraceId;
+
     use super::*;
-    use crate::{dispatch::simulation::poll_reply, reply::Reply};
+    use crate::{Result, dispatch::simulation::poll_reply, reply::Reply};
+
+    /// Refuses the last of `send_count` attempts of `operation`.
+    fn refuse_operation(
+        operation: SessionOperation,
+        send_count: u32,
+        error: RequestError,
+    ) -> Result<Response> {
+        let (now, session) = (Instant::now(), "s1.1.1".parse().unwrap());
+        let (mut queue, statistics) = (RequestQueue::new(now), &mut ClientStatistics::default());
+        let request = ClientRequest::from_operation(session, operation);
+        statistics.unacknowledged_bytes = request.estimate_size();
+        let reply = Arc::<Reply>::default();
+        queue.push_request(now, 1, Submission::new(request, Timing::Immediate, &reply));
+        for _ in 0..send_count {
+            queue.reset_route();
+            queue.pop_request(now, statistics).unwrap();
+        }
+        let response = Response::Refused(error);
+        queue.handle_response(now, AttemptId::new(1, send_count), response, statistics);
+        let Poll::Ready(result) = poll_reply(&reply) else { panic!("the refusal was ignored") };
+        result
+    }
 
     #[test]
     fn only_a_resent_close_succeeds_on_an_unknown_session() {
         for send_count in [1, 2] {
-            let (now, session) = (Instant::now(), "s1.1.1".parse().unwrap());
-            let (mut queue, statistics) =
-                (RequestQueue::new(now), &mut ClientStatistics::default());
-            let request = ClientRequest::from_operation(session, SessionOperation::Close);
-            statistics.unacknowledged_bytes = request.estimate_size();
-            let reply = Arc::<Reply>::default();
-            queue.push_request(now, 1, Submission::new(request, Timing::Immediate, &reply));
-            for _ in 0..send_count {
-                queue.reset_route();
-                queue.pop_request(now, statistics).unwrap();
-            }
-            let response = Response::Refused(RequestError::UnknownSession { session });
-            queue.handle_response(now, AttemptId::new(1, send_count), response, statistics);
-            assert_eq!(
-                poll_reply(&reply).map(|result| result.is_ok()),
-                Poll::Ready(send_count > 1)
-            );
+            let error = RequestError::UnknownSession { session: "s1.1.1".parse().unwrap() };
+            let result = refuse_operation(SessionOperation::Close, send_count, error);
+            assert_eq!(result.is_ok(), send_count > 1);
+        }
+    }
+
+    #[test]
+    fn refusal_of_a_resent_keyed_command_leaves_its_outcome_unknown() {
+        for (id, send_count, expected) in [
+            (CommandId::Key("key".into()), 1, false),
+            (CommandId::Key("key".into()), 2, true),
+            (CommandId::Sequence(1), 2, false),
+        ] {
+            let command = Command::Watch { promise: "promise:1.1".parse().unwrap() };
+            let operation = SessionOperation::Submit { id, trace: TraceId(1), command };
+            let error = RequestError::Invalid { message: "the quota is exceeded".into() };
+            let error = refuse_operation(operation, send_count, error).unwrap_err();
+            assert_eq!(error.is_outcome_unknown(), expected, "{error}");
         }
     }
 }

@@ -78,6 +78,7 @@ impl From<Error> for ApiError {
         let is_outcome_unknown = error.is_outcome_unknown();
         let api_error = match error {
             Error::Refused(error) => error.into(),
+            Error::ResendRefused(_) => Self::new(StatusCode::CONFLICT, "resend_refused", error),
             Error::Overloaded { retry_after, overload } => Self {
                 retry_after_ms: Some(retry_after.as_millis() as u64),
                 overload_cause: Some(overload.cause),

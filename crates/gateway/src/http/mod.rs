@@ -12,7 +12,7 @@ use axum::{
     Router,
     extract::DefaultBodyLimit,
     http::{StatusCode, header::CONTENT_TYPE},
-    middleware::map_request,
+    middleware::{from_fn_with_state, map_request},
     routing::{delete, get, post},
 };
 pub(crate) use body::{discard_body, read_body};
@@ -21,7 +21,7 @@ pub(crate) use key_deadlines::KeyDeadlines;
 pub(crate) use targets::Targets;
 use vatwork_api::json::MAX_JSON_BYTES;
 
-use crate::Gateway;
+use crate::{Gateway, isolation::refuse_while_cut_off};
 
 const OPENAPI_DOCUMENT: &str = include_str!("../../../../docs/openapi.yaml");
 
@@ -45,6 +45,7 @@ pub(crate) fn build_router(gateway: Gateway) -> Router {
         .route("/v1/sessions", post(sessions::open_session))
         .route(&format!("{reference_path}/call/{{method}}"), post(sessions::invoke_method::<false>))
         .route(&format!("{reference_path}/send/{{method}}"), post(sessions::invoke_method::<true>))
+        .route_layer(from_fn_with_state(gateway.clone(), refuse_while_cut_off))
         .method_not_allowed_fallback(async |method: axum::http::Method| {
             let message = format!("this path does not allow HTTP method={method}; see the Allow header (calls use POST)");
             ApiError::new(StatusCode::METHOD_NOT_ALLOWED, "invalid_request", message)
