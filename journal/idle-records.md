@@ -12,6 +12,8 @@ running module reads.
 **Fix.** `layouts/readers.rs` traverses the layouts of the writer, the running module and the new module together. Each stored member must reach counterparts in the last
 two, an absent field must keep its default, and only the upgrade that raises a version may discard a field. The refusal names `vatwork migrate`.
 
+A rollback could also read a variant that reuses a name through the old alias. Two variants that would read as one are now refused, as two fields were.
+
 Composing the two pairwise comparisons was considered and not built: each visits a pair of types once, so it cannot tell which three types meet at one path.
 Matching members by their current name alone would refuse the rollback of a rename, so a counterpart may also be found by an alias.
 

@@ -215,6 +215,18 @@ impl Layouts {
         &self.types[index.0 as usize]
     }
 
+    /// Each collection handle that declares the type of its values, and that type. The declaration
+    /// is a `Map` from the handle to the type, which is part of no value. A handle needs one if the
+    /// layout of its entry schema omits the type of a promise or a resolver.
+    pub fn iter_handle_values(&self) -> impl Iterator<Item = (TypeIndex, TypeIndex)> {
+        self.types.iter().filter_map(|candidate| match *candidate {
+            Type::Map { key, value } if matches!(self.get_type(key), Type::Collection(_)) => {
+                Some((key, value))
+            }
+            _ => None,
+        })
+    }
+
     pub fn get_type_mut(&mut self, index: TypeIndex) -> &mut Type {
         &mut self.types[index.0 as usize]
     }

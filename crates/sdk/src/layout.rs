@@ -4,8 +4,8 @@ use std::any::TypeId;
 
 use serde_bytes::ByteBuf;
 use vatwork_abi::layout::{
-    EnumType, Field, FieldDefault, Layouts, MemberKind, NamedType, StructType, Tagging, Type,
-    TypeIndex, UnknownFieldHandling, Variant, apply_rename_rule,
+    CollectionType, EnumType, Field, FieldDefault, Layouts, MemberKind, NamedType, StructType,
+    Tagging, Type, TypeIndex, UnknownFieldHandling, Variant, apply_rename_rule,
 };
 
 pub type DescribeLayout = fn(&mut LayoutCollector) -> TypeIndex;
@@ -114,6 +114,10 @@ impl MemberName<'_> {
 pub struct LayoutCollector {
     layouts: Layouts,
     named_types: Vec<(TypeId, TypeIndex)>,
+    /// Each collection's handle, with the name of its entry schema and its value type.
+    handles: Vec<(TypeIndex, String, DescribeLayout)>,
+    /// The entry schemas whose layouts omit the type of a promise or a resolver.
+    incomplete_entries: Vec<String>,
 }
 
 impl LayoutCollector {
@@ -197,50 +201,110 @@ impl LayoutCollector {
         Variant { name, aliases, payload }
     }
 
-    /// Describes types that share the name of an entry schema. They have equal `type_name`s, which
-    /// omit the types of promises' values. The result omits those in which they differ.
-    pub(crate) fn describe_shared_entry(&mut self, types: &[DescribeLayout]) -> TypeIndex {
-        let first = types[0](self);
-        for describe in &types[1..] {
-            let other = describe(self);
-            let is_equal = self.unify_types(first, other, &mut Vec::new());
-            assert!(is_equal, "collections store two different types under one name");
-        }
-        first
+    pub(crate) fn add_handle(
+        &mut self,
+        handle: CollectionType,
+        describe_value: Option<DescribeLayout>,
+    ) -> TypeIndex {
+        let entry = handle.entry_schema.clone().zip(describe_value);
+        let index = self.add_type(Type::Collection(handle));
+        self.handles.extend(entry.map(|(name, describe)| (index, name, describe)));
+        index
     }
 
-    /// Returns whether the types are equal after that, apart from their names.
-    fn unify_types(
+    /// Describes the types that share the entry schema `name`. They have equal `type_name`s, which
+    /// omit the types of promises' values. The result omits those in which they differ.
+    pub(crate) fn describe_shared_entry(
         &mut self,
-        kept: TypeIndex,
+        name: &str,
+        types: &[DescribeLayout],
+    ) -> TypeIndex {
+        let (first, mut differing) = (types[0](self), Vec::new());
+        for describe in &types[1..] {
+            let other = describe(self);
+            let is_equal = self.compare_types(first, other, &mut Vec::new(), &mut differing);
+            assert!(is_equal, "collections store two different types under one name");
+        }
+        if differing.is_empty() {
+            return first;
+        }
+        self.incomplete_entries.push(name.into());
+        self.copy_without_values(first, &differing, &mut Vec::new())
+    }
+
+    /// Returns whether the types are equal, apart from their names and from the values of the
+    /// promises and resolvers that it adds to `differing`.
+    fn compare_types(
+        &self,
+        first: TypeIndex,
         other: TypeIndex,
         assumed_equal: &mut Vec<(TypeIndex, TypeIndex)>,
+        differing: &mut Vec<TypeIndex>,
     ) -> bool {
-        if kept == other || assumed_equal.contains(&(kept, other)) {
+        if first == other || assumed_equal.contains(&(first, other)) {
             return true;
         }
-        assumed_equal.push((kept, other));
-        let [(kept_shell, kept_parts), (other_shell, other_parts)] = [kept, other].map(|index| {
-            let mut shell = self.layouts.get_type(index).clone();
-            if let Type::Named(named) = &mut shell {
-                named.name.clear();
-            }
-            let parts = shell.list_parts_mut().into_iter();
-            let parts: Vec<_> = parts.map(|part| std::mem::replace(part, TypeIndex(0))).collect();
-            (shell, parts)
-        });
-        let mut pairs = kept_parts.into_iter().zip(other_parts);
-        let is_equal = kept_shell == other_shell
-            && pairs.all(|(kept, other)| self.unify_types(kept, other, assumed_equal));
-        match self.layouts.get_type_mut(kept) {
-            Type::Promise(value) | Type::Resolver(value) if !is_equal => *value = None,
-            _ => return is_equal,
+        assumed_equal.push((first, other));
+        let [(first_shell, first_parts), (other_shell, other_parts)] =
+            [first, other].map(|index| {
+                let mut shell = self.layouts.get_type(index).clone();
+                if let Type::Named(named) = &mut shell {
+                    named.name.clear();
+                }
+                let parts = shell.list_parts_mut().into_iter();
+                let parts: Vec<_> =
+                    parts.map(|part| std::mem::replace(part, TypeIndex(0))).collect();
+                (shell, parts)
+            });
+        let mut pairs = first_parts.into_iter().zip(other_parts);
+        let are_parts_equal = first_shell == other_shell
+            && pairs
+                .all(|(first, other)| self.compare_types(first, other, assumed_equal, differing));
+        let has_value = matches!(first_shell, Type::Promise(_) | Type::Resolver(_));
+        differing.extend((has_value && !are_parts_equal).then_some(first));
+        has_value || are_parts_equal
+    }
+
+    /// Copies the type `index`, without the values of the promises and resolvers in `omitted`.
+    fn copy_without_values(
+        &mut self,
+        index: TypeIndex,
+        omitted: &[TypeIndex],
+        copies: &mut Vec<(TypeIndex, TypeIndex)>,
+    ) -> TypeIndex {
+        if let Some((_, copy)) = copies.iter().find(|(source, _)| *source == index) {
+            return *copy;
         }
-        true
+        let mut copied = self.layouts.get_type(index).clone();
+        match &mut copied {
+            Type::Collection(_) => return index,
+            Type::Promise(value) | Type::Resolver(value) if omitted.contains(&index) => {
+                *value = None
+            }
+            _ => {}
+        }
+        let copy = self.add_scalar(Type::UNIT);
+        copies.push((index, copy));
+        for part in copied.list_parts_mut() {
+            *part = self.copy_without_values(*part, omitted, copies);
+        }
+        *self.layouts.get_type_mut(copy) = copied;
+        copy
+    }
+
+    /// See [`Layouts::iter_handle_values`]. Describing a value can add handles.
+    fn declare_handle_values(&mut self) {
+        while let Some((key, name, describe)) = self.handles.pop() {
+            if self.incomplete_entries.contains(&name) {
+                let value = describe(self);
+                self.add_type(Type::Map { key, value });
+            }
+        }
     }
 
     /// Panics if a value could be written and then not be read.
-    pub fn into_layouts(self) -> Layouts {
+    pub fn into_layouts(mut self) -> Layouts {
+        self.declare_handle_values();
         for candidate in &self.layouts.types {
             if let Type::Named(NamedType { name, body, .. }) = candidate
                 && let Type::Enum(EnumType { tagging: Tagging::Internal { .. }, .. }) =

@@ -52,6 +52,8 @@ pub struct ModuleDescription {
     pub layouts: Rc<ModuleLayouts>,
     /// Indexes of [`Layouts::records`].
     record_indexes: BTreeMap<SchemaOwner, usize>,
+    /// The result of [`Layouts::iter_handle_values`].
+    handle_values: BTreeMap<TypeIndex, TypeIndex>,
     /// Indexed by `counts_paths`.
     movable_types: [OnceCell<BTreeSet<TypeIndex>>; 2],
 }
@@ -105,7 +107,15 @@ impl ModuleDescription {
                 Rc::new(ModuleLayouts { layouts, is_declared: false })
             }
         };
-        Ok(Self { hash, manifest, layouts, record_indexes, movable_types: Default::default() })
+        let handle_values = layouts.layouts.iter_handle_values().collect();
+        Ok(Self {
+            hash,
+            manifest,
+            layouts,
+            record_indexes,
+            handle_values,
+            movable_types: Default::default(),
+        })
     }
 
     pub fn has_declared_layouts(&self) -> bool {
@@ -125,6 +135,18 @@ impl ModuleDescription {
         self.movable_types[usize::from(counts_paths)]
             .get_or_init(|| collect_movable_types(self, counts_paths))
             .contains(&index)
+    }
+
+    /// The type of the values of the collection `handle`, if its entry schema omits a part of it.
+    pub fn find_handle_value(&self, handle: TypeIndex) -> Option<TypeIndex> {
+        self.handle_values.get(&handle).copied()
+    }
+
+    /// Whether it has a promise or a resolver whose type it declares nowhere.
+    pub fn hides_promise_types(&self) -> bool {
+        let mut types = self.get_layouts().types.iter();
+        self.handle_values.is_empty()
+            && types.any(|part| matches!(part, Type::Promise(None) | Type::Resolver(None)))
     }
 
     pub fn iter_owners(&self) -> impl Iterator<Item = &SchemaOwner> {

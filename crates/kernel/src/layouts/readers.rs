@@ -29,6 +29,8 @@ struct Discards {
     by_new: bool,
     /// The new module may drop fields of the running one.
     by_upgrade: bool,
+    /// The value is a promise's, so nothing is stored that could be discarded.
+    is_awaited: bool,
 }
 
 impl Discards {
@@ -70,7 +72,13 @@ pub fn list_changed_readings(
     };
     let mut discards = Discards::default();
     discards.add_versions(readers.map(|reader| reader.version));
-    let pending = vec![(readers.map(|reader| reader.body), discards, String::new())];
+    let mut pending = vec![(readers.map(|reader| reader.body), discards, String::new())];
+    if let [Some(written), Some(running), Some(new)] =
+        modules.map(|module| Some(module.find_record(owner)?.1.input?.outcomes))
+    {
+        let awaited = Discards { is_awaited: true, ..Discards::default() };
+        pending.push(([written, running, new], awaited, "outcomes".into()));
+    }
     let (visited, causes) = Default::default();
     let mut comparison = ReaderComparison { modules, budget, pending, visited, causes };
     while let Some((types, discards, path)) = comparison.pending.pop() {
@@ -124,6 +132,14 @@ impl<'a> ReaderComparison<'a> {
                     }
                 }
                 Ok(())
+            }
+            [
+                Type::Promise(Some(written)),
+                Type::Promise(Some(running)),
+                Type::Promise(Some(new)),
+            ] => {
+                let awaited = Discards { is_awaited: true, ..Discards::default() };
+                self.queue_visit([*written, *running, *new], awaited, format!("{path}[value]"))
             }
             bodies => {
                 let [written, running, new] = bodies.map(|body| match body {
@@ -196,6 +212,7 @@ impl<'a> ReaderComparison<'a> {
                     self.queue_visit(types.map(|field| field.value), discards, path)?;
                     continue;
                 }
+                _ if discards.is_awaited => continue,
                 [Some(_), None] if discards.by_new && !discards.by_upgrade => {
                     "which the running module reads and the new one would discard without a new \
                      schema version: declare the field"
@@ -223,8 +240,9 @@ impl<'a> ReaderComparison<'a> {
             {
                 self.causes.push(format!(
                     "they lack {:?}, whose default may differ between the running module and the \
-                     new one: {MIGRATE_HINT}",
-                    join_path(path, ".", &field.name)
+                     new one: {}",
+                    join_path(path, ".", &field.name),
+                    if discards.is_awaited { "keep the default" } else { MIGRATE_HINT }
                 ));
             }
         }

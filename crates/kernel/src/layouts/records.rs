@@ -14,6 +14,7 @@ use super::{
     carried_fields::{CarriedFields, get_field},
     comparison::{Cause, Difference, Effect, MemberId, UnknownFieldPolicy, Usage, compare_types},
     description::{ModuleDescription, ReaderKind},
+    hidden_promises::find_hidden_promise_change,
     paths::can_hold_reference_encoding,
     readers::list_changed_readings,
     stamps::{RecordCounts, SchemaStamps, Stamp, Stamps, Writer},
@@ -100,7 +101,12 @@ fn compare_inputs(
             true => (Effect::Breaks(Cause::Structure), "is added, but the context names no object"),
             false => (Effect::Compatible, "is removed"),
         };
-        differences.push(Difference { effect, path: "self".into(), text: text.into() });
+        differences.push(Difference {
+            effect,
+            path: "self".into(),
+            text: text.into(),
+            entry_schema: None,
+        });
     }
     Ok(differences)
 }
@@ -185,7 +191,6 @@ pub fn create_first_stamps(
         counts: &counts,
         root: None,
         allows_broken_callers: false,
-        has_saved_messages: false,
         budget,
     };
     check.check_live_records().map(|(stamps, ..)| stamps)
@@ -204,8 +209,6 @@ pub struct RecordCheck<'a> {
     /// The root object's record, which is the only one that can be found without a scan.
     pub root: Option<&'a Record>,
     pub allows_broken_callers: bool,
-    /// Whether the component may have queued messages, or dead letters.
-    pub has_saved_messages: bool,
     pub budget: &'a Budget,
 }
 
@@ -297,10 +300,15 @@ impl RecordCheck<'_> {
         }
         for hash in &stamp.modules {
             let writer = &self.modules[hash];
-            let Some(differences) = compare_records(owner, writer, self.new, self.budget)? else {
+            let Some(mut differences) = compare_records(owner, writer, self.new, self.budget)?
+            else {
                 causes.push("its collections may hold the keys of a later schema version".into());
                 continue;
             };
+            differences.retain(|difference| {
+                difference.entry_schema.as_ref().is_none_or(|name| self.has_live_entries(name))
+                    || !difference.effect.is_breaking()
+            });
             let are_outcomes_known =
                 writer.has_declared_layouts() && self.new.has_declared_layouts();
             if matches!(owner, SchemaOwner::Handler(_))
@@ -335,7 +343,10 @@ impl RecordCheck<'_> {
                     Effect::AddedKeyVariant => updated.modules.push(self.new.hash),
                     _ => {}
                 }
+                // Entries do too.
+                updated.modules.extend(difference.entry_schema.as_ref().map(|_| self.new.hash));
             }
+            causes.extend(find_hidden_promise_change(owner, writer, self.new, self.budget)?);
             let modules = [writer, self.running, self.new];
             causes.extend(list_changed_readings(owner, modules, self.budget)?);
             causes.extend(self.find_replaced_field(owner, writer, &differences)?);
@@ -374,6 +385,12 @@ impl RecordCheck<'_> {
         updated.modules.sort_unstable();
         updated.modules.dedup();
         Ok(updated)
+    }
+
+    fn has_live_entries(&self, name: &str) -> bool {
+        self.counts.keys().any(|(SchemaIndex(index), _)| {
+            matches!(&self.schemas[*index], SchemaOwner::Entry(entry) if entry == name)
+        })
     }
 
     /// If the root is the only record with `stamp`, and it matters, the members of the types of

@@ -69,20 +69,13 @@ pub fn check_upgrade(check: &RecordCheck) -> Result<(Verdict, Stamps)> {
     let is_interface_changed = !interface_changes.is_empty();
     for InterfaceChange { text, effect } in interface_changes {
         match effect {
-            Effect::ReinterpretsArguments if check.has_saved_messages => {
-                verdict
-                    .problems
-                    .push(text + ", and the component has queued events or dead letters");
-            }
+            // An old caller's message can be in another shard, or wait for a promise.
+            Effect::ReinterpretsArguments => verdict.problems.push(
+                text + ", which would change the meaning of messages that are already sent: give \
+                        the parameter or the method a new name",
+            ),
             _ if effect.is_breaking() && !check.allows_broken_callers => {
                 verdict.problems.push(text + " (--allow-removed-methods permits this)");
-            }
-            Effect::ReinterpretsArguments => {
-                let condition = "refused if the component has a queued event or a dead letter";
-                verdict
-                    .warnings
-                    .push(format!("depends on live records: {condition}, because {text}"));
-                verdict.changes.push(text);
             }
             _ => verdict.changes.push(text),
         }

@@ -29,7 +29,7 @@ use crate::{
     names::{MAX_INCARNATION, get_root_name},
     storage::{
         Store, encode,
-        rows::{LiveCounts, Referent, Usage},
+        rows::Referent,
         schema::{EntryKey, HistoryKey, LayoutsKey, ManifestKey, StampsKey},
     },
     transaction::{Version, check_limit},
@@ -143,11 +143,7 @@ impl Kernel {
             candidate.version.stamps = Some(Rc::new(create_first_stamps(&new, schemas, budget)?));
             return Ok(());
         };
-        let Usage { live: LiveCounts { records: counts, .. }, dead_letter_count, .. } =
-            self.store.get_usage(component);
-        // The upgrade's request is queued too.
-        let has_saved_messages =
-            dead_letter_count > 0 || self.scheduler.get_queue_length(component) > 1;
+        let counts = self.store.get_usage(component).live.records;
         let stored_stamps = self.store.get(StampsKey(component)).cloned();
         let hashes: Vec<_> = match &stored_stamps {
             Some(stamps) => stamps
@@ -183,7 +179,6 @@ impl Kernel {
             stamps: &stamps,
             counts: &counts,
             root,
-            has_saved_messages,
             allows_broken_callers: options.allow_removed_methods,
             budget,
         };

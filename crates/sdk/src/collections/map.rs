@@ -187,7 +187,7 @@ impl<K: Key, V: Data, const IS_TRANSIENT: bool> Layout for Map<K, V, IS_TRANSIEN
             collector,
             IS_TRANSIENT,
             Some(K::describe_key),
-            Some(SchemaCollector::get_entry_name::<V>()),
+            Some((SchemaCollector::get_entry_name::<V>(), V::describe_layout)),
         )
     }
 }

@@ -14,7 +14,7 @@ pub use queue::Queue;
 pub use set::Set;
 use vatwork_abi::{
     Durability,
-    layout::{CollectionType, Type, TypeIndex},
+    layout::{CollectionType, TypeIndex},
 };
 
 use crate::layout::{DescribeLayout, LayoutCollector};
@@ -34,8 +34,9 @@ fn describe_handle(
     collector: &mut LayoutCollector,
     is_transient: bool,
     describe_key: Option<DescribeLayout>,
-    entry_schema: Option<String>,
+    entry: Option<(String, DescribeLayout)>,
 ) -> TypeIndex {
+    let (entry_schema, describe_value) = entry.unzip();
     let (durability, key) = (get_durability(is_transient), describe_key.map(|key| key(collector)));
-    collector.add_type(Type::Collection(CollectionType { durability, key, entry_schema }))
+    collector.add_handle(CollectionType { durability, key, entry_schema }, describe_value)
 }

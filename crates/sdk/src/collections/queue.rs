@@ -76,6 +76,11 @@ impl<V: Data, const IS_TRANSIENT: bool> Data for Queue<V, IS_TRANSIENT> {
 
 impl<V: Data, const IS_TRANSIENT: bool> Layout for Queue<V, IS_TRANSIENT> {
     fn describe_layout(collector: &mut LayoutCollector) -> TypeIndex {
-        describe_handle(collector, IS_TRANSIENT, None, Some(SchemaCollector::get_entry_name::<V>()))
+        describe_handle(
+            collector,
+            IS_TRANSIENT,
+            None,
+            Some((SchemaCollector::get_entry_name::<V>(), V::describe_layout)),
+        )
     }
 }

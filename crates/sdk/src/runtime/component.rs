@@ -142,8 +142,8 @@ impl Component {
             let value = (handler.context.describe_layout)(&mut collector);
             records.push(RecordLayout { value, input: Some(input) });
         }
-        for types in schemas.iter_entry_layouts() {
-            let value = collector.describe_shared_entry(&types);
+        for (name, types) in schemas.iter_entry_layouts() {
+            let value = collector.describe_shared_entry(name, &types);
             records.push(RecordLayout { value, input: None });
         }
         Layouts { records, methods, ..collector.into_layouts() }

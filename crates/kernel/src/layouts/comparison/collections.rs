@@ -2,16 +2,16 @@
 
 use vatwork_abi::{
     Durability, SchemaOwner,
-    layout::{CollectionType, StructType},
+    layout::{CollectionType, StructType, Type, TypeIndex},
 };
 
-use super::{Cause, Comparison, Context, Result, Segment, Usage};
+use super::{Cause, Comparison, Context, Result, Segment, UnknownFieldPolicy, Usage};
 
 impl<'a> Comparison<'a> {
     pub(super) fn compare_collections(
         &mut self,
-        old: &'a CollectionType,
-        new: &'a CollectionType,
+        (old_index, old): (TypeIndex, &'a CollectionType),
+        (new_index, new): (TypeIndex, &'a CollectionType),
     ) -> Result {
         if old.key.is_some() != new.key.is_some()
             || old.entry_schema.is_some() != new.entry_schema.is_some()
@@ -39,6 +39,8 @@ impl<'a> Comparison<'a> {
                 let text =
                     format!("changes the name of its value type from {old_name:?} to {new_name:?}");
                 self.add_break(Segment::None, cause, text)?;
+            } else {
+                self.compare_entry_promises(old_index, new_index, old_name)?;
             }
         }
         let Some((old, new)) = old.key.zip(new.key) else { return Ok(()) };
@@ -46,8 +48,34 @@ impl<'a> Comparison<'a> {
             Segment::Text("[key]"),
             old,
             new,
-            Context { usage: Usage::Key, is_distinct: true },
+            Context { usage: Usage::Key, is_distinct: true, ..self.get_context() },
         )
+    }
+
+    /// Collections can share an entry schema although their promises have different types. The
+    /// schema's layout then omits those types, so they are compared for each handle.
+    fn compare_entry_promises(&mut self, old: TypeIndex, new: TypeIndex, name: &'a str) -> Result {
+        let handles = [(self.old, old), (self.new, new)];
+        if handles.iter().all(|(module, handle)| module.find_handle_value(*handle).is_none()) {
+            return Ok(());
+        }
+        let owner = SchemaOwner::Entry(name.into());
+        let [Some(old), Some(mut new)] = handles.map(|(module, handle)| {
+            module.find_handle_value(handle).or_else(|| Some(module.find_record(&owner)?.1.value))
+        }) else {
+            return Ok(());
+        };
+        while let (Type::Named(written), Type::Named(reader)) =
+            (self.old.get_type(old), self.new.get_type(new))
+            && let Some(previous) = reader.previous
+            && written.version < reader.compatible_since
+        {
+            self.budget.add_steps(1)?;
+            new = previous;
+        }
+        let usage = Usage::Record(UnknownFieldPolicy::Discard);
+        let context = Context { is_entry: true, ..Context::new(usage) };
+        self.queue_visit(Segment::Entry(name), old, new, context)
     }
 
     pub(super) fn compare_key_structs(

@@ -57,6 +57,8 @@ pub struct Difference {
     pub path: String,
     /// The predicate of a sentence about `path`.
     pub text: String,
+    /// Present if `path` leads through a collection's handle into an entry of this schema.
+    pub entry_schema: Option<String>,
 }
 
 impl Difference {

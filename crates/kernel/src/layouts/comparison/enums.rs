@@ -1,5 +1,7 @@
 //! Compares the variants of two enums.
 
+use std::collections::BTreeSet;
+
 use vatwork_abi::layout::{EnumType, TypeIndex};
 
 use super::{Cause, Comparison, Effect, Result, Segment, Usage};
@@ -27,7 +29,12 @@ impl<'a> Comparison<'a> {
                 (&variant.name, if uses_aliases { &variant.aliases[..] } else { &[] })
             })
         });
-        for (old_index, new_index) in self.match_members(old_names, new_names, is_old_reader)? {
+        let pairs = self.match_members(old_names, new_names, is_old_reader)?;
+        let kept_names = pairs.iter().filter_map(|(old, new)| old.zip(*new));
+        let kept_names =
+            kept_names.filter(|pair| old.variants[pair.0].name == new.variants[pair.1].name);
+        let mut read_indexes = BTreeSet::from_iter(kept_names.map(|(_, new_index)| new_index));
+        for (old_index, new_index) in pairs {
             let old = old_index.map(|index| &old.variants[index]);
             let new = new_index.map(|index| &new.variants[index]);
             let segment = Segment::Variant(&old.or(new).expect("a variant has a type").name);
@@ -58,7 +65,19 @@ impl<'a> Comparison<'a> {
             };
             if old.name != new.name && !is_key {
                 let text = format!("is renamed to {:?}", new.name);
+                let is_merged =
+                    !is_old_reader && !read_indexes.insert(new_index.expect("it is read"));
                 match context.is_distinct {
+                    false if is_merged => {
+                        let text = format!("is read as {:?}, like another variant", new.name);
+                        let member = (enum_index, old_index.expect("it is written"));
+                        match context.usage {
+                            Usage::Record(_) => {
+                                self.add_break(segment, Cause::Member(member), text)?
+                            }
+                            _ => self.add_reinterpretation(segment, text)?,
+                        }
+                    }
                     true => self.add_break(
                         segment,
                         Cause::Structure,

@@ -6,6 +6,7 @@
 mod collections;
 mod difference;
 mod enums;
+mod inputs;
 mod shapes;
 mod structs;
 mod versions;
@@ -49,6 +50,14 @@ struct Context {
     usage: Usage,
     /// The value is a `BTreeSet`'s element or a `BTreeMap`'s key, so it must stay distinct.
     is_distinct: bool,
+    /// The value is a collection's entry, of which only the promises and resolvers are compared.
+    is_entry: bool,
+}
+
+impl Context {
+    fn new(usage: Usage) -> Self {
+        Self { usage, is_distinct: false, is_entry: false }
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -57,6 +66,8 @@ enum Segment<'a> {
     Field(&'a str),
     Variant(&'a str),
     Index(usize),
+    /// From a collection's handle to its values, which have this entry schema.
+    Entry(&'a str),
     Text(&'static str),
 }
 
@@ -108,7 +119,7 @@ impl<'a> Comparison<'a> {
     }
 
     fn run(mut self, old: TypeIndex, new: TypeIndex, usage: Usage) -> Result<Vec<Difference>> {
-        self.queue_visit(Segment::None, old, new, Context { usage, is_distinct: false })?;
+        self.queue_visit(Segment::None, old, new, Context::new(usage))?;
         while let Some(&Visit { old, new, context, .. }) = self.visits.get(self.visit_index) {
             self.visit_pair(old, new, context)?;
             self.visit_index += 1;
@@ -138,12 +149,15 @@ impl<'a> Comparison<'a> {
 
     /// Records a difference of the part `segment` of the current pair.
     fn add_difference(&mut self, segment: Segment<'a>, effect: Effect, text: String) -> Result {
+        if self.get_context().is_entry {
+            return Ok(());
+        }
         let (mut segments, mut index) = (vec![segment], self.visit_index);
         while index > 0 {
             segments.push(self.visits[index].segment);
             index = self.visits[index].parent;
         }
-        let mut path = String::new();
+        let (mut path, mut entry_schema) = (String::new(), None);
         for segment in segments.into_iter().rev() {
             let part = match segment {
                 Segment::None => String::new(),
@@ -152,12 +166,16 @@ impl<'a> Comparison<'a> {
                 Segment::Variant(name) => format!("::{name}"),
                 Segment::Index(index) => format!("[{index}]"),
                 Segment::Text(text) => text.into(),
+                Segment::Entry(name) => {
+                    entry_schema = Some(name.to_owned());
+                    "[]".into()
+                }
             };
             self.budget.add_text(&part)?;
             path += &part;
         }
         self.budget.add_text(&text)?;
-        self.differences.push(Difference { effect, path, text });
+        self.differences.push(Difference { effect, path, text, entry_schema });
         Ok(())
     }
 

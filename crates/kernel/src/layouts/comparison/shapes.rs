@@ -61,23 +61,24 @@ impl<'a> Comparison<'a> {
                 self.compare_key_structs(old, new)
             }
             (Type::Struct(old_struct), Type::Struct(new_struct)) => {
+                self.compare_input_aliases(old_type, new_type)?;
                 self.compare_structs((old, old_struct), (new, new_struct))
             }
-            (Type::Enum(old_enum), Type::Enum(new)) => self.compare_enums((old, old_enum), new),
+            (Type::Enum(old_enum), Type::Enum(new)) => {
+                self.compare_input_aliases(old_type, new_type)?;
+                self.compare_enums((old, old_enum), new)
+            }
             (Type::Promise(old), Type::Promise(new))
             | (Type::Resolver(old), Type::Resolver(new)) => {
                 let is_resolver = matches!(old_type, Type::Resolver(_));
                 let is_written = is_resolver != (context.usage == Usage::Result);
                 let usage = if is_written { Usage::Result } else { Usage::Outcome };
                 let Some((old, new)) = old.zip(*new) else { return Ok(()) };
-                self.queue_visit(
-                    Segment::Text("[value]"),
-                    old,
-                    new,
-                    Context { usage, is_distinct: false },
-                )
+                self.queue_visit(Segment::Text("[value]"), old, new, Context::new(usage))
             }
-            (Type::Collection(old), Type::Collection(new)) => self.compare_collections(old, new),
+            (Type::Collection(old_handle), Type::Collection(new_handle)) => {
+                self.compare_collections((old, old_handle), (new, new_handle))
+            }
             _ => self.add_type_change(false),
         }
     }
@@ -93,7 +94,7 @@ impl<'a> Comparison<'a> {
     }
 
     /// Whether a value of the old type `index` can be `null`, which an `Optional` reads as `None`.
-    fn is_nullable(&self, index: TypeIndex) -> Result<bool> {
+    pub(super) fn is_nullable(&self, index: TypeIndex) -> Result<bool> {
         Ok(match self.old.get_type(self.unwrap_named_type(self.old, index)?.1) {
             Type::Scalar(name) => name == Type::UNIT || name == Type::ANY_VALUE,
             body => matches!(body, Type::Optional(_) | Type::Named(_)),

@@ -93,6 +93,7 @@ impl<'a> Comparison<'a> {
             let text = "changes whether it is omitted if it is empty".into();
             self.add_difference(segment, Effect::Compatible, text)?;
         }
+        self.compare_input_defaults(old, new)?;
         self.queue_visit(segment, old.value, new.value, context)
     }
 
@@ -103,7 +104,7 @@ impl<'a> Comparison<'a> {
         (new_index, new): (TypeIndex, &StructType),
     ) -> Result {
         use UnknownFieldPolicy::*;
-        let Context { usage, is_distinct } = self.get_context();
+        let Context { usage, is_distinct, .. } = self.get_context();
         let is_carried = new.unknown_fields == UnknownFieldHandling::Carry;
         // An inferred layout repeats a type at each path, so a move between two could not be detected.
         let counts_paths = !self.new.has_declared_layouts();

@@ -39,9 +39,9 @@ impl<'a> Comparison<'a> {
             if !new_versions.contains(&old_version)
                 && (is_stored || !old_versions.contains(&new_version))
             {
-                if context.usage == Usage::Arguments && self.is_decodable(old_body, new_body)? {
-                    let text = format!("{change}, so an old argument would be read as a new one");
-                    return self.add_difference(Segment::None, Effect::ReinterpretsArguments, text);
+                if context.usage == Usage::Arguments && !self.are_disjoint(old_body, new_body, 0)? {
+                    let text = format!("{change}, and an old argument could be read as a new one");
+                    return self.add_reinterpretation(Segment::None, text);
                 }
                 let text = format!(
                     "{change}, which does not read it{}",

@@ -4,7 +4,7 @@ mod idle_records;
 
 use std::rc::Rc;
 
-use vatwork_abi::{Manifest, Record, SchemaOwner, codec::encode_value};
+use vatwork_abi::{Manifest, Record, SchemaOwner, codec::encode_value, layout::Type};
 use vatwork_sdk::prelude::*;
 
 use super::{Verdict, check_upgrade};
@@ -29,23 +29,14 @@ struct Component {
     counts: RecordCounts,
     root: Option<Record>,
     allows_broken_callers: bool,
-    has_saved_messages: bool,
 }
 
 impl Component {
     fn new(manifest: Manifest) -> Self {
         let (schemas, module) = (extend_schemas(&[], &manifest), describe_module(manifest));
         let stamps = create_first_stamps(&module, &schemas, &Budget::default()).unwrap();
-        let (counts, root, allows_broken_callers, has_saved_messages) = Default::default();
-        Self {
-            history: vec![module],
-            schemas,
-            stamps,
-            counts,
-            root,
-            allows_broken_callers,
-            has_saved_messages,
-        }
+        let (counts, root, allows_broken_callers) = Default::default();
+        Self { history: vec![module], schemas, stamps, counts, root, allows_broken_callers }
     }
 
     /// With one record of the kind `Root`.
@@ -85,7 +76,6 @@ impl Component {
             counts: &self.counts,
             root: self.root.as_ref(),
             allows_broken_callers: self.allows_broken_callers,
-            has_saved_messages: self.has_saved_messages,
             budget: &Budget::default(),
         })
         .unwrap();
@@ -492,6 +482,8 @@ macro_rules! define_module {
     };
 }
 
+mod messages;
+
 #[test]
 fn handler_must_take_the_outcomes_that_its_watchers_await() {
     define_module!(describe_old { #[handler] fn finish(_order: Plain, _result: Outcome<Plain>) {} });
@@ -582,17 +574,6 @@ fn parameter_and_result_can_gain_an_optional_field() {
         &warnings,
         r#"a rollback needs --allow-removed-methods, because method "submit""#,
     );
-}
-
-#[test]
-fn parameter_cannot_change_its_meaning_while_messages_are_saved() {
-    define_module!(describe_cents { #[idempotent] pub fn submit(&self, _order: FromPlain) -> (Plain, Old) { unreachable!() } });
-    let mut component = Component::new(describe_interface());
-    component.assert_refused(describe_cents(), "an old argument would be read as a new one");
-    (component.allows_broken_callers, component.has_saved_messages) = (true, true);
-    component.assert_refused(describe_cents(), "has queued events or dead letters");
-    component.has_saved_messages = false;
-    component.upgrade(describe_cents());
 }
 
 #[test]

@@ -142,3 +142,14 @@ fn earlier_version_rise_does_not_permit_a_later_drop() {
     }
     component.upgrade(declare_state::<Dropping>());
 }
+
+#[test]
+fn rollback_cannot_read_a_variant_through_the_alias_of_another() {
+    #[data]
+    enum Renamed {
+        #[serde(alias = "Open")]
+        Halted,
+    }
+    Component::with_record(declare_state::<New>())
+        .assert_refused(declare_state::<Renamed>(), "like another variant");
+}

@@ -1,0 +1,126 @@
+//! The rules for arguments and outcomes, which another component encodes. It may use any alias, omit
+//! any field that has a default, and have sent the value before the upgrade.
+
+use vatwork_abi::{
+    layout::{Field, FieldDefault, Type, TypeIndex},
+    limits::MAX_NESTING_DEPTH,
+};
+
+use super::{Cause, Comparison, Effect, Result, Segment, Usage};
+use crate::layouts::{defaults::is_default_changed, members::MemberIndex};
+
+/// No value decodes as two types of different classes.
+#[derive(PartialEq, Eq)]
+enum EncodingClass {
+    Number,
+    Text,
+    Array,
+    Map,
+}
+
+fn classify_encoding(body: &Type) -> Option<EncodingClass> {
+    Some(match body {
+        Type::Scalar(name) if name.starts_with(['u', 'i', 'f']) => EncodingClass::Number,
+        Type::Scalar(name) if name == "String" || name == "char" => EncodingClass::Text,
+        Type::Sequence(_) | Type::Set(_) | Type::Array { .. } | Type::Tuple(_) => {
+            EncodingClass::Array
+        }
+        Type::Struct(_) | Type::Map { .. } => EncodingClass::Map,
+        _ => return None,
+    })
+}
+
+impl<'a> Comparison<'a> {
+    fn is_input(&self) -> bool {
+        matches!(self.get_context().usage, Usage::Arguments | Usage::Outcome)
+    }
+
+    /// The new module would decode an input of the old one, with another meaning.
+    pub(super) fn add_reinterpretation(&mut self, segment: Segment<'a>, text: String) -> Result {
+        match self.get_context().usage {
+            Usage::Arguments => self.add_difference(segment, Effect::ReinterpretsArguments, text),
+            _ => self.add_break(segment, Cause::Structure, text),
+        }
+    }
+
+    /// `old` and `new` are two structs or two enums.
+    pub(super) fn compare_input_aliases(&mut self, old: &'a Type, new: &'a Type) -> Result {
+        if !self.is_input() || !self.new.has_declared_layouts() {
+            return Ok(());
+        }
+        let readers = MemberIndex::from_type(new, self.budget)?;
+        for (name, aliases) in old.list_member_names() {
+            let Some(reader) = readers.find_reader(name) else { continue };
+            let segment = match old {
+                Type::Enum(_) => Segment::Variant(name),
+                _ => Segment::Field(name),
+            };
+            for alias in aliases {
+                self.budget.add_text(alias)?;
+                let text = format!("loses its alias {alias:?}");
+                match readers.find_reader(alias) {
+                    Some(index) if index == reader => {}
+                    Some(_) => self.add_reinterpretation(segment, text + " to another member")?,
+                    None => self.add_break(segment, Cause::Structure, text)?,
+                }
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn compare_input_defaults(&mut self, old: &'a Field, new: &'a Field) -> Result {
+        if self.is_input() && is_default_changed((self.old, old), (self.new, new), self.budget)? {
+            self.add_reinterpretation(Segment::Field(&old.name), "changes its default".into())?;
+        }
+        Ok(())
+    }
+
+    /// Whether the layouts prove that no argument of the type `old` decodes as `new`.
+    pub(super) fn are_disjoint(
+        &self,
+        old: TypeIndex,
+        new: TypeIndex,
+        depth: usize,
+    ) -> Result<bool> {
+        self.budget.add_steps(1)?;
+        let [old_type, new_type] = [self.old.get_type(old), self.new.get_type(new)];
+        let are_parts_disjoint = |old, new| self.are_disjoint(old, new, depth + 1);
+        match (old_type, new_type) {
+            _ if depth == MAX_NESTING_DEPTH => Ok(false),
+            (Type::Named(named), _) => are_parts_disjoint(named.body, new),
+            (_, Type::Named(named)) => are_parts_disjoint(old, named.body),
+            (Type::Tuple(old), Type::Tuple(new)) if old.len() != new.len() => Ok(true),
+            (Type::Struct(old), Type::Struct(new)) => {
+                let readers = MemberIndex::from_type(new_type, self.budget)?;
+                let is_required = |field: &Field| field.default == FieldDefault::Required;
+                let mut is_sent = vec![false; new.fields.len()];
+                for field in &old.fields {
+                    self.budget.add_steps(1 + field.aliases.len())?;
+                    let names = [&field.name].into_iter().chain(&field.aliases);
+                    let indexes =
+                        Vec::from_iter(names.filter_map(|name| readers.find_reader(name)));
+                    indexes.iter().for_each(|index| is_sent[*index] = true);
+                    let is_refused = match indexes[..] {
+                        _ if !is_required(field) => false,
+                        // An unknown field is ignored if it is `null`, or the module has no layouts.
+                        [] => self.new.has_declared_layouts() && !self.is_nullable(field.value)?,
+                        [index] => are_parts_disjoint(field.value, new.fields[index].value)?,
+                        _ => false,
+                    };
+                    if is_refused {
+                        return Ok(true);
+                    }
+                }
+                Ok(new
+                    .fields
+                    .iter()
+                    .zip(is_sent)
+                    .any(|(field, is_sent)| is_required(field) && !is_sent))
+            }
+            _ => {
+                let classes = classify_encoding(old_type).zip(classify_encoding(new_type));
+                Ok(classes.is_some_and(|(old, new)| old != new))
+            }
+        }
+    }
+}

@@ -1,0 +1,151 @@
+//! Values that another component encodes: arguments, outcomes and the values of stored promises.
+
+use super::*;
+
+#[data]
+struct Fill {
+    #[serde(alias = "paid")]
+    amount: Option<u64>,
+}
+
+#[data]
+struct UnaliasedFill {
+    amount: Option<u64>,
+}
+
+#[data]
+struct DefaultedHold {
+    balance: u64,
+    #[serde(default)]
+    hold: u64,
+}
+
+/// The manifest of a module with a method that takes a `$parameter`.
+macro_rules! declare_method {
+    ($parameter:ty) => {{
+        define_module!(describe { pub fn submit(&self, _order: $parameter) {} });
+        describe()
+    }};
+}
+
+macro_rules! declare_handler {
+    ($value:ty) => {{
+        define_module!(describe { #[handler] fn finish(_result: Outcome<$value>) {} });
+        describe()
+    }};
+}
+
+fn create_watching_component(manifest: Manifest) -> Component {
+    let mut component = Component::new(manifest);
+    component.add_record(&SchemaOwner::Handler("Root.finish".into()));
+    component
+}
+
+#[test]
+fn alias_of_an_input_cannot_be_dropped() {
+    #[data]
+    enum Side {
+        #[serde(alias = "Paid")]
+        Open,
+    }
+    let expected = "loses its alias";
+    create_watching_component(declare_handler!(Fill))
+        .assert_refused(declare_handler!(UnaliasedFill), expected);
+    create_watching_component(declare_handler!(Side))
+        .assert_refused(declare_handler!(Old), expected);
+    Component::with_record(declare_state::<Promise<Fill>>())
+        .assert_refused(declare_state::<Promise<UnaliasedFill>>(), expected);
+    Component::new(declare_handler!(Fill)).upgrade(declare_handler!(UnaliasedFill));
+
+    let mut component = Component::new(declare_method!(Fill));
+    component.assert_refused(declare_method!(UnaliasedFill), expected);
+    component.allows_broken_callers = true;
+    component.upgrade(declare_method!(UnaliasedFill));
+}
+
+#[test]
+fn default_of_an_awaited_value_cannot_change() {
+    create_watching_component(declare_handler!(DefaultedHold))
+        .assert_refused(declare_handler!(WithHold), "changes its default");
+    let mut component = create_watching_component(declare_handler!(Plain));
+    component.upgrade(declare_handler!(DefaultedHold));
+    component.assert_refused(declare_handler!(WithHold), "keep the default");
+}
+
+#[test]
+fn parameter_cannot_change_its_meaning_even_if_callers_may_break() {
+    #[data]
+    struct ReusingFill {
+        amount: Option<u64>,
+        paid: Option<u64>,
+    }
+    for (old, new) in [
+        (declare_method!(Plain), declare_method!(FromPlain)),
+        (declare_method!(WithHold), declare_method!(FromHold)),
+        (declare_method!(Fill), declare_method!(ReusingFill)),
+        (declare_method!(DefaultedHold), declare_method!(WithHold)),
+    ] {
+        let mut component = Component::new(old);
+        component.allows_broken_callers = true;
+        component.assert_refused(new, "give the parameter or the method a new name");
+    }
+}
+
+#[test]
+fn parameter_can_get_a_step_that_decodes_no_old_argument() {
+    #[data(version = 2, previous = Plain)]
+    struct Cents {
+        cents: u64,
+    }
+    impl From<Plain> for Cents {
+        fn from(old: Plain) -> Self {
+            Self { cents: old.balance * 100 }
+        }
+    }
+    define_module!(describe_renamed { pub fn submit(&self, _cents: FromPlain) {} });
+    for manifest in [declare_method!(Cents), describe_renamed()] {
+        let mut component = Component::new(declare_method!(Plain));
+        component.allows_broken_callers = true;
+        component.upgrade(manifest);
+    }
+}
+
+type Payouts<First, Second> = (Map<u8, Promise<First>>, Queue<Promise<Second>>);
+
+fn create_component_with_promises(manifest: Manifest) -> Component {
+    let mut component = Component::with_record(manifest);
+    component.add_record(&SchemaOwner::Entry("Promise".into()));
+    component
+}
+
+#[test]
+fn promises_of_collections_that_share_an_entry_schema_are_checked_for_each() {
+    for first in [declare_state::<Payouts<Plain, bool>>(), declare_state::<Payouts<Plain, Plain>>()]
+    {
+        create_component_with_promises(first.clone())
+            .assert_refused(declare_state::<Payouts<FromPlain, bool>>(), "[0][][value]");
+        Component::with_record(first).upgrade(declare_state::<Payouts<FromPlain, bool>>());
+    }
+    let mut component = create_component_with_promises(declare_state::<Payouts<Plain, bool>>());
+    component.assert_refused(declare_state::<Payouts<bool, Plain>>(), "changes type");
+    component.assert_refused(declare_state::<Payouts<bool, bool>>(), "changes type");
+    component.upgrade(declare_state::<Payouts<WithHold, bool>>());
+}
+
+#[test]
+fn module_that_omits_the_types_of_its_promises_is_rebuilt_before_a_type_changes() {
+    #[data(name = "Plain", version = 2)]
+    struct Cents {
+        balance: u64,
+    }
+    let mut released = declare_state::<Payouts<Plain, bool>>();
+    let types = &mut released.layouts.as_mut().unwrap().types;
+    for candidate in types.iter_mut().filter(|candidate| matches!(candidate, Type::Map { .. })) {
+        *candidate = Type::Scalar(Type::UNIT.into());
+    }
+    let mut component = create_component_with_promises(released);
+    let changed = declare_state::<Payouts<Cents, bool>>();
+    component.assert_refused(changed.clone(), "rebuilt with the current SDK");
+    component.upgrade(declare_state::<Payouts<Plain, bool>>());
+    component.assert_refused(changed, "changes from version 1 to 2");
+}
