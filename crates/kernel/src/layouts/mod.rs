@@ -9,18 +9,18 @@
 //! | [`stamps`] | Which modules' layouts each stored record has. |
 //! | [`records`] | Whether a module reads every live record. |
 //! | `readers` | Whether it reads them as the running module does. |
-//! | `carried_fields` | Which records can receive the fields that a module carries in its values. |
+//! | `kept_fields` | The layout of a record that a module rewrites with fields that it does not declare. |
 //! | `hidden_promises` | The check of stored promises whose types a module does not declare. |
 //! | [`undeclared`] | The checks of a new module that declares no layouts. |
 //! | [`values`] | The parts of a decoded record. |
 //! | [`unknown_fields`] | Keeps the fields that the running module neither knows nor carries. |
 
-mod carried_fields;
 pub mod comparison;
 mod defaults;
 pub mod description;
 mod hidden_promises;
 mod inference;
+mod kept_fields;
 mod members;
 mod paths;
 mod readers;

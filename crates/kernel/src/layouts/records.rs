@@ -11,10 +11,10 @@ use vatwork_abi::{
 
 use super::{
     Budget, TooComplex,
-    carried_fields::{CarriedFields, get_field},
     comparison::{Cause, Difference, Effect, MemberId, UnknownFieldPolicy, Usage, compare_types},
     description::{ModuleDescription, ReaderKind},
     hidden_promises::find_hidden_promise_change,
+    kept_fields::{KeptFields, get_field},
     paths::can_hold_reference_encoding,
     readers::list_changed_readings,
     stamps::{RecordCounts, SchemaStamps, Stamp, Stamps, Writer},
@@ -117,7 +117,7 @@ pub fn describe_record_difference(difference: &Difference) -> String {
 
 fn iter_lost_fields(differences: &[Difference]) -> impl Iterator<Item = (MemberId, &Difference)> {
     differences.iter().filter_map(|difference| match difference.effect {
-        Effect::PreservedField(field)
+        Effect::PreservedField(field, _)
         | Effect::CarriedField(field, _)
         | Effect::DiscardedField(field) => Some((field, difference)),
         _ => None,
@@ -193,7 +193,7 @@ pub fn create_first_stamps(
         allows_broken_callers: false,
         budget,
     };
-    check.check_live_records().map(|(stamps, ..)| stamps)
+    check.check_live_records().map(|(layouts, ..)| layouts.stamps)
 }
 
 /// The inputs of one upgrade's check.
@@ -212,18 +212,35 @@ pub struct RecordCheck<'a> {
     pub budget: &'a Budget,
 }
 
+/// What describes a component's records under the new module.
+pub struct RecordLayouts {
+    pub stamps: Stamps,
+    /// The [extended layouts](super::kept_fields) that the check added to `stamps`.
+    pub extended: Modules,
+}
+
 #[derive(Default)]
 struct RecordVerdict {
     problems: Vec<String>,
     warnings: Vec<String>,
-    /// The schemas of which the kernel must preserve fields.
-    merged_owners: BTreeSet<SchemaOwner>,
-    carried_fields: CarriedFields,
+    /// The schemas of which the kernel must keep fields.
+    merged_owners: BTreeMap<SchemaOwner, MergedFields>,
+    /// The kernel does not see these move, so any record that can hold their struct may have them.
+    carried_fields: KeptFields,
+    extended: Modules,
+}
+
+/// What the records of one schema may keep when the new module rewrites them.
+#[derive(Default)]
+struct MergedFields {
+    fields: KeptFields,
+    /// The modules of which a record may keep any field, because no extended layout describes it.
+    modules: Vec<ModuleHash>,
 }
 
 impl RecordCheck<'_> {
-    /// Returns the stamps for the new module, the reasons to refuse it, and warnings.
-    pub fn check_live_records(&self) -> Result<(Stamps, Vec<String>, Vec<String>)> {
+    /// Also returns the reasons to refuse the new module, and warnings.
+    pub fn check_live_records(&self) -> Result<(RecordLayouts, Vec<String>, Vec<String>)> {
         let mut schemas = vec![SchemaStamps::default(); self.schemas.len()];
         let mut verdict = RecordVerdict::default();
         let described_entries = self.running.collect_described_entries();
@@ -243,7 +260,12 @@ impl RecordCheck<'_> {
         }
         verdict.warnings.sort_unstable();
         verdict.warnings.dedup();
-        Ok((Stamps::new(self.new.hash, schemas), verdict.problems, verdict.warnings))
+        let stamps = Stamps::new(self.new.hash, schemas);
+        Ok((
+            RecordLayouts { stamps, extended: verdict.extended },
+            verdict.problems,
+            verdict.warnings,
+        ))
     }
 
     /// A carried field is re-encoded without its type, and so is the whole record of a preserved one.
@@ -257,7 +279,7 @@ impl RecordCheck<'_> {
         for difference in differences {
             let untyped = match difference.effect {
                 Effect::CarriedField(id, _) => Some(get_field(writer, id).value),
-                Effect::PreservedField(_) => {
+                Effect::PreservedField(..) => {
                     writer.find_record(owner).map(|(_, layout)| layout.value)
                 }
                 _ => None,
@@ -333,7 +355,7 @@ impl RecordCheck<'_> {
                     Effect::DiscardedField(_) => {
                         verdict.warnings.push(format!("irreversible for {owner}: {cause}"))
                     }
-                    Effect::PreservedField(_) => verdict.warnings.push(format!(
+                    Effect::PreservedField(..) => verdict.warnings.push(format!(
                         "kept in place: field {:?} of {owner} stays with its object or key, like a \
                          column of a row, and a delivery that may move its value to another traps. \
                          To make it follow the value, give its struct an UnknownFields member",
@@ -351,28 +373,13 @@ impl RecordCheck<'_> {
             causes.extend(list_changed_readings(owner, modules, self.budget)?);
             causes.extend(self.find_replaced_field(owner, writer, &differences)?);
             causes.extend(self.find_ambiguous_encoding(owner, writer, &differences)?);
-            // A migration would replace the stamp, and so forget a field that an outcome may have.
-            let ignores_fields =
-                differences.iter().any(|difference| difference.effect == Effect::IgnoredField)
-                    && self
-                        .new
-                        .find_schema(owner)
-                        .is_some_and(|schema| schema.version == stamp.version);
-            let has_carried_fields = differences
-                .iter()
-                .any(|difference| matches!(difference.effect, Effect::CarriedField(..)));
-            let has_preserved_fields = differences
-                .iter()
-                .any(|difference| matches!(difference.effect, Effect::PreservedField(_)));
-            updated.has_unknown_fields |=
-                ignores_fields || has_carried_fields || has_preserved_fields;
-            verdict.merged_owners.extend(has_preserved_fields.then(|| owner.clone()));
-            verdict.carried_fields.add_fields(writer, &differences);
             let is_superseded = self.is_equivalent(owner, writer, &differences)
                 && (self.new.has_declared_layouts() || !writer.has_declared_layouts());
             updated.modules.push(if is_superseded { self.new.hash } else { *hash });
-            all_differences.push(differences);
+            all_differences.push((&**writer, differences));
         }
+        updated.has_unknown_fields = self.add_kept_fields(owner, stamp, &all_differences, verdict);
+        let all_differences = Vec::from_iter(all_differences.into_iter().map(|(_, all)| all));
         causes.extend(self.find_alias_collision(&all_differences)?);
         causes.sort_unstable();
         causes.dedup();
@@ -385,6 +392,45 @@ impl RecordCheck<'_> {
         updated.modules.sort_unstable();
         updated.modules.dedup();
         Ok(updated)
+    }
+
+    /// Adds the fields that a record with `stamp` keeps to `verdict`. Returns whether there are any.
+    fn add_kept_fields(
+        &self,
+        owner: &SchemaOwner,
+        stamp: &Stamp,
+        all_differences: &[(&ModuleDescription, Vec<Difference>)],
+        verdict: &mut RecordVerdict,
+    ) -> bool {
+        let has_same_version =
+            self.new.find_schema(owner).is_some_and(|schema| schema.version == stamp.version);
+        let mut has_kept_fields = false;
+        for (writer, differences) in all_differences {
+            for difference in differences {
+                match difference.effect {
+                    Effect::CarriedField(..) => {
+                        verdict.carried_fields.add_field(writer, difference)
+                    }
+                    // A migration must not forget a field that an outcome may have.
+                    Effect::IgnoredField(..) if !has_same_version => continue,
+                    Effect::PreservedField(..) | Effect::IgnoredField(..) => {
+                        let merged = verdict.merged_owners.entry(owner.clone()).or_default();
+                        merged.fields.add_field(writer, difference);
+                    }
+                    _ => continue,
+                }
+                has_kept_fields = true;
+            }
+        }
+        // The kernel keeps all of such a record's unknown fields, discarded ones included.
+        for (writer, differences) in all_differences.iter().filter(|_| has_kept_fields) {
+            let is_discarded =
+                |difference: &Difference| matches!(difference.effect, Effect::DiscardedField(_));
+            if !self.new.has_declared_layouts() || differences.iter().any(is_discarded) {
+                verdict.merged_owners.entry(owner.clone()).or_default().modules.push(writer.hash);
+            }
+        }
+        has_kept_fields
     }
 
     fn has_live_entries(&self, name: &str) -> bool {
@@ -533,15 +579,25 @@ impl RecordCheck<'_> {
     ) -> Result<Option<Writer>> {
         let Some((schema, layout)) = self.new.find_record(owner) else { return Ok(None) };
         self.budget.add_steps(stamps.stamps.len())?;
-        let RecordVerdict { carried_fields, problems, merged_owners, .. } = verdict;
-        let mut modules = carried_fields.list_modules(self, (owner, layout.value), problems)?;
+        let RecordVerdict { carried_fields, merged_owners, extended, .. } = verdict;
+        let is_transient = (self.new.find_kind(owner))
+            .is_some_and(|(kind, _)| kind.durability == Durability::Transient);
+        let mut extend_layouts = |fields: &KeptFields| -> Result<Vec<ModuleHash>> {
+            if is_transient || !self.new.has_declared_layouts() {
+                return Ok(Vec::new());
+            }
+            let layouts = fields.extend_layouts(owner, self.new, self.modules, self.budget)?;
+            extended.extend(layouts.iter().map(|layout| (layout.hash, layout.clone())));
+            Ok(layouts.iter().map(|layout| layout.hash).collect())
+        };
+        let mut modules = extend_layouts(carried_fields)?;
         let has_carried_fields = !modules.is_empty();
         modules.push(self.new.hash);
-        let merged_number = merged_owners.contains(owner).then(|| {
-            let merged_stamps = stamps.stamps.iter().filter(|stamp| stamp.has_unknown_fields);
-            let merged_modules = merged_stamps.flat_map(|stamp| &stamp.modules).chain(&modules);
-            stamps.intern_stamp(schema.version, merged_modules.copied().collect(), true)
-        });
+        let mut merged_number = None;
+        if let Some(merged) = merged_owners.get(owner) {
+            let merged = [&extend_layouts(&merged.fields)?[..], &merged.modules, &modules].concat();
+            merged_number = Some(stamps.intern_stamp(schema.version, merged, true));
+        }
         // Nothing is known of such a record's layout.
         let old_version_count =
             if self.new.has_declared_layouts() { 0 } else { MAX_WRITABLE_OLD_VERSION_COUNT };

@@ -38,6 +38,7 @@ pub struct Stamp {
     pub number: u32,
     pub version: u32,
     /// A record may hold any field, variant or key that one of these modules has for the schema.
+    /// Some may be [extended layouts](super::kept_fields).
     pub modules: Vec<ModuleHash>,
     /// Whether it may hold fields that the running module does not know, and that are kept.
     pub has_unknown_fields: bool,
@@ -76,8 +77,9 @@ impl Stamps {
 
     /// Whether a rewrite by the running module would leave the layout of `record` as it is.
     pub fn is_current(&self, schema: SchemaIndex, record: &Record) -> bool {
-        self.find_writer(schema).is_none_or(|writer| writer.number == record.schema_version)
-            || self.find_stamp(schema, record).is_some_and(|stamp| stamp.has_unknown_fields)
+        self.find_writer(schema).is_none_or(|Writer { number, merged_number, .. }| {
+            [Some(number), merged_number].contains(&Some(record.schema_version))
+        })
     }
 
     pub fn find_writer(&self, schema: SchemaIndex) -> Option<Writer> {

@@ -11,10 +11,9 @@ use crate::{
         comparison::{Difference, Effect, Usage, compare_types},
         description::ModuleDescription,
         records::{
-            RecordCheck, compare_records, describe_record_difference, list_record_problems,
-            retain_breaks_of_equal_text,
+            RecordCheck, RecordLayouts, compare_records, describe_record_difference,
+            list_record_problems, retain_breaks_of_equal_text,
         },
-        stamps::Stamps,
     },
 };
 
@@ -44,9 +43,9 @@ struct InterfaceChange {
 /// Compares the running module with its replacement, and returns the stamps for the latter.
 /// `allows_broken_callers` permits every change that breaks only callers; nothing permits one that
 /// changes a stored value.
-pub fn check_upgrade(check: &RecordCheck) -> Result<(Verdict, Stamps)> {
+pub fn check_upgrade(check: &RecordCheck) -> Result<(Verdict, RecordLayouts)> {
     let RecordCheck { running: old, new, budget, .. } = *check;
-    let (stamps, problems, warnings) = check.check_live_records()?;
+    let (layouts, problems, warnings) = check.check_live_records()?;
     let mut verdict = Verdict { problems, warnings, changes: Vec::new() };
     let (old_root, new_root) = (&old.manifest.root_kind, &new.manifest.root_kind);
     if old_root != new_root {
@@ -92,7 +91,7 @@ pub fn check_upgrade(check: &RecordCheck) -> Result<(Verdict, Stamps)> {
     truncate_sentences(&mut verdict.changes, MAX_SENTENCE_COUNT);
     verdict.warnings.sort_by_key(|warning| !warning.starts_with("irreversible"));
     truncate_sentences(&mut verdict.warnings, MAX_WARNING_COUNT);
-    Ok((verdict, stamps))
+    Ok((verdict, layouts))
 }
 
 pub fn truncate_sentences(sentences: &mut Vec<String>, max_count: usize) {

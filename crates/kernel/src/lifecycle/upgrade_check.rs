@@ -23,7 +23,7 @@ use crate::{
     layouts::{
         Budget, MAX_STEP_COUNT, TooComplex,
         description::{ModuleDescription, ModuleLayouts},
-        records::{Modules, RecordCheck, create_first_stamps, infer_stamps},
+        records::{Modules, RecordCheck, RecordLayouts, create_first_stamps, infer_stamps},
         undeclared::{StepOutcome, list_undeclared_problems},
     },
     names::{MAX_INCARNATION, get_root_name},
@@ -46,6 +46,8 @@ const MAX_GUEST_CPU_TIME: Duration = Duration::from_millis(100);
 pub struct AcceptedModule {
     pub version: Version,
     pub verdict: Verdict,
+    /// The extended layouts that the stamps of `version` name, and that may not be stored yet.
+    pub extended_layouts: Modules,
 }
 
 /// Appends the schemas of `manifest` that `known` lacks.
@@ -103,7 +105,11 @@ impl Kernel {
             None => manifest.layouts.clone().map(ModuleLayouts::from_declaration),
         };
         let version = Version { incarnation, manifest, schemas, stamps: None, layouts };
-        let mut module = AcceptedModule { version, verdict: Verdict::default() };
+        let mut module = AcceptedModule {
+            version,
+            verdict: Verdict::default(),
+            extended_layouts: Modules::new(),
+        };
         let budget = Budget::default();
         if let Err(TooComplex) =
             self.compare_modules(component, hash, guest, &mut module, options, &budget)
@@ -182,7 +188,7 @@ impl Kernel {
             allows_broken_callers: options.allow_removed_methods,
             budget,
         };
-        let (mut verdict, stamps) = check_upgrade(&check)?;
+        let (mut verdict, RecordLayouts { stamps, extended }) = check_upgrade(&check)?;
         if verdict.problems.is_empty() {
             let cpu_deadline = read_cpu_time() + MAX_GUEST_CPU_TIME;
             let charge_slice = || match read_cpu_time() <= cpu_deadline {
@@ -198,7 +204,7 @@ impl Kernel {
             verdict.problems = list_undeclared_problems(&check, has_run, &run_step)?;
             truncate_sentences(&mut verdict.problems, MAX_SENTENCE_COUNT);
         }
-        candidate.verdict = verdict;
+        (candidate.verdict, candidate.extended_layouts) = (verdict, extended);
         candidate.version.stamps = Some(Rc::new(stamps));
         Ok(())
     }
@@ -236,15 +242,21 @@ impl Kernel {
         component: HolderId,
         hash: ModuleHash,
         version: &Version,
+        extended_layouts: &Modules,
     ) {
-        if self.store.get(ManifestKey(hash)).is_none() {
-            let manifest = Manifest { layouts: None, ..(*version.manifest).clone() };
-            self.store.insert(ManifestKey(hash), manifest);
-        }
-        if let Some(layouts) =
-            version.layouts.clone().filter(|_| self.store.get(LayoutsKey(hash)).is_none())
+        let extended = extended_layouts.values();
+        let extended =
+            extended.map(|layout| (layout.hash, &layout.manifest, Some(&layout.layouts)));
+        for (hash, manifest, layouts) in
+            extended.chain([(hash, &version.manifest, version.layouts.as_ref())])
         {
-            self.store.insert(LayoutsKey(hash), layouts);
+            if self.store.get(ManifestKey(hash)).is_none() {
+                let manifest = Manifest { layouts: None, ..(**manifest).clone() };
+                self.store.insert(ManifestKey(hash), manifest);
+            }
+            if let Some(layouts) = layouts.filter(|_| self.store.get(LayoutsKey(hash)).is_none()) {
+                self.store.insert(LayoutsKey(hash), layouts.clone());
+            }
         }
         if let Some(stamps) = &version.stamps {
             *self.store.get_slot(StampsKey(component)) = Some(stamps.clone());

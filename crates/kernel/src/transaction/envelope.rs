@@ -5,7 +5,10 @@ use vatwork_abi::{
     Completion, Event, Failure, LocalName, Reason, Record, Rejection, SchemaOwner, Value,
 };
 
-use super::{Effect, Reply, Scope, Staged, Transaction, Trap, check_limit, get_schema_name};
+use super::{
+    Effect, Reply, Scope, Staged, Transaction, Trap, check_limit, get_schema_name,
+    preservation::ElementAccess,
+};
 use crate::{
     delivery::{Purpose, dead_letters::truncate_text},
     identity::{Identity, Message, map_outcome, map_value},
@@ -193,6 +196,10 @@ impl Scope<'_> {
             RecordLocation::Element(name, key) => {
                 if changes.elements.get(name).is_some_and(|elements| elements.contains_key(key)) {
                     return Ok(());
+                }
+                // The kernel gave the guest this record, so the result derives from it.
+                if let Some(reads) = &mut self.transaction.reads {
+                    reads.record_access(Some(target.schema), *name, key, ElementAccess::Read);
                 }
                 self.put_element(*name, key.clone(), record).map(drop)
             }

@@ -21,7 +21,7 @@ use crate::{
     },
     storage::{
         rows::{Referent, SchemaIndex},
-        schema::{ElementKey, EntryKey, LayoutsKey},
+        schema::{ElementKey, EntryKey, LayoutsKey, WatcherKey},
     },
 };
 
@@ -177,6 +177,17 @@ impl Scope<'_> {
         for effect in &mut staged.effects {
             if let Effect::Watch { handler, context, .. } = effect {
                 changes.push(Change::new(*handler, None, Some(context)));
+            } else if let Effect::ReplaceContext(name, context) = effect
+                && let Some(watcher) = self.store.get(WatcherKey(self.holder, *name))
+            {
+                let (schema, old) = (watcher.handler, watcher.context.clone());
+                let old = Some(self.store.inline_record(old));
+                changes.push(Change {
+                    schema,
+                    old,
+                    new: Some(context),
+                    write_kind: WriteKind::Update,
+                });
             }
         }
         let context = reads.context.map(|(schema, old)| Change::new(schema, Some(old), None));
@@ -232,6 +243,8 @@ fn merge_records(
         )
     })?;
     for ((change, writer, _, new), has_fields) in decoded.into_iter().zip(have_fields) {
+        // A watcher's stamp also describes the outcomes that it awaits.
+        let has_fields = has_fields || (writer.is_handler && has_preserved_fields(&change));
         if let (Some(record), Some(number), true) = (change.new, writer.merged_number, has_fields) {
             *record = Record {
                 schema_version: number,

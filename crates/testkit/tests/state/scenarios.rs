@@ -510,3 +510,31 @@ fn changed_result_type_is_refused_unless_allowed() {
         exchange.upgrade_with(&wasm, options).unwrap();
     }
 }
+
+#[test]
+fn migration_after_a_rollback_rewrites_records_and_keeps_their_added_fields() {
+    let carriers = [
+        ("    terms: Terms,", "terms: Terms, unknown: UnknownFields,"),
+        ("    days: u32,", "days: u32, unknown: UnknownFields,"),
+    ];
+    let [aliased, renamed] = [r#"rename = "cap", alias = "limit""#, r#"rename = "cap""#]
+        .map(|options| format!("#[serde({options})] limit: Option<u32>,"));
+    let [aliased, renamed] =
+        [&aliased, &renamed].map(|field| [("    limit: Option<u32>,", &**field)]);
+    let mut exchange = Deployment::new(build_exchange(&ADDED_FIELDS));
+    exchange.call_method("write_additions");
+    exchange.upgrade(&build_exchange(&[&carriers[..], &aliased].concat())).unwrap();
+    let unaliased = build_exchange(&[&carriers[..], &renamed].concat());
+    assert_contains(&exchange.upgrade(&unaliased).unwrap_err(), "vatwork migrate");
+
+    let admin = exchange.cluster.get_admin(exchange.root);
+    assert_ne!(exchange.cluster.call(admin.migrate()).unwrap(), 0);
+    assert_eq!(exchange.cluster.call(admin.migrate()).unwrap(), 0);
+    exchange.upgrade(&unaliased).unwrap();
+    exchange.cluster.crash_leader(1);
+    exchange.upgrade(&build_exchange(&[&ADDED_FIELDS[..], &renamed].concat())).unwrap();
+    exchange.assert_state(
+        r#"limit: Some(500), terms: Terms { days: 0, notes: ["net"] }, hold: Some(6)"#,
+    );
+    exchange.assert_state("limit=Some(70)");
+}

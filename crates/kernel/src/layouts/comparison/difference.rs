@@ -14,15 +14,15 @@ pub enum Effect {
     RenamedField(MemberId),
     /// The new module can write keys that the old type does not have.
     AddedKeyVariant,
-    /// The new type lacks this stored field, and the kernel keeps it.
-    PreservedField(MemberId),
+    /// The new type lacks this stored field, and the kernel keeps it in the struct of that index.
+    PreservedField(MemberId, TypeIndex),
     /// The new type lacks this stored field, and its struct of that index carries it.
     CarriedField(MemberId, TypeIndex),
     DiscardedField(MemberId),
     /// The new type has another variant, with this payload.
     AddedVariant(Option<TypeIndex>),
-    /// The new module ignores this field of an outcome, which another component may still send.
-    IgnoredField,
+    /// The new struct of that index ignores this field of an outcome, which may still be sent.
+    IgnoredField(MemberId, TypeIndex),
     /// Other components would not read what the new module sends.
     BreaksCallers,
     /// The new module would read the arguments of old callers with another meaning.

@@ -122,7 +122,7 @@ impl<'a> Comparison<'a> {
             _ if is_distinct => {
                 refuse(" from a set's element or a map's key, which could make two equal")
             }
-            Usage::Outcome => Ok((Effect::IgnoredField, "")),
+            Usage::Outcome => Ok((Effect::IgnoredField(id, new_index), "")),
             Usage::Record(Discard) if is_carried => refuse(
                 ", but the struct's UnknownFields would keep it: drop it in a migration step",
             ),
@@ -143,7 +143,7 @@ impl<'a> Comparison<'a> {
                  UnknownFields member in that struct",
             )),
             Usage::Record(Preserve) => {
-                Ok((Effect::PreservedField(id), ", and its stored values are preserved"))
+                Ok((Effect::PreservedField(id, new_index), ", and its stored values are preserved"))
             }
         };
         let segment = Segment::Field(&field.name);

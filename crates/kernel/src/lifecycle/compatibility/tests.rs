@@ -26,6 +26,7 @@ struct Component {
     history: Vec<Rc<ModuleDescription>>,
     schemas: Rc<[SchemaOwner]>,
     stamps: Stamps,
+    extended_layouts: Modules,
     counts: RecordCounts,
     root: Option<Record>,
     allows_broken_callers: bool,
@@ -36,7 +37,15 @@ impl Component {
         let (schemas, module) = (extend_schemas(&[], &manifest), describe_module(manifest));
         let stamps = create_first_stamps(&module, &schemas, &Budget::default()).unwrap();
         let (counts, root, allows_broken_callers) = Default::default();
-        Self { history: vec![module], schemas, stamps, counts, root, allows_broken_callers }
+        Self {
+            history: vec![module],
+            schemas,
+            stamps,
+            extended_layouts: Modules::new(),
+            counts,
+            root,
+            allows_broken_callers,
+        }
     }
 
     /// With one record of the kind `Root`.
@@ -67,10 +76,10 @@ impl Component {
     fn try_upgrade(&mut self, manifest: Manifest) -> Verdict {
         let (schemas, new) = (extend_schemas(&self.schemas, &manifest), describe_module(manifest));
         let modules = self.history.iter().chain([&new]).map(|module| (module.hash, module.clone()));
-        let (verdict, stamps) = check_upgrade(&RecordCheck {
+        let (verdict, layouts) = check_upgrade(&RecordCheck {
             running: &self.history[0],
             new: &new,
-            modules: &Modules::from_iter(modules),
+            modules: &Modules::from_iter(modules.chain(self.extended_layouts.clone())),
             schemas: &schemas,
             stamps: &self.stamps,
             counts: &self.counts,
@@ -81,7 +90,8 @@ impl Component {
         .unwrap();
         if verdict.problems.is_empty() {
             self.history.insert(0, new);
-            (self.schemas, self.stamps) = (schemas, stamps);
+            (self.schemas, self.stamps) = (schemas, layouts.stamps);
+            self.extended_layouts.extend(layouts.extended);
         }
         verdict
     }
@@ -245,7 +255,7 @@ fn carried_field_stays_known_in_every_record_that_can_receive_it() {
 }
 
 #[test]
-fn carried_field_cannot_reach_a_record_that_its_module_does_not_describe() {
+fn carried_field_stays_known_in_a_record_that_its_module_does_not_describe() {
     #[data]
     struct Owner<A: Data, B: Data> {
         account: A,
@@ -253,17 +263,18 @@ fn carried_field_cannot_reach_a_record_that_its_module_does_not_describe() {
         others: Option<B>,
     }
     #[data]
-    struct Single {
-        account: Declaring<u64>,
+    struct Single<A: Data> {
+        account: A,
     }
-    let mut component = Component::with_record(declare_state::<Single>());
-    for manifest in [
-        declare_state::<Owner<Carrier, Queue<Carrier>>>(),
-        declare_state::<Owner<Carrier, Carrier>>(),
-    ] {
-        component
-            .assert_refused(manifest, r#"could receive a value that carries the field "hold""#);
-    }
+    let mut component = Component::with_record(declare_state::<Single<Declaring<u64>>>());
+    component.upgrade(declare_state::<Single<Carrier>>());
+    component.upgrade(declare_state::<Owner<Carrier, Carrier>>());
+    component.rewrite_records();
+    component.assert_refused(
+        declare_state::<Owner<Declaring<u64>, Declaring<String>>>(),
+        r#""others.hold" changes type"#,
+    );
+    component.upgrade(declare_state::<Owner<Declaring<u64>, Declaring<u64>>>());
 }
 
 /// `{None: 1}` has the encoding of a reference, which is renumbered when its record is rewritten.
@@ -329,12 +340,16 @@ fn alias_is_refused_if_a_record_may_hold_both_names() {
         #[serde(alias = "fee")]
         hold: Option<u64>,
     }
-    let mut component = Component::with_record(declare_state::<WithHold>());
-    component.upgrade(declare_state::<Plain>());
-    component.upgrade(declare_state::<WithFee>());
-    component.rewrite_records();
-    component
-        .assert_refused(declare_state::<Merged>(), "may also be stored under another of its names");
+    for (manifest, expected) in [
+        (declare_state::<WithFee>(), "like another field"),
+        (infer_state::<WithFee>(), "may also be stored under another of its names"),
+    ] {
+        let mut component = Component::with_record(declare_state::<WithHold>());
+        component.upgrade(declare_state::<Plain>());
+        component.upgrade(manifest);
+        component.rewrite_records();
+        component.assert_refused(declare_state::<Merged>(), expected);
+    }
 }
 
 #[test]
