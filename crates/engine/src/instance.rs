@@ -19,6 +19,7 @@ const MAX_IDLE_INSTANCE_COUNT: usize = 32;
 #[derive(Clone, Copy)]
 pub(crate) enum EntryPoint {
     Describe,
+    CheckOverflow,
     Deliver,
 }
 
@@ -26,6 +27,7 @@ pub(crate) struct GuestInstance {
     module: ModuleHash,
     store: Store<GuestContext>,
     describe: TypedFunc<(), ()>,
+    check_overflow: Option<TypedFunc<(), ()>>,
     deliver: TypedFunc<u32, ()>,
     memory: Memory,
     card_table: Memory,
@@ -63,6 +65,7 @@ impl GuestInstance {
             describe: instance
                 .get_typed_func(&mut store, "vatwork_describe")
                 .context("the module must export `vatwork_describe()`, as `component!` does")?,
+            check_overflow: instance.get_typed_func(&mut store, "vatwork_check_overflow").ok(),
             deliver: instance
                 .get_typed_func(&mut store, "vatwork_deliver")
                 .context("the module must export `vatwork_deliver(i32)`")?,
@@ -71,6 +74,10 @@ impl GuestInstance {
             dirty_ranges: Vec::new(),
             store,
         }))
+    }
+
+    pub fn has_overflow_check(&self) -> bool {
+        self.check_overflow.is_some()
     }
 
     pub fn take_output(&mut self) -> Option<Vec<u8>> {
@@ -92,6 +99,10 @@ impl GuestInstance {
         self.store.set_fuel(limits.total_fuel)?;
         match entry_point {
             EntryPoint::Describe => self.describe.call_async(&mut self.store, ()).await?,
+            EntryPoint::CheckOverflow => match &self.check_overflow {
+                Some(check) => check.call_async(&mut self.store, ()).await?,
+                None => unreachable!("the module has no overflow check"),
+            },
             EntryPoint::Deliver => self.deliver.call_async(&mut self.store, input_length).await?,
         }
         Ok(limits.total_fuel - self.store.get_fuel()?)

@@ -75,6 +75,7 @@ pub(crate) fn compile_module(
     code_cache: Option<&CodeCache>,
 ) -> Result<CompiledModule, InvalidModule> {
     link_module(wasm, code_cache)
+        .and_then(|linked| check_overflow_traps(&linked).map(|()| linked))
         .and_then(|linked| Ok(CompiledModule { manifest: read_manifest(&linked)?.into(), linked }))
         .map_err(|error| InvalidModule { message: format!("{error:#}") })
 }
@@ -99,23 +100,37 @@ pub(crate) fn link_module(wasm: &[u8], code_cache: Option<&CodeCache>) -> Result
     })
 }
 
-fn read_manifest(module: &LinkedModule) -> Result<Manifest> {
-    let mut execution = FiberExecution::new(
-        module.create_instance()?,
-        Rc::default(),
-        EntryPoint::Describe,
-        Vec::new(),
-        ExecutionLimits::default(),
-    );
+/// Returns the output, or the message of the trap.
+fn run_export(instance: Box<GuestInstance>, entry_point: EntryPoint) -> Result<Vec<u8>, String> {
+    let limits = ExecutionLimits::default();
+    let mut execution =
+        FiberExecution::new(instance, Rc::default(), entry_point, Vec::new(), limits);
     loop {
         match execution.resume(&mut NoSyscalls) {
             ExecutionStatus::Yielded => {}
-            ExecutionStatus::Trapped { message } => bail!("vatwork_describe trapped: {message}"),
-            ExecutionStatus::Finished { output, .. } => {
-                return decode_manifest(&output).map_err(wasmtime::Error::msg);
-            }
+            ExecutionStatus::Trapped { message } => return Err(message),
+            ExecutionStatus::Finished { output, .. } => return Ok(output),
         }
     }
+}
+
+fn read_manifest(module: &LinkedModule) -> Result<Manifest> {
+    match run_export(module.create_instance()?, EntryPoint::Describe) {
+        Ok(output) => decode_manifest(&output).map_err(wasmtime::Error::msg),
+        Err(message) => bail!("vatwork_describe trapped: {message}"),
+    }
+}
+
+/// Stable Rust cannot read `overflow-checks` at compile time, so the SDK exports an overflow.
+fn check_overflow_traps(module: &LinkedModule) -> Result<()> {
+    let instance = module.create_instance()?;
+    if instance.has_overflow_check() && run_export(instance, EntryPoint::CheckOverflow).is_ok() {
+        bail!(
+            "it was built without overflow checks, so it would commit wrapped integers: use `vatwork \
+             build`, or set `overflow-checks = true` in the Cargo profile"
+        );
+    }
+    Ok(())
 }
 
 struct NoSyscalls;

@@ -47,8 +47,14 @@ macro_rules! component {
                 COMPONENT.run_delivery(input_length)
             }
 
+            // This is compiled with the component's own `overflow-checks`.
+            #[cfg_attr(target_arch = "wasm32", unsafe(no_mangle))]
+            extern "C" fn vatwork_check_overflow() {
+                COMPONENT.write_wrapped_sum(::std::hint::black_box(u8::MAX) + 1)
+            }
+
             // Marks the component as used on the host, where nothing is exported.
-            let _ = (vatwork_describe, vatwork_deliver);
+            let _ = (vatwork_describe, vatwork_deliver, vatwork_check_overflow);
         };
     };
 }
@@ -110,6 +116,10 @@ impl Component {
         host::install_panic_hook();
         let manifest = self.describe_module();
         host::write_output(&(&manifest, manifest.layouts.as_ref().expect("layouts are declared")));
+    }
+
+    pub fn write_wrapped_sum(&self, sum: u8) {
+        host::write_output(&sum);
     }
 
     pub fn describe_module(&self) -> Manifest {

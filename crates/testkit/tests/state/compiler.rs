@@ -61,6 +61,10 @@ impl Sdk {
             .unwrap_or_else(|error| panic!("{error}"))
     }
 
+    pub fn compile_wrapping_module(&self, source: &str) -> Vec<u8> {
+        self.run_rustc(source, &["-Copt-level=3", "-Coverflow-checks=no"]).unwrap()
+    }
+
     fn run_rustc(&self, source: &str, flags: &[&str]) -> Result<Vec<u8>, String> {
         let output_directory = tempfile::tempdir_in(&self.target_directory).unwrap();
         let library_directory = self.target_directory.join(WASM_TARGET).join("release");
@@ -69,6 +73,7 @@ impl Sdk {
             .args(["-", "--edition=2024", "--crate-type=cdylib", "--crate-name=module"])
             .args(["--target", WASM_TARGET, "-Cpanic=abort", "-Cstrip=symbols", "-Awarnings"])
             .args(["-Ccodegen-units=1", "-Cdebug-assertions=no", "-Clink-arg=-zstack-size=1048576"])
+            .arg("-Coverflow-checks=yes")
             .args(flags)
             .arg(format!(
                 "--extern=vatwork_sdk={}/libvatwork_sdk.rlib",

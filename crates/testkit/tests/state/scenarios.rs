@@ -538,3 +538,9 @@ fn migration_after_a_rollback_rewrites_records_and_keeps_their_added_fields() {
     );
     exchange.assert_state("limit=Some(70)");
 }
+
+#[test]
+fn module_without_overflow_checks_is_refused() {
+    let error = describe_module(&CURRENT_SDK.compile_wrapping_module(EXCHANGE)).unwrap_err();
+    assert_contains(&error.message, "overflow-checks = true");
+}

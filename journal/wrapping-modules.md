@@ -1,0 +1,17 @@
+# A module from plain `cargo build` committed wrapped integers
+
+**Found by** a model that read the manual, and reproduced on real processes.
+
+**Symptom.** In a project from `vatwork new`, built with `cargo build --release`, withdrawing 1 from 0 committed a balance of 18446744073709551615.
+
+**Cause.** Only `vatwork build` turned `overflow-checks` on, and nothing told such a module from a checked one.
+
+**Fix.** The template's release profile has the setting. For other projects, `component!` exports `vatwork_check_overflow`, which is compiled in the author's crate and
+overflows. The engine refuses a module in which it does not trap.
+
+A compile-time check is not possible: `cfg(overflow_checks)` is unstable, Cargo does not pass the setting to build scripts, and a constant that overflows fails only if
+the checks are *on*. A module from an earlier SDK has no such export, and keeps running. The export does not cover a dependency whose profile turns the checks off.
+
+**Tests.** `module_without_overflow_checks_is_refused` in `crates/testkit/tests/state/scenarios.rs`, and the reproduction `known/cargo_build_wraps_overflow`.
+
+**Cost.** One more instantiation when a module is compiled.
