@@ -18,6 +18,13 @@ use crate::{
 /// How a promise settled.
 pub type Outcome<T> = Result<T, Rejection>;
 
+#[diagnostic::on_unimplemented(
+    message = "`get_upgrade()` is removed, because releases 0.1 and 0.2 gave it different meanings",
+    note = "to decide on a retry, use `is_decider_upgraded()`",
+    note = "to find a marker in the reason or a cause, use `find_upgrade_marker()`"
+)]
+pub trait RemovedUpgradeGetter {}
+
 /// Why a promise has no value.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -115,11 +122,21 @@ impl Rejection {
 
     /// The outermost `Upgraded` among the reason and its causes. A cause is the callee's claim and
     /// can recur for every call, so base a retry on [`Self::is_decider_upgraded`].
-    pub fn get_upgrade(&self) -> Option<UpgradeMarker> {
+    pub fn find_upgrade_marker(&self) -> Option<UpgradeMarker> {
         self.get_chain().iter().find_map(|reason| match reason {
             Reason::Upgraded(marker) => Some(*marker),
             _ => None,
         })
+    }
+
+    /// A call of this does not compile. It ignored the causes in release 0.1 and searched them in
+    /// 0.2, so either meaning would silently change some programs.
+    #[doc(hidden)]
+    pub fn get_upgrade<'a>(&'a self) -> Option<UpgradeMarker>
+    where
+        &'a Self: RemovedUpgradeGetter,
+    {
+        unreachable!("no type implements RemovedUpgradeGetter")
     }
 
     /// The application error, if the reason is `Failed` and it is an `E`.

@@ -12,7 +12,7 @@ fn assert_marker(
     let rejection = outcome.unwrap_err();
     assert!(rejection.is_outcome_unknown());
     assert!(!rejection.get_chain().iter().any(|reason| matches!(reason, Reason::Terminated(_))));
-    let marker = rejection.get_upgrade().expect("expected a marker");
+    let marker = rejection.find_upgrade_marker().expect("expected a marker");
     assert_eq!(marker.incarnation, 2);
     for (probe, expected) in [(upgraded, true), (other, false)] {
         assert_eq!(cluster.check_marker(marker, probe), expected);
