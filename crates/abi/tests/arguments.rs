@@ -208,7 +208,7 @@ fn input_that_serde_buffers_is_checked_too() {
     assert_refused::<Tagged>(item!({"type": "Halt", "prise": 0}), expected);
     assert_refused::<Adjacent>(
         item!({"value": {"quantity": 1, "prise": 2}, "type": "Place"}),
-        "unknown field `input.value.prise`",
+        "unknown field `input.value.prise`, expected `quantity` or `limit_price`",
     );
     let cases = [
         (item!({"type": "Place", "qty": 1, "prise": 2}), expected),
@@ -273,5 +273,28 @@ proptest! {
             && decoded.iter().flatten().count() == sets.iter().flatten().count();
         let result = decode_arguments::<Arguments<BTreeSet<BTreeSet<u8>>>>(&create_arguments(item!(sets)));
         prop_assert_eq!(result.is_ok(), is_lossless);
+    }
+}
+
+#[test]
+fn tagged_enum_is_read_from_a_map_in_any_order_and_not_from_an_array() {
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    #[serde(tag = "type")]
+    enum Instruction {
+        Buy { order: Arguments<u8> },
+    }
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    #[serde(tag = "type", content = "data")]
+    enum Payment {
+        Cash(u128),
+    }
+    for input in [item!(["Buy", {"input": 1, "limt": 5}]), item!({"type": "Buy", "order": [1]})] {
+        let error = decode_arguments::<Arguments<Instruction>>(&create_arguments(input));
+        assert!(error.unwrap_err().to_string().contains("expected a map"));
+    }
+    let definite = create_arguments(item!([{"data": 5, "type": "Cash"}, 7]));
+    let indefinite = b"\xa1\x65input\x82\xbf\x64data\x05\x64type\x64Cash\xff\x07".to_vec();
+    for arguments in [definite, Value { body: indefinite, slots: Vec::new() }] {
+        assert_eq!(decode_arguments(&arguments), Ok(Arguments { input: (Payment::Cash(5), 7_u8) }));
     }
 }

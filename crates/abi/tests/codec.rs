@@ -10,7 +10,7 @@ use proptest::prelude::*;
 use serde::{Deserialize, Serialize, de::DeserializeOwned, de::IgnoredAny};
 use vatwork_abi::{
     LocalName, NameKind, Value,
-    codec::{Slot, decode_value, encode_value},
+    codec::{Slot, decode_value, encode_message, encode_value},
     limits::MAX_NESTING_DEPTH,
 };
 
@@ -196,4 +196,18 @@ fn equal_hash_sets_have_equal_encodings() {
     };
     assert_eq!(encode_value(&create_sets()).unwrap(), encode_value(&create_sets()).unwrap());
     assert_round_trip(create_sets());
+}
+
+#[test]
+fn map_with_the_encoding_of_a_reference_is_not_sent() {
+    let slot = Slot(LocalName { kind: NameKind::Object, epoch: 1, counter: 1 });
+    let ambiguous = BTreeMap::from([(None::<u8>, 0_u64)]);
+    let error = encode_message(&(slot, [&ambiguous])).unwrap_err();
+    assert!(error.to_string().contains("would be read as a reference"), "{error}");
+
+    assert_eq!(encode_message(&ambiguous), encode_value(&ambiguous));
+    for distinct in [vec![(None, 1_u64)], vec![(None, 0), (Some(1_u8), 0)]] {
+        let value = (slot, BTreeMap::from_iter(distinct));
+        assert_eq!(encode_message(&value), encode_value(&value));
+    }
 }

@@ -3,7 +3,7 @@
 use serde::Serialize;
 use vatwork_abi::{
     LocalName, Record, Value,
-    codec::{CodecError, Slot, decode_value, encode_value},
+    codec::{CodecError, Slot, decode_value, encode_message, encode_value},
 };
 
 use crate::{Data, runtime::host::get_syscall_count, unknown_fields::run_record_codec};
@@ -56,12 +56,14 @@ impl<T: Data> Stored<T> {
 }
 
 pub(crate) fn encode_record<T: Data>(retained: &[Slot], value: &T) -> Record {
-    Record { schema_version: T::VERSION, value: run_record_codec(|| encode(&(retained, value))) }
+    let value = run_record_codec(|| encode_value(&(retained, value)));
+    let value = value.unwrap_or_else(|error| report_codec_error("encode a", "value", error));
+    Record { schema_version: T::VERSION, value }
 }
 
-/// Encodes `source`, or traps.
+/// Encodes `source` for another component or a client, or traps.
 pub(crate) fn encode<T: Serialize>(source: &T) -> Value {
-    encode_value(source).unwrap_or_else(|error| report_codec_error("encode a", "value", error))
+    encode_message(source).unwrap_or_else(|error| report_codec_error("encode a", "value", error))
 }
 
 #[cold]

@@ -204,7 +204,14 @@ impl<'de> Decoder<'de> {
             return Err(CodecError::from_excess_nesting());
         }
         self.depth += 1;
-        Ok(Elements { decoder: self, length, read_count: 0, key_input: &[], field_names: &[] })
+        Ok(Elements {
+            decoder: self,
+            length,
+            read_count: 0,
+            key_input: &[],
+            field_names: &[],
+            entry_inputs: None,
+        })
     }
 
     fn visit_item<V: Visitor<'de>>(&mut self, visitor: V) -> Result<V::Value> {
@@ -307,6 +314,9 @@ impl<'de> Deserializer<'de> for &mut Decoder<'de> {
     ) -> Result<V::Value> {
         self.read_container(major::MAP, &visitor)?.visit_all(|map| {
             map.field_names = field_names;
+            if let [_, content] = field_names {
+                map.defer_first_entry(content);
+            }
             visitor.visit_map(Fields(map))
         })
     }
@@ -411,6 +421,8 @@ struct Elements<'a, 'de> {
     key_input: &'de [u8],
     /// A struct's fields, to list them in an error.
     field_names: &'static [&'static str],
+    /// If two entries are visited in reverse: the input at each of them, and after both.
+    entry_inputs: Option<[&'de [u8]; 3]>,
 }
 
 impl<'de> Elements<'_, 'de> {
@@ -454,8 +466,31 @@ impl<'de> Elements<'_, 'de> {
         has_entry
     }
 
+    /// Reverses a map of two entries if its first key is `content`. Serde buffers the content of an
+    /// adjacently tagged enum that precedes the tag, and its buffer has no 128-bit integers.
+    #[inline(never)]
+    fn defer_first_entry(&mut self, content: &str) {
+        let first = self.decoder.input;
+        let mut lookahead = Decoder { depth: self.decoder.depth, ..Decoder::new(first) };
+        if self.decoder.strict_slots.is_none()
+            || lookahead.read_text(&"field identifier").ok() != Some(content)
+        {
+            return;
+        }
+        let mut skip_item = || lookahead.visit_item(de::IgnoredAny).ok().map(|_| lookahead.input);
+        if let [Some(second), Some(_), Some(end)] = [skip_item(), skip_item(), skip_item()]
+            && self.length.map_or(end.first() == Some(&BREAK), |length| length == 2)
+        {
+            self.entry_inputs = Some([second, first, end]);
+        }
+    }
+
     #[inline(never)]
     fn read_field_name(&mut self) -> Result<Option<&'de str>> {
+        if let Some(inputs) = &self.entry_inputs {
+            self.decoder.input = inputs[self.read_count];
+            self.entry_inputs.take_if(|_| self.read_count == 2);
+        }
         if !self.begin_entry() {
             return Ok(None);
         }

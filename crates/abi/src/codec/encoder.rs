@@ -19,6 +19,8 @@ type Result<T = ()> = std::result::Result<T, CodecError>;
 pub(super) struct Encoder {
     output: Vec<u8>,
     depth: usize,
+    /// The map keys that are `null`, those of references included.
+    pub(super) null_key_count: usize,
 }
 
 impl enc::Write for Encoder {
@@ -40,7 +42,7 @@ enum ContainerKind {
 
 impl Encoder {
     pub(super) fn new() -> Self {
-        Self { output: Vec::with_capacity(128), depth: 0 }
+        Self { output: Vec::with_capacity(128), depth: 0, null_key_count: 0 }
     }
 
     pub(super) fn into_bytes(self) -> Vec<u8> {
@@ -291,16 +293,36 @@ fn write_elements(encoder: &mut Encoder, elements: impl Iterator<Item: Serialize
     array.write_end()
 }
 
+impl ser::SerializeMap for Container<'_> {
+    type Ok = ();
+    type Error = CodecError;
+
+    fn serialize_key<T: Serialize + ?Sized>(&mut self, key: &T) -> Result {
+        let start = self.encoder.output.len();
+        key.serialize(&mut *self.encoder)?;
+        self.encoder.null_key_count += usize::from(self.encoder.output[start] == marker::NULL);
+        Ok(())
+    }
+
+    fn serialize_value<T: Serialize + ?Sized>(&mut self, value: &T) -> Result {
+        value.serialize(&mut *self.encoder)
+    }
+
+    fn end(self) -> Result {
+        self.write_end()
+    }
+}
+
 macro_rules! implement_container {
-    ($trait_name:ident: $($method:ident($($key:ident)?)),*) => {
+    ($trait_name:ident: $method:ident($($key:ident)?)) => {
         impl ser::$trait_name for Container<'_> {
             type Ok = ();
             type Error = CodecError;
 
-            $(fn $method<T: Serialize + ?Sized>(&mut self, $($key: &str,)? value: &T) -> Result {
+            fn $method<T: Serialize + ?Sized>(&mut self, $($key: &str,)? value: &T) -> Result {
                 $(self.encoder.write_text($key);)?
                 value.serialize(&mut *self.encoder)
-            })*
+            }
 
             fn end(self) -> Result {
                 self.write_end()
@@ -313,6 +335,5 @@ implement_container!(SerializeSeq: serialize_element());
 implement_container!(SerializeTuple: serialize_element());
 implement_container!(SerializeTupleStruct: serialize_field());
 implement_container!(SerializeTupleVariant: serialize_field());
-implement_container!(SerializeMap: serialize_key(), serialize_value());
 implement_container!(SerializeStruct: serialize_field(key));
 implement_container!(SerializeStructVariant: serialize_field(key));

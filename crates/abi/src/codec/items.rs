@@ -113,6 +113,16 @@ impl<'a> Key<'a> {
     }
 }
 
+/// The number of items in `item`, at any depth, that have the encoding of one of `slots`.
+#[cold]
+pub(super) fn count_names(item: &[u8], slots: &[LocalName]) -> usize {
+    let children = Children::new(item);
+    match Key::new(item, slots) {
+        Key::Name(_) if children.clone().count() == 2 => 1,
+        _ => children.map(|child| count_names(child, slots)).sum(),
+    }
+}
+
 fn iter_keys(container: &[u8], is_map: bool) -> impl Iterator<Item = &[u8]> {
     let mut children = Children::new(container);
     std::iter::from_fn(

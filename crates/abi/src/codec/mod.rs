@@ -25,6 +25,7 @@ use serde::{
 use crate::{LocalName, Value};
 use decoder::Decoder;
 pub use error::CodecError;
+use items::count_names;
 pub use tree::Item;
 
 /// A type that keeps every item of its input passes this name to `deserialize_newtype_struct`. That
@@ -86,11 +87,32 @@ impl<'de> de::Visitor<'de> for SlotIndexVisitor {
 
 /// Encodes `source`, collecting each [`Slot`] in it.
 pub fn encode_value<T: Serialize + ?Sized>(source: &T) -> Result<Value, CodecError> {
+    run_encoder(source).map(|(value, _)| value)
+}
+
+/// Like [`encode_value`], for a value whose reader may not know its type. This refuses a map that
+/// such a reader would take for one of the value's references.
+pub fn encode_message<T: Serialize + ?Sized>(source: &T) -> Result<Value, CodecError> {
+    let (value, null_key_count) = run_encoder(source)?;
+    let slot_count = value.slots.len();
+    if null_key_count > slot_count && count_names(&value.body, &value.slots) > slot_count {
+        return Err(CodecError::new(
+            &"a map whose only entry is from None or () to a small integer would be read as a \
+              reference: send it as a list of pairs",
+        ));
+    }
+    Ok(value)
+}
+
+/// Also returns the number of map keys that are `null`.
+#[inline(always)]
+fn run_encoder<T: Serialize + ?Sized>(source: &T) -> Result<(Value, usize), CodecError> {
     let outer_slots = ACTIVE_SLOTS.replace(Some(Vec::new()));
     let mut encoder = encoder::Encoder::new();
     let result = source.serialize(&mut encoder);
     let slots = ACTIVE_SLOTS.replace(outer_slots).unwrap_or_default();
-    result.map(|()| Value { body: encoder.into_bytes(), slots })
+    let null_key_count = encoder.null_key_count;
+    result.map(|()| (Value { body: encoder.into_bytes(), slots }, null_key_count))
 }
 
 /// Decodes `value`, looking up each [`Slot`] in `value.slots`.

@@ -46,6 +46,10 @@ impl<'a> Comparison<'a> {
         match (Token::read(&mut { input })?, Token::read(&mut { output })?) {
             (Token::Array(_), Token::Array(_)) => self.compare_arrays(input, output),
             (Token::Map(_), Token::Map(_)) => self.compare_maps(input, output),
+            // Serde's buffer reads a struct or a tagged enum from an array, by position.
+            (Token::Array(_), Token::Map(_)) => {
+                Err(CodecError::new(&"invalid type: sequence, expected a map"))
+            }
             (number, Token::Float(_)) => number.check_float_conversion(output[0] == F32),
             _ => Ok(()),
         }
