@@ -1,0 +1,85 @@
+"""Random chains of followers, retried calls, fan-outs and backlogs, while nodes are killed and paused.
+
+Each escrow must see every numbered message in order, and the payment and the result before the contract's proof.
+"""
+
+import json
+import random
+import signal
+import sys
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from support import IS_CONTROL, Cluster, build_module, refer_to, run_reproduction, wait_until
+
+SHARD_COUNT, TRADE_COUNT, ROUND_COUNT = 4, 8, 8
+
+
+def reproduce():
+    module, cluster, violations = build_module("trader"), Cluster(shard_count=SHARD_COUNT), []
+    seed = next((int(flag[7:]) for flag in sys.argv if flag.startswith("--seed=")), 1)
+    call = cluster.call_method
+
+    def prepare_trade(number):
+        generator = random.Random(seed * 10_000 + number)
+        names = [f"t{number}-{index}" for index in range(generator.randint(2, 5))]
+        shards = [generator.randint(1, SHARD_COUNT) for _ in names]
+        for name, shard in zip(names, shards, strict=True):
+            cluster.deploy_component(name, module, shard)
+        contract, escrow, steps = names[0], names[-1], [shards]
+        call(contract, "create_result")
+        for source, name in zip(names, names[1:], strict=False):
+            watcher_count, kind = generator.choice([0, 0, 200, 5000]), generator.choice(["call", "retry", "share"])
+            steps.append((watcher_count, kind))
+            call(source, "add_watchers", watcher_count=watcher_count)
+            if kind == "share":
+                call(source, "share_result", receiver=refer_to(name))
+            else:
+                call(name, "request_result", source=refer_to(source), is_retried=kind == "retry")
+        call(escrow, "monitor_peer", peer=refer_to(contract))
+        call(escrow, "watch_result")
+        item_count, direct_count = generator.choice([0, 17, 300, 2000]), generator.choice([0, 3, 300])
+        call(contract, "pipeline_items", item_count=item_count)
+        for name in names:
+            if generator.random() < 0.2:
+                cluster.query_json("upgrade", name, module)
+        return contract, escrow, item_count, direct_count, steps
+
+    def finish_trade(trade):
+        contract, escrow, _, direct_count, _ = trade
+        time.sleep(random.random() * 0.5)
+        arguments = {"escrow": refer_to(escrow), "direct_count": direct_count, "exits": True}
+        return cluster.run_command("call", contract, "finish_trade", json.dumps(arguments))
+
+    def inject_fault():
+        time.sleep(0.1 + random.random() * 0.5)
+        nodes = random.sample(cluster.nodes, random.choice([1, 1, 3]))
+        for node in nodes:
+            cluster.stop_node(node, signal.SIGKILL)
+        for node in nodes:
+            cluster.start_node(node)
+
+    with ThreadPoolExecutor(TRADE_COUNT) as pool:
+        for round_index in range(ROUND_COUNT):
+            trades = list(pool.map(prepare_trade, range(round_index * TRADE_COUNT, (round_index + 1) * TRADE_COUNT)))
+            time.sleep(1)
+            fault = threading.Thread(target=(lambda: None) if IS_CONTROL else inject_fault)
+            fault.start()
+            list(pool.map(finish_trade, trades))
+            fault.join()
+            assert cluster.wait_until_healthy(60)
+            for _, escrow, item_count, direct_count, steps in trades:
+                wait_until(lambda: len(call(escrow, "get_events")) >= 3, 20)
+                events, received_count = call(escrow, "get_events"), call(escrow, "get_received_count")
+                if sorted(events[:2]) + events[2:] != ["payment", "result", "proof"] or (
+                    received_count != item_count + direct_count
+                ):
+                    violations.append((escrow, events, received_count, item_count, direct_count, steps))
+            print(f"{round_index=} {violations=}")
+    recount = cluster.run_command("recount")
+    print(recount)
+    return violations, f"{len(violations)} violations in {ROUND_COUNT * TRADE_COUNT} trades"
+
+
+run_reproduction(reproduce)
