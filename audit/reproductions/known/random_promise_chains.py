@@ -3,6 +3,7 @@
 Each escrow must see every numbered message in order, and the payment and the result before the contract's proof.
 """
 
+import itertools
 import json
 import random
 import signal
@@ -29,7 +30,7 @@ def reproduce():
             cluster.deploy_component(name, module, shard)
         contract, escrow, steps = names[0], names[-1], [shards]
         call(contract, "create_result")
-        for source, name in zip(names, names[1:], strict=False):
+        for source, name in itertools.pairwise(names):
             watcher_count, kind = generator.choice([0, 0, 200, 5000]), generator.choice(["call", "retry", "share"])
             steps.append((watcher_count, kind))
             call(source, "add_watchers", watcher_count=watcher_count)
