@@ -3,6 +3,7 @@
 The control takes the backup before the rollout.
 """
 
+import re
 import time
 
 from support import IS_CONTROL, Cluster, build_agent, run_reproduction, wait_until
@@ -19,8 +20,8 @@ def run_scenario():
     assert wait_until(lambda: cluster.get_counters("hub").get("spawned") == COMPONENT_COUNT, 60)
     if not IS_CONTROL:
         cluster.start_command("rollout", "start", new_module, "--from", old_module, "--soak", "0s", "--concurrency", 1)
-        assert wait_until(lambda: cluster.query_json("rollout", "list"), 30)
-        time.sleep(2)
+        # At least 100 components are upgraded.
+        assert wait_until(lambda: re.search(r"\d{3}/", cluster.run_command("rollout", "list").stdout), 60)
     start_time = time.monotonic()
     result = cluster.run_command("backup", cluster.root / "cluster.backup")
     duration_s = time.monotonic() - start_time
