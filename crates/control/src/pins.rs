@@ -45,6 +45,8 @@ fn encodings_are_pinned() {
         IsReplicaCountChosen: bool,
         TokenHistories: TokenHistory,
         NameReservations: NameReservation,
+        LastSequence: u64,
+        SettingSequences: u64,
     }
     pins.add_group_conversions(CONTROL_FORMAT);
     pins.assert_pinned("control");

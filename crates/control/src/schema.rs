@@ -23,6 +23,8 @@
 //! | `f`, node | the boot ID of its first process that registered |
 //! | `h`, token | `TokenHistory`, also of revoked and backed-up tokens |
 //! | `F` | the number of forced recoveries that the map's version reflects |
+//! | `S` | the last result of `AllocateSequence` |
+//! | `u`, setting | the highest sequence among its requests |
 //! | `p` | `true`; absent in version 1, whose replica count the founders limited |
 
 use std::ops::ControlFlow;
@@ -59,6 +61,8 @@ pub enum Table {
     TokenHistories = b'h',
     ForcedRecoveryCount = b'F',
     NameReservations = b'e',
+    LastSequence = b'S',
+    SettingSequences = b'u',
 }
 
 impl Table {

@@ -137,9 +137,36 @@ pub enum ControlRequest {
         expected_key: Option<String>,
         reservation: Option<NameReservation>,
     },
+    /// Returns `Sequence`, which exceeds every earlier one.
+    AllocateSequence,
+    /// Performs `request`, which must have a [`Setting`]. A `Conflict` if that would change a setting
+    /// that has had a request with this or a higher `sequence`, so a delayed copy undoes nothing.
+    Sequenced {
+        sequence: u64,
+        request: Box<ControlRequest>,
+    },
+}
+
+/// A part of the cluster map that a later request can change back.
+#[derive(Clone, Copy, Debug)]
+pub enum Setting {
+    VersionHold,
+    ReplicaCount,
+    NodeState(NodeId),
 }
 
 impl ControlRequest {
+    pub fn get_setting(&self) -> Option<Setting> {
+        match *self {
+            Self::HoldVersion { .. } => Some(Setting::VersionHold),
+            Self::SetReplicaCount { .. } => Some(Setting::ReplicaCount),
+            Self::SetDraining { node, .. } | Self::RemoveNode { node } => {
+                Some(Setting::NodeState(node))
+            }
+            _ => None,
+        }
+    }
+
     pub fn check_permission(&self, principal: Principal) -> Result<(), RequestError> {
         if principal.is_operator || matches!(self, Self::ResolveName { .. }) {
             return Ok(());
@@ -170,6 +197,7 @@ pub enum ControlResponse {
         last_shard: ShardId,
     },
     Reservation(Option<NameReservation>),
+    Sequence(u64),
 }
 
 /// Tells the next deployment of a name where to find the spawn of one that has not finished.

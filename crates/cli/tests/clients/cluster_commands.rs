@@ -7,8 +7,12 @@ use tokio::{
     io::copy_bidirectional,
     net::{TcpListener, TcpStream},
 };
-use vatwork_client::{ClientConfig, SessionPool};
-use vatwork_types::{NodeId, ShardId, session::Capability};
+use vatwork_client::{ClientConfig, Operator, SessionPool};
+use vatwork_types::{
+    NodeId, ShardId,
+    control::{ControlRequest, ControlResponse},
+    session::Capability,
+};
 
 use crate::support::{BINARY, TestCluster, assert_contains, expect_success, wait_until};
 
@@ -245,4 +249,16 @@ fn endpoints_span_the_failure_domains() {
     };
     assert_eq!(add_zones(&["a", "b"], &[]), [8, 8, 0]);
     assert_eq!(add_zones(&["c"], &["--add"]), [8, 8, 1]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn command_supersedes_a_delayed_request() {
+    let cluster = TestCluster::start(1);
+    let operator = Operator::new(&cluster.connect().await);
+    let response = operator.send_control(ControlRequest::AllocateSequence).await.unwrap();
+    let Some(ControlResponse::Sequence(sequence)) = response else { panic!("{response:?}") };
+    cluster.run("cluster version --hold");
+    let request = Box::new(ControlRequest::HoldVersion { is_held: false });
+    operator.send_control(ControlRequest::Sequenced { sequence, request }).await.unwrap_err();
+    assert_contains(&cluster.run("cluster version"), "is held");
 }

@@ -17,8 +17,19 @@ use super::{Operator, PAGE_LIMIT};
 use crate::{Error, Result, error::check_limit};
 
 impl Operator {
-    /// Returns `None` for a request that has no result.
-    pub async fn send_control(&self, request: ControlRequest) -> Result<Option<ControlResponse>> {
+    /// Returns `None` for a request that has no result. A change of a setting is never performed
+    /// after one that begins later.
+    pub async fn send_control(
+        &self,
+        mut request: ControlRequest,
+    ) -> Result<Option<ControlResponse>> {
+        if request.get_setting().is_some() {
+            let sequence = match self.client.send_control(ControlRequest::AllocateSequence).await? {
+                Some(ControlResponse::Sequence(sequence)) => sequence,
+                response => return Err(Error::from_unexpected_response(response)),
+            };
+            request = ControlRequest::Sequenced { sequence, request: Box::new(request) };
+        }
         self.client.send_control(request).await
     }
 

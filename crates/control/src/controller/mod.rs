@@ -7,6 +7,7 @@ mod names;
 mod registry;
 mod restore;
 mod rollouts;
+mod sequences;
 mod tokens;
 
 use std::{
@@ -291,6 +292,11 @@ impl Controller {
             }
             ControlRequest::HoldVersion { is_held } => {
                 result = Some(self.hold_version(context, is_held))
+            }
+            ControlRequest::AllocateSequence => result = Some(self.allocate_sequence()),
+            ControlRequest::Sequenced { sequence, request } => {
+                self.admit_sequence(sequence, &request)?;
+                return self.execute_request(context, *request);
             }
             ControlRequest::GetClusterMap
             | ControlRequest::VouchForDisk { .. }

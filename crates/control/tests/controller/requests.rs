@@ -205,3 +205,47 @@ fn a_repeatable_action_is_recorded_again_in_a_later_minute() {
     }
     assert_eq!(list_audit_records(&mut fixture).len(), 2);
 }
+
+fn add_sequence(fixture: &mut Fixture, request: ControlRequest) -> ControlRequest {
+    let response = fixture.execute_request(ControlRequest::AllocateSequence);
+    let Response::Control(response) = response else { panic!("response={response:?}") };
+    let ControlResponse::Sequence(sequence) = *response else { panic!("response={response:?}") };
+    ControlRequest::Sequenced { sequence, request: Box::new(request) }
+}
+
+#[test]
+fn delayed_request_does_not_undo_a_later_one() {
+    let changes: [fn(bool) -> ControlRequest; 3] = [
+        |is_held| ControlRequest::HoldVersion { is_held },
+        |is_draining| ControlRequest::SetDraining { node: NodeId(4), is_draining },
+        |is_raised| ControlRequest::SetReplicaCount { replica_count: 3 + u32::from(is_raised) },
+    ];
+    for create_change in changes {
+        for has_first_copy_arrived in [false, true] {
+            let mut fixture = Fixture::new(create_bootstrap(1..=4, 3));
+            let earlier = add_sequence(&mut fixture, create_change(true));
+            if has_first_copy_arrived {
+                let response = fixture.execute_request(earlier.clone());
+                assert!(!matches!(response, Response::Refused(_)), "response={response:?}");
+            }
+            let later = add_sequence(&mut fixture, create_change(false));
+            fixture.execute_request(later.clone());
+            fixture.replace_leader();
+
+            let expected_map = fixture.map.clone();
+            assert_refused(fixture.execute_request(earlier), "superseded");
+            assert!(!matches!(fixture.execute_request(later), Response::Refused(_)));
+            assert_eq!(fixture.map, expected_map);
+        }
+    }
+}
+
+#[test]
+fn delayed_copy_of_a_refused_request_is_refused() {
+    let mut fixture = create_fixture();
+    let drain = ControlRequest::SetDraining { node: NodeId(1), is_draining: true };
+    let drain = add_sequence(&mut fixture, drain);
+    assert_refused(fixture.execute_request(drain.clone()), "add a node first");
+    fixture.execute_request(ControlRequest::SetReplicaCount { replica_count: 2 });
+    assert_refused(fixture.execute_request(drain), "refused before");
+}
