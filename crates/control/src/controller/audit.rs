@@ -23,7 +23,9 @@ impl Controller {
         let token_label = match self.map.tokens.get(&token) {
             Some(record) => record.label.clone(),
             None if token == TokenId::NODE => format!("key of node {}", context.reply_to.node),
-            None => String::new(),
+            None => Table::RevokedLabels
+                .get_row(&self.state, &token.0.to_be_bytes())
+                .unwrap_or_default(),
         };
         let unix_time_us = context.now.unix_us;
         AuditRecord { sequence: 0, unix_time_us, token, token_label, action }

@@ -249,3 +249,17 @@ fn delayed_copy_of_a_refused_request_is_refused() {
     fixture.execute_request(ControlRequest::SetReplicaCount { replica_count: 2 });
     assert_refused(fixture.execute_request(drain), "refused before");
 }
+
+#[test]
+fn action_that_is_reported_after_its_token_is_revoked_has_the_label() {
+    let (mut fixture, token) = (create_fixture(), TokenId(2));
+    let record = TokenRecord { label: "mei".into(), secret_hash: [2; 32], grant: Grant::Operator };
+    fixture.execute_request(ControlRequest::PutToken { token, record, client: Default::default() });
+    fixture.execute_request(ControlRequest::RevokeToken { token });
+    fixture.replace_leader();
+    let batch = ActionBatch(vec![("key".into(), "terminate".into())]);
+    fixture
+        .execute_request_as(Principal { token, ..OPERATOR }, ControlRequest::RecordActions(batch));
+    let record = list_audit_records(&mut fixture).pop().unwrap();
+    assert_eq!((record.action.as_str(), record.token_label.as_str()), ("terminate", "mei"));
+}
