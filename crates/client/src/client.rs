@@ -7,6 +7,7 @@ use vatwork_abi::{Outcome, limits::MAX_IDENTIFIER_BYTES};
 use vatwork_api::{ClientConfig, ClientRequest, Topology};
 use vatwork_types::{
     ComponentId, NodeId, ProcessId, SessionId, ShardId, TraceId,
+    cluster_map::ClusterMap,
     control::{ControlRequest, ControlResponse},
     request::{RequestBody, Response, ShardRequest},
     session::{RequestOptions, SINGLE_USE_KEY_PREFIX, SessionOperation},
@@ -172,6 +173,10 @@ impl Client {
 
     pub(crate) async fn get_node_status(&self, node: NodeId) -> Result<NodeStatus> {
         self.shared.discovery.get_node_status(node).await
+    }
+
+    pub(crate) async fn fetch_cluster_map(&self, node: NodeId) -> Result<ClusterMap> {
+        self.shared.discovery.fetch_cluster_map(node).await
     }
 
     pub(crate) async fn perform_operation(

@@ -2,12 +2,21 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{
+    StreamExt,
+    stream::{self, FuturesUnordered},
+};
 use parking_lot::Mutex;
 use rand::seq::{IteratorRandom, SliceRandom};
 use tokio::{sync::watch, time::timeout};
-use vatwork_api::Topology;
-use vatwork_types::{NodeId, request::RequestError, status::NodeStatus};
+use vatwork_api::{ClientFrame, ClientRequest, Topology};
+use vatwork_types::{
+    NodeId,
+    cluster_map::ClusterMap,
+    control::{ControlRequest, ControlResponse},
+    request::{RequestBody, RequestError, Response},
+    status::NodeStatus,
+};
 
 use crate::{Error, Result, transport::Transport};
 
@@ -49,6 +58,28 @@ impl Discovery {
     pub async fn get_node_status(&self, node: NodeId) -> Result<NodeStatus> {
         let address = self.get_address(node)?;
         apply_connect_timeout(&address, self.transport.get_node_status(&address)).await
+    }
+
+    /// Returns the map of `node`, and adopts its topology if that is newer.
+    pub async fn fetch_cluster_map(&self, node: NodeId) -> Result<ClusterMap> {
+        let address = self.get_address(node)?;
+        let request = ClientRequest::Routed(RequestBody::Control(ControlRequest::GetClusterMap));
+        let frames = stream::iter([ClientFrame { requests: vec![(0, request)] }]);
+        // The end of the requests would end the exchange before its response.
+        let frames = frames.chain(stream::pending()).boxed();
+        let mut frames = self.transport.exchange_frames(&address, frames).await?;
+        while let Some(frame) = frames.next().await {
+            if let Some((_, response)) = frame?.responses.pop() {
+                let Response::Control(response) = response else {
+                    return Err(Error::from_unexpected_response(response));
+                };
+                let ControlResponse::ClusterMap(map) = *response else {
+                    return Err(Error::from_unexpected_response(response));
+                };
+                return self.fetch_topology(address).await.map(|()| *map);
+            }
+        }
+        Err(Error::Unreachable(format!("{address}: the node ended the stream")))
     }
 
     /// Asks random nodes until one answers. The topology's version never decreases.

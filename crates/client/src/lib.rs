@@ -40,7 +40,7 @@ pub use client::{Client, generate_key, generate_single_use_key, generate_trace};
 pub use dispatch::ClientStatistics;
 pub use error::{Error, Result};
 pub use operator::{
-    Deployment, EncodedArguments, Operator, SHARD_PROPAGATION_TIMEOUT, SpawnOptions,
+    ClusterSurvey, Deployment, EncodedArguments, Operator, SHARD_PROPAGATION_TIMEOUT, SpawnOptions,
     StartArguments, collect_pages,
 };
 pub use pending::Pending;

@@ -6,11 +6,9 @@ use std::{
     time::{Duration, UNIX_EPOCH},
 };
 
-use futures::future::join_all;
 use serde::Serialize;
 use serde_json::{Value, json};
-use tokio::time::timeout;
-use vatwork_client::{Operator, Result};
+use vatwork_client::{ClusterSurvey, Operator, Result};
 use vatwork_types::{
     NodeId, ShardId,
     cluster_map::ClusterMap,
@@ -79,9 +77,8 @@ impl Sampler {
 
     /// Returns the overview page's data.
     pub async fn take_sample(&mut self, observer: &Observer) -> Result<Value> {
-        apply_timeout(self.update_map(&observer.operator)).await?;
         let unix_time_us = UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
-        self.fetch_reports(&observer.operator).await;
+        self.fetch_reports(&observer.operator).await?;
         let shards = summarize_shards(&self.map, &self.reports);
         if !self.earlier_reports.is_empty() {
             self.append_sample(unix_time_us, &shards);
@@ -96,24 +93,18 @@ impl Sampler {
         }))
     }
 
-    async fn update_map(&mut self, operator: &Operator) -> Result<()> {
-        let newest_version = self.reports.values().map(|report| report.map_version).max();
-        if newest_version.is_none_or(|version| version > self.map.version) {
-            operator.get_client().refresh_topology().await?;
-            self.map = operator.get_cluster_map().await?;
+    async fn fetch_reports(&mut self, operator: &Operator) -> Result<()> {
+        // Without any report, only these requests tell whether the token is still valid.
+        let known_map = (!self.reports.is_empty()).then(|| self.map.clone());
+        if known_map.is_none() {
+            apply_timeout(operator.get_client().refresh_topology()).await?;
         }
-        Ok(())
-    }
-
-    async fn fetch_reports(&mut self, operator: &Operator) {
-        let fetch_timeout = 2 * self.get_interval();
-        let fetch_report = |&node| async move {
-            Some((node, timeout(fetch_timeout, operator.get_node_status(node)).await.ok()?.ok()?))
-        };
-        let reports = join_all(self.map.nodes.keys().map(fetch_report)).await;
+        let ClusterSurvey { map, statuses } =
+            operator.survey_cluster(known_map, 2 * self.get_interval()).await?;
         // A node that did not answer keeps its last report, so that its calls are counted later.
         self.earlier_reports.append(&mut self.reports);
-        self.reports = reports.into_iter().flatten().collect();
+        (self.map, self.reports) = (map, statuses);
+        Ok(())
     }
 
     async fn update_upgrades(

@@ -101,6 +101,7 @@ fn is_inspection(body: &RequestBody) -> bool {
         RequestBody::Shard(_, ShardRequest::Inspect(_) | ShardRequest::GetGeneration(_))
         | RequestBody::Control(
             ControlRequest::GetClusterMap
+            | ControlRequest::GetCommittedClusterMap
             | ControlRequest::ListAuditRecords { .. }
             | ControlRequest::ListNames { .. }
             | ControlRequest::ResolveName { .. },

@@ -145,6 +145,8 @@ pub enum ControlRequest {
         sequence: u64,
         request: Box<ControlRequest>,
     },
+    /// Returns `ClusterMap` from the control group, with every change that was answered before.
+    GetCommittedClusterMap,
 }
 
 /// A part of the cluster map that a later request can change back.

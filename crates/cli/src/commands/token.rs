@@ -196,7 +196,7 @@ async fn wait_for_propagation(config: &ClientConfig) {
 
 fn list_tokens(CommonArguments { output, connection }: CommonArguments) -> Result<()> {
     connection.run_command(async |operator| {
-        let tokens = operator.get_cluster_map().await?.tokens;
+        let tokens = operator.get_committed_cluster_map().await?.tokens;
         let rows = tokens
             .iter()
             .map(|(id, record)| json!({"id": id, "label": record.label, "grant": record.grant}));

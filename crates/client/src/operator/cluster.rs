@@ -7,7 +7,7 @@ use vatwork_abi::{ModuleHash, limits::MAX_MODULE_BYTES};
 use vatwork_api::token::{NewToken, generate_token};
 use vatwork_types::{
     ComponentId, NodeId, TokenId,
-    cluster_map::{ClusterMap, Grant},
+    cluster_map::Grant,
     control::{AuditRecord, ClientChoice, ControlRequest, ControlResponse},
     hash_module,
     status::NodeStatus,
@@ -95,14 +95,6 @@ impl Operator {
             .await?
         {
             Some(ControlResponse::AuditRecords(records)) => Ok(records),
-            response => Err(Error::from_unexpected_response(response)),
-        }
-    }
-
-    /// Returns one node's copy of the map. Works while the control group is down.
-    pub async fn get_cluster_map(&self) -> Result<ClusterMap> {
-        match self.send_control(ControlRequest::GetClusterMap).await? {
-            Some(ControlResponse::ClusterMap(map)) => Ok(*map),
             response => Err(Error::from_unexpected_response(response)),
         }
     }

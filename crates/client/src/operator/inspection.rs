@@ -41,7 +41,7 @@ impl Operator {
     }
 
     pub async fn list_components(&self) -> Result<Vec<ComponentSummary>> {
-        let shards: Vec<_> = self.client.refresh_topology().await?.iter_kernel_shards().collect();
+        let shards = self.list_kernel_shards().await?;
         let lists = shards.into_iter().map(|shard| self.list_shard_components(shard));
         Ok(try_join_all(lists).await?.concat())
     }
@@ -148,9 +148,8 @@ impl Operator {
             }
             Ok(events)
         };
-        let topology = self.client.refresh_topology().await?;
-        let mut events =
-            try_join_all(topology.iter_kernel_shards().map(search_shard)).await?.concat();
+        let shards = self.list_kernel_shards().await?;
+        let mut events = try_join_all(shards.into_iter().map(search_shard)).await?.concat();
         events.sort_by_key(|(_, event)| event.get_unix_time_us().unwrap_or(u64::MAX));
         Ok(events)
     }
@@ -162,7 +161,7 @@ impl Operator {
         owner: ComponentId,
         incarnation: Incarnation,
     ) -> Result<BTreeMap<String, u64>> {
-        let shards: Vec<_> = self.client.refresh_topology().await?.iter_kernel_shards().collect();
+        let shards = self.list_kernel_shards().await?;
         let counts =
             shards.into_iter().map(|shard| self.count_shard_references(shard, owner, incarnation));
         Ok(try_join_all(counts).await?.into_iter().flatten().collect())

@@ -121,7 +121,7 @@ impl Operator {
     }
 
     async fn has_shard(&self, shard: ShardId) -> Result<bool> {
-        Ok(self.client.refresh_topology().await?.shards.contains_key(&shard))
+        Ok(self.get_committed_cluster_map().await?.shards.contains_key(&shard))
     }
 
     async fn get_spawner(&self, session: Option<Session>) -> Result<Reference> {

@@ -1,6 +1,7 @@
 //! Administration. Everything here requires an operator token.
 
 mod cluster;
+mod cluster_map;
 mod deployment;
 mod inspection;
 mod lifecycle;
@@ -9,6 +10,7 @@ mod shards;
 
 use std::{sync::Arc, time::Duration};
 
+pub use cluster_map::ClusterSurvey;
 pub use inspection::collect_pages;
 pub use lifecycle::{Deployment, EncodedArguments, SpawnOptions, StartArguments};
 pub use shards::SHARD_PROPAGATION_TIMEOUT;

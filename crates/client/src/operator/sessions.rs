@@ -13,7 +13,7 @@ use crate::{Error, Result};
 
 impl Operator {
     pub async fn list_sessions(&self) -> Result<Vec<SessionSummary>> {
-        let shards: Vec<_> = self.client.refresh_topology().await?.iter_kernel_shards().collect();
+        let shards = self.list_kernel_shards().await?;
         let lists = shards.into_iter().map(|shard| self.list_shard_sessions(shard));
         Ok(try_join_all(lists).await?.concat())
     }

@@ -293,6 +293,9 @@ impl Controller {
             ControlRequest::HoldVersion { is_held } => {
                 result = Some(self.hold_version(context, is_held))
             }
+            ControlRequest::GetCommittedClusterMap => {
+                result = Some(ControlResponse::ClusterMap(Box::new(self.map.clone())))
+            }
             ControlRequest::AllocateSequence => result = Some(self.allocate_sequence()),
             ControlRequest::Sequenced { sequence, request } => {
                 self.admit_sequence(sequence, &request)?;

@@ -14,9 +14,7 @@ use vatwork_types::{
 
 use super::{
     certificates::REVOCATION_STEPS,
-    status::{
-        NODE_STATUS_TIMEOUT, describe_missing_replicas, fetch_node_status, fetch_node_statuses,
-    },
+    status::{NODE_STATUS_TIMEOUT, describe_missing_replicas, fetch_node_status},
 };
 use crate::{
     connection::ConnectionOptions,
@@ -126,7 +124,8 @@ pub fn run_drain(DrainArguments { target, no_wait }: DrainArguments) -> Result<(
 /// Returns the number of replicas on `node` once it is below `limit`.
 async fn wait_for_fewer_replicas(operator: &Operator, node: NodeId, limit: usize) -> Result<usize> {
     loop {
-        let replica_count = operator.get_cluster_map().await?.iter_node_shards(node).count();
+        let replica_count =
+            operator.get_committed_cluster_map().await?.iter_node_shards(node).count();
         if replica_count < limit {
             return Ok(replica_count);
         }
@@ -159,7 +158,7 @@ async fn wait_for_resized_shards(
     limit: usize,
 ) -> Result<(usize, Option<String>)> {
     loop {
-        let map = operator.get_cluster_map().await?;
+        let map = operator.get_committed_cluster_map().await?;
         let sizes = map.get_attainable_replica_count()..=replica_count as usize;
         let pending_shards = map.shards.values().filter(|placement| {
             placement.is_moving() || !sizes.contains(&placement.replicas.len())
@@ -246,8 +245,7 @@ pub fn run_force_recover(arguments: ForceRecoverArguments) -> Result<()> {
         if let Some(leader) = replica.and_then(|replica| replica.leader) {
             bail!("shard={shard} is unchanged: it has a leader on node={leader}");
         }
-        let map = operator.get_cluster_map().await?;
-        let statuses = fetch_node_statuses(operator, &map, NODE_STATUS_TIMEOUT).await;
+        let statuses = operator.survey_cluster(None, NODE_STATUS_TIMEOUT).await?.statuses;
         if let Some(newer_node) = replica.and_then(|replica| find_newer_replica(&statuses, replica)) {
             bail!("shard={shard} is unchanged: node={newer_node} has a newer log, so recover from that node");
         }

@@ -7,10 +7,9 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use futures::{StreamExt, stream};
 use serde::Serialize;
 use tokio::time::{sleep, timeout};
-use vatwork_client::Operator;
+use vatwork_client::{ClusterSurvey, Operator};
 use vatwork_types::{
     NodeId, ShardId,
     cluster_map::ClusterMap,
@@ -28,7 +27,6 @@ pub const NODE_STATUS_TIMEOUT: Duration = Duration::from_secs(5);
 const ELECTION_TIMEOUT: Duration = Duration::from_secs(2);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const EXPIRY_WARNING_PERIOD: Duration = Duration::from_hours(30 * 24);
-const MAX_CONCURRENT_REQUEST_COUNT: usize = 128;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -100,24 +98,9 @@ async fn poll_until_available(
 }
 
 async fn fetch_report(operator: &Operator, node_timeout: Duration) -> Result<ClusterReport> {
-    let map = operator.get_cluster_map().await?;
-    Ok(build_report(&map, fetch_node_statuses(operator, &map, node_timeout).await))
-}
-
-/// Omits the nodes that do not answer within `node_timeout`.
-pub async fn fetch_node_statuses(
-    operator: &Operator,
-    map: &ClusterMap,
-    node_timeout: Duration,
-) -> BTreeMap<NodeId, NodeStatus> {
-    let fetch_status = async |node| {
-        Some((node, timeout(node_timeout, fetch_node_status(operator, node)).await.ok()?.ok()?))
-    };
-    let statuses = stream::iter(map.nodes.keys().copied())
-        .map(fetch_status)
-        .buffer_unordered(MAX_CONCURRENT_REQUEST_COUNT)
-        .filter_map(std::future::ready);
-    statuses.collect().await
+    let ClusterSurvey { map, statuses } =
+        operator.survey_cluster(None, node_timeout.min(NODE_STATUS_TIMEOUT)).await?;
+    Ok(build_report(&map, statuses))
 }
 
 pub async fn fetch_node_status(operator: &Operator, node: NodeId) -> Result<NodeStatus> {

@@ -28,16 +28,16 @@ pub struct Arguments {
 
 pub fn run(Arguments { hold, release, output, connection }: Arguments) -> Result<()> {
     connection.run_command(async |operator| {
-        let request = match hold || release {
-            true => ControlRequest::HoldVersion { is_held: hold },
-            false => ControlRequest::GetClusterMap,
-        };
-        match operator.send_control(request).await? {
-            Some(ControlResponse::ClusterMap(map)) => {
-                output.print_summary(&map.format, describe_version(&map))
+        let map = match hold || release {
+            true => {
+                match operator.send_control(ControlRequest::HoldVersion { is_held: hold }).await? {
+                    Some(ControlResponse::ClusterMap(map)) => *map,
+                    response => return Err(Error::from_unexpected_response(response).into()),
+                }
             }
-            response => Err(Error::from_unexpected_response(response).into()),
-        }
+            false => operator.get_committed_cluster_map().await?,
+        };
+        output.print_summary(&map.format, describe_version(&map))
     })
 }
 
