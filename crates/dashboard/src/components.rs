@@ -88,9 +88,11 @@ impl Order {
     }
 }
 
-async fn scan_components(observer: Arc<Observer>) -> ComponentIndex {
+async fn scan_components(observer: Arc<Observer>) -> (ComponentIndex, usize) {
     let (operator, scan_time) = (&observer.operator, Instant::now());
-    let names = scan_names(operator.clone()).await;
+    let names = scan_names(operator).await;
+    let mut unavailable_shards = Vec::from_iter(names.is_err().then_some(ShardId::CONTROL));
+    let names = names.unwrap_or_default();
     let shards: Vec<_> = operator.get_client().get_topology().iter_kernel_shards().collect();
     let mut lists =
         stream::iter(shards)
@@ -98,14 +100,15 @@ async fn scan_components(observer: Arc<Observer>) -> ComponentIndex {
                 (shard, apply_timeout(operator.list_shard_components(shard)).await)
             })
             .buffer_unordered(SCAN_CONCURRENCY);
-    let (mut rows, mut unavailable_shards) = (Vec::new(), Vec::new());
+    let mut rows = Vec::new();
     while let Some((shard, list)) = lists.next().await {
         unavailable_shards.extend(list.is_err().then_some(shard));
         for summary in list.unwrap_or_default() {
             rows.push(ComponentRow::new(names.get(&summary.component).cloned(), summary));
         }
     }
-    ComponentIndex { rows, unavailable_shards, scan_time }
+    let row_count = rows.len();
+    (ComponentIndex { rows, unavailable_shards, scan_time }, row_count)
 }
 
 pub async fn search_components(observer: &Arc<Observer>, search: &SearchParameters) -> Value {

@@ -93,13 +93,21 @@ impl Observer {
     }
 
     pub fn refresh_names(&self) -> &Cache<Names> {
-        self.names.refresh_if_stale(scan_names(self.operator.clone()))
+        let (operator, known_names) = (self.operator.clone(), self.names.get_value());
+        self.names.refresh_if_stale(async move {
+            match scan_names(&operator).await {
+                Ok(names) => {
+                    let name_count = names.len();
+                    (names, name_count)
+                }
+                Err(_) => (known_names.as_deref().cloned().unwrap_or_default(), 0),
+            }
+        })
     }
 }
 
-/// Finds no names while the control group is unavailable.
-pub async fn scan_names(operator: Operator) -> Names {
-    apply_timeout(operator.list_names_by_component()).await.unwrap_or_default()
+pub async fn scan_names(operator: &Operator) -> Result<Names> {
+    apply_timeout(operator.list_names_by_component()).await
 }
 
 pub async fn apply_timeout<T>(query: impl Future<Output = Result<T>>) -> Result<T> {
