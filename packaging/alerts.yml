@@ -54,8 +54,9 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "The mean log sync on {{ $labels.instance }} takes over 20 ms."
+      # A range of one minute would hold a single sample at the default scrape interval.
       - alert: VatworkShardOverloaded
-        expr: rate(vatwork_shard_overload_refusal_count[1m]) > 0
+        expr: irate(vatwork_shard_overload_refusal_count[5m]) > 0
         for: 2m
         labels: { severity: warning }
         annotations:
@@ -70,8 +71,12 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "Shard {{ $labels.shard }} refused data from a defective shard, which its log names. Run `vatwork recount`."
+      # Only the leader reports the quota, so the series of one shard come from several instances.
       - alert: VatworkDiskFilling
-        expr: vatwork_shard_storage_quota_bytes < 0.5 * max_over_time(vatwork_shard_storage_quota_bytes[30d])
+        expr: |
+          min by (job, shard) (vatwork_shard_storage_quota_bytes)
+          < 0.5 * max by (job, shard) (max_over_time(vatwork_shard_storage_quota_bytes[30d]))
+        keep_firing_for: 2m
         labels: { severity: warning }
         annotations:
           summary: "A replica of shard {{ $labels.shard }} is short of disk space, which has halved the storage quota."

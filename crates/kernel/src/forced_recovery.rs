@@ -18,6 +18,7 @@ use vatwork_types::{MonotonicTime, ShardId, state_machine::Output};
 use crate::{
     Kernel,
     backup::check_channel,
+    identity::HolderId,
     storage::{
         encode,
         rows::{Channel, ShardOrigin},
@@ -117,6 +118,8 @@ impl Kernel {
             header.epoch = recovery.known_epoch.max(fence).into();
             if header.origin == ShardOrigin::UnverifiedReplacement {
                 header.origin = ShardOrigin::Replacement;
+                self.replacement_letter_count =
+                    self.store.get_usage(HolderId::KERNEL).dead_letter_count;
             }
             self.raise_fence(self.shard, fence);
             self.forced_recovery = None;

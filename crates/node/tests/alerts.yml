@@ -187,9 +187,39 @@ tests:
       - eval_time: 2m
         alertname: VatworkDiskFilling
         exp_alerts:
-          - exp_labels: { severity: warning, job: vatwork, instance: a, shard: 1 }
+          - exp_labels: { severity: warning, job: vatwork, shard: 1 }
             exp_annotations:
               summary: "A replica of shard 1 is short of disk space, which has halved the storage quota."
+
+  - name: the quota stays halved under a new leader
+    interval: 1m
+    input_series:
+      - series: 'vatwork_shard_storage_quota_bytes{job="vatwork", instance="a", shard="1"}'
+        values: 100 60 40 stale
+      - series: 'vatwork_shard_storage_quota_bytes{job="vatwork", instance="b", shard="1"}'
+        values: _ _ _ _ 40x10
+    alert_rule_test:
+      - eval_time: 10m
+        alertname: VatworkDiskFilling
+        exp_alerts:
+          - exp_labels: { severity: warning, job: vatwork, shard: 1 }
+            exp_annotations:
+              summary: "A replica of shard 1 is short of disk space, which has halved the storage quota."
+
+  - name: a shard keeps refusing requests, at the default scrape interval
+    interval: 1m
+    input_series:
+      - series: 'vatwork_shard_overload_refusal_count{job="vatwork", instance="a", shard="1", cause="target_queue"}'
+        values: 0+10x10
+      - series: 'vatwork_shard_overload_refusal_count{job="vatwork", instance="a", shard="2", cause="target_queue"}'
+        values: 0 10x10
+    alert_rule_test:
+      - eval_time: 4m
+        alertname: VatworkShardOverloaded
+        exp_alerts:
+          - exp_labels: { severity: warning, job: vatwork, instance: a, shard: 1, cause: target_queue }
+            exp_annotations:
+              summary: "Shard 1 refuses requests with cause=target_queue. `vatwork list --problems` shows the queues."
 
   - name: a leader stores a dead letter
     interval: 1m

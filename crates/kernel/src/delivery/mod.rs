@@ -271,16 +271,20 @@ impl Kernel {
             Err(rejection) => rejection,
         };
         if let Reason::Trapped { .. } = rejection.reason {
-            self.statistics.trap_count += 1;
-            let usage = self.store.get_usage_mut(component);
-            usage.trap_count += 1;
-            usage.incarnation_trap_count += 1;
+            self.count_trap(component);
             if trap_policy == TrapPolicy::Suspend {
                 self.store.get_component_mut(component).trapped_lane = Some(lane);
                 return self.suspend_after_trap(component, describe_reason(&rejection.reason));
             }
         }
         self.reject_event(component, lane, rejection);
+    }
+
+    pub(crate) fn count_trap(&mut self, component: HolderId) {
+        self.statistics.trap_count += 1;
+        let usage = self.store.get_usage_mut(component);
+        usage.trap_count += 1;
+        usage.incarnation_trap_count += 1;
     }
 
     pub(crate) fn suspend_after_trap(&mut self, component: HolderId, reason: String) {

@@ -77,6 +77,8 @@ pub struct Kernel {
     pub(crate) trees: Trees,
     pub(crate) garbage: GarbageQueue,
     pub(crate) statistics: ShardStatistics,
+    /// The dead letters that a replacement stored without a kernel. The next epoch counts them.
+    pub(crate) replacement_letter_count: u64,
     pub(crate) activity: ActivityMeter,
     /// A component that was just upgraded, and when its pause began. The next clock reading ends it.
     pub(crate) unmeasured_pause: Option<(HolderId, MonotonicTime)>,
@@ -154,6 +156,7 @@ impl Kernel {
             sweeper: Sweeper::default(),
             trees: Trees::default(),
             statistics: ShardStatistics::default(),
+            replacement_letter_count: 0,
             activity: ActivityMeter::new(now.monotonic),
             unmeasured_pause: None,
             batch_number: 1,

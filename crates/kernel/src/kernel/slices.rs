@@ -143,7 +143,8 @@ impl LeaderStateMachine for Kernel {
         if self.epoch_batch_number.take_if(|number| *number <= batch_number).is_some() {
             self.names = NameAllocator::new(self.store.get_header_mut().epoch);
             self.store.delete(ConfirmedEpochKey(()));
-            self.statistics = ShardStatistics::default();
+            let dead_letter_count = std::mem::take(&mut self.replacement_letter_count);
+            self.statistics = ShardStatistics { dead_letter_count, ..ShardStatistics::default() };
         }
         self.report_refusals(batch_number);
         self.release_stored_modules(batch_number);

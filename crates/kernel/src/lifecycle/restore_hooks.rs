@@ -105,6 +105,7 @@ impl Kernel {
             Err(Rejection { reason, .. }) => {
                 let reason =
                     format!("the restore hook did not commit: {}", describe_reason(&reason));
+                self.count_trap(component);
                 self.suspend_after_trap(component, reason);
             }
         }

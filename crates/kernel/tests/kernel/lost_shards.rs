@@ -154,6 +154,7 @@ fn stale_replica_reports_its_queued_and_unsent_messages_and_what_it_lacks() {
     let letters = list_lost_messages(&mut client);
     let count_causes = |text| letters.iter().filter(|letter| letter.cause.contains(text)).count();
     assert_eq!(["target's queue", "sender's outbox", ""].map(count_causes), [12, 3, 15]);
+    assert_eq!(client.get_statistics(LOST_SHARD).dead_letter_count, 15);
 }
 
 /// The second loss adds to the dead letters of the first, and each needs several chunks for them.

@@ -112,6 +112,7 @@ fn component_serves_nothing_until_its_hook_has_committed() {
     assert_eq!(client.find_final_response(request_id), None);
     let status = format!("{:?}", client.inspect_owner(root).summary.status);
     assert!(status.contains("the restore hook did not commit: failed: no"), "{status}");
+    assert_eq!(client.get_statistics(2).trap_count, 2);
 
     is_failing.set(false);
     client.call_method::<UpgradeReport>(admin, UPGRADE, create_upgrade(module, ()));
