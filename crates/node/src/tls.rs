@@ -37,6 +37,8 @@ impl TlsConfigs {
         let roots = Arc::new(read_roots(&config.ca_certificate_file)?);
         let chain = read_certificates(&config.certificate_file)?;
         let expiry = verify_own_certificate(config, &chain, roots.clone())?;
+        let authorities = read_certificates(&config.ca_certificate_file)?;
+        let expiry = expiry.min(find_authority_expiry(config.get_node(), &chain, &authorities));
         let key_file = &config.private_key_file;
         let key = read_private_key(key_file)?;
 
@@ -127,19 +129,49 @@ fn verify_chain(
     chain: &[CertificateDer<'_>],
     roots: Arc<RootCertStore>,
 ) -> Result<UnixTime> {
+    let verify_at = create_verifier(node, chain, roots)?;
+    verify_at(UnixTime::now())?;
+    Ok(find_expiry(verify_at))
+}
+
+/// When the last of the `authorities` that have issued `chain` expires. Nodes ignore that time, but
+/// OpenSSL and browsers do not.
+fn find_authority_expiry(
+    node: NodeId,
+    chain: &[CertificateDer<'_>],
+    authorities: &[CertificateDer<'_>],
+) -> UnixTime {
+    let expiries = authorities.iter().filter_map(|authority| {
+        let mut roots = RootCertStore::empty();
+        roots.add(authority.clone()).ok()?;
+        let roots = Arc::new(roots);
+        verify_chain(node, chain, roots.clone()).ok()?;
+        // The verifier checks the validity period before it refuses an authority as a server.
+        Some(find_expiry(create_verifier(node, std::slice::from_ref(authority), roots).ok()?))
+    });
+    expiries.max().unwrap_or_else(UnixTime::now)
+}
+
+fn create_verifier(
+    node: NodeId,
+    chain: &[CertificateDer<'_>],
+    roots: Arc<RootCertStore>,
+) -> Result<impl Fn(UnixTime) -> Result<(), rustls::Error>> {
     let verifier =
         WebPkiServerVerifier::builder_with_provider(roots, create_crypto_provider()).build()?;
     let name = get_server_name(node);
-    let verify_at = |time| verifier.verify_server_cert(&chain[0], &chain[1..], &name, &[], time);
-    verify_at(UnixTime::now())?;
-    // The verifier reports the end of each certificate that has expired, so no parser is needed.
+    Ok(move |time| verifier.verify_server_cert(&chain[0], &chain[1..], &name, &[], time).map(drop))
+}
+
+/// The verifier reports the end of each certificate that has expired, so no parser is needed.
+fn find_expiry(verify_at: impl Fn(UnixTime) -> Result<(), rustls::Error>) -> UnixTime {
     let mut expiry = UnixTime::since_unix_epoch(Duration::MAX);
     while let Err(rustls::Error::InvalidCertificate(error)) = verify_at(expiry)
         && let CertificateError::ExpiredContext { not_after, .. } = error
     {
         expiry = not_after;
     }
-    Ok(expiry)
+    expiry
 }
 
 fn read_roots(path: &Path) -> Result<RootCertStore> {
@@ -163,4 +195,35 @@ fn read_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>> {
 #[allow(deprecated)]
 pub fn create_crypto_provider() -> Arc<rustls::crypto::CryptoProvider> {
     rustls::crypto::ring::default_provider().into()
+}
+
+#[cfg(test)]
+mod tests {
+    use rcgen::{BasicConstraints, CertificateParams, IsCa, Issuer, KeyPair};
+
+    use super::*;
+
+    #[test]
+    fn authority_expires_with_the_last_certificate_of_the_issuing_key() {
+        let (node, keys) = (NodeId(1), [(); 3].map(|()| KeyPair::generate().unwrap()));
+        let [issuing_key, other_key, node_key] = &keys;
+        let mut parameters = CertificateParams::default();
+        parameters.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+        let node_parameters = CertificateParams::new([format_node_tls_name(node)]).unwrap();
+        let issuer = Issuer::from_params(&parameters, issuing_key);
+        let chain = [node_parameters.signed_by(node_key, &issuer).unwrap().der().clone()];
+        let authorities = [(issuing_key, 100), (issuing_key, 200), (other_key, 300)];
+        let authorities = authorities.map(|(key, expiry_days)| {
+            let mut parameters = parameters.clone();
+            parameters.not_after = (std::time::UNIX_EPOCH + get_expiry(expiry_days)).into();
+            parameters.self_signed(key).unwrap().der().clone()
+        });
+        let expected = UnixTime::since_unix_epoch(get_expiry(200));
+        assert_eq!(find_authority_expiry(node, &chain, &authorities), expected);
+    }
+
+    /// Counts from the year 2033.
+    fn get_expiry(day_count: u64) -> Duration {
+        Duration::from_secs(2_000_000_000) + Duration::from_hours(24 * day_count)
+    }
 }

@@ -75,7 +75,7 @@ pub struct ProcessGauges {
 pub struct Installation {
     /// Of the `vatwork` binary.
     pub version: String,
-    /// The earliest in the node's certificate chain. Later connections to the node fail.
+    /// The earliest in the node's certificate chain, its authority included. Later connections to the node fail.
     pub certificate_expiry_unix_s: u64,
 }
 
