@@ -53,6 +53,10 @@ impl LogWriter {
         }
     }
 
+    pub fn find_oldest_unsynced_sequence(&self) -> Option<LogSequence> {
+        self.unsynced_sequences.front().copied()
+    }
+
     pub fn is_durable(&self, batch: BatchNumber) -> bool {
         batch <= self.durable_batch
     }

@@ -7,7 +7,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use vatwork_storage::{LogStore, StateStore};
+use vatwork_storage::{LogSequence, LogStore, StateStore};
 use vatwork_types::{MonotonicTime, NodeId, ShardId};
 
 use crate::{
@@ -341,6 +341,11 @@ impl Replicator {
             SlotState::Bootstrapping(bootstrap) => Some(bootstrap.get_status()),
             _ => None,
         }
+    }
+
+    /// The oldest batch of any replica that the log has yet to sync.
+    pub fn find_oldest_unsynced_sequence(&self) -> Option<LogSequence> {
+        self.environment.log.find_oldest_unsynced_sequence()
     }
 
     fn get_replica(&self, shard: ShardId) -> Option<&Replica> {

@@ -21,6 +21,8 @@ pub enum WorkQueue {
     Deliveries,
     /// Segments that the given shard has not acknowledged.
     Channel(ShardId),
+    /// Writes to the log of the replica's node that are not synced.
+    LogWrites,
 }
 
 /// A non-empty queue, and a number that changes whenever its oldest element is finished.
@@ -54,6 +56,7 @@ impl fmt::Display for Stall {
         match self.queue {
             WorkQueue::Thread => write!(formatter, "the worker thread has been blocked"),
             WorkQueue::Commits => write!(formatter, "a log entry has not committed"),
+            WorkQueue::LogWrites => write!(formatter, "the disk has not completed a log write"),
             WorkQueue::Requests => write!(formatter, "no waiting request has been admitted"),
             WorkQueue::Deliveries => write!(formatter, "a runnable component has not run"),
             WorkQueue::Channel(destination) => {

@@ -131,7 +131,7 @@ pub struct ReplicaSummary {
     pub log_bytes: u64,
     /// Why the replica does not take part in its group yet.
     pub waiting_for: Option<String>,
-    /// The work that does not advance. A follower reports only its thread.
+    /// The work that does not advance. A follower reports only its thread and its log writes.
     #[serde(default)]
     pub stalls: Vec<Stall>,
     /// Present where a kernel runs.

@@ -52,6 +52,7 @@ impl Worker {
     pub(super) fn sample_queue_heads(&mut self) {
         let shards = self.replicator.list_shards();
         self.stalls.ages.retain(|shard, _| shards.contains(shard));
+        let unsynced_sequence = self.replicator.find_oldest_unsynced_sequence();
         for shard in shards {
             let leader = self.leaders.get(&shard);
             let index = leader.and_then(|leader| leader.get_awaited_index()).or_else(|| {
@@ -59,6 +60,7 @@ impl Worker {
                 (status.applied_index < status.last_index).then_some(status.applied_index + 1)
             });
             let mut heads = Vec::from_iter(index.map(|index| (WorkQueue::Commits, index)));
+            heads.extend(unsynced_sequence.map(|sequence| (WorkQueue::LogWrites, sequence.0)));
             if let Some(Machine::Kernel(kernel)) = self.find_machine(shard) {
                 heads.extend(kernel.sample_queue_heads());
             }

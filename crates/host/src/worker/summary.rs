@@ -3,6 +3,7 @@
 use vatwork_replication::count_forced_recoveries;
 use vatwork_types::{
     ShardId,
+    progress::WorkQueue,
     status::{ReplicaRole, ReplicaSummary},
 };
 
@@ -72,6 +73,8 @@ impl Worker {
             }
             _ => (None, None),
         };
+        let mut stalls = self.stalls.list_stalls(shard);
+        stalls.retain(|stall| is_leader || stall.queue == WorkQueue::LogWrites);
         Some(ReplicaSummary {
             shard,
             role: status.role,
@@ -88,7 +91,7 @@ impl Worker {
             has_state: status.has_state,
             log_bytes: status.log_bytes,
             waiting_for: status.waiting_for.map(|reason| reason.to_string()).or(recovery_status),
-            stalls: if is_leader { self.stalls.list_stalls(shard) } else { Vec::new() },
+            stalls,
             statistics: kernel.map(|kernel| kernel.get_statistics()),
         })
     }

@@ -167,6 +167,7 @@ fn encode_stalls(encoder: &mut DescriptorEncoder, node: &NodeStatus) -> fmt::Res
                 WorkQueue::Requests => "requests",
                 WorkQueue::Deliveries => "deliveries",
                 WorkQueue::Channel(_) => "channel",
+                WorkQueue::LogWrites => "log_writes",
             };
             let mut labels = create_labels(replica);
             labels.push(("queue", queue.to_owned()));

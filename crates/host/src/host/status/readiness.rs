@@ -6,6 +6,7 @@
 use vatwork_types::{
     ShardId,
     backup::UNFINISHED_RESTORE_MESSAGE,
+    progress::WorkQueue,
     status::{ReplicaRole, ReplicaSummary},
 };
 
@@ -56,6 +57,7 @@ impl Host {
             let mut stalls = replica.stalls.iter();
             let stall = stalls.find(|stall| {
                 stall.queue.stops_shard()
+                    || stall.queue == WorkQueue::LogWrites
                     || stall
                         .queue
                         .get_destination()
