@@ -18,7 +18,10 @@ use parking_lot::{Condvar, Mutex};
 use wasmtime::{Module, Result, format_err};
 
 use crate::machine_code::{
-    COMPILER_FINGERPRINT, compile_uncached, files::CodeFiles, generate_code, load_code,
+    COMPILER_FINGERPRINT, compile_uncached,
+    file_writer::{FileUpdate, FileWriter},
+    files::CodeFiles,
+    generate_code, load_code,
 };
 
 /// More than one, so that a large module does not delay small ones.
@@ -72,6 +75,7 @@ impl Deref for Artifact {
 
 pub struct CodeCache {
     files: CodeFiles,
+    writer: FileWriter,
     source: Arc<dyn CodeSource>,
     core_count: NonZeroUsize,
     artifacts: Mutex<BTreeMap<CodeKey, Weak<Artifact>>>,
@@ -83,8 +87,9 @@ impl CodeCache {
     /// Keeps artifacts in `directory`. One compilation uses up to `core_count` threads.
     pub fn new(directory: PathBuf, source: Arc<dyn CodeSource>, core_count: NonZeroUsize) -> Self {
         let files = CodeFiles::new(directory);
+        let writer = FileWriter::start(files.clone());
         let (artifacts, compilation_count, compilation_ended) = Default::default();
-        Self { files, source, core_count, artifacts, compilation_count, compilation_ended }
+        Self { files, writer, source, core_count, artifacts, compilation_count, compilation_ended }
     }
 
     #[expect(unsafe_code, reason = "Wasmtime cannot validate machine code")]
@@ -110,17 +115,16 @@ impl CodeCache {
             return Ok(artifact.clone());
         }
         let is_intact = |contents: &Vec<u8>| key.is_key_of(contents);
-        if let Some(contents) = self.files.read_file(key).filter(is_intact) {
-            artifact.contents.get_or_init(|| contents);
-            return Ok(artifact.clone());
-        }
-        let contents = match self.source.fetch_artifact(key, get_wasm).filter(is_intact) {
-            Some(contents) => contents,
-            None => self.compile_artifact(key, get_wasm)?,
+        let (contents, update) = match self.files.read_file(key).filter(is_intact) {
+            Some(contents) => (contents, FileUpdate::RecordUse),
+            None => match self.source.fetch_artifact(key, get_wasm).filter(is_intact) {
+                Some(contents) => (contents, FileUpdate::Write),
+                None => (self.compile_artifact(key, get_wasm)?, FileUpdate::Write),
+            },
         };
         artifact.contents.get_or_init(|| contents);
         drop(lock);
-        let _ = self.files.write_file(key, &artifact);
+        self.writer.queue_update(update, key, &artifact);
         Ok(artifact)
     }
 
@@ -198,12 +202,15 @@ mod tests {
     /// Loads a module that exports `name`, and returns its key.
     fn add_module(cache: &CodeCache, name: &str) -> CodeKey {
         assert!(cache.load_module(create_wasm(name)).unwrap().get_export(name).is_some());
+        cache.writer.wait_until_idle();
         CodeKey::from_wasm(&create_wasm(name))
     }
 
     /// Whether `cache` has the artifact without compiling.
     fn is_cached(cache: &CodeCache, key: CodeKey) -> bool {
-        cache.obtain_artifact(key, &mut || None).is_ok()
+        let is_cached = cache.obtain_artifact(key, &mut || None).is_ok();
+        cache.writer.wait_until_idle();
+        is_cached
     }
 
     #[test]
@@ -286,6 +293,7 @@ mod tests {
         let old_file = File::open(cache.files.get_path(old_key)).unwrap();
         old_file.set_modified(SystemTime::UNIX_EPOCH).unwrap();
         cache.files.capacity_bytes = old_file.metadata().unwrap().len() * 3 / 2;
+        cache.writer = FileWriter::start(cache.files.clone());
         let new_key = add_module(&cache, "b");
         assert!(is_cached(&cache, new_key) && !is_cached(&cache, old_key));
     }

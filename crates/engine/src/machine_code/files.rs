@@ -17,6 +17,7 @@ const CAPACITY_BYTES: u64 = 256 << 20;
 /// A file is synced in steps, because a sync of the log can wait for the step in progress.
 const BYTES_PER_SYNC: usize = 1 << 20;
 
+#[derive(Clone)]
 pub(crate) struct CodeFiles {
     directory: PathBuf,
     pub capacity_bytes: u64,
@@ -42,9 +43,11 @@ impl CodeFiles {
     }
 
     pub fn read_file(&self, key: CodeKey) -> Option<Vec<u8>> {
-        let path = self.get_path(key);
-        let _ = File::open(&path).and_then(|file| file.set_modified(SystemTime::now()));
-        fs::read(path).ok()
+        fs::read(self.get_path(key)).ok()
+    }
+
+    pub fn record_use(&self, key: CodeKey) -> io::Result<()> {
+        File::open(self.get_path(key))?.set_modified(SystemTime::now())
     }
 
     /// Syncs, because the files matter most after a power loss of every node.

@@ -2,6 +2,7 @@
 
 pub mod cache;
 mod compile_cost;
+mod file_writer;
 mod files;
 
 use std::{
