@@ -119,11 +119,29 @@ pub fn run(command: Command) -> Result<()> {
         Command::Create(arguments) => create_token(arguments),
         Command::Recover(arguments) => recover_token(arguments),
         Command::List(common) => list_tokens(common),
-        Command::Revoke { id, common } => common.connection.run_command(async |operator| {
-            operator.revoke_token(TokenId(id)).await?;
-            common.output.print_summary(&json!({"id": id}), format_args!("Revoked token {id}"))
-        }),
+        Command::Revoke { id, common } => revoke_token(TokenId(id), common),
     }
+}
+
+fn revoke_token(
+    id: TokenId,
+    CommonArguments { output, connection }: CommonArguments,
+) -> Result<()> {
+    connection.run_without_timeout(async |operator| {
+        connection.apply_timeout(operator.revoke_token(id)).await?;
+        output.print_summary(&json!({"id": id}), format_args!("Revoked token {id}"))?;
+        // This fails if the command has revoked its own token.
+        if let Ok(map) = connection.apply_timeout(operator.get_committed_cluster_map()).await {
+            let nodes = operator.wait_for_map_propagation(&map, PROPAGATION_TIMEOUT).await;
+            if !nodes.is_empty() {
+                eprintln!(
+                    "warning: these nodes may accept the token until they reach the cluster: {}",
+                    format_list(nodes)
+                );
+            }
+        }
+        Ok(())
+    })
 }
 
 fn create_token(CreateArguments { grant, token, connection }: CreateArguments) -> Result<()> {

@@ -6,7 +6,7 @@ use std::{
 };
 
 use futures::{StreamExt, stream};
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 use vatwork_types::{
     NodeId, ShardId,
     cluster_map::ClusterMap,
@@ -14,7 +14,7 @@ use vatwork_types::{
     status::NodeStatus,
 };
 
-use super::Operator;
+use super::{MAP_POLL_INTERVAL, Operator};
 use crate::{Error, Result};
 
 /// How long [`Operator::get_cluster_map`] waits for the control group, and then for each node.
@@ -72,6 +72,29 @@ impl Operator {
         }
         statuses.retain(|node, _| map.nodes.contains_key(node));
         Ok(ClusterSurvey { map, statuses })
+    }
+
+    /// Returns the nodes that are unreachable, or that still lack `map` after `timeout`.
+    pub async fn wait_for_map_propagation(
+        &self,
+        map: &ClusterMap,
+        timeout: Duration,
+    ) -> BTreeSet<NodeId> {
+        let deadline = Instant::now() + timeout;
+        let wait_for_node = |node| async move {
+            while self.get_node_status(node).await?.map_version < map.version {
+                sleep(MAP_POLL_INTERVAL).await;
+            }
+            Ok::<_, Error>(())
+        };
+        let lagging_nodes = stream::iter(map.nodes.keys().copied())
+            .map(|node| async move {
+                let result = timeout_at(deadline, wait_for_node(node)).await;
+                (!matches!(result, Ok(Ok(())))).then_some(node)
+            })
+            .buffer_unordered(MAX_CONCURRENT_STATUS_COUNT)
+            .filter_map(std::future::ready);
+        lagging_nodes.collect().await
     }
 
     async fn fetch_statuses(

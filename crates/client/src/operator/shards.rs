@@ -2,9 +2,8 @@
 
 use std::time::Duration;
 
-use futures::{StreamExt, stream};
 use vatwork_types::{
-    NodeId, ShardId,
+    ShardId,
     control::{ControlRequest, ControlResponse},
 };
 
@@ -13,7 +12,6 @@ use crate::{Error, Result};
 
 /// How long [`Operator::add_shard`] waits for the nodes to learn of the shard.
 pub const SHARD_PROPAGATION_TIMEOUT: Duration = Duration::from_secs(5);
-const MAX_CONCURRENT_POLL_COUNT: usize = 32;
 
 impl Operator {
     /// Creates one shard for each distinct `key`, and waits until components can spawn into it.
@@ -53,22 +51,9 @@ impl Operator {
                 tokio::time::sleep(MAP_POLL_INTERVAL).await;
                 map = self.get_cluster_map().await?;
             }
-            stream::iter(map.nodes.into_keys())
-                .for_each_concurrent(MAX_CONCURRENT_POLL_COUNT, |node| {
-                    self.wait_for_map_version(node, map.version)
-                })
-                .await;
+            self.wait_for_map_propagation(&map, timeout).await;
             Ok(())
         };
         tokio::time::timeout(timeout, propagation).await.unwrap_or(Ok(()))
-    }
-
-    /// Returns once `node` has `version` of the cluster map, or is unreachable.
-    async fn wait_for_map_version(&self, node: NodeId, version: u64) {
-        while let Ok(status) = self.get_node_status(node).await
-            && status.map_version < version
-        {
-            tokio::time::sleep(MAP_POLL_INTERVAL).await;
-        }
     }
 }
