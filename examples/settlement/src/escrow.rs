@@ -215,7 +215,24 @@ impl Escrow {
                 self.subscribe_to_exit(subscription);
             }
             // The hub has terminated or is faulty, so ask the kernel instead.
-            _ => subscription.contract.monitor().watch(Self::handlers().handle_exit(subscription)),
+            _ => {
+                subscription.contract.monitor().watch(Self::handlers().handle_monitor(subscription))
+            }
+        }
+        Ok(())
+    }
+
+    /// A rejection means that the contract was lost with its shard. It may have committed a trade's
+    /// other leg, so its legs stay locked until an operator has reconciled them.
+    #[handler]
+    fn handle_monitor(
+        &mut self,
+        subscription: Subscription,
+        outcome: Outcome<Termination>,
+    ) -> Result<()> {
+        self.audit_log.record_outcome(Topic::Exit, subscription, &outcome);
+        if outcome.is_ok_and(|proof| proof.applies_to(subscription.contract)) {
+            self.release_legs(subscription.contract_id)?;
         }
         Ok(())
     }
