@@ -192,6 +192,10 @@ impl Kernel {
 
     /// Finds a lane whose head must be delivered before the head of `lane`.
     pub(crate) fn find_preceding_lane(&mut self, component: HolderId, lane: Lane) -> Option<Lane> {
+        // An event that has trapped had its turn already, and stays the next one.
+        if self.store.get_component(component).trapped_lane == Some(lane) {
+            return None;
+        }
         if lane == Lane::Timers {
             return self.find_lane_before_timer(component);
         }
@@ -211,11 +215,7 @@ impl Kernel {
         })
     }
 
-    /// A timer that has trapped had its turn already, and stays the next event.
     fn find_lane_before_timer(&mut self, component: HolderId) -> Option<Lane> {
-        if self.store.get_component(component).trapped_lane == Some(Lane::Timers) {
-            return None;
-        }
         let EventKey(_, _, timer_index) = self.store.get_head_key(component, Lane::Timers);
         let get_length = |lane| self.store.get_lane_length(component, lane);
         self.alarms.timer_order.find_preceding_lane(component, timer_index, get_length)

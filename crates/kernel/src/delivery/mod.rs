@@ -265,6 +265,9 @@ impl Kernel {
             Ok(transaction) => {
                 let event = self.pop_event(component, lane);
                 self.record_feeder(component, &event, &transaction);
+                if let Event::Notification { .. } = event {
+                    self.grant_retry_permit(&transaction);
+                }
                 self.commit_transaction(transaction);
                 return self.release_event(component, event);
             }

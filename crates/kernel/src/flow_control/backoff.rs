@@ -1,4 +1,8 @@
 //! Delays the rejections of a call that is retried again and again.
+//!
+//! Each rejection has its own delay, however many calls its caller retries at once. That alone would let a
+//! caller that answers one rejection with two calls double its traffic after every delay. So each handled
+//! rejection earns a *permit* for one more, and the delays of the rejections without one add up.
 
 use std::time::Duration;
 
@@ -8,42 +12,90 @@ use vatwork_types::{ComponentId, MonotonicTime};
 use crate::{
     Kernel,
     flow_control::pruning::Pruner,
-    identity::{HolderId, RetryChain},
+    identity::{HolderId, Message, PromiseId, RetryChain},
+    transaction::Transaction,
 };
 
 /// A call and this many retries of it are rejected without delay.
 const UNDELAYED_RETRY_COUNT: u8 = 1;
 const INITIAL_BACKOFF: Duration = Duration::from_millis(1);
+/// A caller multiplies its retries once its summed delays exceed this many maximum back-offs.
+const MAX_TOLERATED_DELAY_COUNT: u32 = 64;
+
+#[derive(Default)]
+struct Caller {
+    permit_count: u64,
+    /// Until this time, a handler that makes several calls earns no permit.
+    multiplication_end: MonotonicTime,
+}
 
 #[derive(Default)]
 pub struct Backoff {
-    /// When the last delayed rejection of each caller and callee is due.
+    callers: FxHashMap<HolderId, Caller>,
+    /// When the summed delays of each caller and callee end.
     ends: FxHashMap<(HolderId, Option<ComponentId>), MonotonicTime>,
     pruner: Pruner,
 }
 
+impl Backoff {
+    pub fn remove_caller(&mut self, caller: HolderId) {
+        self.callers.remove(&caller);
+    }
+}
+
 impl Kernel {
-    /// Returns how long the rejection that ends `retry` is withheld.
-    ///
-    /// Delays of one caller and callee add up. Otherwise a caller that answers each rejection with
-    /// two calls would double its traffic after every delay.
+    /// Returns how long the rejection of `promise`, which ends `retry`, is withheld from `caller`.
     pub(crate) fn reserve_backoff(
         &mut self,
         caller: HolderId,
-        callee: Option<ComponentId>,
+        promise: PromiseId,
         retry: RetryChain,
     ) -> Option<Duration> {
         let exponent = retry.length.checked_sub(UNDELAYED_RETRY_COUNT + 2)?;
-        let delay =
-            (INITIAL_BACKOFF * (1 << exponent.min(30))).min(self.config.max_rejection_backoff);
+        let max_delay = self.config.max_rejection_backoff;
+        let delay = (INITIAL_BACKOFF * (1 << exponent.min(30))).min(max_delay);
         if delay.is_zero() {
             return None;
         }
         self.statistics.delayed_rejection_count += 1;
-        let (state, now) = (&mut self.backoff, self.now.monotonic);
-        state.pruner.prune_map(&mut state.ends, |end| *end <= now);
-        let end = state.ends.entry((caller, callee)).or_default();
+        // The permit of a call from an earlier epoch may have been lost with its leader.
+        if promise.epoch != self.names.get_epoch() {
+            return Some(delay);
+        }
+        let callee = self.store.get_promise(promise).callee;
+        let (Backoff { callers, ends, pruner }, now) = (&mut self.backoff, self.now.monotonic);
+        let state = callers.entry(caller).or_default();
+        if state.permit_count > 0 {
+            state.permit_count -= 1;
+            return Some(delay);
+        }
+        pruner.prune_map(ends, |end| *end <= now);
+        let end = ends.entry((caller, callee)).or_default();
         *end = now.max(*end) + delay;
+        if *end <= now + max_delay * MAX_TOLERATED_DELAY_COUNT {
+            return Some(delay);
+        }
+        state.multiplication_end = state.multiplication_end.max(*end);
         Some(end.duration_since(now))
+    }
+
+    /// `transaction` handles a notification, and is about to commit.
+    pub(crate) fn grant_retry_permit(&mut self, transaction: &Transaction) {
+        if transaction.get_retry_chain().length <= UNDELAYED_RETRY_COUNT {
+            return;
+        }
+        let continues_chain = |message: &&Message| {
+            message.reply.is_some()
+                || message.target.get_component().map(Into::into) == Some(message.sender)
+        };
+        let has_several_calls = transaction.iter_messages().filter(continues_chain).count() > 1;
+        let caller = transaction.get_holder();
+        // The permit of a chain that succeeds is never used, so only pending work can justify one.
+        let max_count = self.store.get_usage_mut(caller).live.watchers
+            + self.scheduler.get_queue_length(caller);
+        let state = self.backoff.callers.entry(caller).or_default();
+        if !has_several_calls || state.multiplication_end <= self.now.monotonic {
+            state.permit_count = max_count.min(state.permit_count + 1);
+        }
     }
 }

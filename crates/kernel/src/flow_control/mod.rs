@@ -13,5 +13,5 @@ pub mod backoff;
 pub mod downstream;
 pub mod flow_loads;
 pub mod ingress;
-mod pruning;
+pub mod pruning;
 pub mod requests;

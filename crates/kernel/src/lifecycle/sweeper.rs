@@ -159,6 +159,7 @@ impl Kernel {
     pub(crate) fn sweep_holder(&mut self, holder: HolderId) {
         self.names.remove_holder(holder);
         self.disk_limits.remove_holder(holder);
+        self.backoff.remove_caller(holder);
         self.close_credit_account(holder);
         // The new jobs cover the ranges of the unfinished ones, except where only a job's cursor
         // tells which resolvers are rejected.

@@ -9,6 +9,7 @@ pub mod forwarding;
 pub mod propagation;
 mod retried_calls;
 pub mod settlements;
+pub mod upgrade_markers;
 pub mod value_cycles;
 pub mod watchers;
 
@@ -116,6 +117,7 @@ impl Kernel {
 
     /// Stores `outcome` in this shard's record or proxy, or releases it if `promise` has no holder.
     pub(crate) fn settle_promise(&mut self, promise: PromiseId, outcome: Outcome<Identity>) {
+        let outcome = self.review_upgrade_marker(promise, outcome);
         let row = self.store.get_mut(PromiseKey(promise)).filter(|row| row.outcome.is_none());
         let Some(row) = row else { return self.release_outcome(&outcome) };
         (row.outcome, row.wait_state) = (Some(outcome), None);

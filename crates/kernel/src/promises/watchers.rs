@@ -33,15 +33,15 @@ impl Trigger {
 struct OutcomeSummary {
     proofs: Vec<ComponentId>,
     has_upgrade_rejection: bool,
-    /// The longest chain of rejections, and the component that its last call went to.
-    retry: RetryChain,
-    callee: Option<ComponentId>,
+    has_result: bool,
+    /// The longest chain of rejections, and the promise that it ends with.
+    longest_chain: Option<(RetryChain, PromiseId)>,
 }
 
 /// The chain that a call made in response to the outcome of `promise` continues.
 ///
-/// An upgrade rejection of a new incarnation restarts the chain, because one retry for each upgrade
-/// is correct behaviour.
+/// The rejection of a [new upgrade](super::upgrade_markers) restarts the chain, because one retry for
+/// each upgrade is correct behaviour.
 pub fn extend_retry_chain(promise: &Promise) -> RetryChain {
     let previous = promise.retry;
     match promise.outcome {
@@ -111,13 +111,15 @@ impl Kernel {
             return self.finish_retried_call(component, name, attempt);
         }
         let summary = self.summarize_outcomes(&subscriptions);
-        match self.reserve_backoff(component, summary.callee, summary.retry) {
+        // A join that holds a result is ordered like one: ahead of later proofs and timers.
+        let rejection = summary.longest_chain.filter(|_| !summary.has_result);
+        match rejection.and_then(|(retry, promise)| self.reserve_backoff(component, promise, retry)) {
             Some(delay) => {
                 let time_us = self.set_alarm(component, name, delay, Alarm::NotifyWatcher);
                 self.get_watcher_mut(component, name).alarm_time_us = Some(time_us);
             }
             None => {
-                let is_background = summary.has_upgrade_rejection;
+                let is_background = summary.has_upgrade_rejection && !summary.has_result;
                 self.queue_notification(component, name, summary.proofs, is_background);
             }
         }
@@ -164,10 +166,9 @@ impl Kernel {
                 promise.outcome,
                 Some(Err(Rejection { reason: Reason::Upgraded { .. }, .. }))
             );
-            let retry = extend_retry_chain(promise);
-            if retry > summary.retry {
-                (summary.retry, summary.callee) = (retry, promise.callee);
-            }
+            summary.has_result |= matches!(promise.outcome, Some(Ok(_)));
+            let chain = (extend_retry_chain(promise), subscription.promise);
+            summary.longest_chain = summary.longest_chain.max(Some(chain));
         }
         summary.proofs.extend(proofs);
         self.store.count_copy(size_of_val(&summary.proofs[..]));

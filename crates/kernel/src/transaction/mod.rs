@@ -259,6 +259,10 @@ impl Transaction {
         self.component.into()
     }
 
+    pub fn get_retry_chain(&self) -> RetryChain {
+        self.retry
+    }
+
     pub fn get_staged_bytes(&self) -> usize {
         self.staged_bytes.saturating_sub(self.shared_bytes)
     }

@@ -22,7 +22,7 @@ use crate::{
 type Label = u64;
 
 const TIMER: Label = u64::MAX;
-const METHODS: [&str; 12] = [
+const METHODS: [&str; 13] = [
     "record",
     "set_timer",
     "send",
@@ -35,6 +35,7 @@ const METHODS: [&str; 12] = [
     "call_with_retry",
     "monitor",
     "pipeline",
+    "join",
 ];
 
 fn record_label(guest: &mut Guest, label: Label) -> GuestResult<()> {
@@ -124,6 +125,11 @@ fn run_method(
         "monitor" => {
             let promise = guest.obtain_name(Syscall::Monitor { object: arguments.slots[0] })?;
             return Ok(to_value([Slot(promise)]));
+        }
+        "join" => {
+            let (_, label): (Vec<Slot>, Label) = from_value(&arguments);
+            let (promises, handler, context) = (arguments.slots, "record".into(), to_record(label));
+            guest.run_syscall(Syscall::Watch { promises, handler, context })?;
         }
         "pipeline" => pipeline_labels(guest, from_value(&arguments))?,
         "hold" => {

@@ -144,6 +144,23 @@ fn endless_and_multiplying_retries_slow_to_one_for_each_maximum_backoff() {
 }
 
 #[test]
+fn backoffs_of_independent_calls_do_not_add_up_even_after_a_failover() {
+    const CALL_COUNT: u64 = 200;
+    let mut client = Client::new(2);
+    let [caller, target] = [1, 2].map(|shard| client.spawn_service(shard).root);
+    let calls = Calls { target, method: "fail".into(), count: CALL_COUNT, retry_count: 1 };
+    client.call_method::<()>(caller, "call_many", calls);
+    for _ in 0..3 {
+        client.run_for(Duration::from_secs(2));
+        let initial_count = client.get_statistics(2).message_count;
+        client.run_for(Duration::from_secs(3));
+        let retry_count = client.get_statistics(2).message_count - initial_count;
+        assert!((2 * CALL_COUNT..=3 * CALL_COUNT).contains(&retry_count), "retry_count={retry_count}");
+        client.restart_leader(1);
+    }
+}
+
+#[test]
 fn more_timers_than_fit_in_memory_fire_once_in_order_across_a_crash() {
     let mut client = Client::new(1);
     let component = client.spawn_service(1).root;

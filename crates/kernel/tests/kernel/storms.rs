@@ -554,3 +554,55 @@ fn proof_follows_the_fan_out_of_the_terminated_components_last_result() {
     let statistics = storm.client.get_statistics(HUB_SHARD);
     assert_eq!(statistics.notification_count + statistics.queued_event_count, WAITER_COUNT);
 }
+
+#[test]
+fn retries_of_a_relayed_upgrade_rejection_end() {
+    let mut storm = Storm::new();
+    let manifest = create_manifest(&METHODS, &HANDLERS, 1);
+    // This version keeps the shared promise that its upgrade rejects.
+    storm.module = storm.client.engine.register_module(manifest, |guest, event| match event {
+        Event::Start { .. } if guest.incarnation > 1 => Ok(Completion::Return(Value::null())),
+        event => run_guest(guest, event),
+    });
+    let subscription = Subscription { hub: storm.hub.root, wait: Wait::Follow, retries: true };
+    storm.add_waiters(3, subscription, 1);
+    storm.client.run_until_idle();
+    storm.upgrade_hub();
+    storm.client.run_for(Duration::from_secs(30));
+    assert_eq!(storm.client.get_statistics(HUB_SHARD).retry_count, 16);
+    storm.client.audit_state();
+}
+
+#[test]
+fn upgrades_of_a_second_component_cause_no_backoff() {
+    let mut storm = Storm::new();
+    let (first_hub, second_hub) = (storm.hub, storm.spawn_component(HUB_SHARD));
+    (0..8).for_each(|_| storm.upgrade_hub());
+    let manifest = create_manifest(&METHODS, &HANDLERS, 1);
+    // The first call goes to `target`, and each retry to the hub of `subscription`.
+    let module = storm.client.engine.register_module(manifest, |guest, event| match event {
+        Event::Message { arguments, .. } => {
+            let (target, subscription): (Slot, Subscription) = from_value(&arguments);
+            let promise = guest.obtain_name(Syscall::Send {
+                target: target.0,
+                method: "wait".into(),
+                arguments: to_value(Wait::Hold),
+                reply: ReplyMode::Promise,
+            })?;
+            watch_promise(guest, promise, to_record(subscription))?;
+            Ok(Completion::Return(Value::null()))
+        }
+        event => run_guest(guest, event),
+    });
+    let waiter: Spawned = from_value(&storm.client.try_spawn(3, module, ()).unwrap());
+    let subscription = Subscription { hub: second_hub.root, wait: Wait::Hold, retries: true };
+    storm.client.call_method::<()>(waiter.root, "subscribe", (first_hub.root, subscription));
+    for hub in [first_hub].into_iter().chain([second_hub; 6]) {
+        storm.client.run_until_idle();
+        storm.hub = hub;
+        storm.upgrade_hub();
+    }
+    storm.client.run_until_idle();
+    let statistics = storm.client.get_statistics(3);
+    assert_eq!((statistics.notification_count, statistics.delayed_rejection_count), (7, 0));
+}

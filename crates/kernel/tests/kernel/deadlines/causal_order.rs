@@ -107,3 +107,60 @@ fn direct_messages_follow_those_that_fulfilled_promises_still_hold() {
         scenario.client.audit_state();
     }
 }
+
+#[test]
+fn proof_follows_a_join_that_holds_a_result_and_an_upgrade_rejection() {
+    let mut scenario = Scenario::new();
+    let [payer, hub] = [2, 2].map(|shard| scenario.spawn_peer(shard));
+    let promises = [payer, hub].map(|decider| scenario.create_promise(decider.root));
+    scenario.call(scenario.escrow.root, "join", (promises.to_vec(), RESULT));
+    let monitor = scenario.create_monitor(payer);
+    scenario.call(scenario.escrow.root, "watch", (monitor, PROOF..PROOF + 1));
+    scenario.call(scenario.escrow.admin, SUSPEND, ());
+    scenario.upgrade_component(hub);
+    scenario.client.run_until_idle();
+    scenario.resolve_and_terminate(payer);
+    scenario.client.run_until_idle();
+    scenario.call(scenario.escrow.admin, RESUME, ());
+    assert_eq!(scenario.read_labels(), [RESULT, PROOF]);
+}
+
+#[test]
+fn trapped_message_with_a_proof_precedes_a_later_result() {
+    let mut scenario = Scenario::new();
+    let [terminated, earlier, later] = [2; 3].map(|shard| scenario.spawn_peer(shard));
+    let Spawned { root, admin } = scenario.escrow;
+    for (decider, label) in [(earlier, 10), (later, 11)] {
+        let promise = scenario.create_promise(decider.root);
+        scenario.call(root, "watch", (promise, label..label + 1));
+    }
+    let promise = scenario.create_monitor(terminated).0;
+    scenario.call(terminated.admin, TERMINATE, TerminateArguments { reason: "test".into() });
+    let Response::Settled(Ok(proof)) = scenario.client.run_command(Command::Watch { promise })
+    else {
+        panic!("expected a proof");
+    };
+    let manifest = Manifest {
+        on_trap: TrapPolicy::Suspend,
+        ..create_manifest(&METHODS, &["record", "retry", RETRY_HANDLER], 1)
+    };
+    let module = scenario.client.engine.register_module(manifest, |guest, event| match event {
+        Event::Message { .. } if guest.incarnation == 2 => Err(Interrupt::Trap("requested".into())),
+        Event::Message { .. } => {
+            record_label(guest, PROOF).map(|()| Completion::Return(Value::null()))
+        }
+        event => run_recorder(guest, event),
+    });
+    scenario.call(admin, UPGRADE, create_upgrade(module, ()));
+    scenario.call(admin, SUSPEND, ());
+    scenario.call(earlier.root, "resolve", ());
+    scenario.client.run_until_idle();
+    scenario.client.submit_command(create_call(root, "record", Slot(proof.slots[0])));
+    scenario.client.run_until_idle();
+    scenario.call(admin, RESUME, ());
+    scenario.client.run_until_idle();
+    scenario.call(later.root, "resolve", ());
+    scenario.client.run_until_idle();
+    scenario.call(admin, UPGRADE, create_upgrade(module, ()));
+    assert_eq!(scenario.read_labels(), [10, PROOF, 11]);
+}
