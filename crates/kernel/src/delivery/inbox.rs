@@ -74,19 +74,8 @@ impl Kernel {
                 length,
             );
         }
-        for LaneKey(component, _) in keys.into_iter().filter(|key| key.1 == Lane::Timers) {
-            self.order_timer(component, 0);
-        }
-    }
-
-    /// Puts the timers from `timer_index` on behind everything that is in the inbox now.
-    fn order_timer(&mut self, component: HolderId, timer_index: u64) {
-        if timer_index == 0 {
-            let lanes = self.scheduler.iter_lanes(component);
-            let lengths = lanes.map(|lane| (lane, self.store.get_lane_length(component, lane)));
-            self.alarms.timer_order.begin_tracking(component, lengths);
-        }
-        self.alarms.timer_order.record_timer(component, timer_index);
+        let timer_lanes = keys.into_iter().filter(|LaneKey(_, lane)| *lane == Lane::Timers);
+        self.load_timer_order(timer_lanes.map(|LaneKey(component, _)| component));
     }
 
     pub(crate) fn push_event(&mut self, component: HolderId, lane: Lane, event: Event) {
@@ -105,10 +94,7 @@ impl Kernel {
         let new_count = count_foreground_messages(lane, bounds);
         self.admission.update_lane(component, (old_count, new_count), self.now.monotonic);
         let lane_length = index + 1 - bounds.events.start;
-        match lane {
-            Lane::Timers => self.order_timer(component, index),
-            _ => self.alarms.timer_order.record_event(component, lane, lane_length),
-        }
+        self.order_pushed_event(component, lane, index);
         if is_retry {
             self.adjust_queued_retries(component, 1);
         }
@@ -143,10 +129,8 @@ impl Kernel {
         self.admission.update_lane(component, (old_count, new_count), self.now.monotonic);
         if new_class.is_none() {
             self.store.delete(LaneKey(component, lane));
-            if lane == Lane::Timers {
-                self.alarms.timer_order.end_tracking(component);
-            }
         }
+        self.order_popped_event(component, lane, index);
         let event = self.store.remove(EventKey(component, lane, index)).expect("lane is dense");
         if let Event::Message(message) = &event {
             self.remove_charge(get_message_charge(message));
@@ -213,11 +197,5 @@ impl Kernel {
         senders.chain([(Lane::Notifications, notification_end)]).find_map(|(lane, end)| {
             (self.store.get(LaneKey(component, lane))?.events.start < end).then_some(lane)
         })
-    }
-
-    fn find_lane_before_timer(&mut self, component: HolderId) -> Option<Lane> {
-        let EventKey(_, _, timer_index) = self.store.get_head_key(component, Lane::Timers);
-        let get_length = |lane| self.store.get_lane_length(component, lane);
-        self.alarms.timer_order.find_preceding_lane(component, timer_index, get_length)
     }
 }

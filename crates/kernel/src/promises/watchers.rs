@@ -9,7 +9,7 @@ use crate::{
     Kernel,
     identity::{HolderId, Identity, PromiseId, RetryChain, iter_outcome_slots},
     storage::{
-        rows::{Alarm, Event, Lane, Promise, SchemaIndex, Subscriber, Subscription, Watcher},
+        rows::{Event, Lane, Promise, SchemaIndex, Subscriber, Subscription, Watcher},
         schema::WatcherKey,
     },
 };
@@ -67,7 +67,7 @@ impl Kernel {
         let (promises, alarm_time_us) = match trigger {
             Trigger::Promises(promises) => (promises, None),
             Trigger::Delay(delay) => {
-                (Vec::new(), Some(self.set_alarm(component, name, delay, Alarm::NotifyWatcher)))
+                (Vec::new(), Some(self.set_timer(component, name, delay)))
             }
         };
         let subscribe =
@@ -92,7 +92,7 @@ impl Kernel {
             );
         }
         if let Some(unix_us) = watcher.alarm_time_us {
-            self.cancel_alarm(component, (unix_us, name));
+            self.cancel_timer(component, (unix_us, name));
         }
         for subscription in watcher.subscriptions {
             self.remove_subscription(subscription);
@@ -115,7 +115,7 @@ impl Kernel {
         let rejection = summary.longest_chain.filter(|_| !summary.has_result);
         match rejection.and_then(|(retry, promise)| self.reserve_backoff(component, promise, retry)) {
             Some(delay) => {
-                let time_us = self.set_alarm(component, name, delay, Alarm::NotifyWatcher);
+                let time_us = self.set_timer(component, name, delay);
                 self.get_watcher_mut(component, name).alarm_time_us = Some(time_us);
             }
             None => {

@@ -326,6 +326,13 @@ pub enum Lane {
     Timers,
 }
 
+impl Lane {
+    /// Whether a due timer follows the earlier events of this lane.
+    pub fn precedes_timers(self) -> bool {
+        matches!(self, Self::Messages(_) | Self::Notifications | Self::Rejections)
+    }
+}
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct LaneBounds {
     pub events: QueueBounds,

@@ -169,7 +169,9 @@ define_tables! {
     100 Lazy pipelined_senders: PipelinedSendersKey(promise: PromiseId) => SenderEnds;
     /// Continuations: watches, joins and timers.
     16 Lazy watchers: WatcherKey(component: HolderId, name: LocalName) => Watcher;
-    /// Everything that is due at a service time. `is_session` repeats that field of `holder`.
+    /// The deadlines of components, in service time: timers, and the ends of back-offs.
+    103 Lazy timers: TimerKey(component: HolderId, time_us: u64, name: LocalName) => Alarm;
+    /// The deadlines of sessions. `is_session` is false only before format version 3.
     17 Lazy alarms: AlarmKey(
         is_session: bool, time_us: u64, holder: HolderId, name: LocalName
     ) => Alarm;
@@ -177,6 +179,10 @@ define_tables! {
     /// The non-empty lanes of every inbox.
     18 Resident lanes: LaneKey(component: HolderId, lane: Lane) => LaneBounds;
     19 Lazy events: EventKey(component: HolderId, lane: Lane, index: u64) => Event;
+    /// The last event of its lane before a due timer, and that timer's index in its own lane.
+    104 Resident timer_prerequisites: TimerPrerequisiteKey(
+        component: HolderId, lane: Lane, index: u64
+    ) => u64;
     /// Both directions of the channel with each peer shard.
     20 Resident channels: ChannelKey(peer: ShardId) => Channel;
     /// The outbox: unacknowledged channel data, normally one row for each batch and peer.

@@ -1,11 +1,12 @@
-//! Durable deadlines, in [service time](crate::time::service_clock). Only the earliest ones are in memory.
+//! The durable deadlines of sessions, in [service time](crate::time::service_clock), and the task that
+//! watches them and the [timers](super::timers). Only the earliest ones are in memory.
 
 use std::{collections::BTreeSet, time::Duration};
 
 use vatwork_abi::{LocalName, NameKind};
 use vatwork_types::MonotonicTime;
 
-use super::{settlement_barrier::SettlementBarrier, timer_order::TimerOrder};
+use super::{settlement_barrier::SettlementBarrier, timer_order::TimerOrder, timers::Timers};
 use crate::{
     Kernel,
     identity::HolderId,
@@ -20,14 +21,12 @@ use crate::{
 
 const PAGE_ROW_COUNT: usize = 256;
 const MAX_LOADED_COUNT: usize = 4096;
-/// Most due timers that wait in memory for their components' tasks.
-const MAX_HELD_COUNT: usize = 65_536;
 /// Keeps the deadline of a very long timer within the range of the host's clock.
 const MAX_SLEEP: Duration = Duration::from_secs(3600);
 const ALARM_TASK: Task = Task::for_shard(TaskKind::Alarms, WorkClass::Foreground);
 
 /// An alarm's time, holder and name.
-pub(super) type AlarmId = (u64, HolderId, LocalName);
+type AlarmId = (u64, HolderId, LocalName);
 
 fn create_key((time_us, holder, name): AlarmId) -> AlarmKey {
     AlarmKey(holder.is_session, time_us, holder, name)
@@ -39,11 +38,13 @@ struct AlarmIndex {
     unloaded: KeyRange,
 }
 
-impl AlarmIndex {
-    fn new(is_session: bool) -> Self {
-        Self { loaded: BTreeSet::new(), unloaded: KeyRange::from_prefix::<AlarmKey>(is_session) }
+impl Default for AlarmIndex {
+    fn default() -> Self {
+        Self { loaded: BTreeSet::new(), unloaded: KeyRange::from_prefix::<AlarmKey>(true) }
     }
+}
 
+impl AlarmIndex {
     fn insert_alarm(&mut self, alarm: AlarmId) {
         if !self.unloaded.contains(&create_key(alarm).to_bytes()) {
             self.loaded.insert(alarm);
@@ -69,60 +70,22 @@ impl AlarmIndex {
     }
 }
 
-/// Sessions have their own index, because their alarms cause no checkpoints of the service time.
+#[derive(Default)]
 pub struct Alarms {
-    components: AlarmIndex,
     sessions: AlarmIndex,
     pub settlement_barrier: SettlementBarrier,
     pub timer_order: TimerOrder,
-}
-
-impl Default for Alarms {
-    fn default() -> Self {
-        Self {
-            components: AlarmIndex::new(false),
-            sessions: AlarmIndex::new(true),
-            settlement_barrier: SettlementBarrier::default(),
-            timer_order: TimerOrder::default(),
-        }
-    }
+    pub timers: Timers,
 }
 
 impl Alarms {
-    /// The service time of the first alarm of any component.
-    pub fn get_first_timer_us(&self) -> Option<u64> {
-        self.components.get_first_time_us()
-    }
-
     fn get_first_time_us(&self) -> Option<u64> {
-        [&self.components, &self.sessions]
-            .into_iter()
-            .filter_map(AlarmIndex::get_first_time_us)
-            .min()
-    }
-
-    fn get_index_mut(&mut self, holder: HolderId) -> &mut AlarmIndex {
-        if holder.is_session { &mut self.sessions } else { &mut self.components }
+        self.timers.get_first_time_us().into_iter().chain(self.sessions.get_first_time_us()).min()
     }
 }
 
 impl Kernel {
-    /// Returns the alarm's service time.
-    pub(crate) fn set_alarm(
-        &mut self,
-        holder: HolderId,
-        name: LocalName,
-        delay: Duration,
-        alarm: Alarm,
-    ) -> u64 {
-        let time_us = self.get_service_time_us().saturating_add(delay.as_micros() as u64);
-        self.alarms.get_index_mut(holder).insert_alarm((time_us, holder, name));
-        self.store.insert(create_key((time_us, holder, name)), alarm);
-        self.wake_task_at(ALARM_TASK, self.get_wake_time(time_us));
-        time_us
-    }
-
-    /// Sets an alarm under a fresh name.
+    /// Sets an alarm of the session `holder` under a fresh name.
     pub(crate) fn schedule_alarm(
         &mut self,
         holder: HolderId,
@@ -130,11 +93,15 @@ impl Kernel {
         alarm: Alarm,
     ) -> AlarmHandle {
         let name = self.names.allocate_name(holder, NameKind::Timer, DURABLE);
-        (self.set_alarm(holder, name, delay, alarm), name)
+        let time_us = self.get_service_time_us().saturating_add(delay.as_micros() as u64);
+        self.alarms.sessions.insert_alarm((time_us, holder, name));
+        self.store.insert(create_key((time_us, holder, name)), alarm);
+        self.wake_alarm_task_at(time_us);
+        (time_us, name)
     }
 
     pub(crate) fn cancel_alarm(&mut self, holder: HolderId, (time_us, name): AlarmHandle) {
-        self.alarms.get_index_mut(holder).loaded.remove(&(time_us, holder, name));
+        self.alarms.sessions.loaded.remove(&(time_us, holder, name));
         self.store.delete(create_key((time_us, holder, name)));
         if self.alarms.get_first_time_us().is_none_or(|first_us| first_us > time_us) {
             self.update_alarm_task();
@@ -144,8 +111,17 @@ impl Kernel {
     pub(crate) fn update_alarm_task(&mut self) {
         self.scheduler.cancel_timer(ALARM_TASK);
         if let Some(time_us) = self.alarms.get_first_time_us() {
-            self.wake_task_at(ALARM_TASK, self.get_wake_time(time_us));
+            self.wake_alarm_task_at(time_us);
         }
+    }
+
+    pub(super) fn wake_alarm_task_at(&mut self, time_us: u64) {
+        self.wake_task_at(ALARM_TASK, self.get_wake_time(time_us));
+    }
+
+    /// The deadlines before this service time are due.
+    pub(super) fn get_due_end_us(&self) -> u64 {
+        self.get_timer_limit_us().min(self.get_service_time_us() + 1)
     }
 
     fn get_wake_time(&self, time_us: u64) -> MonotonicTime {
@@ -153,14 +129,9 @@ impl Kernel {
         self.clock.to_monotonic(time_us).clamp(now, now + MAX_SLEEP)
     }
 
-    /// Each component fires its timers in a task of its own, so another's need only be read first.
+    /// Each component reads and fires its timers in a task of its own.
     pub(crate) fn run_alarm_step(&mut self) -> TaskState {
-        let limit_us = self.get_timer_limit_us();
-        while let Some(id @ (_, holder, _)) = self.pop_due_alarm(limit_us) {
-            match holder.is_session {
-                true => self.fire_alarm(id),
-                false => self.hold_timer(id),
-            }
+        while self.advance_timers() || self.fire_due_alarm() {
             if !self.has_step_budget() {
                 return TaskState::Ready;
             }
@@ -171,29 +142,19 @@ impl Kernel {
         )
     }
 
-    /// Does nothing if the alarm was cancelled while it was held.
-    pub(super) fn fire_alarm(&mut self, id @ (_, holder, name): AlarmId) {
+    /// Returns false if no alarm of a session is due.
+    fn fire_due_alarm(&mut self) -> bool {
+        let due_end_us = self.get_due_end_us();
+        let index = &mut self.alarms.sessions;
+        index.load_first_alarms(&mut self.store);
+        let first = index.loaded.first().filter(|(time_us, ..)| *time_us < due_end_us);
+        let Some(&id @ (_, holder, _)) = first else { return false };
+        index.loaded.remove(&id);
         match self.store.remove(create_key(id)) {
-            Some(Alarm::NotifyWatcher) => self.handle_watcher_alarm(holder, name),
             Some(Alarm::CheckIdleSession) => self.check_idle_session(holder),
             Some(Alarm::ExpireResult(command)) => self.discard_result(holder, command),
-            None => {}
+            Some(Alarm::NotifyWatcher) | None => {}
         }
-    }
-
-    fn pop_due_alarm(&mut self, limit_us: u64) -> Option<AlarmId> {
-        let now_us = self.get_service_time_us();
-        let indexes = [&mut self.alarms.components, &mut self.alarms.sessions];
-        let [component_alarm, session_alarm] = indexes.map(|index| {
-            index.load_first_alarms(&mut self.store);
-            index
-                .loaded
-                .first()
-                .copied()
-                .filter(|(time_us, ..)| *time_us <= now_us && *time_us < limit_us)
-        });
-        let has_room = self.alarms.settlement_barrier.get_held_timer_count() < MAX_HELD_COUNT;
-        let id @ (_, holder, _) = component_alarm.filter(|_| has_room).or(session_alarm)?;
-        self.alarms.get_index_mut(holder).loaded.take(&id)
+        true
     }
 }

@@ -4,3 +4,4 @@ pub mod alarms;
 pub mod service_clock;
 mod settlement_barrier;
 mod timer_order;
+mod timers;

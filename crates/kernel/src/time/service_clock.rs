@@ -80,7 +80,7 @@ impl Kernel {
     /// lasts long.
     pub(crate) fn get_checkpoint_deadline(&self) -> Option<MonotonicTime> {
         let ServiceClock { initial_us, stored_us, .. } = self.clock;
-        let remaining_us = self.alarms.get_first_timer_us()?.saturating_sub(stored_us);
+        let remaining_us = self.alarms.timers.get_first_time_us()?.saturating_sub(stored_us);
         let interval_us = (remaining_us / CHECKPOINT_DIVISOR)
             .min(stored_us - initial_us)
             .clamp(MIN_CHECKPOINT_INTERVAL_US, MAX_CHECKPOINT_INTERVAL_US);

@@ -9,13 +9,13 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use rustc_hash::FxHashMap;
 
-use super::alarms::AlarmId;
 use crate::{
     Kernel,
     identity::{HolderId, Identity, PromiseId},
     scheduler::{Task, TaskKind, TaskState, WorkClass},
     storage::{
         KeyRange,
+        rows::AlarmHandle,
         schema::{PromiseKey, UsageKey, WatcherKey},
     },
 };
@@ -44,7 +44,7 @@ struct PendingSettlement {
 
 #[derive(Clone, Copy)]
 struct HeldTimer {
-    alarm: AlarmId,
+    alarm: AlarmHandle,
     /// The cascades and deferred segments from these numbers on began after it was due.
     origin_end: u64,
     arrival_end: u64,
@@ -60,16 +60,11 @@ pub struct SettlementBarrier {
     reaches: BTreeSet<(Reach, u64, u64)>,
     /// In order. No queue is empty.
     held_timers: FxHashMap<HolderId, VecDeque<HeldTimer>>,
-    held_timer_count: usize,
     /// The origin that the first held timer of a component waits for.
     waiting_components: BTreeSet<(u64, HolderId)>,
 }
 
 impl SettlementBarrier {
-    pub fn get_held_timer_count(&self) -> usize {
-        self.held_timer_count
-    }
-
     fn find_oldest_origin(&self, origin_end: u64) -> Option<u64> {
         self.cascade_sizes.keys().next().copied().filter(|origin| *origin < origin_end)
     }
@@ -105,10 +100,6 @@ impl SettlementBarrier {
     }
 }
 
-fn get_timer_task(component: HolderId) -> Task {
-    Task::new(TaskKind::HeldTimers, component, WorkClass::Foreground)
-}
-
 impl Kernel {
     pub(crate) fn raise_settlement_barrier(&mut self, index: u64, promise: PromiseId, origin: u64) {
         let value = self.store.get_promise(promise).outcome.iter().flatten().next();
@@ -130,28 +121,33 @@ impl Kernel {
         let waiters = (origin, HolderId::KERNEL)..(origin + 1, HolderId::KERNEL);
         let waiting_components = &mut self.alarms.settlement_barrier.waiting_components;
         for (_, component) in Vec::from_iter(waiting_components.extract_if(waiters, |_| true)) {
-            self.wake_task(get_timer_task(component));
+            self.wake_timer_task(component);
         }
     }
 
-    /// Hands the due `alarm` to its component's task.
-    pub(super) fn hold_timer(&mut self, alarm @ (_, component, _): AlarmId) {
-        let barrier = &mut self.alarms.settlement_barrier;
-        barrier.held_timer_count += 1;
-        let (origin_end, arrival_end) =
-            (self.settlements.seal_origins(), self.deferred.get_arrival_end());
-        let timers = barrier.held_timers.entry(component).or_default();
-        timers.push_back(HeldTimer { alarm, origin_end, arrival_end });
-        if timers.len() == 1 {
-            self.wake_task(get_timer_task(component));
+    pub(super) fn wake_timer_task(&mut self, component: HolderId) {
+        self.wake_task(Task::new(TaskKind::HeldTimers, component, WorkClass::Foreground));
+    }
+
+    fn hold_due_timers(&mut self, component: HolderId) {
+        for alarm in self.read_due_timers(component) {
+            let (origin_end, arrival_end) =
+                (self.settlements.seal_origins(), self.deferred.get_arrival_end());
+            let timers = self.alarms.settlement_barrier.held_timers.entry(component).or_default();
+            timers.push_back(HeldTimer { alarm, origin_end, arrival_end });
         }
     }
 
     pub(crate) fn run_held_timer_step(&mut self, component: HolderId) -> TaskState {
+        if !self.alarms.settlement_barrier.held_timers.contains_key(&component)
+            && self.review_timer_cursor(component)
+        {
+            self.hold_due_timers(component);
+        }
         let timers = self.alarms.settlement_barrier.held_timers.get(&component);
         let Some(&HeldTimer { alarm, origin_end, arrival_end }) = timers.and_then(VecDeque::front)
         else {
-            return TaskState::Idle;
+            return TaskState::from_readiness(self.review_timer_cursor(component));
         };
         if let Some(peer) = self.deferred.find_sending_peer(component, arrival_end) {
             self.apply_deferred_segment(peer, None);
@@ -165,13 +161,12 @@ impl Kernel {
         }
         let timers = barrier.held_timers.get_mut(&component).expect("a timer is held");
         timers.pop_front();
-        barrier.held_timer_count -= 1;
         let has_more = !timers.is_empty();
         if !has_more {
             barrier.held_timers.remove(&component);
         }
-        self.fire_alarm(alarm);
-        TaskState::from_readiness(has_more)
+        self.fire_timer(component, alarm);
+        TaskState::from_readiness(has_more || self.review_timer_cursor(component))
     }
 
     /// Finds a cascade before `origin_end` that may still add an event to the inbox of `component`.

@@ -1,91 +1,83 @@
 //! Keeps a due timer behind the events that were in its component's inbox before it.
 //!
-//! Lanes take turns, so the inbox has no single order. Each timer therefore lists how far every lane
-//! had grown when the timer arrived, and gives its turns to those lanes until they have got that far.
-//! This state is volatile: a new leader puts the queued timers behind everything that is queued.
+//! Lanes take turns, so the inbox has no single order. Each timer therefore marks the last event of every
+//! lane that has grown since the previous timer, and gives its turns to those lanes until they have got that
+//! far. The marks are stored, so a new leader continues in the same order.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 
 use rustc_hash::FxHashMap;
 
-use crate::{identity::HolderId, storage::rows::Lane};
-
-/// The timer at `timer_index` of its lane, and every later one, follows the first `event_count`
-/// events of `lane`.
-struct Prerequisite {
-    timer_index: u64,
-    lane: Lane,
-    event_count: u64,
-}
+use crate::{
+    Kernel,
+    identity::HolderId,
+    storage::{
+        rows::Lane,
+        schema::{LaneKey, TimerPrerequisiteKey},
+    },
+};
 
 #[derive(Default)]
 struct InboxOrder {
-    /// How many events each tracked lane has received. Unlike its indexes, this does not restart
-    /// when the lane empties.
-    event_counts: FxHashMap<Lane, u64>,
-    /// The lanes that have grown since the latest timer arrived.
+    /// Includes the lanes that have grown since the latest timer arrived.
     grown_lanes: BTreeSet<Lane>,
-    /// In the order of the timers.
-    prerequisites: VecDeque<Prerequisite>,
+    /// The timer's index and the lane of each row of `timer_prerequisites`.
+    prerequisites: BTreeSet<(u64, Lane)>,
 }
 
-/// Has an element for each component with a due timer.
+/// Has an element for each component with a due timer or a prerequisite.
 #[derive(Default)]
 pub struct TimerOrder(FxHashMap<HolderId, InboxOrder>);
 
-impl TimerOrder {
-    /// The component's first timer is about to arrive. `lanes` gives the length of each lane.
-    pub fn begin_tracking(
-        &mut self,
-        component: HolderId,
-        lanes: impl Iterator<Item = (Lane, u64)>,
-    ) {
-        self.0.insert(component, InboxOrder::default());
-        lanes.for_each(|(lane, length)| self.record_event(component, lane, length));
-    }
-
-    /// The component's last timer has left.
-    pub fn end_tracking(&mut self, component: HolderId) {
-        self.0.remove(&component);
-    }
-
-    /// `lane` has grown to `length`.
-    pub fn record_event(&mut self, component: HolderId, lane: Lane, length: u64) {
-        if let Some(order) = self.0.get_mut(&component)
-            && matches!(lane, Lane::Messages(_) | Lane::Notifications | Lane::Rejections)
-        {
-            order.event_counts.entry(lane).and_modify(|count| *count += 1).or_insert(length);
-            order.grown_lanes.insert(lane);
+impl Kernel {
+    /// `components` are those with a due timer. Their lanes must be loaded.
+    pub(crate) fn load_timer_order(&mut self, components: impl Iterator<Item = HolderId>) {
+        components.for_each(|component| self.begin_timer_order(component));
+        for key @ TimerPrerequisiteKey(component, lane, _) in self.store.load_table() {
+            let timer_index = *self.store.get(key).expect("row was just loaded");
+            let order = self.alarms.timer_order.0.entry(component).or_default();
+            order.prerequisites.insert((timer_index, lane));
         }
     }
 
-    pub fn record_timer(&mut self, component: HolderId, timer_index: u64) {
-        let order = self.0.get_mut(&component).expect("tracking has begun");
+    fn begin_timer_order(&mut self, component: HolderId) {
+        let lanes = self.scheduler.iter_lanes(component).filter(|lane| lane.precedes_timers());
+        self.alarms.timer_order.0.entry(component).or_default().grown_lanes = lanes.collect();
+    }
+
+    /// An event has joined `lane` at `index`.
+    pub(crate) fn order_pushed_event(&mut self, component: HolderId, lane: Lane, index: u64) {
+        if (lane, index) == (Lane::Timers, 0) {
+            self.begin_timer_order(component);
+        }
+        let Some(order) = self.alarms.timer_order.0.get_mut(&component) else { return };
+        if lane != Lane::Timers {
+            return order.grown_lanes.extend(lane.precedes_timers().then_some(lane));
+        }
         for lane in std::mem::take(&mut order.grown_lanes) {
-            let event_count = order.event_counts[&lane];
-            order.prerequisites.push_back(Prerequisite { timer_index, lane, event_count });
+            let Some(bounds) = self.store.get(LaneKey(component, lane)) else { continue };
+            let key = TimerPrerequisiteKey(component, lane, bounds.events.end - 1);
+            if self.store.get(key.clone()).is_none() {
+                self.store.insert(key, index);
+                order.prerequisites.insert((index, lane));
+            }
         }
     }
 
-    /// Finds a lane whose head arrived before the timer at `timer_index`.
-    pub fn find_preceding_lane(
-        &mut self,
-        component: HolderId,
-        timer_index: u64,
-        mut get_length: impl FnMut(Lane) -> u64,
-    ) -> Option<Lane> {
-        let order = self.0.get_mut(&component).expect("tracking has begun");
-        loop {
-            let &Prerequisite { lane, event_count, .. } =
-                order.prerequisites.front().filter(|first| first.timer_index <= timer_index)?;
-            let total_count = order.event_counts[&lane];
-            if total_count - get_length(lane) < event_count {
-                return Some(lane);
-            }
-            if total_count == event_count {
-                order.event_counts.remove(&lane);
-            }
-            order.prerequisites.pop_front();
+    /// The event at `index` has left `lane`.
+    pub(crate) fn order_popped_event(&mut self, component: HolderId, lane: Lane, index: u64) {
+        let Some(order) = self.alarms.timer_order.0.get_mut(&component) else { return };
+        if let Some(timer_index) = self.store.remove(TimerPrerequisiteKey(component, lane, index)) {
+            order.prerequisites.remove(&(timer_index, lane));
         }
+        if order.prerequisites.is_empty() && self.store.get_lane_length(component, Lane::Timers) == 0 {
+            self.alarms.timer_order.0.remove(&component);
+        }
+    }
+
+    /// Finds a lane whose head arrived before the first due timer of `component`.
+    pub(crate) fn find_lane_before_timer(&mut self, component: HolderId) -> Option<Lane> {
+        let &(timer_index, lane) = self.alarms.timer_order.0.get(&component)?.prerequisites.first()?;
+        (timer_index <= self.store.get(LaneKey(component, Lane::Timers))?.events.start).then_some(lane)
     }
 }

@@ -382,6 +382,24 @@ fn later_messages_delay_a_timer_by_a_bounded_number_of_turns() {
     assert!((find_index(19)..=2 * 21).contains(&find_index(TIMER)), "{labels:?}");
 }
 
+#[test]
+fn failover_does_not_put_a_due_timer_behind_later_messages() {
+    let mut scenario = Scenario::new();
+    let [earlier, later] = [2; 2].map(|shard| scenario.spawn_peer(shard).root);
+    let Spawned { root, admin } = scenario.escrow;
+    scenario.set_timer(Duration::from_millis(500));
+    scenario.call(admin, SUSPEND, ());
+    scenario.call(earlier, "send", (root, 0..20));
+    scenario.client.run_for(Duration::from_secs(1));
+    scenario.call(later, "send", (root, 100..400));
+    scenario.client.run_until_idle();
+    scenario.client.restart_leader(1);
+    scenario.call(admin, RESUME, ());
+    let labels = scenario.read_labels();
+    let find_index = |expected| labels.iter().position(|label| *label == expected).unwrap();
+    assert!((find_index(19)..=2 * 21).contains(&find_index(TIMER)), "{labels:?}");
+}
+
 /// Submits commands one at a time under random failovers, and notes when each event was saved.
 struct RandomRun {
     scenario: Scenario,

@@ -175,3 +175,19 @@ fn more_timers_than_fit_in_memory_fire_once_in_order_across_a_crash() {
     assert_eq!(read_log(&mut client, component), expected);
     assert_eq!(client.inspect_owner(component).tables.timer_count, 0);
 }
+
+#[test]
+fn due_timers_of_one_component_do_not_hold_the_timer_of_another() {
+    const BATCH_LENGTH: usize = 20_000;
+    let mut client = Client::new(1);
+    let [busy, bystander] = [1, 1].map(|shard| client.spawn_service(shard).root);
+    let due_time = client.now.monotonic + Duration::from_secs(5);
+    let get_delay_us = |client: &Client| due_time.duration_since(client.now.monotonic).as_micros() as u64;
+    for _ in 0..5 {
+        client.call_method::<()>(busy, "set_timers", vec![get_delay_us(&client); BATCH_LENGTH]);
+    }
+    client.call_method::<()>(bystander, "set_timers", vec![get_delay_us(&client) + 10_000]);
+    client.run_for(Duration::from_micros(get_delay_us(&client) + 20_000));
+    assert_eq!(read_log(&mut client, bystander).len(), 1);
+    assert!(client.inspect_owner(busy).tables.timer_count > 4 * BATCH_LENGTH as u64);
+}

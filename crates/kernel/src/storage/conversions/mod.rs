@@ -3,6 +3,7 @@
 mod dead_letters;
 mod settlements;
 mod v2_history;
+mod timers;
 
 use vatwork_types::{
     format::{Conversion, FormatVersion, GroupFormat, convert_value},
@@ -12,7 +13,7 @@ use vatwork_types::{
 use super::{
     Key,
     rows::DependentGroup,
-    schema::{DeadLetterKey, HeaderKey, HistoryKey, SettlementKey},
+    schema::{AlarmKey, DeadLetterKey, HeaderKey, HistoryKey, LaneKey, SettlementKey},
 };
 use crate::identity::PromiseId;
 
@@ -32,4 +33,6 @@ const CONVERSIONS: &[Conversion] = &[
         convert_value::<v2_history::History, Vec<UpgradeRecord>>,
     ),
     Conversion::from_rows(FormatVersion::V3, DeadLetterKey::TAG, dead_letters::copy_context),
+    Conversion::from_rows(FormatVersion::V3, AlarmKey::TAG, timers::move_timer),
+    Conversion::from_rows(FormatVersion::V3, LaneKey::TAG, timers::add_timer_prerequisite),
 ];

@@ -1,0 +1,151 @@
+//! The durable deadlines of components. They are stored by component, so one's due timers never precede
+//! another's in a scan. Memory holds only a cursor for each component.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use rustc_hash::FxHashMap;
+use vatwork_abi::LocalName;
+
+use crate::{
+    Kernel,
+    identity::HolderId,
+    storage::{
+        Key, KeyRange,
+        rows::{Alarm, AlarmHandle},
+        schema::TimerKey,
+    },
+};
+
+/// The most due timers of one component that are in memory.
+const PAGE_ROW_COUNT: usize = 16;
+/// After a component's first timer is cancelled, its next one is looked up within this time.
+const CANCELLATION_REVIEW_DELAY_US: u64 = 100_000;
+
+/// No timer of the component precedes either field, except those that are held.
+struct Cursor {
+    encoded_key: Vec<u8>,
+    time_us: u64,
+}
+
+pub struct Timers {
+    cursors: FxHashMap<HolderId, Cursor>,
+    /// The `time_us` of each cursor, except while its component's task is responsible for it.
+    wake_times: BTreeSet<(u64, HolderId)>,
+    /// The rows of the components whose cursors a new leader has yet to load.
+    unloaded: KeyRange,
+}
+
+impl Default for Timers {
+    fn default() -> Self {
+        let (cursors, wake_times) = Default::default();
+        Self { cursors, wake_times, unloaded: KeyRange::from_prefix::<TimerKey>(false) }
+    }
+}
+
+impl Timers {
+    /// A lower bound of the service time of the first timer of any component.
+    pub fn get_first_time_us(&self) -> Option<u64> {
+        match self.unloaded.is_empty() {
+            true => self.wake_times.first().map(|(time_us, _)| *time_us),
+            false => Some(0),
+        }
+    }
+
+    /// Moves the cursor of `component` back to `time_us` and `encoded_key`, if it is ahead of them.
+    fn rewind_cursor(&mut self, component: HolderId, time_us: u64, encoded_key: Vec<u8>) {
+        let mut cursor = Cursor { encoded_key, time_us };
+        if let Some(previous) = self.take_cursor(component) {
+            cursor.time_us = cursor.time_us.min(previous.time_us);
+            cursor.encoded_key = cursor.encoded_key.min(previous.encoded_key);
+        }
+        self.wake_times.insert((cursor.time_us, component));
+        self.cursors.insert(component, cursor);
+    }
+
+    fn take_cursor(&mut self, component: HolderId) -> Option<Cursor> {
+        let cursor = self.cursors.remove(&component)?;
+        self.wake_times.remove(&(cursor.time_us, component));
+        Some(cursor)
+    }
+}
+
+impl Kernel {
+    /// Notifies the watcher `name` after `delay`. Returns that service time.
+    pub(crate) fn set_timer(&mut self, component: HolderId, name: LocalName, delay: Duration) -> u64 {
+        let time_us = self.get_service_time_us().saturating_add(delay.as_micros() as u64);
+        let key = TimerKey(component, time_us, name);
+        self.alarms.timers.rewind_cursor(component, time_us, key.to_bytes());
+        self.store.insert(key, Alarm::NotifyWatcher);
+        self.wake_alarm_task_at(time_us);
+        time_us
+    }
+
+    pub(crate) fn cancel_timer(&mut self, component: HolderId, (time_us, name): AlarmHandle) {
+        let key = TimerKey(component, time_us, name);
+        let review_us = self.get_service_time_us() + CANCELLATION_REVIEW_DELAY_US;
+        let timers = &mut self.alarms.timers;
+        if timers.cursors.get(&component).is_some_and(|cursor| cursor.time_us == time_us) {
+            timers.rewind_cursor(component, review_us, key.to_bytes());
+            self.wake_alarm_task_at(review_us);
+        }
+        self.store.delete(key);
+    }
+
+    /// Does nothing if the timer was cancelled while it was held.
+    pub(super) fn fire_timer(&mut self, component: HolderId, (time_us, name): AlarmHandle) {
+        if self.store.remove(TimerKey(component, time_us, name)).is_some() {
+            self.handle_watcher_alarm(component, name);
+        }
+    }
+
+    /// Loads some cursors, or else wakes one component that has a due timer. Returns false if idle.
+    pub(super) fn advance_timers(&mut self) -> bool {
+        let due_end_us = self.get_due_end_us();
+        let timers = &mut self.alarms.timers;
+        if !timers.unloaded.is_empty() {
+            let page = self.store.scan_bounded_page::<TimerKey>(&mut timers.unloaded, PAGE_ROW_COUNT);
+            for (key @ TimerKey(component, time_us, _), _) in page {
+                timers.rewind_cursor(component, time_us, key.to_bytes());
+                let component_end = KeyRange::from_prefix::<TimerKey>(component).end;
+                timers.unloaded.start = component_end.max(std::mem::take(&mut timers.unloaded.start));
+            }
+            return true;
+        }
+        let first = timers.wake_times.first().filter(|(time_us, _)| *time_us < due_end_us);
+        let Some(&entry @ (_, component)) = first else { return false };
+        timers.wake_times.remove(&entry);
+        self.wake_timer_task(component);
+        true
+    }
+
+    /// Returns whether `component` may have a due timer that is not held. If not, schedules its wake-up.
+    pub(super) fn review_timer_cursor(&mut self, component: HolderId) -> bool {
+        let Some(&Cursor { time_us, .. }) = self.alarms.timers.cursors.get(&component) else {
+            return false;
+        };
+        let is_due = time_us < self.get_due_end_us();
+        if !is_due {
+            self.alarms.timers.wake_times.insert((time_us, component));
+            self.wake_alarm_task_at(time_us);
+        }
+        is_due
+    }
+
+    /// Returns the next due timers of `component`, which must have a cursor and no held timer.
+    pub(super) fn read_due_timers(&mut self, component: HolderId) -> Vec<AlarmHandle> {
+        let cursor = self.alarms.timers.take_cursor(component).expect("component has a cursor");
+        let mut range =
+            KeyRange { start: cursor.encoded_key, ..KeyRange::from_prefix::<TimerKey>(component) };
+        let mut page = self.store.scan_bounded_page::<TimerKey>(&mut range, PAGE_ROW_COUNT);
+        let due_end_us = self.get_due_end_us();
+        let due_count = page.partition_point(|(TimerKey(_, time_us, _), _)| *time_us < due_end_us);
+        let next_cursor = match page.get(due_count) {
+            Some((key @ TimerKey(_, time_us, _), _)) => {
+                Some(Cursor { encoded_key: key.to_bytes(), time_us: *time_us })
+            }
+            None => (!range.is_empty()).then_some(Cursor { encoded_key: range.start, ..cursor }),
+        };
+        self.alarms.timers.cursors.extend(next_cursor.map(|cursor| (component, cursor)));
+        page.drain(..due_count).map(|(TimerKey(_, time_us, name), _)| (time_us, name)).collect()
+    }
+}
