@@ -77,7 +77,7 @@ impl Flow {
         Self { sender, peer: resolver.promise.shard, destination }
     }
 
-    fn to_key(self) -> FlowKey {
+    pub(super) fn to_key(self) -> FlowKey {
         FlowKey(self.sender, self.peer, self.destination)
     }
 
@@ -122,6 +122,7 @@ impl Kernel {
             let items = self.store.get(key).expect("flow was just loaded").items.clone();
             let (flow, item_count) = (Flow { sender, peer, destination }, items.end - items.start);
             self.add_to_backlog(flow, item_count);
+            self.channels.reports.inherit_flow(flow);
             if flow.is_foreground() {
                 self.admission.flow_loads.add_items(flow, item_count, self.now.monotonic);
             }
@@ -230,6 +231,7 @@ impl Kernel {
         }
         if flow.is_foreground_item(&item) {
             self.record_queued_item(flow, item.get_message());
+            self.channels.reports.record_growth(flow);
         }
         self.store.insert(flow.to_item_key(index), item);
         self.add_to_backlog(flow, 1);
@@ -319,6 +321,7 @@ impl Kernel {
             self.store.delete(flow.to_key());
         }
         self.channels.backlogs.remove_item(flow);
+        self.report_flow_progress(flow, remaining_count == 0);
         let (is_foreground, now) = (flow.is_foreground_item(head), self.now.monotonic);
         self.admission.flow_loads.remove_item(flow, is_foreground, remaining_count, now);
         if let Some(message) = head.get_message() {

@@ -6,7 +6,10 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use vatwork_abi::{Outcome, Value};
 
-use super::credit::{QueueSize, Sink};
+use super::{
+    backlog_reports::BacklogReport,
+    credit::{QueueSize, Sink},
+};
 use crate::{
     flow_control::downstream::{Level, LevelKey},
     identity::{HolderId, Identity, Message, PromiseId, iter_outcome_slots},
@@ -51,6 +54,8 @@ pub enum Item {
     ChargeFence(HolderId),
     /// The [decider](crate::promises::propagation) of the segment's later `Settle` items.
     Decider(HolderId),
+    /// Later items that wait in a flow queue of the sender.
+    Backlog(BacklogReport),
 }
 
 impl Item {

@@ -5,6 +5,7 @@
 //! cumulative, and lost frames are repaired by go-back-N retransmission. [`flows`] decides the order
 //! in which items enter a channel, and [`credit`] slows the components that send too many.
 
+mod backlog_reports;
 mod backlogs;
 mod credit;
 pub mod deferral;
@@ -20,6 +21,7 @@ use std::{
     time::Duration,
 };
 
+use backlog_reports::BacklogReports;
 use backlogs::Backlogs;
 use bytes::Bytes;
 use credit::Credits;
@@ -58,6 +60,7 @@ pub struct Channels {
     outbox_item_count: u64,
     credits: Credits,
     backlogs: Backlogs,
+    pub reports: BacklogReports,
     /// Peers that have a backlog, and room for it.
     ready_peers: VecDeque<ShardId>,
     producer: HolderId,
@@ -77,6 +80,7 @@ impl Channels {
             outbox_item_count: 0,
             credits: Credits::default(),
             backlogs: Backlogs::default(),
+            reports: BacklogReports::default(),
             ready_peers: VecDeque::new(),
             producer: HolderId::KERNEL,
             transfer_timeouts: TransferTimeouts::default(),
@@ -253,6 +257,7 @@ impl Kernel {
 
     /// Adds one frame for each urgent peer to the batch that is being sealed.
     pub(crate) fn emit_frames(&mut self) {
+        self.report_changed_flows();
         self.store_open_segments();
         for peer in std::mem::take(&mut self.channels.urgent_peers) {
             self.channels.lazy_peers.remove(&peer);

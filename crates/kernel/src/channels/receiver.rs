@@ -136,6 +136,7 @@ impl Kernel {
             }
             Item::Chunk(chunk) => self.receive_chunk(peer, chunk),
             Item::ReleaseBody(body) => self.receive_body_release(peer, body),
+            Item::Backlog(report) => self.receive_backlog_report(peer, report),
             Item::Decider(holder) => *decider = holder,
             Item::Settle(promise, outcome) => {
                 let decider = Sender { shard: peer, holder: *decider };

@@ -3,7 +3,7 @@
 //! A [queued settlement](crate::promises::settlements) has yet to notify watchers and to forward
 //! messages, its own and those of its followers. A timer waits only for the cascades that can reach
 //! its component, and that began before it was due. It also follows the [deferred](crate::channels::deferral)
-//! messages for its component. All of this state is volatile.
+//! messages for its component, and those that peers have reported in their flow queues. All of this state is volatile.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -45,9 +45,11 @@ struct PendingSettlement {
 #[derive(Clone, Copy)]
 struct HeldTimer {
     alarm: AlarmHandle,
-    /// The cascades and deferred segments from these numbers on began after it was due.
-    origin_end: u64,
+    /// The cascades, deferred segments and backlog reports from these numbers on began after it was due.
+    /// `origin_end` is `None` while a reported backlog can begin further cascades.
+    origin_end: Option<u64>,
     arrival_end: u64,
+    report_end: u64,
 }
 
 #[derive(Default)]
@@ -129,12 +131,22 @@ impl Kernel {
         self.wake_task(Task::new(TaskKind::HeldTimers, component, WorkClass::Foreground));
     }
 
+    pub(crate) fn resume_held_timers(&mut self, component: HolderId) {
+        if self.alarms.settlement_barrier.held_timers.contains_key(&component) {
+            self.wake_timer_task(component);
+        }
+    }
+
     fn hold_due_timers(&mut self, component: HolderId) {
         for alarm in self.read_due_timers(component) {
-            let (origin_end, arrival_end) =
-                (self.settlements.seal_origins(), self.deferred.get_arrival_end());
+            let timer = HeldTimer {
+                alarm,
+                origin_end: Some(self.settlements.seal_origins()),
+                arrival_end: self.deferred.get_arrival_end(),
+                report_end: self.channels.reports.get_arrival_end(),
+            };
             let timers = self.alarms.settlement_barrier.held_timers.entry(component).or_default();
-            timers.push_back(HeldTimer { alarm, origin_end, arrival_end });
+            timers.push_back(timer);
         }
     }
 
@@ -144,11 +156,17 @@ impl Kernel {
         {
             self.hold_due_timers(component);
         }
-        let timers = self.alarms.settlement_barrier.held_timers.get(&component);
-        let Some(&HeldTimer { alarm, origin_end, arrival_end }) = timers.and_then(VecDeque::front)
-        else {
+        let timers = self.alarms.settlement_barrier.held_timers.get_mut(&component);
+        let Some(timer) = timers.and_then(VecDeque::front_mut) else {
             return TaskState::from_readiness(self.review_timer_cursor(component));
         };
+        let HeldTimer { alarm, arrival_end, report_end, .. } = *timer;
+        let reports = &mut self.channels.reports;
+        if let Some(time) = reports.find_stall_time(component, report_end, self.now.monotonic) {
+            timer.origin_end = None;
+            return TaskState::IdleUntil(time);
+        }
+        let origin_end = *timer.origin_end.get_or_insert_with(|| self.settlements.seal_origins());
         if let Some(peer) = self.deferred.find_sending_peer(component, arrival_end) {
             self.apply_deferred_segment(peer, None);
             return TaskState::Ready;

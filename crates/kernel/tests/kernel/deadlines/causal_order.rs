@@ -164,3 +164,35 @@ fn trapped_message_with_a_proof_precedes_a_later_result() {
     scenario.call(admin, UPGRADE, create_upgrade(module, ()));
     assert_eq!(scenario.read_labels(), [10, PROOF, 11]);
 }
+
+/// Returns once the sender's shard has confirmed a burst, of which most still waits in its flow queue.
+fn send_burst_before_deadline(message_count: Label) -> Scenario {
+    let mut scenario = Scenario::new();
+    let sender = scenario.spawn_peer(1).root;
+    scenario.escrow = scenario.spawn_peer(2);
+    scenario.set_timer(Duration::from_millis(100));
+    scenario.client.run_for(Duration::from_millis(90));
+    scenario.call(sender, "send", (scenario.escrow.root, 0..message_count));
+    scenario
+}
+
+#[test]
+fn timer_follows_messages_that_wait_in_the_flow_queue_of_another_shard() {
+    for has_failover in [false, true] {
+        let mut scenario = send_burst_before_deadline(12_000);
+        if has_failover {
+            scenario.client.run_for(Duration::from_millis(15));
+            scenario.client.restart_leader(1);
+        }
+        assert_eq!(scenario.read_labels().last(), Some(&TIMER), "has_failover={has_failover}");
+    }
+}
+
+#[test]
+fn timer_does_not_wait_for_the_flow_queue_of_an_unreachable_shard() {
+    let mut scenario = send_burst_before_deadline(12_000);
+    scenario.client.run_for(2 * ROUND_TIME);
+    scenario.client.broken_links.insert((1, 2));
+    scenario.client.run_for(Duration::from_secs(10));
+    assert_eq!(scenario.client.get_statistics(2).notification_count, 1);
+}

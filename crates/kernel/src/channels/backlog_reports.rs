@@ -1,0 +1,145 @@
+//! Tells a peer which messages and results for its components wait in [flow queues](super::flows), so that
+//! a due timer there can follow them.
+//!
+//! A report enters the channel with the commit that changes the queue, so it overtakes the queued items and
+//! follows those that have left. The receiver keeps reports in memory only.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    time::Duration,
+};
+
+use rustc_hash::{FxHashMap, FxHashSet};
+use serde::{Deserialize, Serialize};
+use vatwork_types::{MonotonicTime, ShardId};
+
+use super::{
+    flows::{Destination, Flow},
+    frame::Item,
+};
+use crate::{Kernel, identity::HolderId, storage::rows::QueueBounds};
+
+/// Timers stop waiting for a peer that has reported no progress for this long.
+const STALL_TIMEOUT: Duration = Duration::from_secs(3);
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct BacklogReport {
+    sender: HolderId,
+    destination: Destination,
+    /// The indexes in the queue. They restart only after an empty report.
+    items: QueueBounds,
+}
+
+/// The end of a peer's queue, as of the report with this `arrival_number`.
+struct ReportedEnd {
+    arrival_number: u64,
+    index: u64,
+}
+
+#[derive(Default)]
+pub struct BacklogReports {
+    /// The flows whose peer awaits an empty report.
+    reported_flows: FxHashSet<Flow>,
+    /// The flows that the next batch reports.
+    changed_flows: BTreeSet<Flow>,
+    /// By target component, the ends that each peer's flows have yet to reach. No map or queue is empty.
+    awaited_ends: FxHashMap<HolderId, BTreeMap<Flow, VecDeque<ReportedEnd>>>,
+    arrival_times: FxHashMap<ShardId, MonotonicTime>,
+    arrival_count: u64,
+}
+
+/// The component whose inbox the items for `destination` reach.
+fn find_target(destination: Destination) -> Option<HolderId> {
+    match destination {
+        Destination::Component(target) | Destination::Results(target) => {
+            (!target.is_session).then_some(target)
+        }
+        _ => None,
+    }
+}
+
+impl BacklogReports {
+    /// The queue of `flow` has gained a foreground item.
+    pub(super) fn record_growth(&mut self, flow: Flow) {
+        self.changed_flows.extend(find_target(flow.destination).map(|_| flow));
+    }
+
+    /// The previous leader may have reported the queue of `flow`.
+    pub(super) fn inherit_flow(&mut self, flow: Flow) {
+        self.record_growth(flow);
+        self.reported_flows.extend(self.changed_flows.get(&flow));
+    }
+
+    /// Every report so far has an arrival number below this.
+    pub fn get_arrival_end(&self) -> u64 {
+        self.arrival_count
+    }
+
+    /// If items for `target` that were reported before `arrival_end` are still on their way, returns when
+    /// their peer counts as stalled. Forgets the flows of stalled peers.
+    pub fn find_stall_time(
+        &mut self,
+        target: HolderId,
+        arrival_end: u64,
+        now: MonotonicTime,
+    ) -> Option<MonotonicTime> {
+        let flows = self.awaited_ends.get_mut(&target)?;
+        let get_stall_time = |flow: &Flow| self.arrival_times[&flow.peer] + STALL_TIMEOUT;
+        flows.retain(|flow, _| now < get_stall_time(flow));
+        let earlier = flows.iter().find(|(_, ends)| ends[0].arrival_number < arrival_end);
+        let stall_time = earlier.map(|(flow, _)| get_stall_time(flow));
+        if flows.is_empty() {
+            self.awaited_ends.remove(&target);
+        }
+        stall_time
+    }
+}
+
+impl Kernel {
+    /// The head has left the queue of `flow`.
+    pub(super) fn report_flow_progress(&mut self, flow: Flow, is_empty: bool) {
+        let BacklogReports { reported_flows, changed_flows, .. } = &mut self.channels.reports;
+        if !is_empty {
+            return changed_flows.extend(reported_flows.get(&flow));
+        }
+        changed_flows.remove(&flow);
+        if reported_flows.remove(&flow) {
+            self.append_backlog_report(flow, 0..0);
+        }
+    }
+
+    pub(super) fn report_changed_flows(&mut self) {
+        for flow in std::mem::take(&mut self.channels.reports.changed_flows) {
+            self.channels.reports.reported_flows.insert(flow);
+            let items = self.store.get(flow.to_key()).expect("a backlog has a row").items.clone();
+            self.append_backlog_report(flow, items);
+        }
+    }
+
+    fn append_backlog_report(&mut self, Flow { sender, peer, destination }: Flow, items: QueueBounds) {
+        self.append_item(peer, &Item::Backlog(BacklogReport { sender, destination, items }), None);
+    }
+
+    pub(super) fn receive_backlog_report(&mut self, peer: ShardId, report: BacklogReport) {
+        let BacklogReport { sender, destination, items } = report;
+        let Some(target) = find_target(destination) else { return };
+        let (reports, flow) = (&mut self.channels.reports, Flow { sender, peer, destination });
+        reports.arrival_times.insert(peer, self.now.monotonic);
+        let flows = reports.awaited_ends.entry(target).or_default();
+        let ends = flows.entry(flow).or_default();
+        let reached_count = ends.partition_point(|end| items.is_empty() || end.index <= items.start);
+        ends.drain(..reached_count);
+        if items.is_empty() {
+            flows.remove(&flow);
+        } else if ends.back().is_none_or(|end| end.index < items.end) {
+            ends.push_back(ReportedEnd { arrival_number: reports.arrival_count, index: items.end });
+            reports.arrival_count += 1;
+        }
+        if flows.is_empty() {
+            reports.awaited_ends.remove(&target);
+        }
+        if reached_count > 0 {
+            self.resume_held_timers(target);
+        }
+    }
+}

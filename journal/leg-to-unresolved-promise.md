@@ -1,0 +1,16 @@
+# Termination cancels a leg that waits for a promise
+
+Found by a model acting as tester. A contract sends one leg to a reference and one to an unresolved promise, and exits later. The second leg becomes a dead letter. **Given up, by this argument; no code was tried.**
+
+Three properties conflict: the proof is issued, no message follows it, and every saved message is delivered. The promise's decider may resolve it only after it has seen the proof, and to itself. Then one of the three must fail.
+
+| Option | Why it is worse |
+|---|---|
+| Deliver after the proof | An escrow refunds on the proof and then receives `commit`. |
+| Hold the proof until the promise settles | A counterparty that never answers withholds the proof for ever, and with it every refund. A call to the contract itself deadlocks. |
+| Hold it for a limited time | The same loss, later. |
+| Trap an exit while such a message waits | A timeout handler that refunds and exits is rolled back whenever the counterparty is silent, which is when it runs. A message cannot be withdrawn, and `Admin.terminate` cannot be refused. |
+
+No option would make the two legs atomic, because the promise can also be rejected. The cancelled leg is kept, as a rejection or a dead letter.
+
+Test: the expected failure `known/termination_cancels_one_leg`.
