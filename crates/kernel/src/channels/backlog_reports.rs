@@ -116,7 +116,11 @@ impl Kernel {
         }
     }
 
-    fn append_backlog_report(&mut self, Flow { sender, peer, destination }: Flow, items: QueueBounds) {
+    fn append_backlog_report(
+        &mut self,
+        Flow { sender, peer, destination }: Flow,
+        items: QueueBounds,
+    ) {
         self.append_item(peer, &Item::Backlog(BacklogReport { sender, destination, items }), None);
     }
 
@@ -127,7 +131,8 @@ impl Kernel {
         reports.arrival_times.insert(peer, self.now.monotonic);
         let flows = reports.awaited_ends.entry(target).or_default();
         let ends = flows.entry(flow).or_default();
-        let reached_count = ends.partition_point(|end| items.is_empty() || end.index <= items.start);
+        let reached_count =
+            ends.partition_point(|end| items.is_empty() || end.index <= items.start);
         ends.drain(..reached_count);
         if items.is_empty() {
             flows.remove(&flow);

@@ -78,9 +78,11 @@ impl Kernel {
             Item::ChargeFence(holder) => {
                 require_condition(holder.is_session, || format!("{holder:?} is not a session"))
             }
-            Item::CycleSearch(_) | Item::Chunk(_) | Item::ReleaseBody(_) | Item::Decider(_) | Item::Backlog(_) => {
-                Ok(())
-            }
+            Item::CycleSearch(_)
+            | Item::Chunk(_)
+            | Item::ReleaseBody(_)
+            | Item::Decider(_)
+            | Item::Backlog(_) => Ok(()),
             Item::Wait(promise, _) | Item::Probe(promise, _) => self.validate_resolvable(*promise),
         }
     }

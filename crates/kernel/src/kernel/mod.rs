@@ -32,7 +32,10 @@ use crate::{
         modules::Modules, restore_hooks::RestoreHookScan, spawn::ShardDirectory, sweeper::Sweeper,
     },
     names::NameAllocator,
-    promises::{forwarding::Forwarding, propagation::Propagations, settlements::Settlements, upgrade_markers::UpgradeMarkers},
+    promises::{
+        forwarding::Forwarding, propagation::Propagations, settlements::Settlements,
+        upgrade_markers::UpgradeMarkers,
+    },
     quota::disk_limits::DiskLimits,
     scheduler::{GarbageQueue, Scheduler, Task, TaskKind, WorkClass},
     session::Sessions,

@@ -61,7 +61,11 @@ impl Kernel {
     }
 
     /// Returns the `boundary` of the latest known upgrade of `component`.
-    fn record_upgrade_marker(&mut self, component: Identity, incarnation: Incarnation) -> PromiseId {
+    fn record_upgrade_marker(
+        &mut self,
+        component: Identity,
+        incarnation: Incarnation,
+    ) -> PromiseId {
         let (UpgradeMarkers { upgrades, pruner }, time) =
             (&mut self.upgrade_markers, self.now.monotonic);
         if upgrades.get(&component).is_none_or(|known| known.incarnation < incarnation) {

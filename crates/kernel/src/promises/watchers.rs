@@ -66,9 +66,7 @@ impl Kernel {
     ) {
         let (promises, alarm_time_us) = match trigger {
             Trigger::Promises(promises) => (promises, None),
-            Trigger::Delay(delay) => {
-                (Vec::new(), Some(self.set_timer(component, name, delay)))
-            }
+            Trigger::Delay(delay) => (Vec::new(), Some(self.set_timer(component, name, delay))),
         };
         let subscribe =
             |promise| self.add_subscriber(promise, Subscriber::Watcher(component, name));
@@ -113,7 +111,8 @@ impl Kernel {
         let summary = self.summarize_outcomes(&subscriptions);
         // A join that holds a result is ordered like one: ahead of later proofs and timers.
         let rejection = summary.longest_chain.filter(|_| !summary.has_result);
-        match rejection.and_then(|(retry, promise)| self.reserve_backoff(component, promise, retry)) {
+        match rejection.and_then(|(retry, promise)| self.reserve_backoff(component, promise, retry))
+        {
             Some(delay) => {
                 let time_us = self.set_timer(component, name, delay);
                 self.get_watcher_mut(component, name).alarm_time_us = Some(time_us);

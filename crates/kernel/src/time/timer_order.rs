@@ -70,14 +70,18 @@ impl Kernel {
         if let Some(timer_index) = self.store.remove(TimerPrerequisiteKey(component, lane, index)) {
             order.prerequisites.remove(&(timer_index, lane));
         }
-        if order.prerequisites.is_empty() && self.store.get_lane_length(component, Lane::Timers) == 0 {
+        if order.prerequisites.is_empty()
+            && self.store.get_lane_length(component, Lane::Timers) == 0
+        {
             self.alarms.timer_order.0.remove(&component);
         }
     }
 
     /// Finds a lane whose head arrived before the first due timer of `component`.
     pub(crate) fn find_lane_before_timer(&mut self, component: HolderId) -> Option<Lane> {
-        let &(timer_index, lane) = self.alarms.timer_order.0.get(&component)?.prerequisites.first()?;
-        (timer_index <= self.store.get(LaneKey(component, Lane::Timers))?.events.start).then_some(lane)
+        let &(timer_index, lane) =
+            self.alarms.timer_order.0.get(&component)?.prerequisites.first()?;
+        (timer_index <= self.store.get(LaneKey(component, Lane::Timers))?.events.start)
+            .then_some(lane)
     }
 }

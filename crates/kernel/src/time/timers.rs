@@ -71,7 +71,12 @@ impl Timers {
 
 impl Kernel {
     /// Notifies the watcher `name` after `delay`. Returns that service time.
-    pub(crate) fn set_timer(&mut self, component: HolderId, name: LocalName, delay: Duration) -> u64 {
+    pub(crate) fn set_timer(
+        &mut self,
+        component: HolderId,
+        name: LocalName,
+        delay: Duration,
+    ) -> u64 {
         let time_us = self.get_service_time_us().saturating_add(delay.as_micros() as u64);
         let key = TimerKey(component, time_us, name);
         self.alarms.timers.rewind_cursor(component, time_us, key.to_bytes());
@@ -103,11 +108,13 @@ impl Kernel {
         let due_end_us = self.get_due_end_us();
         let timers = &mut self.alarms.timers;
         if !timers.unloaded.is_empty() {
-            let page = self.store.scan_bounded_page::<TimerKey>(&mut timers.unloaded, PAGE_ROW_COUNT);
+            let page =
+                self.store.scan_bounded_page::<TimerKey>(&mut timers.unloaded, PAGE_ROW_COUNT);
             for (key @ TimerKey(component, time_us, _), _) in page {
                 timers.rewind_cursor(component, time_us, key.to_bytes());
                 let component_end = KeyRange::from_prefix::<TimerKey>(component).end;
-                timers.unloaded.start = component_end.max(std::mem::take(&mut timers.unloaded.start));
+                timers.unloaded.start =
+                    component_end.max(std::mem::take(&mut timers.unloaded.start));
             }
             return true;
         }

@@ -155,7 +155,10 @@ fn backoffs_of_independent_calls_do_not_add_up_even_after_a_failover() {
         let initial_count = client.get_statistics(2).message_count;
         client.run_for(Duration::from_secs(3));
         let retry_count = client.get_statistics(2).message_count - initial_count;
-        assert!((2 * CALL_COUNT..=3 * CALL_COUNT).contains(&retry_count), "retry_count={retry_count}");
+        assert!(
+            (2 * CALL_COUNT..=3 * CALL_COUNT).contains(&retry_count),
+            "retry_count={retry_count}"
+        );
         client.restart_leader(1);
     }
 }
@@ -182,12 +185,14 @@ fn due_timers_of_one_component_do_not_hold_the_timer_of_another() {
     let mut client = Client::new(1);
     let [busy, bystander] = [1, 1].map(|shard| client.spawn_service(shard).root);
     let due_time = client.now.monotonic + Duration::from_secs(5);
-    let get_delay_us = |client: &Client| due_time.duration_since(client.now.monotonic).as_micros() as u64;
+    let get_delay_us =
+        |client: &Client| due_time.duration_since(client.now.monotonic).as_micros() as u64;
     for _ in 0..5 {
         client.call_method::<()>(busy, "set_timers", vec![get_delay_us(&client); BATCH_LENGTH]);
     }
     client.call_method::<()>(bystander, "set_timers", vec![get_delay_us(&client) + 10_000]);
-    client.run_for(Duration::from_micros(get_delay_us(&client) + 20_000));
+    let duration = Duration::from_micros(get_delay_us(&client) + 20_000);
+    client.run_for(duration);
     assert_eq!(read_log(&mut client, bystander).len(), 1);
     assert!(client.inspect_owner(busy).tables.timer_count > 4 * BATCH_LENGTH as u64);
 }

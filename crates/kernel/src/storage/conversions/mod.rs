@@ -2,8 +2,8 @@
 
 mod dead_letters;
 mod settlements;
-mod v2_history;
 mod timers;
+mod v2_history;
 
 use vatwork_types::{
     format::{Conversion, FormatVersion, GroupFormat, convert_value},

@@ -17,7 +17,8 @@ pub fn move_timer(state: &mut Overlay, key: &[u8], value: &[u8]) {
 
 /// Puts the due timers of the lane's component behind all of its events.
 pub fn add_timer_prerequisite(state: &mut Overlay, key: &[u8], value: &[u8]) {
-    let (LaneKey(component, lane), bounds) = (LaneKey::from_bytes(key), decode::<LaneBounds>(value));
+    let (LaneKey(component, lane), bounds) =
+        (LaneKey::from_bytes(key), decode::<LaneBounds>(value));
     if lane.precedes_timers() && state.get(&LaneKey(component, Lane::Timers).to_bytes()).is_some() {
         let key = TimerPrerequisiteKey(component, lane, bounds.events.end - 1);
         state.put(&key.to_bytes(), encode(&0u64));
