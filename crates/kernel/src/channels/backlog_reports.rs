@@ -2,7 +2,8 @@
 //! a due timer there can follow them.
 //!
 //! A report enters the channel with the commit that changes the queue, so it overtakes the queued items and
-//! follows those that have left. The receiver keeps reports in memory only.
+//! follows those that have left. That commit's frame has an early copy, because the channel's segments can
+//! take several frames. The receiver keeps reports in memory only.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -21,13 +22,21 @@ use crate::{Kernel, identity::HolderId, storage::rows::QueueBounds};
 
 /// Timers stop waiting for a peer that has reported no progress for this long.
 const STALL_TIMEOUT: Duration = Duration::from_secs(3);
+/// The most early copies in one frame.
+const MAX_EARLY_REPORT_COUNT: usize = 256;
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct BacklogReport {
     sender: HolderId,
     destination: Destination,
     /// The indexes in the queue. They restart only after an empty report.
     items: QueueBounds,
+}
+
+impl BacklogReport {
+    fn new(Flow { sender, destination, .. }: Flow, items: QueueBounds) -> Self {
+        Self { sender, destination, items }
+    }
 }
 
 /// The end of a peer's queue, as of the report with this `arrival_number`.
@@ -104,7 +113,7 @@ impl Kernel {
         }
         changed_flows.remove(&flow);
         if reported_flows.remove(&flow) {
-            self.append_backlog_report(flow, 0..0);
+            self.append_item(flow.peer, &Item::Backlog(BacklogReport::new(flow, 0..0)), None);
         }
     }
 
@@ -112,16 +121,27 @@ impl Kernel {
         for flow in std::mem::take(&mut self.channels.reports.changed_flows) {
             self.channels.reports.reported_flows.insert(flow);
             let items = self.store.get(flow.to_key()).expect("a backlog has a row").items.clone();
-            self.append_backlog_report(flow, items);
+            let report = BacklogReport::new(flow, items);
+            let sequence = self.get_channel_mut(flow.peer).outbox.end;
+            let early_reports = &mut self.channels.get_signals_mut(flow.peer).early_reports;
+            if early_reports.len() < MAX_EARLY_REPORT_COUNT {
+                early_reports.push((sequence, report.clone()));
+            }
+            self.append_item(flow.peer, &Item::Backlog(report), None);
         }
     }
 
-    fn append_backlog_report(
+    /// The items before `report` in the channel may still be missing, so only its end is of use.
+    pub(super) fn receive_early_report(
         &mut self,
-        Flow { sender, peer, destination }: Flow,
-        items: QueueBounds,
+        peer: ShardId,
+        sequence: u64,
+        report: BacklogReport,
     ) {
-        self.append_item(peer, &Item::Backlog(BacklogReport { sender, destination, items }), None);
+        if sequence >= self.get_channel_mut(peer).next_inbound_sequence {
+            let items = 0..report.items.end;
+            self.receive_backlog_report(peer, BacklogReport { items, ..report });
+        }
     }
 
     pub(super) fn receive_backlog_report(&mut self, peer: ShardId, report: BacklogReport) {

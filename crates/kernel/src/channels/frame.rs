@@ -163,6 +163,8 @@ pub struct Signals {
     /// See [`crate::flow_control::downstream`].
     pub levels: BTreeMap<LevelKey, Level>,
     pub trees: Vec<TreeSignal>,
+    /// Copies of [`Item::Backlog`], each with the sequence number of its segment.
+    pub early_reports: Vec<(u64, BacklogReport)>,
 }
 
 impl Frame<Bytes> {

@@ -57,6 +57,9 @@ impl Kernel {
         for (sequence, payload) in (frame.first_sequence..u64::MAX).zip(frame.segments) {
             self.receive_segment(peer, frame.sender_epoch, sequence, payload);
         }
+        for (sequence, report) in frame.signals.early_reports {
+            self.receive_early_report(peer, sequence, report);
+        }
         if frame.signals.needs_prompt_ack {
             self.acknowledge_promptly(peer);
         }

@@ -1,6 +1,7 @@
 //! Finds promises that wait for each other in a cycle, and rejects one, which settles the others.
 //!
-//! A promise *waits for* another while its resolver follows that one, or is in a message sent to it.
+//! A promise *waits for* another while its resolver follows that one, or is in a message sent to it,
+//! or while that one is the current attempt of its [retried call](super::retried_calls).
 //! It has one resolver, so it waits for at most one promise, and only until that one settles.
 //!
 //! Probes travel along these edges, between the promises' records. A probe that reaches an unsettled

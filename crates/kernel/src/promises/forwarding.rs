@@ -1,14 +1,17 @@
 //! Keeps each sender's messages in order while fulfilled promises forward them over several steps.
 //!
 //! A sender's *backlog* lists the fulfilled promises that still hold its messages, in the order of their
-//! fulfilment. Only the first may forward them. A new message of that sender joins the backlog as the only
-//! message of a fresh promise, so timers, proofs, quotas and failovers treat it like the others.
+//! fulfilment. Only the first may forward them. A new message of that sender that may have the same target
+//! component joins the backlog as the only message of a fresh promise, so timers, proofs, quotas and failovers
+//! treat it like the others.
 
 use std::collections::VecDeque;
 
 use rustc_hash::FxHashMap;
 use vatwork_abi::Value;
+use vatwork_types::ComponentId;
 
+use super::MAX_FORWARD_COUNT;
 use crate::{
     Kernel,
     channels::Sink,
@@ -32,6 +35,8 @@ pub struct Forwarding {
     backlogs: FxHashMap<Sender, VecDeque<PromiseId>>,
     /// For each element of a backlog, one past the index of the sender's last message there.
     message_ends: FxHashMap<(Sender, PromiseId), u64>,
+    /// How many elements of a backlog forward to each component. `None` may be any. No count is 0.
+    target_counts: FxHashMap<(Sender, Option<ComponentId>), usize>,
 }
 
 impl Forwarding {
@@ -40,11 +45,30 @@ impl Forwarding {
     }
 }
 
+/// The value of `promise`, if that is a single reference or promise.
+fn get_forwarding_slot(promise: &Promise) -> Option<Identity> {
+    promise.outcome.as_ref()?.as_ref().ok()?.as_slot().copied()
+}
+
 impl Kernel {
+    /// Returns the first promise of the sender's backlog, if `message` has to follow any of them.
+    fn find_preceding_promise(&mut self, message: &Message) -> Option<PromiseId> {
+        let first = self.forwarding.get_first_promise(message.sender)?;
+        let mut target = message.target;
+        for _ in 0..MAX_FORWARD_COUNT {
+            let row = target.as_promise().map(|promise| self.store.get_promise(promise));
+            let Some(next) = row.and_then(get_forwarding_slot) else { break };
+            target = next;
+        }
+        let counts = &self.forwarding.target_counts;
+        let mut keys = [None, target.get_component()].into_iter();
+        keys.any(|component| counts.contains_key(&(message.sender, component))).then_some(first)
+    }
+
     /// Returns `message` if its sender has no backlog that it has to follow.
     pub(crate) fn queue_behind_backlog(&mut self, message: Box<Message>) -> Option<Box<Message>> {
         for _ in 0..FORWARDED_COUNT_PER_SEND {
-            let Some(first) = self.forwarding.get_first_promise(message.sender) else {
+            let Some(first) = self.find_preceding_promise(&message) else {
                 return Some(message);
             };
             self.forward_next_message(first);
@@ -111,12 +135,14 @@ impl Kernel {
             return;
         }
         let messages = row.messages.clone();
+        let component = get_forwarding_slot(row).and_then(|slot| slot.get_component());
         let stored_ends = (messages.end > MAX_UNINDEXED_MESSAGE_COUNT)
             .then(|| self.store.get(PipelinedSendersKey(promise)).cloned());
         let ends = stored_ends.flatten().unwrap_or_else(|| self.read_sender_ends(promise));
         for (sender, end) in ends.into_iter().filter(|(_, end)| *end > messages.start) {
             self.forwarding.backlogs.entry(sender).or_default().push_back(promise);
             self.forwarding.message_ends.insert((sender, promise), end);
+            *self.forwarding.target_counts.entry((sender, component)).or_default() += 1;
         }
     }
 
@@ -148,10 +174,16 @@ impl Kernel {
         let message = message.expect("message queue is dense");
         self.remove_charge(get_message_charge(&message));
         self.store.count_copy(message.arguments.estimate_size());
-        let (sender, Forwarding { backlogs, message_ends }) =
+        let (sender, Forwarding { backlogs, message_ends, target_counts }) =
             (message.sender, &mut self.forwarding);
         if message_ends.get(&(sender, promise)) == Some(&(index + 1)) {
             message_ends.remove(&(sender, promise));
+            let slot = get_forwarding_slot(self.store.get_promise(promise));
+            let key = (sender, slot.and_then(|slot| slot.get_component()));
+            match target_counts.get_mut(&key).expect("promise is counted") {
+                1 => _ = target_counts.remove(&key),
+                count => *count -= 1,
+            }
             let backlog = backlogs.get_mut(&sender).expect("promise is in a backlog");
             backlog.pop_front();
             if backlog.is_empty() {

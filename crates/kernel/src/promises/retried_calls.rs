@@ -8,7 +8,7 @@ use vatwork_abi::{LocalName, NameKind, RETRY_HANDLER};
 use super::settlements::find_upgraded_component;
 use crate::{
     Kernel,
-    identity::{HolderId, PromiseId, ResolverRole, iter_outcome_slots},
+    identity::{HolderId, PromiseId, Resolver, ResolverRole, iter_outcome_slots},
     storage::{
         rows::Referent,
         schema::{EntryKey, PromiseKey, WatcherKey},
@@ -16,29 +16,38 @@ use crate::{
     transaction::get_schema_name,
 };
 
-pub struct FinalAttempt {
-    /// The settled result of the attempt.
+pub struct Attempt {
     result: PromiseId,
-    /// The promise that the author holds, and the name of its resolver.
-    promise: PromiseId,
+    /// The resolver of the promise that the author holds, and its name.
+    resolver: Resolver,
     resolver_name: LocalName,
 }
 
 impl Kernel {
+    /// If the new watcher `name` belongs to a retried call, records that the author's promise waits for it.
+    pub(super) fn report_attempt(&mut self, component: HolderId, name: LocalName) {
+        if let Some(Attempt { result, mut resolver, .. }) = self.find_attempt(component, name) {
+            self.report_wait(&mut resolver, result);
+        }
+    }
+
     /// Returns `None` unless the watcher `name` belongs to a retried call that needs no further attempt.
     pub(crate) fn find_final_attempt(
         &mut self,
         component: HolderId,
         name: LocalName,
-    ) -> Option<FinalAttempt> {
+    ) -> Option<Attempt> {
+        let attempt = self.find_attempt(component, name)?;
+        find_upgraded_component(self.store.get_promise(attempt.result)).is_none().then_some(attempt)
+    }
+
+    fn find_attempt(&mut self, component: HolderId, name: LocalName) -> Option<Attempt> {
         let watcher = self.store.get(WatcherKey(component, name))?;
         let [subscription] = watcher.subscriptions[..] else { return None };
         let (handler, result) = (watcher.handler, subscription.promise);
         let mut slots = watcher.context.value.slots.iter();
         let resolver_name = *slots.rfind(|slot| slot.kind == NameKind::Resolver)?;
-        if get_schema_name(&self.store.get_component(component).schemas, handler) != RETRY_HANDLER
-            || find_upgraded_component(self.store.get_promise(result)).is_some()
-        {
+        if get_schema_name(&self.store.get_component(component).schemas, handler) != RETRY_HANDLER {
             return None;
         }
         self.store.get_live_incarnation(component)?;
@@ -47,7 +56,7 @@ impl Kernel {
         // Only for the component's own promise can a reason pass unwrapped without misleading a caller.
         let is_own = held.resolver.role == ResolverRole::Explicit
             && held.resolver.get_creator() == component.to_component(self.shard).into();
-        let attempt = FinalAttempt { result, promise: held.resolver.promise, resolver_name };
+        let attempt = Attempt { result, resolver: held.resolver, resolver_name };
         (is_own && held.is_durable).then_some(attempt)
     }
 
@@ -56,7 +65,7 @@ impl Kernel {
         &mut self,
         component: HolderId,
         name: LocalName,
-        FinalAttempt { result, promise, resolver_name }: FinalAttempt,
+        Attempt { result, resolver: Resolver { promise, .. }, resolver_name }: Attempt,
     ) {
         let outcome = self.copy_outcome(result);
         self.retain_identities(iter_outcome_slots(&outcome));

@@ -76,6 +76,7 @@ impl Kernel {
             Watcher { handler, context, subscriptions, unsettled_count, alarm_time_us, trace };
         self.recount_record(component, watcher.get_context_role(), None, Some(&watcher.context));
         self.store.insert(WatcherKey(component, name), watcher);
+        self.report_attempt(component, name);
     }
 
     /// Does nothing if the watcher is already gone.

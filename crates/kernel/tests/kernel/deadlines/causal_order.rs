@@ -196,3 +196,32 @@ fn timer_does_not_wait_for_the_flow_queue_of_an_unreachable_shard() {
     scenario.client.run_for(Duration::from_secs(10));
     assert_eq!(scenario.client.get_statistics(2).notification_count, 1);
 }
+
+#[test]
+fn timer_follows_a_result_that_reaches_the_retried_call_of_another_component() {
+    let mut scenario = Scenario::new();
+    let [decider, callee, caller, bystander] = [1; 4].map(|shard| scenario.spawn_peer(shard).root);
+    let promise = scenario.create_promise(decider);
+    scenario.call(bystander, "watch", (promise, 0..10_000));
+    let retried_promise = scenario.call_with_retry(caller, callee);
+    scenario.client.run_until_idle();
+    scenario.call(callee, "follow", promise);
+    scenario.call(scenario.escrow.root, "watch", (retried_promise, RESULT..RESULT + 1));
+    scenario.client.run_until_idle();
+    scenario.set_timer(3 * ROUND_TIME);
+    scenario.client.submit_command(create_call(decider, "resolve", ()));
+    scenario.assert_timer_follows(1);
+}
+
+#[test]
+fn message_does_not_wait_for_pipelined_messages_to_another_component() {
+    let mut scenario = Scenario::new();
+    let [sender, receiver] = [1; 2].map(|shard| scenario.spawn_peer(shard).root);
+    scenario.escrow = scenario.spawn_peer(2);
+    let promise = scenario.create_promise(sender);
+    scenario.call(sender, "send", (promise, 0..7000));
+    scenario.call(sender, "resolve", receiver);
+    scenario.call(sender, "send", (scenario.escrow.root, RESULT..RESULT + 1));
+    scenario.set_timer(Duration::ZERO);
+    scenario.assert_timer_follows(1);
+}
