@@ -41,7 +41,7 @@ const MAX_CONCURRENT_READ_COUNT: usize = 16;
 const MAX_READ_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(Debug, thiserror::Error)]
-#[error("a name, a shard or a rollout changed during the capture")]
+#[error("a name changed, or a shard or a rollout was added, during the capture")]
 struct OutlineChanged;
 
 /// Groups, each with the index of its next chunk.

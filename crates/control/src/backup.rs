@@ -4,7 +4,8 @@
 //! The rows come from two captures. Names and rollouts refer to components and their upgrades, so
 //! they are captured *before* the shards. A shard refers to modules, so modules, the audit log
 //! and the history of tokens are captured *after* them. The former rows describe the time of the
-//! shards' cut only if the later capture has them unchanged.
+//! shards' cut only if the later capture has them unchanged. A rollout's progress may be earlier, as
+//! after an interrupted command, because each upgrade records which rollout requested it.
 
 use std::collections::BTreeSet;
 
@@ -58,7 +59,11 @@ impl ClusterOutline {
                 self.restore = Some(decode_row(value));
             }
             let is_copied = is_copied_row((key, value));
-            self.copied_rows.extend(is_copied.then(|| (key.to_vec(), value.to_vec())));
+            let is_progress =
+                Table::Rollouts.contains_key(key) || Table::RolloutTargets.contains_key(key);
+            if is_copied && !is_progress {
+                self.copied_rows.insert(key.to_vec(), value.to_vec());
+            }
             is_copied
         })
     }
