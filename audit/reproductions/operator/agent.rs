@@ -197,7 +197,14 @@ impl Agent {
                 "outcome:fulfilled".into()
             }
             Ok(_) => "violation:result".into(),
-            Err(rejection) if rejection.get_chain().iter().any(|reason| matches!(reason, Reason::Upgraded(_))) => "outcome:upgraded".into(),
+            Err(rejection)
+                if rejection
+                    .get_chain()
+                    .iter()
+                    .any(|reason| matches!(reason, Reason::Upgraded(_))) =>
+            {
+                "outcome:upgraded".into()
+            }
             Err(_) => "outcome:rejected".into(),
         });
         Ok(())
