@@ -66,6 +66,11 @@ paths:
     post:
       operationId: openSession
       summary: Open a session, which holds references
+      parameters:
+        - name: Idempotency-Key
+          in: header
+          description: Returns or continues the session that this key has opened for the same component.
+          schema: { type: string, minLength: 1, maxLength: 128 }
       requestBody:
         content:
           application/json:

@@ -18,8 +18,9 @@ def test_leaving_a_keyed_session_keeps_its_outcomes(cluster, client):
 
 def test_missing_idempotency_key_is_refused(cluster, session):
     counter = session.import_name(cluster.deploy_component("counter_v1"))
-    with pytest.raises(errors.EncodeError, match="idempotency_key=None"):
-        counter.call_with_key(None, "increment", amount=5)
+    for key in (None, ""):
+        with pytest.raises(errors.EncodeError, match=f"idempotency_key={key!r}"):
+            counter.call_with_key(key, "increment", amount=5)
     assert counter.call("get") == 0
 
 

@@ -29,7 +29,8 @@ use crate::{
     window::Windows,
 };
 
-const FIRST_KERNEL_SHARD: ShardId = ShardId(1);
+/// Holds a session that has a key, unless its options name another shard.
+pub const FIRST_KERNEL_SHARD: ShardId = ShardId(1);
 
 /// One driver task and at most one connection per node, shared by all clones and sessions.
 #[derive(Clone)]

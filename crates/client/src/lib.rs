@@ -36,7 +36,9 @@ mod takeover;
 pub mod transport;
 mod window;
 
-pub use client::{Client, generate_key, generate_single_use_key, generate_trace};
+pub use client::{
+    Client, FIRST_KERNEL_SHARD, generate_key, generate_single_use_key, generate_trace,
+};
 pub use dispatch::ClientStatistics;
 pub use error::{Error, Result};
 pub use operator::{

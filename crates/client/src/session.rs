@@ -23,7 +23,7 @@ use vatwork_abi::{
 use vatwork_api::ClientRequest;
 use vatwork_types::{
     ProcessId, SessionId, ShardId,
-    request::Response,
+    request::{RequestError, Response},
     session::{Capability, Command, CommandId, RequestOptions, SessionOperation},
 };
 
@@ -472,6 +472,9 @@ impl Session {
 }
 
 fn check_command(key: Option<&str>, command: Command) -> Result<Command> {
+    if key == Some("") {
+        return Err(RequestError::Invalid { message: "the idempotency key is empty".into() }.into());
+    }
     check_limit("key_bytes", key.map_or(0, str::len), MAX_IDENTIFIER_BYTES)?;
     match &command {
         Command::Call { method, arguments, .. } | Command::Send { method, arguments, .. } => {

@@ -43,6 +43,9 @@ pub struct RequestOptions {
     /// The target is the cached binding of a name. If it has terminated or is lost, the name may
     /// have moved, so a new message is refused as `NotFound`. Only the gateway sets this.
     pub is_target_cached: bool,
+    /// If the session has ended, a key that it still stores is answered all the same. An HTTP caller
+    /// may have no session key with which to continue it. Only the gateway sets this.
+    pub reads_ended_keys: bool,
     /// A numbered command needs only this one to be admitted before it, or none if it is 0. Without
     /// it, the command needs all earlier ones. See [`get_order_group`].
     pub predecessor: Option<u64>,

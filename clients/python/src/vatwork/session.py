@@ -13,6 +13,7 @@ from vatwork._driver import Driver
 from vatwork._window import Permit, Windows
 from vatwork.errors import (
     ClientClosedError,
+    EncodeError,
     SessionFencedError,
     UnauthenticatedError,
     UnknownSessionError,
@@ -155,6 +156,8 @@ class Session:
         self, target: Reference, idempotency_key: str, method: str, arguments: Mapping[str, object]
     ) -> Pending:
         _codec.check_identifier("idempotency_key", idempotency_key)
+        if not idempotency_key:
+            raise EncodeError("idempotency_key='' is empty")
         return self._submit_message(target, method, arguments, idempotency_key=idempotency_key)
 
     def _create_submission(self, operation: SessionRequest) -> Submission:

@@ -84,6 +84,7 @@ impl TryFrom<proto::SessionRequest> for ClientRequest {
             is_sequential: request.is_sequential,
             needs_receipt: request.needs_receipt,
             is_target_cached: false,
+            reads_ended_keys: false,
             predecessor: request.predecessor,
             key_deadline: request.key_deadline,
         };

@@ -241,3 +241,81 @@ async fn idle_timeout_past_the_limit_is_refused() {
     let error = cluster.connect().await.open_session(options).await.unwrap_err();
     assert_contains(&error.to_string(), "idle_timeout_s=4294967295 exceeds limit=7776000");
 }
+
+/// Returns the status and the JSON body.
+fn post_with_key(client: &HttpClient, path: &str, key: &str, body: Value) -> (u16, Value) {
+    let options = ["-H", &format!("Idempotency-Key: {key}"), "-d", &body.to_string()];
+    let (status, body) = client.send_request("POST", path, &options);
+    (status, serde_json::from_str(&body).unwrap())
+}
+
+/// Creates a token for `counter`, and leaves the cluster's commands to the operator.
+fn create_http_client(cluster: &mut TestCluster, label: &str, flags: &str) -> HttpClient {
+    cluster.switch_to_new_token(label, format!("--root counter {flags}").trim());
+    let client = HttpClient::new(cluster, 1);
+    let path = std::mem::replace(&mut cluster.config_path, cluster.nodes.get_client_config_path());
+    std::fs::remove_file(path).unwrap();
+    client
+}
+
+/// Returns the session's path, and the path that calls `increment` in it.
+fn import_counter(client: &HttpClient, opened: &Value) -> (String, String) {
+    let session = format!("sessions/{}", opened["session"].as_str().unwrap());
+    let imported = client.post_json(&format!("{session}/import/counter"), json!({}), 200);
+    let root = imported["result"]["$ref"].as_str().unwrap();
+    (session.clone(), format!("{session}/references/{root}/call/increment"))
+}
+
+#[test]
+fn ended_http_session_answers_only_its_stored_keys() {
+    let mut cluster = TestCluster::start(1);
+    cluster.run("deploy counter counter_v1.wasm");
+    let client = create_http_client(&mut cluster, "web", "");
+    let (session, path) = import_counter(&client, &client.post_json("sessions", json!({}), 200));
+    let (amount, expected) = (json!({"amount": 1}), (200, json!({"result": 1})));
+    assert_eq!(post_with_key(&client, &path, "paid", amount.clone()), expected);
+    let archive = cluster.get_path("archive");
+    cluster.run(&format!("backup {archive}"));
+
+    let tokens = cluster.run_json("token list");
+    let token =
+        &tokens.as_array().unwrap().iter().find(|token| token["label"] == "web").unwrap()["id"];
+    let successor = create_http_client(&mut cluster, "web", &format!("--replaces {token}"));
+    cluster.run(&format!("token revoke {token}"));
+    wait_until(|| {
+        cluster.run_json(&format!("session list --token {token}"))[0]["has_ended"] == true
+    });
+    let stranger = create_http_client(&mut cluster, "stranger", "");
+    assert_eq!(post_with_key(&stranger, &path, "paid", amount.clone()).0, 404);
+
+    let mut target = TestCluster::start(1);
+    target.run(&format!("restore {archive}"));
+    for client in [successor, create_http_client(&mut target, "web", "")] {
+        assert_eq!(post_with_key(&client, &path, "paid", amount.clone()), expected);
+        let fetched = client.send_request("GET", &format!("{session}/results/paid"), &[]);
+        assert_eq!(fetched, (200, expected.1.to_string()));
+        assert_eq!(post_with_key(&client, &path, "paid", json!({"amount": 2})).0, 409);
+        let (_, body) = post_with_key(&client, &path, "unpaid", amount.clone());
+        assert_eq!(body["error"]["kind"], "unknown_session");
+    }
+    assert_eq!(cluster.run("call counter get"), "1");
+}
+
+#[test]
+fn key_of_an_http_session_opens_it_once_and_continues_it() {
+    let cluster = TestCluster::start_with(1, |options| options.shard_count = Some(4));
+    cluster.run("deploy counter counter_v1.wasm");
+    let client = HttpClient::new(&cluster, 1);
+    let open_session = |key| post_with_key(&client, "sessions", key, json!({})).1;
+    let first = open_session("desk");
+    assert_eq!(open_session("desk"), first);
+    assert_ne!(open_session("other"), first);
+    assert_eq!(post_with_key(&client, "sessions", "desk", json!({"idle_timeout_s": 5})).0, 409);
+
+    for _ in 0..2 {
+        let (session, path) = import_counter(&client, &open_session("desk"));
+        assert_eq!(post_with_key(&client, &path, "paid", json!({"amount": 1})).1["result"], 1);
+        assert_eq!(client.send_request("DELETE", &session, &[]).0, 200);
+    }
+    cluster.assert_failure("call counter get --session a --idempotency-key=", "key is empty");
+}

@@ -1,22 +1,19 @@
 //! Requests to a named component's root, without a session.
 
-use axum::{
-    Json,
-    response::{IntoResponse, Response},
-};
+use axum::{Json, response::IntoResponse};
 use serde_json::json;
-use tokio::{sync::OwnedSemaphorePermit, time::Instant};
-use vatwork_abi::{LocalName, NameKind, Outcome, Value};
-use vatwork_client::{Client, Error, Pending, Reference, generate_single_use_key};
+use tokio::time::Instant;
+use vatwork_abi::Value;
+use vatwork_client::{Client, Error};
 use vatwork_types::{
-    TraceId,
     overload::Cause,
     request::RequestError,
-    session::{Command, CommandId, RequestOptions},
+    session::{CommandId, RequestOptions},
 };
 
 use super::{
-    message::{ApiResult, Head, JsonText, build_invocation, render_outcome},
+    message::{ApiResult, Head, JsonText, build_invocation},
+    submitted_command::SubmittedCommand,
     targets::{KEY_RETENTION, Target},
 };
 use crate::{http::ApiError, local_client::LocalClient};
@@ -24,8 +21,6 @@ use crate::{http::ApiError, local_client::LocalClient};
 /// Estimated memory of a waiting request apart from its arguments.
 const REQUEST_OVERHEAD_BYTES: usize = 256;
 const TARGET_FULL: RequestError = RequestError::from_overload(Cause::QueueBytes, 100);
-/// Stands for each reference in an outcome, since no session of the caller's holds it.
-const RELEASED_REFERENCE: &str = "released";
 
 pub(super) async fn invoke_method<const IS_ONE_WAY: bool>(
     Head(context, (name, method)): Head<(String, String)>,
@@ -52,7 +47,7 @@ pub(super) async fn invoke_method<const IS_ONE_WAY: bool>(
     if let Some(target) = targets.find_cached_target(&name) {
         let result = invocation.submit(&target, true, method.clone(), arguments.clone()).await;
         if !result.as_ref().is_err_and(|error| invocation.can_repeat_after(error)) {
-            return invocation.render_result(result?).await;
+            return result?.render_result(client).await;
         }
         let error = result.err().filter(Error::is_outcome_unknown);
         unknown_outcome = error.map(|error| (target.component, error));
@@ -73,7 +68,7 @@ pub(super) async fn invoke_method<const IS_ONE_WAY: bool>(
         true => error.with_unknown_outcome(true),
         false => error,
     });
-    invocation.render_result(submission?).await
+    submission?.render_result(client).await
 }
 
 pub(super) async fn get_generation(Head(context, name): Head<String>) -> ApiResult {
@@ -94,14 +89,14 @@ struct Invocation<'a> {
 }
 
 impl Invocation<'_> {
-    /// Returns once the command is saved, with the root that it was sent to.
+    /// Returns once the command is saved.
     async fn submit(
         &self,
         target: &Target,
         is_target_cached: bool,
         method: String,
         arguments: Value,
-    ) -> Result<(Reference, Pending<Outcome>), Error> {
+    ) -> Result<SubmittedCommand, Error> {
         let root = match self.key {
             Some(_) => target.get_keyed_root(self.client).await?,
             None => &target.root,
@@ -113,7 +108,8 @@ impl Invocation<'_> {
             RequestOptions { is_sequential: true, is_target_cached, ..RequestOptions::default() };
         let pending =
             root.get_session().submit_raw_command_with(options, self.key.clone(), command);
-        Ok((root.clone(), UnsavedCommand(Some((pending, permit))).wait_for_ack().await?))
+        let mut command = SubmittedCommand::new(root, self.key.is_some(), pending, Some(permit));
+        command.wait_for_ack().await.map(|()| command)
     }
 
     /// A command whose session has ended may have been saved, and only an unexpired key tells.
@@ -126,12 +122,6 @@ impl Invocation<'_> {
             _ => false,
         }
     }
-
-    async fn render_result(&self, (root, pending): (Reference, Pending<Outcome>)) -> ApiResult {
-        let trace = pending.get_trace();
-        release_and_render(self.client, &root, self.key.is_some(), pending.await?, Some(trace))
-            .await
-    }
 }
 
 pub(super) async fn fetch_result(Head(context, (name, key)): Head<(String, String)>) -> ApiResult {
@@ -139,54 +129,6 @@ pub(super) async fn fetch_result(Head(context, (name, key)): Head<(String, Strin
     let LocalClient { client, targets, .. } = context.get_local_client().await?;
     let target = targets.get_verified_target(client, &name).await?;
     let root = target.get_keyed_root(client).await?;
-    let outcome = root.get_session().fetch_raw_outcome(CommandId::Key(key)).await?;
-    release_and_render(client, root, true, outcome, None).await
-}
-
-/// A submitted command cannot be withdrawn, so it keeps its permit even if its caller disconnects.
-struct UnsavedCommand(Option<(Pending<Outcome>, OwnedSemaphorePermit)>);
-
-impl UnsavedCommand {
-    async fn wait_for_ack(mut self) -> Result<Pending<Outcome>, Error> {
-        let result = self.0.as_mut().expect("it is taken only here").0.wait_for_ack().await;
-        let (pending, _permit) = self.0.take().expect("it is taken only here");
-        result.map(|()| pending)
-    }
-}
-
-impl Drop for UnsavedCommand {
-    fn drop(&mut self) {
-        if let Some((mut pending, permit)) = self.0.take() {
-            tokio::spawn(async move { (pending.wait_for_ack().await, permit) });
-        }
-    }
-}
-
-async fn release_and_render(
-    client: &Client,
-    root: &Reference,
-    is_keyed: bool,
-    outcome: Outcome,
-    trace: Option<TraceId>,
-) -> ApiResult<Response> {
-    let session = root.get_session();
-    let upgraded_component = client.identify_upgrade(session.get_id(), &outcome).await;
-    let mut names = Vec::new();
-    let mut collect_name = |name: LocalName| {
-        // A component's name keeps nothing alive, and a concurrent request may be identifying it.
-        names.extend((name != root.get_name() && name.kind != NameKind::Component).then_some(name));
-        ApiResult::Ok(RELEASED_REFERENCE)
-    };
-    let outcome = match outcome {
-        Ok(value) => Ok(value.try_map_slots(&mut collect_name)?),
-        Err(rejection) => Err(rejection.try_map_slots(&mut collect_name)?),
-    };
-    if is_keyed && !names.is_empty() {
-        drop(
-            session.submit_raw_command(Some(generate_single_use_key()), Command::Release { names }),
-        );
-    } else if !names.is_empty() {
-        session.release(names).await?;
-    }
-    Ok(render_outcome(&outcome, upgraded_component, trace))
+    let pending = root.get_session().fetch_raw_outcome(CommandId::Key(key));
+    SubmittedCommand::new(root, true, pending, None).render_result(client).await
 }

@@ -6,6 +6,7 @@ mod error;
 mod key_deadlines;
 mod message;
 mod sessions;
+mod submitted_command;
 mod targets;
 
 use axum::{

@@ -5,10 +5,10 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 use vatwork_abi::Value;
 use vatwork_api::ClientRequest;
-use vatwork_client::{Error, generate_single_use_key, generate_trace};
+use vatwork_client::{Error, FIRST_KERNEL_SHARD, generate_single_use_key, generate_trace};
 use vatwork_types::{
     SessionId, TraceId,
-    request::{RequestBody, Response, ShardRequest},
+    request::{RequestBody, RequestError, Response, ShardRequest},
     session::{Command, CommandId, RequestOptions, SessionOperation},
 };
 
@@ -28,18 +28,33 @@ struct SessionParameters {
 
 pub(super) async fn open_session(Head(context, ()): Head<()>, body: JsonText) -> ApiResult {
     let SessionParameters { component, idle_timeout_s } = body.parse_parameters()?;
-    let shard = match component {
-        Some(name) => context.get_local_client().await?.client.resolve_name(&name).await?.shard,
-        None => context.gateway.get_topology().choose_shard()?,
+    let client = &context.get_local_client().await?.client;
+    let shard = match (&component, &context.idempotency_key) {
+        (Some(name), _) => client.resolve_name(name).await?.shard,
+        (None, Some(_)) => FIRST_KERNEL_SHARD,
+        (None, None) => context.gateway.get_topology().choose_shard()?,
+    };
+    let key = match &context.idempotency_key {
+        Some(key) => format!("http session {:?} {key}", component.unwrap_or_default()),
+        None => generate_single_use_key(),
     };
     let idle_timeout_s = idle_timeout_s.unwrap_or(DEFAULT_IDLE_TIMEOUT_S);
     let request = ShardRequest::OpenSession {
-        key: generate_single_use_key(),
+        key,
         idle_timeout_s,
         sheds_load: true,
         process: Default::default(),
     };
-    perform_request(&context, ClientRequest::Routed(RequestBody::Shard(shard, request)), None).await
+    match client.send_request(ClientRequest::Routed(RequestBody::Shard(shard, request))).await? {
+        Response::SessionOpened { idle_timeout_s: stored_s, .. } if stored_s != idle_timeout_s => {
+            let message = format!("the key has opened a session with idle_timeout_s={stored_s}");
+            Err(RequestError::Conflict { message }.into())
+        }
+        Response::SessionOpened { session, .. } => {
+            Ok(Json(json!({"session": session})).into_response())
+        }
+        response => Err(Error::from_unexpected_response(response).into()),
+    }
 }
 
 pub(super) async fn close_session(Head(context, session): Head<SessionId>) -> ApiResult {
@@ -57,7 +72,8 @@ pub(super) async fn fetch_result(
     Head(context, (session, key)): Head<(SessionId, String)>,
 ) -> ApiResult {
     let operation = SessionOperation::Fetch(CommandId::Key(key));
-    perform_request(&context, ClientRequest::from_operation(session, operation), None).await
+    let options = RequestOptions { reads_ended_keys: true, ..RequestOptions::default() };
+    perform_request(&context, ClientRequest::with_options(session, options, operation), None).await
 }
 
 pub(super) async fn invoke_method<const IS_ONE_WAY: bool>(
@@ -95,12 +111,22 @@ pub(super) async fn release_reference(
 }
 
 async fn submit_command(mut context: Context, session: SessionId, command: Command) -> ApiResult {
+    let reads_ended_keys = context.idempotency_key.is_some();
     let id = CommandId::Key(context.idempotency_key.take().unwrap_or_else(generate_single_use_key));
     let trace = generate_trace();
     let operation = SessionOperation::Submit { id, trace, command };
     let LocalClient { client, key_deadlines, .. } = context.get_local_client().await?;
-    let key_deadline = key_deadlines.get_deadline(client, session).await?;
-    let options = RequestOptions { is_sequential: true, key_deadline, ..RequestOptions::default() };
+    let key_deadline = match key_deadlines.get_deadline(client, session).await {
+        // The ID is refused for ever, so the command cannot run late.
+        Err(Error::Refused(RequestError::UnknownSession { .. })) if reads_ended_keys => 0,
+        result => result?,
+    };
+    let options = RequestOptions {
+        is_sequential: true,
+        key_deadline,
+        reads_ended_keys,
+        ..RequestOptions::default()
+    };
     perform_request(&context, ClientRequest::with_options(session, options, operation), Some(trace))
         .await
 }
@@ -112,9 +138,6 @@ async fn perform_request(
 ) -> ApiResult {
     let (client, session) = (&context.get_local_client().await?.client, request.get_session());
     let outcome = match client.try_send_request(request).await? {
-        Response::SessionOpened { session, .. } => {
-            return Ok(Json(json!({"session": session})).into_response());
-        }
         Response::Settled(outcome) => outcome,
         Response::Imported(name) => Ok(Value::from_slot(name)),
         Response::Done => Ok(Value::null()),

@@ -1,6 +1,7 @@
 //! Admits and performs a session's commands, each exactly once.
 
 mod canonical;
+mod ended_keys;
 mod fingerprint;
 
 use vatwork_abi::{

@@ -159,7 +159,12 @@ impl Kernel {
             require_operator(principal, "closing a session by force")?;
             return self.force_close(principal, id, discards_keys).map(Some);
         }
-        let session = self.authorize_session(principal, id)?;
+        let session = match self.authorize_session(principal, id) {
+            Err(RequestError::UnknownSession { .. }) if options.reads_ended_keys => {
+                return self.repeat_ended_result(context, id, operation).map(|()| None);
+            }
+            result => result?,
+        };
         self.check_fence(session, reply_to, options.process, &operation)?;
         match operation {
             SessionOperation::Import(capability) => {
