@@ -13,7 +13,7 @@ use anyhow::{Result, bail};
 use futures::{TryStreamExt, future::try_join_all, stream::FuturesUnordered};
 use serde::Serialize;
 use vatwork_client::Error;
-use vatwork_control::collect_archived_clients;
+use vatwork_control::ArchivedTokens;
 use vatwork_types::{
     ShardId,
     backup::{ArchiveId, BackupRequest, BackupResponse, RestoreStep, decode_chunk},
@@ -38,13 +38,15 @@ pub struct RestoreSummary {
 
 /// Changes nothing unless the archive is intact and the cluster has never had a component.
 pub async fn restore_backup(cluster: Cluster<'_>, path: &Path) -> Result<RestoreSummary> {
-    let mut clients = BTreeMap::new();
+    let mut tokens = ArchivedTokens::default();
     let (archive, file) = verify_archive(path, |shard, chunk| {
         if shard == ShardId::CONTROL {
-            collect_archived_clients(&decode_chunk(&chunk)?, &mut clients);
+            tokens.add_rows(&decode_chunk(&chunk)?);
         }
         Ok(())
     })?;
+    let map = cluster.apply_timeout(ShardId::CONTROL, cluster.operator.get_cluster_map()).await?;
+    tokens.check_target(&map)?;
     let (mut reader, header) = ArchiveReader::open(file)?;
     let restore = Restore { cluster, archive: archive.id };
     let begin = BackupRequest::BeginRestore {
@@ -60,7 +62,9 @@ pub async fn restore_backup(cluster: Cluster<'_>, path: &Path) -> Result<Restore
     // lacks needs the new generation too.
     let shards = create_shards(cluster, &header.shards).await?;
     restore.broadcast_step(&shards, RestoreStep::Begin { generation }).await?;
-    restore.load_chunks(BatchReader::new(&mut reader, header.shards.len(), clients)).await?;
+    restore
+        .load_chunks(BatchReader::new(&mut reader, header.shards.len(), tokens.get_clients()))
+        .await?;
     if reader.get_checksum() != archive.id {
         bail!("file={path:?} changed during the restore; restore into a new cluster");
     }

@@ -28,7 +28,7 @@ pub use conversions::{CONTROL_FORMAT, v1_map::MapV1};
 pub use map_delta::MapDelta;
 pub use map_rows::{decode_map_rows, encode_map_rows};
 pub use report::{MembershipReport, NodeReport};
-pub use token_history::collect_archived_clients;
+pub use token_history::ArchivedTokens;
 
 /// Most kernel shards in one cluster.
 pub const MAX_SHARD_COUNT: u32 = 16_384;

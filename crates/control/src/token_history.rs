@@ -1,12 +1,13 @@
 //! Every token that this cluster has had, or a cluster whose backup it restored. No secret is kept.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use vatwork_types::{
     ClientId, TokenId,
     backup::Row,
-    cluster_map::{ClusterMap, Grant},
+    cluster_map::{ClusterMap, Grant, TokenRecord},
+    request::RequestError,
     state::Overlay,
 };
 
@@ -33,6 +34,39 @@ impl TokenHistory {
     pub fn store_row(&self, state: &mut Overlay) {
         Table::TokenHistories.put_row(state, &self.token.0.to_be_bytes(), self);
     }
+
+    /// Whether `record` has this token's label, and its grant or one of its roots.
+    pub fn resembles(&self, record: &TokenRecord) -> bool {
+        self.is_covered_by(record) || !self.list_common_roots(record).is_empty()
+    }
+
+    /// Whether `record` has this token's label, and grants everything that this token does.
+    pub fn is_covered_by(&self, record: &TokenRecord) -> bool {
+        let roots = self.list_common_roots(record);
+        let grant = if roots.is_empty() { record.grant.clone() } else { Grant::Roots(roots) };
+        self.description == describe_token(&record.label, &grant)
+    }
+
+    /// Empty if the labels differ.
+    fn list_common_roots(
+        &self,
+        TokenRecord { label, grant, .. }: &TokenRecord,
+    ) -> BTreeSet<String> {
+        let prefix = format!("label={label:?} grant=Roots");
+        let (Some(text), Grant::Roots(names)) = (self.description.strip_prefix(&prefix), grant)
+        else {
+            return BTreeSet::new();
+        };
+        names.iter().filter(|name| text.contains(&format!("{name:?}"))).cloned().collect()
+    }
+}
+
+pub fn has_sessions(grant: &Grant) -> bool {
+    match grant {
+        Grant::Operator => true,
+        Grant::Roots(names) => !names.is_empty(),
+        Grant::Viewer | Grant::Backup => false,
+    }
 }
 
 /// The text is stored, and must equal that in the audit records of format version 1.
@@ -51,9 +85,42 @@ pub fn store_valid_tokens(state: &mut Overlay, map: &ClusterMap) {
     }
 }
 
-/// Adds the client of each token in `rows`, which are an archive's next rows of the control group.
-pub fn collect_archived_clients(rows: &[Row<'_>], clients: &mut BTreeMap<TokenId, ClientId>) {
-    let rows = rows.iter().filter(|(key, _)| Table::TokenHistories.contains_key(key));
-    let histories = rows.filter_map(|(_, value)| postcard::from_bytes(value).ok());
-    clients.extend(histories.map(|TokenHistory { token, client, .. }| (token, client)));
+/// The tokens of an archive.
+#[derive(Default)]
+pub struct ArchivedTokens(Vec<TokenHistory>);
+
+impl ArchivedTokens {
+    /// `rows` are the archive's next rows of the control group.
+    pub fn add_rows(&mut self, rows: &[Row<'_>]) {
+        let rows = rows.iter().filter(|(key, _)| Table::TokenHistories.contains_key(key));
+        self.0
+            .extend(rows.filter_map(|(_, value)| postcard::from_bytes::<TokenHistory>(value).ok()));
+    }
+
+    pub fn get_clients(&self) -> BTreeMap<TokenId, ClientId> {
+        self.0.iter().map(|history| (history.token, history.client)).collect()
+    }
+
+    /// Fails if a token of `target` appears to continue an archived one, but would lack its keys.
+    pub fn check_target(&self, target: &ClusterMap) -> Result<(), RequestError> {
+        for (&token, record) in &target.tokens {
+            let client = target.get_client_id(token);
+            let is_archived = client == ClientId::FIRST_OPERATOR
+                || self.0.iter().any(|history| history.client == client);
+            let mut predecessors = self.0.iter().filter(|history| history.resembles(record));
+            if !is_archived
+                && has_sessions(&record.grant)
+                && let Some(predecessor) = predecessors.next()
+            {
+                let message = format!(
+                    "token={token} has label={:?} but not the idempotency keys of the archive's \
+                     token={1}, so a repeated call would run again: revoke it, restore, and then \
+                     create a token with `--replaces {1}`",
+                    record.label, predecessor.token
+                );
+                return Err(RequestError::Conflict { message });
+            }
+        }
+        Ok(())
+    }
 }

@@ -48,7 +48,8 @@ struct NewTokenArguments {
     /// Identifies the token's holder in the audit log
     label: String,
     /// Share the sessions and idempotency keys of this token, which must have the same label and
-    /// grant. It can be valid, revoked or in a restored backup, and is not revoked by this command
+    /// grant, or fewer roots. It can be valid, revoked or in a restored backup, and is not revoked
+    /// by this command
     #[arg(long, value_name = "ID")]
     replaces: Option<u64>,
     /// Share nothing with earlier tokens that have the same label and grant

@@ -194,6 +194,40 @@ fn tokens_with_one_label_and_grant_share_keys_only_if_one_replaces_the_other() {
 }
 
 #[test]
+fn token_that_resembles_an_earlier_one_never_silently_lacks_its_keys() {
+    let mut source = TestCluster::start(1);
+    source.run("deploy counter counter_v1.wasm");
+    let call_with_new_token = |cluster: &mut TestCluster, flags: &str| {
+        cluster.switch_to_new_token("web", flags);
+        let total = repeat_keyed_call(cluster, 1);
+        let operator_config = cluster.nodes.get_client_config_path();
+        std::fs::remove_file(std::mem::replace(&mut cluster.config_path, operator_config)).unwrap();
+        total
+    };
+    let find_token = |cluster: &TestCluster| {
+        let tokens = cluster.run_json("token list");
+        tokens.as_array().unwrap().iter().find(|token| token["label"] == "web").unwrap()["id"]
+            .clone()
+    };
+    assert_eq!(call_with_new_token(&mut source, "--root counter"), 1);
+    let first = find_token(&source);
+    source.assert_failure("token create web --root counter --root orders", "--replaces");
+    let wider_flags = format!("--root counter --root orders --replaces {first}");
+    assert_eq!(call_with_new_token(&mut source, &wider_flags), 1);
+    source.assert_failure(&format!("token create web --root counter --replaces {first}"), "shrink");
+    source.run("token create web --root unrelated");
+
+    let archive = source.get_path("archive");
+    source.run(&format!("backup {archive}"));
+    let mut target = TestCluster::start(1);
+    target.run("token create web --root counter");
+    target.assert_failure(&format!("restore {archive}"), "--replaces");
+    target.run(&format!("token revoke {}", find_token(&target)));
+    target.run(&format!("restore {archive}"));
+    assert_eq!(call_with_new_token(&mut target, &wider_flags), 1);
+}
+
+#[test]
 fn paused_node_sends_nothing_to_the_previous_binding_of_a_name() {
     let cluster = TestCluster::start(3);
     cluster.run("deploy counter counter_v1.wasm --shard 1");

@@ -154,6 +154,17 @@ impl Lanes {
         self.lanes.get(&key).map_or(0, |lane| lane.in_flight.len())
     }
 
+    /// The serial numbers of the unacknowledged requests in the lanes of targets.
+    pub fn iter_command_numbers(&self) -> impl Iterator<Item = u64> {
+        let lanes = self.lanes.iter().filter(|(key, _)| matches!(key, LaneKey::Target(_)));
+        lanes.flat_map(|(_, lane)| {
+            lane.in_flight
+                .iter()
+                .map(|attempt| attempt.serial_number)
+                .chain(lane.unsent.iter().copied())
+        })
+    }
+
     /// The largest of the lanes' oldest requests in flight.
     pub fn get_oldest_request_size(&self) -> usize {
         let attempts = self.lanes.values().filter_map(|lane| lane.in_flight.front());

@@ -83,6 +83,14 @@ impl Entry {
         }
     }
 
+    /// The key of a command that is not known to be saved.
+    fn get_submitted_key(&self) -> Option<&str> {
+        match self.get_operation()? {
+            SessionOperation::Submit { id: CommandId::Key(key), .. } => Some(key),
+            _ => None,
+        }
+    }
+
     /// Refuses an unsent numbered message if it is overdue. Its sequence number must still be consumed,
     /// so it becomes a placeholder: a watch of an object, which the kernel answers with `Invalid`.
     fn try_withdraw(&mut self, now: Instant, statistics: &mut ClientStatistics) -> bool {
@@ -206,7 +214,7 @@ impl RequestQueue {
     pub fn push_request(&mut self, now: Instant, serial_number: u64, submission: Submission) {
         let Submission { request, timing, lane, reply, permit, names } = submission;
         let (size, phase, submitted_at) = (request.estimate_size(), Phase::Queued, now);
-        let entry = Entry {
+        let mut entry = Entry {
             request,
             reply,
             permit,
@@ -218,8 +226,15 @@ impl RequestQueue {
             phase,
             send_count: 0,
         };
+        // A fetch that overtook its command would report that no result is stored.
+        if let Some(SessionOperation::Fetch(CommandId::Key(key))) = entry.get_operation()
+            && (self.lanes.iter_command_numbers().filter_map(|number| self.entries.get(&number)))
+                .any(|other| other.get_submitted_key() == Some(key))
+        {
+            entry.lane = LaneKey::AfterAcks;
+        }
+        self.lanes.push_request(entry.lane, serial_number);
         self.entries.insert(serial_number, Box::new(entry));
-        self.lanes.push_request(lane, serial_number);
     }
 
     /// Call it before each series of [`Self::pop_request`].
@@ -510,6 +525,42 @@ mod tests {
         queue.handle_response(now, AttemptId::new(1, send_count), response, statistics);
         let Poll::Ready(result) = poll_reply(&reply) else { panic!("the refusal was ignored") };
         result
+    }
+
+    #[test]
+    fn fetch_of_a_key_waits_only_for_the_command_with_that_key() {
+        let (now, session) = (Instant::now(), "s1.1.1".parse().unwrap());
+        let (mut queue, statistics) = (RequestQueue::new(now), &mut ClientStatistics::default());
+        let [id, other_id] = ["key", "other"].map(|key| CommandId::Key(key.into()));
+        let command = Command::Watch { promise: "promise:1.1".parse().unwrap() };
+        let operations = [
+            SessionOperation::Submit { id: id.clone(), trace: vatwork_types::TraceId(1), command },
+            SessionOperation::Fetch(id),
+            SessionOperation::Fetch(other_id),
+        ];
+        for (serial_number, operation) in (1..).zip(operations) {
+            let request = ClientRequest::from_operation(session, operation);
+            statistics.unacknowledged_bytes += request.estimate_size();
+            let submission = Submission::new(request, Timing::Immediate, &Arc::default());
+            queue.push_request(now, serial_number, submission);
+        }
+        for expected in [&[1, 3][..], &[2]] {
+            queue.begin_round();
+            let attempts =
+                Vec::from_iter(std::iter::from_fn(|| Some(queue.pop_request(now, statistics)?.0)));
+            assert_eq!(
+                Vec::from_iter(attempts.iter().map(|attempt| attempt.get_serial_number())),
+                expected
+            );
+            for attempt in attempts {
+                queue.handle_response(
+                    now,
+                    attempt,
+                    Response::Accepted { promise: None },
+                    statistics,
+                );
+            }
+        }
     }
 
     #[test]

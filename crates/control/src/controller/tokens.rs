@@ -14,7 +14,7 @@ use vatwork_types::{
 use super::{Controller, RequestContext, check_length};
 use crate::{
     schema::Table,
-    token_history::{TokenHistory, describe_token},
+    token_history::{TokenHistory, describe_token, has_sessions},
 };
 
 /// Every node holds every token, so their total size is limited.
@@ -102,31 +102,46 @@ impl Controller {
         choice: ClientChoice,
     ) -> Result<ClientId, RequestError> {
         let description = describe_token(&record.label, &record.grant);
-        let (earlier_tokens, other_tokens): (Vec<_>, Vec<_>) = TokenHistory::list_rows(&self.state)
-            .partition(|history| history.description == description);
-        if other_tokens.iter().any(|history| history.token == token) {
+        let histories = Vec::from_iter(TokenHistory::list_rows(&self.state));
+        if histories
+            .iter()
+            .any(|history| history.token == token && history.description != description)
+        {
             let message = format!("token={token} had another label or grant in a restored backup");
             return Err(RequestError::Conflict { message });
         }
-        let has_sessions = match &record.grant {
-            Grant::Operator => true,
-            Grant::Roots(names) => !names.is_empty(),
-            Grant::Viewer | Grant::Backup => false,
+        // A client's sessions hold references, so its grant can only grow.
+        let can_join = |client: &ClientId| {
+            (histories.iter().filter(|history| history.client == *client))
+                .all(|history| history.is_covered_by(record))
         };
+        let earlier_tokens =
+            Vec::from_iter(histories.iter().filter(|history| history.resembles(record)));
+        let is_automatic = choice == ClientChoice::Automatic && has_sessions(&record.grant);
         match choice {
             ClientChoice::Replaces(predecessor) => (earlier_tokens.iter())
                 .find(|history| history.token == predecessor)
                 .map(|history| history.client)
+                .filter(can_join)
                 .ok_or_else(|| RequestError::NotFound {
-                    message: format!("no token={predecessor} has had {description}"),
+                    message: format!(
+                        "no token={predecessor} has had {description}, or that label and only some \
+                         of those roots; a client's grant cannot shrink"
+                    ),
                 }),
-            ClientChoice::Automatic if has_sessions && !earlier_tokens.is_empty() => {
-                self.find_restored_client(&earlier_tokens).ok_or_else(|| {
+            _ if is_automatic && self.is_restoring() => {
+                let message = "a restore is unfinished, so the token might miss its idempotency \
+                               keys: complete it first, or use `--new-client`";
+                Err(RequestError::Conflict { message: message.to_owned() })
+            }
+            _ if is_automatic && !earlier_tokens.is_empty() => {
+                self.find_restored_client(&earlier_tokens).filter(can_join).ok_or_else(|| {
                     let listed_tokens = earlier_tokens.iter().take(MAX_LISTED_TOKEN_COUNT);
                     let ids = Vec::from_iter(listed_tokens.map(|history| history.token.0));
                     let message = format!(
-                        "tokens={ids:?} have had {description}: use `--replaces ID` to keep one's \
-                         sessions and idempotency keys, or `--new-client` to start without them"
+                        "tokens={ids:?} have had the label and some of the grant in {description}: \
+                         use `--replaces ID` to keep one's sessions and idempotency keys, or \
+                         `--new-client` to start without them"
                     );
                     RequestError::Conflict { message }
                 })
@@ -136,7 +151,7 @@ impl Controller {
     }
 
     /// The only client of `earlier_tokens` that a restore has left without a token.
-    fn find_restored_client(&self, earlier_tokens: &[TokenHistory]) -> Option<ClientId> {
+    fn find_restored_client(&self, earlier_tokens: &[&TokenHistory]) -> Option<ClientId> {
         let has_local_token = earlier_tokens.iter().any(|TokenHistory { token, .. }| {
             self.map.tokens.contains_key(token) || self.map.revoked_tokens.contains(token)
         });

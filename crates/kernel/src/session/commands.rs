@@ -76,12 +76,12 @@ impl Action {
         }
     }
 
-    /// Releasing and administration free storage, so no quota stops them.
+    /// Releasing and administration can be needed to free storage, so no quota stops them.
     fn is_exempt_from_quota(&self) -> bool {
         matches!(self, Self::Release(_))
-            || self
-                .get_message()
-                .is_some_and(|message| matches!(message.target, Identity::Admin(_)))
+            || self.get_message().is_some_and(|message| {
+                matches!(message.target, Identity::Admin(_) | Identity::Spawner)
+            })
     }
 }
 
@@ -196,7 +196,8 @@ impl Kernel {
         }
     }
 
-    /// The refusal of a keyed command is not stored, because it would also answer every retry.
+    /// The refusal of a keyed command is not stored, because refusals would keep the client above its
+    /// quota. Another attempt can therefore still run.
     fn apply_quotas(
         &mut self,
         session: HolderId,

@@ -292,7 +292,9 @@ impl Kernel {
         id: SessionId,
         discards_keys: bool,
     ) -> Result<Response, RequestError> {
-        let session = self.find_session(id).ok_or(RequestError::UnknownSession { session: id })?;
+        // An earlier ID must not reach the process that has opened the session since.
+        let session = (self.find_session(id).filter(|&session| self.get_session_id(session) == id))
+            .ok_or(RequestError::UnknownSession { session: id })?;
         let token = self.get_session(session).token;
         let action = format!("close session={id} of token={token} discards_keys={discards_keys}");
         self.push_admin_record(principal.token, action);

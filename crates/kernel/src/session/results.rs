@@ -212,7 +212,7 @@ impl Kernel {
             unreachable!("only a pending command is subscribed");
         };
         self.charge_result(session, &id, &result, -1);
-        let state = self.translate_outcome(session, subscription);
+        let (state, unstored_response) = self.translate_outcome(session, subscription);
         self.adjust_promise(promise, -1);
         if let Some(pending) = self.take_pending_reply(session, &id) {
             self.sessions.get_activity(session).last_request_time = self.now.monotonic;
@@ -222,6 +222,7 @@ impl Kernel {
                 self.outputs[index] = None;
             }
             let response = match &state {
+                _ if let Some(response) = unstored_response => response,
                 CommandState::Settled(outcome) => Response::Settled(outcome.clone()),
                 CommandState::SettledWithBodies(outcome) => {
                     self.store.count_response(get_outcome_size(outcome) as usize);
@@ -237,18 +238,45 @@ impl Kernel {
         self.store_result(session, id, CommandResult { state, ..result });
     }
 
-    /// Copies a settled promise's outcome into the session. A watch above a quota is invalid.
-    fn translate_outcome(&mut self, session: HolderId, subscription: Subscription) -> CommandState {
+    /// Copies a settled promise's outcome into the session. A watch above a quota is invalid. A call
+    /// far above one stores an unknown outcome, and also returns the real one for waiting requests.
+    fn translate_outcome(
+        &mut self,
+        session: HolderId,
+        subscription: Subscription,
+    ) -> (CommandState, Option<Response>) {
         let outcome = self.store.get_promise(subscription.promise).outcome.as_ref();
         let outcome_bytes = outcome.map_or(0, get_outcome_bytes) as u64;
-        let outcome = match self.check_outcome_quota(session, outcome_bytes, subscription) {
-            Ok(()) => self.copy_outcome(subscription.promise),
+        match self.check_outcome_quota(session, outcome_bytes, subscription) {
+            Ok(()) => {
+                let outcome = self.copy_outcome(subscription.promise);
+                (self.hold_outcome(session, outcome), None)
+            }
             Err(message) if self.is_call(subscription) => {
                 let causes = vec![create_failure(&message).reason];
-                Err(Rejection { causes, ..Reason::ResolverDropped.into() })
+                let rejection = Rejection { causes, ..Reason::ResolverDropped.into() };
+                let response = self.create_unstored_response(subscription.promise);
+                (self.hold_outcome(session, Err(rejection)), response)
             }
-            Err(message) => return CommandState::Invalid(message),
+            Err(message) => (CommandState::Invalid(message), None),
+        }
+    }
+
+    /// `None` if the outcome of `promise` has references, which the session would have to store.
+    fn create_unstored_response(&mut self, promise: PromiseId) -> Option<Response> {
+        let convert_slot = |slot| match slot {
+            Identity::Body(body) => Ok(ResultSlot::Body(body)),
+            _ => Err(()),
         };
+        let outcome = match self.copy_outcome(promise) {
+            Ok(value) => Ok(value.try_map_slots(convert_slot).ok()?),
+            Err(rejection) => Err(rejection.try_map_slots(convert_slot).ok()?),
+        };
+        self.store.count_response(get_outcome_size(&outcome) as usize);
+        Some(self.create_inlined_response(outcome))
+    }
+
+    fn hold_outcome(&mut self, session: HolderId, outcome: Outcome<Identity>) -> CommandState {
         if iter_outcome_bodies(&outcome).next().is_none() {
             return CommandState::Settled(map_outcome(outcome, |slot| {
                 self.hold_result_slot(session, slot)

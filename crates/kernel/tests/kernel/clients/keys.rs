@@ -288,3 +288,16 @@ fn every_waiter_for_a_key_gets_the_outcome_or_is_told_to_repeat() {
         }
     }
 }
+
+#[test]
+fn late_discard_spares_the_keys_of_a_session_that_was_opened_again() {
+    let mut client = Client::new(1);
+    let ((_, component), principal) = (spawn_component(&mut client, 1), create_principal(2, "a"));
+    let first = expect_total(&mut client, principal, component, 1);
+    revoke_tokens(&mut client, &[2]);
+    expect_total(&mut client, create_principal(3, "a"), component, 1);
+    let discard = first.create_request(SessionOperation::ForceClose { discards_keys: true });
+    let error = RequestError::UnknownSession { session: first.session };
+    assert_eq!(client.run_request(1, discard), Response::Refused(error));
+    expect_total(&mut client, create_principal(3, "a"), component, 1);
+}
