@@ -12,12 +12,19 @@ type View = (u64, Option<Vec<Option<String>>>);
 pub struct Accounts {
     accounts: Map<u64, Account>,
     summaries: BTreeMap<u64, Profile>,
+    /// Without this, the kernel keeps the root's added field.
+    #[cfg(feature = "carried")]
+    unknown: UnknownFields,
+    #[cfg(feature = "v2")]
+    #[serde(default)]
+    memos: BTreeMap<u64, String>,
 }
 
 #[data]
 #[derive(Default)]
 struct Account {
     profile: Profile,
+    unknown: UnknownFields,
     #[cfg(feature = "v2")]
     memo: Option<String>,
     #[cfg(feature = "v2")]
@@ -30,7 +37,6 @@ struct Account {
 #[derive(Default)]
 struct Profile {
     revision: u64,
-    #[cfg(feature = "carried")]
     unknown: UnknownFields,
     #[cfg(feature = "v2")]
     note: Option<String>,
@@ -40,6 +46,14 @@ struct Profile {
 impl Accounts {
     /// Returns the account as it was. Increments its revision, and in version 2 stores `id` in each added field.
     pub fn rewrite_account(&mut self, index: u64, id: String, is_in_place: bool) -> View {
+        let (revision, added_fields) = self.revise_records(index, id.clone(), is_in_place);
+        #[cfg(feature = "v2")]
+        let added_fields =
+            added_fields.map(|fields| [fields, vec![self.memos.insert(index, id)]].concat());
+        (revision, added_fields)
+    }
+
+    fn revise_records(&mut self, index: u64, id: String, is_in_place: bool) -> View {
         if !self.accounts.contains_key(&index) {
             self.accounts.insert(&index, Account::default());
         }

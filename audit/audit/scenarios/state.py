@@ -9,7 +9,7 @@ from audit import faults
 from audit.context import Context, register_scenario
 
 ACCOUNT_COUNT = 8
-ADDED_FIELD_COUNT = 5
+ADDED_FIELD_COUNT = 6
 
 
 def check_accounts(histories: list[list[dict]]) -> Iterator[str]:
@@ -101,7 +101,7 @@ async def run_added_fields_under_load(context: Context) -> None:
 
 @register_scenario("safety", ["carried_accounts_v1", "carried_accounts_v2"])
 async def run_carried_fields_under_load(context: Context) -> None:
-    """The same, with an `UnknownFields` member in the struct that is stored at two paths."""
+    """The same, with an `UnknownFields` member in the root too."""
     await context.set_up(3, faults.SMALL_STORE_FLAGS, shard_count=3)
     context.workload.start_clients()
     await check_added_fields(context, ("kill", "pause", "kill-all", "terminate", "pause") * 2, "carried_accounts")

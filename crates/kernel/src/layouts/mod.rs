@@ -12,6 +12,7 @@
 //! | `kept_fields` | The layout of a record that a module rewrites with fields that it does not declare. |
 //! | `hidden_promises` | The check of stored promises whose types a module does not declare. |
 //! | [`undeclared`] | The checks of a new module that declares no layouts. |
+//! | [`sample`] | The stored records that a check has read. |
 //! | [`values`] | The parts of a decoded record. |
 //! | [`unknown_fields`] | Keeps the fields that the running module neither knows nor carries. |
 
@@ -25,6 +26,7 @@ mod members;
 mod paths;
 mod readers;
 pub mod records;
+pub mod sample;
 pub mod stamps;
 #[cfg(test)]
 pub mod test_support;

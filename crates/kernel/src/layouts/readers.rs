@@ -172,6 +172,8 @@ impl<'a> ReaderComparison<'a> {
             let readers = [&running_members, &new_members].map(|members| members.find_reader(name));
             let is_changed = match readers {
                 [Some(running), new] => new != new_members.find_counterpart(running_names[running]),
+                // No record uses a variant that the running module lacks.
+                [None, Some(_)] if matches!(written, Type::Enum(_)) => false,
                 // The running module reads the default for the member that would get this value.
                 [None, Some(new)] => running_members.find_counterpart(new_names[new]).is_some(),
                 [None, None] => false,

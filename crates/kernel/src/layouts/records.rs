@@ -6,7 +6,8 @@ use std::{
 };
 
 use vatwork_abi::{
-    Durability, ModuleHash, Record, SchemaOwner, codec::decode_value, layout::HandlerInputLayout,
+    Durability, ModuleHash, SchemaOwner,
+    layout::{HandlerInputLayout, TypeIndex},
 };
 
 use super::{
@@ -17,8 +18,8 @@ use super::{
     kept_fields::{KeptFields, get_field},
     paths::can_hold_reference_encoding,
     readers::list_changed_readings,
+    sample::RecordSample,
     stamps::{RecordCounts, SchemaStamps, Stamp, Stamps, Writer},
-    values::{Node, ValueInterpreter, select_value},
 };
 use crate::storage::rows::SchemaIndex;
 
@@ -26,8 +27,6 @@ type Result<T = ()> = std::result::Result<T, TooComplex>;
 
 /// A module without declared layouts may write this many versions below its own.
 const MAX_WRITABLE_OLD_VERSION_COUNT: usize = 16;
-
-const ROOT_BYTES_PER_STEP: usize = 4;
 
 /// The modules that a component's stamps name.
 pub type Modules = BTreeMap<ModuleHash, Rc<ModuleDescription>>;
@@ -135,6 +134,32 @@ fn describe_replacement(removed: &Difference, differences: &[Difference]) -> Opt
     ))
 }
 
+/// Whether `holder` is the outermost struct of the root or of a handler's context, and is stored
+/// nowhere else. A module replaces, copies or moves any other value without the kernel's knowledge.
+pub fn has_fixed_identity(
+    owner: &SchemaOwner,
+    module: &ModuleDescription,
+    holder: TypeIndex,
+    budget: &Budget,
+) -> Result<bool> {
+    let is_fixed = match owner {
+        SchemaOwner::Kind(name) => *name == module.manifest.root_kind,
+        SchemaOwner::Handler(_) => true,
+        SchemaOwner::Entry(_) => false,
+    };
+    let Some(schema) = module.find_schema(owner).filter(|_| is_fixed) else { return Ok(false) };
+    let reader = module.find_reader(owner, schema.version, budget)?;
+    Ok(reader.is_some_and(|reader| reader.body == holder) && !module.is_movable(holder, true))
+}
+
+pub fn describe_misplaceable_field(removed: &Difference) -> String {
+    format!(
+        "field {:?} is removed, and would not follow a value that is replaced, copied or moved: \
+         rebuild the module with an UnknownFields member in that struct",
+        removed.path
+    )
+}
+
 /// Why a module would refuse records with `differences`, if their writer were the running module.
 pub fn list_record_problems(differences: &[Difference]) -> Vec<String> {
     let breaks =
@@ -181,7 +206,7 @@ pub fn create_first_stamps(
     schemas: &[SchemaOwner],
     budget: &Budget,
 ) -> Result<Stamps> {
-    let (modules, counts) = Default::default();
+    let (modules, counts, sample) = Default::default();
     let check = RecordCheck {
         running: module,
         new: module,
@@ -189,7 +214,7 @@ pub fn create_first_stamps(
         schemas,
         stamps: &Stamps::new(module.hash, Vec::new()),
         counts: &counts,
-        root: None,
+        get_sample: &|| &sample,
         allows_broken_callers: false,
         budget,
     };
@@ -206,8 +231,8 @@ pub struct RecordCheck<'a> {
     pub schemas: &'a [SchemaOwner],
     pub stamps: &'a Stamps,
     pub counts: &'a RecordCounts,
-    /// The root object's record, which is the only one that can be found without a scan.
-    pub root: Option<&'a Record>,
+    /// The first call reads the store.
+    pub get_sample: &'a dyn Fn() -> &'a RecordSample,
     pub allows_broken_callers: bool,
     pub budget: &'a Budget,
 }
@@ -252,7 +277,7 @@ impl RecordCheck<'_> {
                 && self.new.find_schema(owner).is_none();
             schemas[index].stamps.push(match is_unreachable {
                 true => Stamp { has_unknown_fields: false, ..stamp.clone() },
-                false => self.check_stamp(owner, stamp, count, &mut verdict)?,
+                false => self.check_stamp(SchemaIndex(index), stamp, count, &mut verdict)?,
             });
         }
         for (owner, stamps) in self.schemas.iter().zip(&mut schemas) {
@@ -301,11 +326,12 @@ impl RecordCheck<'_> {
     /// Returns `stamp` as it is under the new module.
     fn check_stamp(
         &self,
-        owner: &SchemaOwner,
+        schema: SchemaIndex,
         stamp: &Stamp,
         count: u64,
         verdict: &mut RecordVerdict,
     ) -> Result<Stamp> {
+        let owner = &self.schemas[schema.0];
         let mut updated = Stamp { modules: Vec::new(), has_unknown_fields: false, ..*stamp };
         let (mut causes, mut all_differences) = (Vec::new(), Vec::new());
         if let Some(problem) = self.check_version(owner, stamp.version, count)? {
@@ -342,12 +368,30 @@ impl RecordCheck<'_> {
                      the outcomes that its pending watchers await"
                 ));
             }
-            let used_members = self.find_used_members(owner, stamp, count, writer, &differences)?;
+            let misplaceable = self.list_misplaceable_fields(owner, writer, &differences)?;
+            let needs_records = !misplaceable.is_empty()
+                || (differences.iter()).any(|difference| {
+                    matches!(difference.effect, Effect::Breaks(Cause::Member(_)))
+                });
+            let used_members = match writer.find_record(owner) {
+                Some((_, layout)) if needs_records && writer.has_declared_layouts() => {
+                    let records = ((schema, stamp.number), count);
+                    (self.get_sample)().collect_used_members(
+                        records,
+                        (writer, layout.value),
+                        self.budget,
+                    )?
+                }
+                _ => None,
+            };
+            let is_used = |member| used_members.as_ref().is_none_or(|used| used.contains(&member));
             for difference in &differences {
                 let cause = describe_record_difference(difference);
                 match difference.effect {
-                    Effect::Breaks(Cause::Member(member))
-                        if used_members.as_ref().is_some_and(|used| !used.contains(&member)) => {}
+                    Effect::Breaks(Cause::Member(member)) if !is_used(member) => {}
+                    Effect::PreservedField(field, _) if misplaceable.contains(&field) => {
+                        causes.extend(is_used(field).then(|| describe_misplaceable_field(difference)))
+                    }
                     Effect::Breaks(_) => causes.push(cause),
                     Effect::BreaksCallers if !self.allows_broken_callers => {
                         causes.push(cause + " (--allow-removed-methods permits this)");
@@ -356,9 +400,9 @@ impl RecordCheck<'_> {
                         verdict.warnings.push(format!("irreversible for {owner}: {cause}"))
                     }
                     Effect::PreservedField(..) => verdict.warnings.push(format!(
-                        "kept in place: field {:?} of {owner} stays with its object or key, like a \
-                         column of a row, and a delivery that may move its value to another traps. \
-                         To make it follow the value, give its struct an UnknownFields member",
+                        "kept in place: field {:?} of {owner} stays with its object or key, whatever \
+                         value is stored there. To make it follow the value, give its struct an \
+                         UnknownFields member",
                         difference.path
                     )),
                     // Keys change without a write to the record that holds their collection.
@@ -439,39 +483,30 @@ impl RecordCheck<'_> {
         })
     }
 
-    /// If the root is the only record with `stamp`, and it matters, the members of the types of
-    /// `writer` that it uses.
-    fn find_used_members(
+    /// The fields that the kernel would begin to keep at a location whose value can change identity.
+    fn list_misplaceable_fields(
         &self,
         owner: &SchemaOwner,
-        stamp: &Stamp,
-        count: u64,
         writer: &ModuleDescription,
         differences: &[Difference],
-    ) -> Result<Option<BTreeSet<MemberId>>> {
-        let is_root_kind =
-            matches!(owner, SchemaOwner::Kind(name) if *name == self.running.manifest.root_kind);
-        let is_needed = differences
-            .iter()
-            .any(|difference| matches!(difference.effect, Effect::Breaks(Cause::Member(_))));
-        let root = self
-            .root
-            .filter(|root| root.schema_version == stamp.number && is_root_kind && count == 1);
-        let (Some(root), Some((_, layout)), true) =
-            (root, writer.find_record(owner), is_needed && writer.has_declared_layouts())
-        else {
-            return Ok(None);
-        };
-        self.budget.add_steps(root.value.body.len() / ROOT_BYTES_PER_STEP)?;
-        Ok(decode_value(&root.value).ok().map(|mut body| {
-            let (values, mut used) = (ValueInterpreter::new(writer.get_layouts()), BTreeSet::new());
-            values.collect_used_members(
-                Node::new(layout.value),
-                select_value(&mut body),
-                &mut used,
-            );
-            used
-        }))
+    ) -> Result<BTreeSet<MemberId>> {
+        let mut fields = BTreeSet::new();
+        for difference in differences {
+            if let Effect::PreservedField(field, holder) = difference.effect
+                && !has_fixed_identity(owner, self.new, holder, self.budget)?
+            {
+                fields.insert(field);
+            }
+        }
+        if !fields.is_empty() {
+            let earlier = compare_records(owner, writer, self.running, self.budget)?;
+            for difference in earlier.unwrap_or_default() {
+                if let Effect::PreservedField(field, _) = difference.effect {
+                    fields.remove(&field);
+                }
+            }
+        }
+        Ok(fields)
     }
 
     /// Whether the new module writes exactly what `writer` does.

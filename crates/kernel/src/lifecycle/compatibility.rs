@@ -11,8 +11,9 @@ use crate::{
         comparison::{Difference, Effect, Usage, compare_types},
         description::ModuleDescription,
         records::{
-            RecordCheck, RecordLayouts, compare_records, describe_record_difference,
-            list_record_problems, retain_breaks_of_equal_text,
+            RecordCheck, RecordLayouts, compare_records, describe_misplaceable_field,
+            describe_record_difference, has_fixed_identity, list_record_problems,
+            retain_breaks_of_equal_text,
         },
     },
 };
@@ -181,6 +182,18 @@ impl Verdict {
         self.warnings.extend(find_obstacle(owner, new, old, differences.as_deref()).map(|cause| {
             format!("irreversible while {owner} has a record that the new module wrote: in a rollback, {cause}")
         }));
+        for difference in differences.iter().flatten().filter(|_| can_have_live_records(new, owner))
+        {
+            if let Effect::PreservedField(_, holder) = difference.effect
+                && !has_fixed_identity(owner, old, holder, budget)?
+            {
+                self.warnings.push(format!(
+                    "a rollback needs a rebuild once a record of {owner} uses an added field, because {}",
+                    describe_misplaceable_field(difference)
+                ));
+                break;
+            }
+        }
         Ok(())
     }
 

@@ -8,6 +8,7 @@ mod migration;
 pub mod module_rows;
 pub mod modules;
 mod progress;
+mod record_sample;
 pub mod rejections;
 pub mod restore_hooks;
 mod retry_window;

@@ -1,7 +1,8 @@
-//! Reads what an upgrade's check needs from the store, and stores its result. The only record that
-//! it reads is the root's.
+//! Reads what an upgrade's check needs from the store, and stores its result. It reads records only if
+//! the layouts do not decide the check, and then a bounded number.
 
 use std::{
+    cell::LazyCell,
     collections::{BTreeSet, btree_map::Entry},
     rc::Rc,
     sync::Arc,
@@ -17,6 +18,7 @@ use vatwork_types::engine::{
 };
 
 use super::compatibility::{MAX_SENTENCE_COUNT, Verdict, check_upgrade, truncate_sentences};
+use super::record_sample::read_record_sample;
 use crate::{
     Kernel,
     identity::HolderId,
@@ -29,7 +31,7 @@ use crate::{
     names::{MAX_INCARNATION, get_root_name},
     storage::{
         Store, encode,
-        rows::Referent,
+        rows::{Referent, SchemaIndex},
         schema::{EntryKey, HistoryKey, LayoutsKey, ManifestKey, StampsKey},
     },
     transaction::{Version, check_limit},
@@ -176,7 +178,10 @@ impl Kernel {
         let has_run = past_upgrades.any(|record| record.module == hash && record.failure.is_none());
         let (limits, read_cpu_time) =
             (self.config.execution_limits, self.config.read_thread_cpu_time);
-        let root = find_root_record(&mut self.store, component);
+        let root_kind = SchemaOwner::Kind(modules[&running].manifest.root_kind.clone());
+        let root_kind = schemas.iter().position(|owner| *owner == root_kind);
+        let root_kind = SchemaIndex(root_kind.expect("the root kind has a schema"));
+        let sample = LazyCell::new(|| read_record_sample(&mut self.store, component, root_kind));
         let check = RecordCheck {
             running: &modules[&running],
             new: &new,
@@ -184,7 +189,7 @@ impl Kernel {
             schemas,
             stamps: &stamps,
             counts: &counts,
-            root,
+            get_sample: &|| &sample,
             allows_broken_callers: options.allow_removed_methods,
             budget,
         };

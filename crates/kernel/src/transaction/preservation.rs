@@ -111,12 +111,12 @@ impl Scope<'_> {
         let layouts = self.transaction.version.layouts.clone();
         let layouts = layouts.or_else(|| self.store.get(LayoutsKey(stamps.module)).cloned());
         let layouts = layouts.expect("a module with stamps has layouts");
-        let merged_stamps = stamps
-            .schemas
-            .iter()
-            .flat_map(|schema| &schema.stamps)
-            .filter(|stamp| stamp.has_unknown_fields);
-        let writers: Vec<_> = BTreeSet::from_iter(merged_stamps.flat_map(|stamp| &stamp.modules))
+        let merged_stamps = stamps.schemas.iter().filter_map(|schema| {
+            let number = schema.writer?.merged_number?;
+            schema.stamps.iter().find(|stamp| stamp.number == number)
+        });
+        let hashes = merged_stamps.flat_map(|stamp| &stamp.modules);
+        let writers: Vec<_> = BTreeSet::from_iter(hashes.filter(|hash| **hash != stamps.module))
             .into_iter()
             .map(|hash| self.store.get(LayoutsKey(*hash)).cloned())
             .collect();

@@ -163,6 +163,11 @@ const ADDED_FIELDS: [(&str, &str); 5] = [
     ),
     (r#"format!("events="#, r#"format!("limit={:?}", self.limits.get(&1)), format!("events="#),
 ];
+/// Gives the structs of an entry an `UnknownFields` member.
+const CARRIERS: [(&str, &str); 2] = [
+    ("    terms: Terms,", "terms: Terms, unknown: UnknownFields,"),
+    ("    days: u32,", "days: u32, unknown: UnknownFields,"),
+];
 /// The account after `write_additions` and one `rewrite_records`.
 const REWRITTEN_ACCOUNT: &str = r#"Some(Account { balance: 12, limit: Some(500), terms: Terms { days: 1, notes: ["net"] }, hold: Some(6) })"#;
 
@@ -340,7 +345,7 @@ fn value_that_serde_cannot_read_back_is_never_stored() {
 
 #[test]
 fn added_fields_survive_a_rollback_and_rewrites_by_the_old_version() {
-    let wasm = build_exchange(&ADDED_FIELDS);
+    let [wasm, rebuilt] = [&ADDED_FIELDS[..], &CARRIERS].map(build_exchange);
     for mut exchange in deploy_exchanges() {
         let report = exchange.run_dry_run(&wasm);
         assert!(!report.contains("irreversible"), "{report}");
@@ -349,30 +354,30 @@ fn added_fields_survive_a_rollback_and_rewrites_by_the_old_version() {
         exchange.upgrade(&wasm).unwrap();
         exchange.call_method("write_additions");
 
-        let warnings = exchange.roll_back().unwrap().warnings.join("\n");
-        assert_contains(&warnings, r#"kept in place: field "hold""#);
+        assert_contains(&exchange.roll_back().unwrap_err(), "with an UnknownFields member");
+        let warnings = exchange.upgrade(&rebuilt).unwrap().warnings.join("\n");
+        assert_contains(&warnings, r#"kept in place: field "limits""#);
         exchange.call_method("rewrite_records");
         exchange.cluster.crash_leader(1);
-        exchange.roll_back().unwrap();
+        exchange.upgrade(&rebuilt).unwrap();
         exchange.upgrade(&wasm).unwrap();
         exchange.assert_state(&format!("account={REWRITTEN_ACCOUNT}"));
         exchange.assert_state("limit=Some(70)");
 
-        exchange.roll_back().unwrap();
-        let trap = exchange.cluster.call(exchange.root.invoke::<()>("move_account", &()));
-        assert_contains(&trap.unwrap_err().to_string(), "of a later version");
+        exchange.upgrade(&rebuilt).unwrap();
+        exchange.call_method("move_account");
         exchange.upgrade(&wasm).unwrap();
-        exchange.assert_state(&format!("account={REWRITTEN_ACCOUNT}\nmoved_account=None"));
+        exchange.assert_state(&format!("account=None\nmoved_account={REWRITTEN_ACCOUNT}"));
     }
 }
 
 #[test]
 fn record_that_the_old_version_replaces_does_not_inherit_added_fields() {
-    let wasm = build_exchange(&ADDED_FIELDS);
+    let [wasm, rebuilt] = [&ADDED_FIELDS[..], &CARRIERS].map(build_exchange);
     for mut exchange in deploy_exchanges() {
         exchange.upgrade(&wasm).unwrap();
         exchange.call_method("write_additions");
-        exchange.roll_back().unwrap();
+        exchange.upgrade(&rebuilt).unwrap();
         exchange.call_method("write_state");
         exchange.upgrade(&wasm).unwrap();
         exchange.assert_state("terms: Terms { days: 0, notes: [] }, hold: None }");
@@ -384,7 +389,7 @@ fn added_fields_survive_a_downgrade_to_a_module_that_never_ran() {
     let wasm = build_exchange(&ADDED_FIELDS);
     let mut exchange = Deployment::new(wasm.clone());
     exchange.call_method("write_additions");
-    exchange.upgrade(&build_exchange(&[])).unwrap();
+    exchange.upgrade(&build_exchange(&CARRIERS)).unwrap();
     exchange.call_method("rewrite_records");
     exchange.upgrade(&wasm).unwrap();
     exchange.assert_state(REWRITTEN_ACCOUNT);
@@ -399,12 +404,8 @@ fn added_fields_follow_records_that_the_old_version_exchanges() {
     let second_account =
         ("self.balances.insert(&1, 7);", "self.accounts.insert(&2, Account::default());");
     let wasm = build_exchange(&ADDED_FIELDS);
-    let mut exchange = Deployment::new(build_exchange(&[
-        swap,
-        second_account,
-        ("    terms: Terms,", "terms: Terms, unknown: UnknownFields,"),
-        ("    days: u32,", "days: u32, unknown: UnknownFields,"),
-    ]));
+    let mut exchange =
+        Deployment::new(build_exchange(&[swap, second_account, CARRIERS[0], CARRIERS[1]]));
     exchange.upgrade(&wasm).unwrap();
     exchange.call_method("write_additions");
     exchange.roll_back().unwrap();
@@ -434,7 +435,7 @@ fn renamed_field_is_not_hidden_by_a_rollback_through_a_version_that_lacks_its_st
         r#"#[serde(alias = "sum")] total: Option<u64>"#,
         "self.accounts.update(&1, |account| account.lien = Some(Lien { total: Some(6) }));",
     );
-    let mut exchange = Deployment::new(build_exchange(&[]));
+    let mut exchange = Deployment::new(build_exchange(&CARRIERS));
     exchange.upgrade(&third).unwrap();
     exchange.call_method("write_additions");
     exchange.roll_back().unwrap();
@@ -513,18 +514,14 @@ fn changed_result_type_is_refused_unless_allowed() {
 
 #[test]
 fn migration_after_a_rollback_rewrites_records_and_keeps_their_added_fields() {
-    let carriers = [
-        ("    terms: Terms,", "terms: Terms, unknown: UnknownFields,"),
-        ("    days: u32,", "days: u32, unknown: UnknownFields,"),
-    ];
     let [aliased, renamed] = [r#"rename = "cap", alias = "limit""#, r#"rename = "cap""#]
         .map(|options| format!("#[serde({options})] limit: Option<u32>,"));
     let [aliased, renamed] =
         [&aliased, &renamed].map(|field| [("    limit: Option<u32>,", &**field)]);
     let mut exchange = Deployment::new(build_exchange(&ADDED_FIELDS));
     exchange.call_method("write_additions");
-    exchange.upgrade(&build_exchange(&[&carriers[..], &aliased].concat())).unwrap();
-    let unaliased = build_exchange(&[&carriers[..], &renamed].concat());
+    exchange.upgrade(&build_exchange(&[&CARRIERS[..], &aliased].concat())).unwrap();
+    let unaliased = build_exchange(&[&CARRIERS[..], &renamed].concat());
     assert_contains(&exchange.upgrade(&unaliased).unwrap_err(), "vatwork migrate");
 
     let admin = exchange.cluster.get_admin(exchange.root);

@@ -13,6 +13,7 @@ use crate::{
         Budget,
         description::ModuleDescription,
         records::{Modules, RecordCheck, create_first_stamps, infer_stamps},
+        sample::RecordSample,
         stamps::{RecordCounts, Stamps},
         test_support::*,
     },
@@ -28,7 +29,7 @@ struct Component {
     stamps: Stamps,
     extended_layouts: Modules,
     counts: RecordCounts,
-    root: Option<Record>,
+    sample: RecordSample,
     allows_broken_callers: bool,
 }
 
@@ -36,14 +37,14 @@ impl Component {
     fn new(manifest: Manifest) -> Self {
         let (schemas, module) = (extend_schemas(&[], &manifest), describe_module(manifest));
         let stamps = create_first_stamps(&module, &schemas, &Budget::default()).unwrap();
-        let (counts, root, allows_broken_callers) = Default::default();
+        let (counts, sample, allows_broken_callers) = Default::default();
         Self {
             history: vec![module],
             schemas,
             stamps,
             extended_layouts: Modules::new(),
             counts,
-            root,
+            sample,
             allows_broken_callers,
         }
     }
@@ -83,7 +84,7 @@ impl Component {
             schemas: &schemas,
             stamps: &self.stamps,
             counts: &self.counts,
-            root: self.root.as_ref(),
+            get_sample: &|| &self.sample,
             allows_broken_callers: self.allows_broken_callers,
             budget: &Budget::default(),
         })
@@ -426,8 +427,8 @@ fn root_blocks_a_rollback_only_by_the_members_that_it_uses() {
     ] {
         let mut component = Component::new(declare_state::<(New, Vec<WithHold>)>());
         let value = encode_value(&([(); 0], (state, [WithHold { balance: 1, hold }]))).unwrap();
-        component.root =
-            Some(Record { schema_version: component.add_record(&get_root_owner()), value });
+        let schema_version = component.add_record(&get_root_owner());
+        component.sample.add_record(SchemaIndex(0), Record { schema_version, value });
         match expected {
             Some(expected) => {
                 component.assert_refused(declare_state::<(Old, Vec<Plain>)>(), expected)
@@ -502,7 +503,7 @@ mod messages;
 #[test]
 fn handler_must_take_the_outcomes_that_its_watchers_await() {
     define_module!(describe_old { #[handler] fn finish(_order: Plain, _result: Outcome<Plain>) {} });
-    define_module!(describe_extended { #[handler] fn finish(_order: WithHold, _result: Outcome<WithHold>) {} });
+    define_module!(describe_extended { #[handler] fn finish(_order: Plain, _hold: Option<u64>, _result: Outcome<WithHold>) {} });
     define_module!(describe_retyped { #[handler] fn finish(_order: Plain, _result: Outcome<u64>) {} });
     define_module!(describe_join { #[handler] fn finish(_order: Plain, _results: (Outcome<Plain>, Outcome<u8>)) {} });
     define_module!(describe_timer { #[timer] fn finish(_order: Plain) {} });

@@ -325,7 +325,7 @@ impl Generator {
             );
         let is_in_sequence = schema.is_in_sequence(id);
         let can_lose_fields = !schema.is_carrier(&schema.definitions[id])
-            && (is_in_sequence || schema.location == Location::QueueElement);
+            && schema.location != Location::HandlerOutcome;
         let new_type = self.generate_type(schema, 1);
         let mut definition = schema.definitions[id].clone();
         let is_key = definition.is_key;

@@ -1,6 +1,6 @@
 //! What a stored value means, independently of any encoding.
 
-use std::collections::BTreeMap;
+use std::{cell::RefCell, collections::BTreeMap};
 
 use rand::prelude::*;
 
@@ -336,11 +336,11 @@ impl Schema {
         }
     }
 
-    /// Removes the unknown fields that `value` carries, or else those that stay at its location.
-    pub fn drop_unknown_fields(&self, value: &mut Value, are_carried: bool) {
+    /// Removes the unknown fields that `value` carries.
+    pub fn drop_carried_fields(&self, value: &mut Value) {
         self.visit_parts(value, &self.value, &|part, part_type| {
             if let (Value::Record(record), Type::Named(id)) = (part, part_type)
-                && self.is_carrier(&self.definitions[*id]) == are_carried
+                && self.is_carrier(&self.definitions[*id])
             {
                 let variant = self.definitions[*id].get_variant(record.variant);
                 record.fields.retain(|id, _| variant.find_field(*id).is_some());
@@ -348,11 +348,24 @@ impl Schema {
         });
     }
 
-    /// Whether `value` may have an unknown field that it does not carry.
-    pub fn has_located_fields(&self, value: &Value) -> bool {
-        let mut stripped = value.clone();
-        self.drop_unknown_fields(&mut stripped, false);
-        stripped != *value
+    /// Removes the empty unknown fields that `value` does not carry. Fails if another is specified.
+    pub fn drop_empty_located_fields(&self, value: &mut Value) -> Result {
+        let error = RefCell::new(None);
+        self.visit_parts(value, &self.value, &|part, part_type| {
+            if let (Value::Record(record), Type::Named(id)) = (part, part_type)
+                && !self.is_carrier(&self.definitions[*id])
+            {
+                let variant = self.definitions[*id].get_variant(record.variant);
+                record.fields.retain(|id, field| {
+                    let is_kept = variant.find_field(*id).is_some() || *field == Value::Unspecified;
+                    if !is_kept && !field.is_empty() {
+                        error.replace(Some(format!("field {id}={field:?} has no carrier")));
+                    }
+                    is_kept
+                });
+            }
+        });
+        error.into_inner().map_or(Ok(()), Err)
     }
 
     /// What `Tokens::rotate` does.

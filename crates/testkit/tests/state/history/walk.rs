@@ -29,8 +29,6 @@ pub struct Coverage {
     pub refusal_count: u64,
     /// Moves, swaps, copies and rotations of a value whose unknown fields had to follow it.
     pub carried_move_count: u64,
-    /// Those that trapped, because a field could not follow.
-    pub trapped_move_count: u64,
 }
 
 pub struct Walk<'a> {
@@ -210,9 +208,13 @@ impl<'a> Walk<'a> {
         self.match_record(index, &rows)
     }
 
-    fn store_record(&mut self, index: usize, mut value: Value) {
-        self.get_schema().store_value(&mut value, &self.get_schema().value, false);
+    /// Fails if a struct without `UnknownFields` has to keep a field, which a write could misplace.
+    fn store_record(&mut self, index: usize, mut value: Value) -> Result {
+        let schema = self.get_schema();
+        schema.store_value(&mut value, &schema.value, false);
+        schema.drop_empty_located_fields(&mut value)?;
         self.records[index].1 = value;
+        Ok(())
     }
 
     /// Reads everything without committing a migration.
@@ -242,7 +244,7 @@ impl<'a> Walk<'a> {
         } else if self.get_schema().needs_step(&self.records[index].1)
             && self.get_schema().location != Location::QueueElement
         {
-            self.store_record(index, value);
+            self.store_record(index, value)?;
         }
         Ok(())
     }
@@ -255,34 +257,19 @@ impl<'a> Walk<'a> {
         // Whether an unchanged value is written is not specified.
         if tokens != old_tokens {
             self.run_operation(Operation::Update(self.get_key_tokens(index)?, tokens))?;
-            schema.drop_unknown_fields(&mut value, true);
-            self.store_record(index, value);
+            schema.drop_carried_fields(&mut value);
+            self.store_record(index, value)?;
         }
         Ok(())
     }
 
-    /// Runs an operation that relocates `values`, and returns whether it had an effect. It may trap
-    /// only if one of them has a field that it does not carry.
-    fn try_move(
-        &mut self,
-        operation: Operation,
-        values: &[&Value],
-        coverage: &mut Coverage,
-    ) -> Result<bool> {
-        let schema = self.get_schema();
-        let may_trap = values.iter().any(|value| schema.has_located_fields(value));
-        if let Err(error) = self.run_operation(operation) {
-            coverage.trapped_move_count += 1;
-            return if may_trap && error.contains("of a later version") {
-                Ok(false)
-            } else {
-                Err(error)
-            };
-        }
-        let mut stripped = values[0].clone();
-        schema.drop_unknown_fields(&mut stripped, true);
-        coverage.carried_move_count += u64::from(stripped != *values[0]);
-        Ok(true)
+    /// Runs an operation that relocates `value`. It must not trap.
+    fn run_move(&mut self, operation: Operation, value: &Value, coverage: &mut Coverage) -> Result {
+        self.run_operation(operation)?;
+        let mut stripped = value.clone();
+        self.get_schema().drop_carried_fields(&mut stripped);
+        coverage.carried_move_count += u64::from(stripped != *value);
+        Ok(())
     }
 
     /// The model moves each value with all of its fields, whatever the running version knows.
@@ -292,17 +279,15 @@ impl<'a> Walk<'a> {
         let other_index = self.random.random_range(0..self.records.len());
         match (self.random.random_range(0..4), self.generate_key()?) {
             (0, (key, destination, None)) => {
-                if self.try_move(Operation::Move(source, destination), &[&value], coverage)? {
-                    self.records[index].0 = key;
-                    self.store_record(index, value);
-                }
+                self.run_move(Operation::Move(source, destination), &value, coverage)?;
+                self.records[index].0 = key;
+                self.store_record(index, value)?;
             }
             // Reading the source would also migrate it.
             (1, (key, destination, None)) if !schema.needs_step(&self.records[index].1) => {
-                schema.drop_unknown_fields(&mut value, false);
-                self.try_move(Operation::Copy(source, destination), &[&value], coverage)?;
+                self.run_move(Operation::Copy(source, destination), &value, coverage)?;
                 self.records.push((key, Value::None));
-                self.store_record(self.records.len() - 1, value);
+                self.store_record(self.records.len() - 1, value)?;
             }
             (2, _) => {
                 let other = self.peek_record(other_index)?;
@@ -311,22 +296,22 @@ impl<'a> Walk<'a> {
                 let destination = self.get_key_tokens(other_index)?;
                 let swap = Operation::Swap(source, destination, self.random.random());
                 // No record shows an exchange of equal values.
-                if tokens != other_tokens && self.try_move(swap, &[&value, &other], coverage)? {
-                    self.store_record(index, other);
-                    self.store_record(other_index, value);
+                if tokens != other_tokens {
+                    self.run_move(swap, &value, coverage)?;
+                    self.store_record(index, other)?;
+                    self.store_record(other_index, value)?;
                 }
             }
             _ => {
-                if self.try_move(Operation::Rotate(source), &[&value], coverage)? {
-                    schema.rotate_value(&mut value);
-                    self.store_record(index, value);
-                }
+                self.run_move(Operation::Rotate(source), &value, coverage)?;
+                schema.rotate_value(&mut value);
+                self.store_record(index, value)?;
             }
         }
         Ok(())
     }
 
-    /// Pushes the front element, a copy of it or a fresh value. This must never trap.
+    /// Pushes the front element, a copy of it or a fresh value.
     fn change_queue(&mut self, coverage: &mut Coverage) -> Result {
         let (schema, mut value) = (self.get_schema(), self.peek_record(0)?);
         let can_copy =
@@ -342,18 +327,16 @@ impl<'a> Walk<'a> {
         if !matches!(operation, Operation::Copy(..)) {
             self.records.remove(0);
         }
-        if !self.try_move(operation, &[&value], coverage)? {
-            return Err("an operation of a queue trapped".into());
-        }
+        self.run_move(operation, &value, coverage)?;
         self.records.push((Value::None, Value::None));
-        self.store_record(self.records.len() - 1, value);
+        self.store_record(self.records.len() - 1, value)?;
         Ok(())
     }
 
     fn store_all_records(&mut self) -> Result {
         for index in 0..self.count_peekable_records() {
             let value = self.peek_record(index)?;
-            self.store_record(index, value);
+            self.store_record(index, value)?;
         }
         Ok(())
     }

@@ -83,7 +83,7 @@ const MOVES_BETWEEN_PATHS: [&str; 7] = [
     "entries.update(&2, |position| *position = mem::take(nested.get_mut(&5).unwrap()));",
 ];
 
-/// Only a value that carries its fields gives these the effect that they have in the later version.
+/// Each replaces, copies or moves a value in a way that no record shows.
 const VALUE_OPERATIONS: [&str; 13] = [
     r#"entries.update(&5, |position| *position = Position::new("ann", 2, 2));"#,
     r#"if entries.contains_key(&5) { entries.insert(&5, Position::new("joe", 7, 8)); }"#,
@@ -112,9 +112,8 @@ fn build_ledgers(statements: &[&str], replacements: &[(&str, &str)]) -> [Vec<u8>
         .map(|source| build_module(source).unwrap_or_else(|error| panic!("{error}")))
 }
 
-/// Asserts that each element of `statements` has the same effect in both versions. With `may_trap`,
-/// the rolled-back version may instead trap and change nothing.
-fn assert_same_effects(statements: &[&str], replacements: &[(&str, &str)], may_trap: bool) {
+/// Asserts that each element of `statements` has the same effect in both versions.
+fn assert_same_effects(statements: &[&str], replacements: &[(&str, &str)]) {
     let [first, second] = build_ledgers(statements, replacements);
     let mut mismatches = String::new();
     for (index, code) in statements.iter().enumerate() {
@@ -128,11 +127,8 @@ fn assert_same_effects(statements: &[&str], replacements: &[(&str, &str)], may_t
             ledger.call_method("write_unmarked_position");
             ledger
         });
-        match run_statements(&mut rolled_back) {
-            Err(trap) if may_trap => assert_contains(&trap.to_string(), "of a later version"),
-            Err(trap) => panic!("{code}: {trap}"),
-            Ok(()) => run_statements(&mut reference).unwrap(),
-        }
+        run_statements(&mut rolled_back).unwrap_or_else(|trap| panic!("{code}: {trap}"));
+        run_statements(&mut reference).unwrap();
         rolled_back.upgrade(&second).unwrap();
         let (observed, expected) = (rolled_back.read_state(), reference.read_state());
         if observed != expected {
@@ -142,28 +138,51 @@ fn assert_same_effects(statements: &[&str], replacements: &[(&str, &str)], may_t
     assert!(mismatches.is_empty(), "{mismatches}");
 }
 
+fn list_statements() -> Vec<&'static str> {
+    [&UPDATES[..], &UNRELATED_WRITES, &POSSIBLE_MOVES, &MOVES_BETWEEN_PATHS, &VALUE_OPERATIONS]
+        .concat()
+}
+
 #[test]
 fn struct_with_unknown_fields_behaves_as_in_the_later_version_and_never_traps() {
-    let statements = [&UPDATES[..], &UNRELATED_WRITES, &POSSIBLE_MOVES, &VALUE_OPERATIONS].concat();
-    assert_same_effects(&statements, &[&SHARED_TYPE[..], &[CARRIER]].concat(), false);
+    assert_same_effects(&list_statements(), &[&SHARED_TYPE[..], &[CARRIER]].concat());
 }
 
 #[test]
-fn updates_of_a_plain_struct_keep_its_fields_at_their_key() {
-    assert_same_effects(&[&UPDATES[..], &UNRELATED_WRITES].concat(), &[], false);
+fn plain_struct_whose_added_field_is_unused_behaves_as_in_the_later_version_and_never_traps() {
+    let unused_field = [(".set_hold(key - 1)", "")];
+    assert_same_effects(&list_statements(), &[&SHARED_TYPE[..], &unused_field].concat());
 }
 
 #[test]
-fn possible_move_of_a_plain_struct_gives_no_value_another_ones_field() {
-    assert_same_effects(&POSSIBLE_MOVES, &[], true);
+fn rollback_of_a_plain_struct_is_refused_while_a_record_uses_an_added_field() {
+    let unused_in_entries = (
+        "entries.insert(&key, Position::new(owner, cash, shares).set_hold(key - 1))",
+        "entries.insert(&key, Position::new(owner, cash, shares))",
+    );
+    let unused_in_root = (
+        "nested.insert(key, Position::new(owner, cash, shares).set_hold(key - 1))",
+        "nested.insert(key, Position::new(owner, cash, shares))",
+    );
+    for replacements in [&[unused_in_entries], &[unused_in_root], &SHARED_TYPE[..1]] {
+        let [first, second] = build_ledgers(&[], replacements);
+        let mut ledger = Deployment::new(first.clone());
+        assert_contains(&ledger.run_dry_run(&second), "a rollback needs a rebuild");
+        ledger.upgrade(&second).unwrap();
+        ledger.call_method("write_state");
+        assert_contains(&ledger.upgrade(&first).unwrap_err(), "with an UnknownFields member");
+    }
 }
 
 #[test]
-fn plain_struct_at_two_paths_keeps_its_fields_and_gives_no_value_another_ones() {
-    let two_paths = &SHARED_TYPE[..1];
-    assert_same_effects(&UPDATES, two_paths, false);
-    let moves = [&UNRELATED_WRITES[..], &POSSIBLE_MOVES, &MOVES_BETWEEN_PATHS].concat();
-    assert_same_effects(&moves, two_paths, true);
+fn rollback_of_a_plain_struct_is_refused_if_its_records_are_too_many_to_read() {
+    let fill = "for key in 10..3000 { entries.insert(&key, Position::default()); }
+        entries.insert(&3000, Position::default().set_hold(1));";
+    let [first, second] = build_ledgers(&[fill], &[(".set_hold(key - 1)", "")]);
+    let mut ledger = Deployment::new(second);
+    let call = ledger.root.invoke::<()>("change_state", &arguments! { index: 0 });
+    ledger.cluster.call(call).unwrap();
+    assert_contains(&ledger.upgrade(&first).unwrap_err(), "with an UnknownFields member");
 }
 
 #[test]
