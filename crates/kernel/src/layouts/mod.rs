@@ -11,6 +11,7 @@
 //! | `readers` | Whether it reads them as the running module does. |
 //! | `kept_fields` | The layout of a record that a module rewrites with fields that it does not declare. |
 //! | `hidden_promises` | The check of stored promises whose types a module does not declare. |
+//! | [`hidden_types`], `stored_keys` | The checks of the types that a module without layouts hides. |
 //! | [`undeclared`] | The checks of a new module that declares no layouts. |
 //! | [`sample`] | The stored records that a check has read. |
 //! | [`values`] | The parts of a decoded record. |
@@ -20,6 +21,7 @@ pub mod comparison;
 mod defaults;
 pub mod description;
 mod hidden_promises;
+pub mod hidden_types;
 mod inference;
 mod kept_fields;
 mod members;
@@ -28,6 +30,7 @@ mod readers;
 pub mod records;
 pub mod sample;
 pub mod stamps;
+mod stored_keys;
 #[cfg(test)]
 pub mod test_support;
 pub mod undeclared;

@@ -16,6 +16,7 @@ use super::{
     description::{ModuleDescription, ReaderKind},
     paths::collect_stored_types,
     records::RecordCheck,
+    stored_keys::has_enum,
 };
 
 type Result<T> = std::result::Result<T, TooComplex>;
@@ -90,8 +91,7 @@ fn find_unobservable_type(
         else {
             continue;
         };
-        let key_types = collect_stored_types(writer, *key, budget)?;
-        if key_types.into_iter().any(|part| matches!(writer.get_type(part), Type::Enum(_))) {
+        if has_enum(writer, *key, budget)? {
             return Ok(Some("does not show the Rust names of a collection key's variants".into()));
         }
     }

@@ -25,13 +25,14 @@ use crate::{
     layouts::{
         Budget, MAX_STEP_COUNT, TooComplex,
         description::{ModuleDescription, ModuleLayouts},
+        hidden_types::{UpgradeFacts, list_hidden_type_problems},
         records::{Modules, RecordCheck, RecordLayouts, create_first_stamps, infer_stamps},
         undeclared::{StepOutcome, list_undeclared_problems},
     },
     names::{MAX_INCARNATION, get_root_name},
     storage::{
         Store, encode,
-        rows::{Referent, SchemaIndex},
+        rows::{LiveCounts, Referent, SchemaIndex},
         schema::{EntryKey, HistoryKey, LayoutsKey, ManifestKey, StampsKey},
     },
     transaction::{Version, check_limit},
@@ -151,7 +152,7 @@ impl Kernel {
             candidate.version.stamps = Some(Rc::new(create_first_stamps(&new, schemas, budget)?));
             return Ok(());
         };
-        let counts = self.store.get_usage(component).live.records;
+        let LiveCounts { records: counts, watchers, .. } = self.store.get_usage(component).live;
         let stored_stamps = self.store.get(StampsKey(component)).cloned();
         let hashes: Vec<_> = match &stored_stamps {
             Some(stamps) => stamps
@@ -207,6 +208,9 @@ impl Kernel {
                 run_without_syscalls(guest, &delivery, limits, &charge_slice)
             };
             verdict.problems = list_undeclared_problems(&check, has_run, &run_step)?;
+            let has_changes = !verdict.changes.is_empty();
+            let facts = UpgradeFacts { has_run, has_changes, has_watchers: watchers > 0 };
+            verdict.problems.extend(list_hidden_type_problems(&check, facts)?);
             truncate_sentences(&mut verdict.problems, MAX_SENTENCE_COUNT);
         }
         (candidate.verdict, candidate.extended_layouts) = (verdict, extended);

@@ -42,7 +42,9 @@ impl<'a> Comparison<'a> {
                 let text = if old.is_some() { "is removed" } else { "is added" }.to_owned();
                 match (context.usage, old.is_some()) {
                     (Usage::Key, true) => {
-                        let text = text + ": a key stores the Rust name of its variant";
+                        let text = text
+                            + ": a key stores the Rust name of its variant. If that is unchanged, and a module without \
+                            layouts shows the serde name, add the Rust name as an alias";
                         self.add_break(segment, Cause::KeyVariant, text)?
                     }
                     (Usage::Key, false) => {

@@ -1,0 +1,202 @@
+//! Checks the live records whose types a module without layouts hides in part: the values that it
+//! awaits, the Rust names of its keys' variants, and the versions of its nested types.
+//!
+//! A change to one of those cannot be told from a rebuild of the same source. So the upgrade is
+//! refused, unless it changes nothing visible and the requester confirms the rest.
+
+use vatwork_abi::{
+    Durability, SchemaOwner,
+    layout::{CollectionType, Type, TypeIndex},
+};
+
+use super::{
+    Budget, TooComplex,
+    description::{ModuleDescription, ReaderKind},
+    paths::collect_stored_types,
+    records::{RecordCheck, compare_records, describe_record_difference},
+    stored_keys::{KeyMatch, has_enum, match_key},
+};
+use crate::storage::rows::SchemaIndex;
+
+type Result<T> = std::result::Result<T, TooComplex>;
+
+const CONFIRMATION_HINT: &str = "upgrade to the unchanged types with --allow-removed-methods, which \
+    confirms that they are unchanged";
+
+/// Every module of the Rust SDK has this handler, which takes any outcome. Only such a module can be
+/// rebuilt with layouts.
+const RETRY_HANDLER: &str = "vatwork.retry_on_upgrade";
+
+pub struct UpgradeFacts {
+    /// Whether the component has run the new module before.
+    pub has_run: bool,
+    /// Whether the manifests differ.
+    pub has_changes: bool,
+    /// Whether any handler awaits a promise, and not only a timer.
+    pub has_watchers: bool,
+}
+
+/// Why the new module of `check` is refused.
+pub fn list_hidden_type_problems(
+    check: &RecordCheck,
+    UpgradeFacts { has_run, has_changes, has_watchers }: UpgradeFacts,
+) -> Result<Vec<String>> {
+    let RecordCheck { running, new, budget, .. } = *check;
+    let is_confirmed = check.allows_broken_callers && !has_changes;
+    let is_of_rust_sdk = new.find_schema(&SchemaOwner::Handler(RETRY_HANDLER.into())).is_some();
+    let mut problems = Vec::new();
+    for (schema, stamp, count) in check.stamps.iter_live_stamps(check.counts) {
+        let owner = &check.schemas[schema.0];
+        let Some(reader) = new.find_reader(owner, stamp.version, budget)? else { continue };
+        for writer in stamp.modules.iter().map(|hash| &*check.modules[hash]) {
+            let Some(written) = writer.find_reader(owner, stamp.version, budget)? else { continue };
+            let mut causes = Vec::new();
+            let awaiting = match [writer, running, new].map(ModuleDescription::has_declared_layouts)
+            {
+                _ if new.hash == running.hash => None,
+                [false, false, true] => Some((new, reader.body)),
+                [true, _, false] => Some((writer, written.body)),
+                // The running module has been trusted with the awaited values.
+                [false, true, true] => {
+                    causes.extend(list_awaited_value_breaks(owner, check)?);
+                    None
+                }
+                _ => None,
+            };
+            if let Some((module, body)) = awaiting.filter(|_| !is_confirmed)
+                && awaits_named_type(owner, module, body, budget)?
+            {
+                causes.push(format!(
+                    "a module without layouts does not show the types of the values that they await: \
+                     wait until none is live, or {CONFIRMATION_HINT}"
+                ));
+            }
+            let is_untried = !new.has_declared_layouts() && !has_run && new.hash != running.hash;
+            let hidden_part = match owner {
+                _ if !is_untried || is_confirmed => None,
+                SchemaOwner::Handler(name)
+                    if has_watchers && is_of_rust_sdk && name != RETRY_HANDLER =>
+                {
+                    Some("which outcomes the handler takes")
+                }
+                _ => (reader.kind == ReaderKind::Current
+                    && holds_named_type(new, reader.body, budget)?)
+                .then_some("whether a nested type has a migration step, which would not run"),
+            };
+            causes.extend(hidden_part.map(|part| {
+                format!(
+                    "the new module does not show {part}: rebuild it with the current SDK, or \
+                     {CONFIRMATION_HINT}"
+                )
+            }));
+            problems.extend(causes.into_iter().map(|cause| {
+                format!(
+                    "{owner} has live record_count={count} of schema version={}: {cause}",
+                    stamp.version
+                )
+            }));
+        }
+    }
+    if new.has_declared_layouts() && !running.has_declared_layouts() {
+        problems.extend(find_unreadable_key(check, is_confirmed)?);
+    }
+    problems.dedup();
+    Ok(problems)
+}
+
+fn list_awaited_value_breaks(owner: &SchemaOwner, check: &RecordCheck) -> Result<Vec<String>> {
+    let differences = compare_records(owner, check.running, check.new, check.budget)?;
+    let breaks = differences.iter().flatten().filter(|difference| {
+        let path = &difference.path;
+        difference.effect.is_breaking()
+            && (path.starts_with("outcomes") || path.contains("[value]"))
+    });
+    Ok(breaks.map(describe_record_difference).collect())
+}
+
+/// Whether a value of `root` holds one of an author's types.
+fn holds_named_type(module: &ModuleDescription, root: TypeIndex, budget: &Budget) -> Result<bool> {
+    let mut types = collect_stored_types(module, root, budget)?.into_iter();
+    Ok(types.any(|index| matches!(module.get_type(index), Type::Named(_))))
+}
+
+/// Whether a record of `owner`, whose type is `body`, awaits one of an author's types. A change to
+/// any other type makes the outcome an `InvalidResult`, and never another value.
+fn awaits_named_type(
+    owner: &SchemaOwner,
+    module: &ModuleDescription,
+    body: TypeIndex,
+    budget: &Budget,
+) -> Result<bool> {
+    let promised = collect_stored_types(module, body, budget)?.into_iter().filter_map(|index| {
+        if let Type::Promise(value) = module.get_type(index) { *value } else { None }
+    });
+    let input = module.find_record(owner).and_then(|(_, layout)| layout.input);
+    for awaited in promised.chain(input.map(|input| input.outcomes)) {
+        if holds_named_type(module, awaited, budget)? {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+/// Compares the stored keys with the variants of the new module.
+fn find_unreadable_key(check: &RecordCheck, is_confirmed: bool) -> Result<Option<String>> {
+    let RecordCheck { running, new, budget, .. } = *check;
+    let list_handles = |module: &'_ ModuleDescription| -> Result<Vec<_>> {
+        let mut handles = Vec::new();
+        for candidate in &module.get_layouts().types {
+            if let Type::Collection(CollectionType {
+                durability: Durability::Durable,
+                key,
+                entry_schema,
+            }) = candidate
+            {
+                let is_enum = key.map_or(Ok(false), |key| has_enum(module, key, budget))?;
+                handles.push((entry_schema.clone().map(SchemaOwner::Entry), *key, is_enum));
+            }
+        }
+        Ok(handles)
+    };
+    let (old_handles, handles) = (list_handles(running)?, list_handles(new)?);
+    let has_enum_keys = |schema: Option<SchemaIndex>| {
+        let owner = schema.map(|schema| &check.schemas[schema.0]);
+        old_handles.iter().any(|(entry, _, is_enum)| *is_enum && entry.as_ref() == owner)
+    };
+    // The elements of a set are not counted.
+    let mut live_schemas = check.counts.keys().map(|(schema, _)| Some(*schema)).chain([None]);
+    if !live_schemas.any(has_enum_keys) {
+        return Ok(None);
+    }
+    let sample = (check.get_sample)();
+    let mut is_verified = sample.has_all_keys;
+    for (schema, key) in sample.keys.iter().filter(|(schema, _)| has_enum_keys(*schema)) {
+        let owner = schema.map(|schema| &check.schemas[schema.0]);
+        let (mut unknown_variant, mut has_enum_reader, mut has_other_reader) = (None, false, false);
+        for (_, key_type, is_enum) in handles.iter().filter(|(entry, ..)| entry.as_ref() == owner) {
+            let Some(key_type) = key_type else { continue };
+            match match_key(new, *key_type, key, budget)? {
+                KeyMatch::Readable if *is_enum => has_enum_reader = true,
+                KeyMatch::Readable => has_other_reader = true,
+                KeyMatch::UnknownVariant(name) => unknown_variant = Some(name),
+                KeyMatch::OtherType => {}
+            }
+        }
+        match unknown_variant.filter(|_| !has_enum_reader) {
+            Some(_) if has_other_reader => is_verified = false,
+            Some(name) => {
+                return Ok(Some(format!(
+                    "a collection has a key with the variant {name:?}, which the new module lacks: a \
+                     key stores the Rust name of its variant, so keep that name"
+                )));
+            }
+            None => {}
+        }
+    }
+    Ok((!is_verified && !is_confirmed).then(|| {
+        format!(
+            "the running module does not show the Rust names of its keys' variants, and the check \
+             cannot read or attribute every key: {CONFIRMATION_HINT}"
+        )
+    }))
+}
