@@ -17,7 +17,7 @@ const RELEASE_VARIABLE: &str = "VATWORK_RELEASED_CHECKOUT";
 
 pub static CURRENT_SDK: LazyLock<Sdk> =
     LazyLock::new(|| Sdk::build(&Path::new(TESTKIT_DIRECTORY).join("../.."), "current-sdk"));
-pub static RELEASED_SDK: LazyLock<Option<Sdk>> = LazyLock::new(|| {
+static RELEASED_SDK: LazyLock<Option<Sdk>> = LazyLock::new(|| {
     env::var_os(RELEASE_VARIABLE).map(|checkout| Sdk::build(checkout.as_ref(), "released-sdk"))
 });
 

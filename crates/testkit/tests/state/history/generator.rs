@@ -12,6 +12,8 @@ pub enum Safety {
     Reversible,
     /// The upgrade is accepted.
     Forward,
+    /// The upgrade is accepted after `migrate`.
+    Migrated,
     /// Either may be refused.
     Unknown,
 }
@@ -48,6 +50,10 @@ pub enum Mutation {
     RetypeKey,
     ToggleDurability,
     RaiseHolderVersion,
+    DropAlias,
+    ReuseAlias,
+    WrapDefaultInOption,
+    DiscardField,
 }
 use Mutation::*;
 
@@ -88,6 +94,27 @@ const HAZARDOUS_MUTATIONS: [Mutation; 17] = [
     RaiseHolderVersion,
 ];
 
+/// Each version has one mutation of each sequence, so that the later ones meet idle records.
+const IDLE_RECORD_SEQUENCES: [[Mutation; 4]; 6] = [
+    [RenameWithAlias, DropAlias, RenameWithAlias, ReuseAlias],
+    [AddOptionalField, RenameWithAlias, DropAlias, AddStep],
+    [RenameWithAlias, AddOptionalField, ReuseAlias, DropAlias],
+    [AddOptionalField, AddOptionalField, WrapDefaultInOption, WrapDefaultInOption],
+    [DiscardField, RestoreField, DiscardField, RestoreField],
+    [RaiseCompatibleVersion, RemoveMember, RenameWithAlias, DropAlias],
+];
+
+/// What the histories of a test have in common.
+#[derive(Clone, Copy, Default)]
+pub struct HistoryOptions {
+    pub has_carriers: bool,
+    /// Whether the mutations are one of [`IDLE_RECORD_SEQUENCES`]. No check could follow a reused
+    /// name across a version that never ran, so a walk then skips no version.
+    pub targets_idle_records: bool,
+    /// The number of versions, from the first, that the SDK of release 0.1 builds.
+    pub released_count: usize,
+}
+
 pub struct Generator {
     random: ChaCha8Rng,
     /// Makes type names unique within a module.
@@ -102,7 +129,7 @@ impl Generator {
         seed: u64,
         case_index: usize,
         locations: &[Location],
-        has_carriers: bool,
+        HistoryOptions { has_carriers, targets_idle_records, .. }: HistoryOptions,
         version_count: usize,
     ) -> Vec<Version> {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
@@ -118,15 +145,25 @@ impl Generator {
         let mut history =
             vec![Version { schema, mutations: Vec::new(), safety: Safety::Reversible }];
         while history.len() < version_count {
-            history.push(generator.generate_version(&history.last().unwrap().schema, &candidates));
+            let schema = &history.last().unwrap().schema;
+            let sequence = IDLE_RECORD_SEQUENCES[case_index % IDLE_RECORD_SEQUENCES.len()];
+            let (candidates, mutation_count) = match targets_idle_records {
+                true => (&sequence[history.len() - 1..][..1], 1),
+                false => (&candidates[..], generator.random.random_range(1..=2)),
+            };
+            history.push(generator.generate_version(schema, candidates, mutation_count));
         }
         history
     }
 
-    fn generate_version(&mut self, schema: &Schema, candidates: &[Mutation]) -> Version {
+    fn generate_version(
+        &mut self,
+        schema: &Schema,
+        candidates: &[Mutation],
+        mutation_count: usize,
+    ) -> Version {
         let mut version =
             Version { schema: schema.clone(), mutations: Vec::new(), safety: Safety::Reversible };
-        let mutation_count = self.random.random_range(1..=2);
         for _ in 0..100 {
             let (mutation, mut mutated) =
                 (*candidates.choose(&mut self.random).unwrap(), version.schema.clone());
@@ -378,6 +415,11 @@ impl Generator {
                 }
                 Safety::Unknown
             }
+            DiscardField if !is_key => {
+                definition.version += 1;
+                let variant = definition.variants.choose_mut(&mut self.random)?;
+                self.mutate_fields(RemoveMember, id, variant, new_type)?
+            }
             AddVariant if definition.is_enum => {
                 let variant = match is_key {
                     true => self.create_variant(Vec::new(), false),
@@ -429,6 +471,13 @@ impl Generator {
         match mutation {
             // The first variant stays first, since zero tokens must yield the same value.
             ReorderMembers => definition.variants[1..].shuffle(&mut self.random),
+            ReuseAlias if !definition.is_key => {
+                let name = take_alias(&mut definition.variants[index].name)?;
+                definition
+                    .variants
+                    .push(Variant { name, ..self.create_variant(Vec::new(), false) });
+                return Some(Safety::Unknown);
+            }
             RemoveMember if index > 0 => {
                 return Some(definition.variants.remove(index)).map(|_| Safety::Unknown);
             }
@@ -505,6 +554,15 @@ impl Generator {
                 *bit_count *= 2;
                 return Some(Safety::Forward);
             }
+            ReuseAlias if is_named => {
+                let name = take_alias(&mut field.name)?;
+                let field_type = Type::Option(field.field_type.clone().into());
+                variant.fields.push(Field { name, ..self.create_field(field_type, true) });
+            }
+            WrapDefaultInOption if field.has_default => {
+                field.field_type = Type::Option(field.field_type.clone().into());
+                return Some(Safety::Migrated);
+            }
             WrapInOption if !field.has_default => {
                 field.field_type = Type::Option(field.field_type.clone().into());
                 return Some(Safety::Forward);
@@ -524,6 +582,7 @@ impl Generator {
         prefix: &str,
     ) -> Option<Safety> {
         let (attribute, safety) = match (mutation, &name.attribute) {
+            (DropAlias, _) => return take_alias(name).map(|_| Safety::Migrated),
             (Rename, _) => (None, Safety::Unknown),
             (RenameKeepingWireName, None) => (Some("rename"), Safety::Reversible),
             (RenameWithAlias, None) => (Some("alias"), Safety::Forward),
@@ -543,4 +602,10 @@ impl Generator {
             _ => outer,
         }
     }
+}
+
+/// Removes the alias of `name`, and returns it as a name.
+fn take_alias(name: &mut Name) -> Option<Name> {
+    let (_, identifier) = name.attribute.take_if(|(key, _)| *key == "alias")?;
+    Some(Name { identifier, attribute: None })
 }

@@ -348,6 +348,19 @@ impl Schema {
         });
     }
 
+    /// Removes the fields of the loaded `value` that both this version and `next` declare as dropped.
+    pub fn drop_discarded_fields(&self, value: &mut Value, next: &Schema) {
+        self.visit_parts(value, &self.value, &|part, part_type| {
+            if let (Value::Record(record), Type::Named(id)) = (part, part_type)
+                && let Some(next) = next.definitions.get(*id)
+                && record.version < self.definitions[*id].version.min(next.version)
+            {
+                let variant = self.definitions[*id].get_variant(record.variant);
+                record.fields.retain(|id, _| variant.find_field(*id).is_some());
+            }
+        });
+    }
+
     /// Removes the empty unknown fields that `value` does not carry. Fails if another is specified.
     pub fn drop_empty_located_fields(&self, value: &mut Value) -> Result {
         let error = RefCell::new(None);

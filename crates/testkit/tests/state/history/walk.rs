@@ -8,7 +8,7 @@ use vatwork_sdk::prelude::*;
 use vatwork_testkit::TestCluster;
 
 use super::{
-    generator::{Safety, Version},
+    generator::{HistoryOptions, Safety, Version},
     model::Value,
     schema::{Location, Schema},
     stores::{Operation, Rows},
@@ -27,6 +27,8 @@ pub struct Coverage {
     /// Accepted, although they could have been refused.
     pub optional_upgrade_count: u64,
     pub refusal_count: u64,
+    /// Accepted because `migrate` had run.
+    pub migrated_upgrade_count: u64,
     /// Moves, swaps, copies and rotations of a value whose unknown fields had to follow it.
     pub carried_move_count: u64,
 }
@@ -35,12 +37,15 @@ pub struct Walk<'a> {
     history: &'a [Version],
     /// One for each version.
     modules: &'a [Vec<u8>],
+    options: HistoryOptions,
     random: ChaCha8Rng,
     cluster: TestCluster,
     holder: AnyRef,
     version_index: usize,
     /// Spans the versions that have run.
     visited_range: RangeInclusive<usize>,
+    /// Whether `migrate` has run since the last upgrade.
+    is_migrated: bool,
     /// Keys and values.
     records: Vec<(Value, Value)>,
     pub log: Vec<String>,
@@ -50,12 +55,14 @@ impl<'a> Walk<'a> {
     pub fn new(
         history: &'a [Version],
         modules: &'a [Vec<u8>],
+        options: HistoryOptions,
         case_index: usize,
         seed: u64,
     ) -> Self {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
         let version_index =
             random.random_range(0..history.len()) * usize::from(random.random_bool(0.5));
+        let version_index = if options.released_count > 0 { 0 } else { version_index };
         let mut cluster = TestCluster::new(1);
         let (spawner, module) =
             (cluster.get_spawner(), cluster.upload_wasm(modules[version_index].clone()));
@@ -70,6 +77,8 @@ impl<'a> Walk<'a> {
         Self {
             history,
             modules,
+            options,
+            is_migrated: false,
             random,
             cluster,
             holder,
@@ -344,6 +353,7 @@ impl<'a> Walk<'a> {
     fn migrate_records(&mut self) -> Result {
         self.store_all_records()?;
         self.log.push("migrate".into());
+        self.is_migrated = true;
         let admin = self.cluster.get_admin(self.holder);
         self.cluster
             .call(admin.migrate())
@@ -352,11 +362,24 @@ impl<'a> Walk<'a> {
     }
 
     fn upgrade_component(&mut self, target: usize, coverage: &mut Coverage) -> Result {
+        let target = match self.options.targets_idle_records {
+            true => target.clamp(self.version_index.saturating_sub(1), self.version_index + 1),
+            false => target,
+        };
         let (first, last) =
             (target.min(*self.visited_range.start()), target.max(*self.visited_range.end()));
         let safety = self.history[first + 1..=last].iter().map(|version| version.safety).max();
         let is_required =
             safety <= Some(if target == last { Safety::Forward } else { Safety::Reversible });
+        // A module of 0.1 hides some types, which is a reason to refuse.
+        let is_required = is_required && first >= self.options.released_count;
+        let needs_migration = target == self.version_index + 1
+            && target > *self.visited_range.end()
+            && self.history[target].safety == Safety::Migrated;
+        let is_migrated =
+            self.is_migrated && self.get_schema().location != Location::HandlerOutcome;
+        let is_required = is_required || (needs_migration && is_migrated);
+        let old_values = self.list_read_values()?;
 
         let module = self.cluster.upload_wasm(self.modules[target].clone());
         let call =
@@ -378,8 +401,11 @@ impl<'a> Walk<'a> {
             (true, false) => &mut coverage.required_upgrade_count,
             (false, _) => &mut coverage.optional_upgrade_count,
         } += u64::from(target != self.version_index);
+        coverage.migrated_upgrade_count += u64::from(needs_migration && is_migrated);
+        self.is_migrated = false;
         self.log.push(format!("upgrade to version {target}"));
-        let was_transient = self.get_schema().is_transient;
+        let old_schema = self.get_schema();
+        let was_transient = old_schema.is_transient;
         (self.version_index, self.visited_range) = (target, first..=last);
         // A collection that becomes transient may be emptied now, or at the next upgrade.
         if was_transient
@@ -387,8 +413,35 @@ impl<'a> Walk<'a> {
         {
             self.records.clear();
         }
+        self.check_unchanged_values(old_schema, old_values)?;
         if self.get_schema().location == Location::RootField {
             self.store_all_records()?;
+        }
+        Ok(())
+    }
+
+    /// What the running version reads from each record, defaults included, unless it runs a step.
+    fn list_read_values(&mut self) -> Result<Vec<Option<Value>>> {
+        let values = (0..self.count_peekable_records()).map(|index| {
+            let needs_step = self.get_schema().needs_step(&self.records[index].1);
+            Ok(Some(self.peek_record(index)?).filter(|_| !needs_step))
+        });
+        values.collect()
+    }
+
+    /// Checks that each record reads as it would if the previous version had rewritten it.
+    fn check_unchanged_values(
+        &mut self,
+        old_schema: &Schema,
+        old_values: Vec<Option<Value>>,
+    ) -> Result {
+        for (index, value) in old_values.into_iter().enumerate().take(self.records.len()) {
+            let Some(mut value) = value else { continue };
+            old_schema.drop_discarded_fields(&mut value, self.get_schema());
+            let stored = std::mem::replace(&mut self.records[index].1, value);
+            let result = self.peek_record(index);
+            self.records[index].1 = stored;
+            result.map_err(|error| format!("the previous version read another value: {error}"))?;
         }
         Ok(())
     }
