@@ -6,9 +6,11 @@
 
 **Cause.** Release 0.2 made `get_upgrade()` search a rejection's causes too, under the same name. A relay can pass on one stored marker for every call.
 
-**Fix.** A call of the SDK's `get_upgrade()` no longer compiles, and the error names both replacements: `is_decider_upgraded()` for a retry, and `find_upgrade_marker()` for
-the meaning of 0.2. Restoring the meaning of 0.1 would have changed programs of 0.2 just as silently. Deleting the method would have let the compiler suggest the looping one.
+**Fix.** The SDK's `get_upgrade()` has its meaning of 0.1 again, and is deprecated. The warning names both replacements: `is_decider_upgraded()` for a retry, and
+`find_upgrade_marker()` for the meaning of 0.2.
 
-**Tests.** `crates/sdk/tests/compile_errors/results.rs`, and the reproduction `known/rebuilt_retry_loops`.
+The first attempt made each call a compile error, since either meaning changes some programs. That broke every program of 0.2 that calls it, also those that never retry.
 
-**Cost.** Source that calls it must be edited before a rebuild. Built modules are unaffected.
+**Tests.** `crates/testkit/tests/components/scenarios/relayed_upgrades.rs`, and the reproduction `known/rebuilt_retry_loops`.
+
+**Cost.** Rebuilt code of 0.2 no longer sees a relayed marker until it calls `find_upgrade_marker()`. `is_outcome_unknown()` and built modules are unaffected.

@@ -18,13 +18,6 @@ use crate::{
 /// How a promise settled.
 pub type Outcome<T> = Result<T, Rejection>;
 
-#[diagnostic::on_unimplemented(
-    message = "`get_upgrade()` is removed, because releases 0.1 and 0.2 gave it different meanings",
-    note = "to decide on a retry, use `is_decider_upgraded()`",
-    note = "to find a marker in the reason or a cause, use `find_upgrade_marker()`"
-)]
-pub trait RemovedUpgradeGetter {}
-
 /// Why a promise has no value.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -129,14 +122,13 @@ impl Rejection {
         })
     }
 
-    /// A call of this does not compile. It ignored the causes in release 0.1 and searched them in
-    /// 0.2, so either meaning would silently change some programs.
-    #[doc(hidden)]
-    pub fn get_upgrade<'a>(&'a self) -> Option<UpgradeMarker>
-    where
-        &'a Self: RemovedUpgradeGetter,
-    {
-        unreachable!("no type implements RemovedUpgradeGetter")
+    /// The marker of the reason, if that is `Upgraded`. It ignores the causes.
+    #[deprecated(
+        note = "use is_decider_upgraded() to decide on a retry, or find_upgrade_marker() to search the causes too"
+    )]
+    pub fn get_upgrade(&self) -> Option<UpgradeMarker> {
+        let Reason::Upgraded(marker) = self.get_reason() else { return None };
+        Some(*marker)
     }
 
     /// The application error, if the reason is `Failed` and it is an `E`.

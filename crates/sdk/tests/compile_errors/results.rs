@@ -21,8 +21,4 @@ impl Counter {
 
 component!(Counter);
 
-pub fn should_retry(rejection: &Rejection) -> bool {
-    rejection.get_upgrade().is_some() // error: `get_upgrade()` is removed
-}
-
 fn main() {}

@@ -14,6 +14,9 @@ fn assert_marker(
     assert!(!rejection.get_chain().iter().any(|reason| matches!(reason, Reason::Terminated(_))));
     let marker = rejection.find_upgrade_marker().expect("expected a marker");
     assert_eq!(marker.incarnation, 2);
+    #[allow(deprecated)]
+    let own_marker = rejection.get_upgrade();
+    assert_eq!(own_marker, rejection.is_decider_upgraded().then_some(marker));
     for (probe, expected) in [(upgraded, true), (other, false)] {
         assert_eq!(cluster.check_marker(marker, probe), expected);
         assert_eq!(cluster.run_actions(other, [CheckMarker(marker, probe)]), encode_any(expected));
