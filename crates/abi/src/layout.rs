@@ -227,6 +227,26 @@ impl Layouts {
         })
     }
 
+    /// Declares the body that a field of the struct `container` has if it is absent. The declaration
+    /// is the `Scalar` `default CONTAINER FIELD_INDEX HEX`, which is part of no value.
+    pub fn add_default_value(&mut self, container: TypeIndex, field_index: usize, body: &[u8]) {
+        let hex = String::from_iter(body.iter().map(|byte| format!("{byte:02x}")));
+        self.add_type(Type::Scalar(format!("default {} {field_index} {hex}", container.0)));
+    }
+
+    /// The body that [`Self::add_default_value`] declared for `field`, which is part of `self`.
+    pub fn find_default_value(&self, field: &Field) -> Option<Vec<u8>> {
+        self.types.iter().find_map(|candidate| {
+            let Type::Scalar(text) = candidate else { return None };
+            let mut words = text.strip_prefix("default ")?.split(' ');
+            let mut read_index = || words.next()?.parse::<usize>().ok();
+            let Type::Struct(container) = self.types.get(read_index()?)? else { return None };
+            std::ptr::eq(container.fields.get(read_index()?)?, field).then_some(())?;
+            let pairs = words.next()?.as_bytes().chunks(2);
+            pairs.map(|pair| u8::from_str_radix(str::from_utf8(pair).ok()?, 16).ok()).collect()
+        })
+    }
+
     pub fn get_type_mut(&mut self, index: TypeIndex) -> &mut Type {
         &mut self.types[index.0 as usize]
     }

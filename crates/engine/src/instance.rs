@@ -19,6 +19,7 @@ const MAX_IDLE_INSTANCE_COUNT: usize = 32;
 #[derive(Clone, Copy)]
 pub(crate) enum EntryPoint {
     Describe,
+    DescribeDefaults,
     CheckOverflow,
     Deliver,
 }
@@ -27,6 +28,7 @@ pub(crate) struct GuestInstance {
     module: ModuleHash,
     store: Store<GuestContext>,
     describe: TypedFunc<(), ()>,
+    describe_defaults: Option<TypedFunc<(), ()>>,
     check_overflow: Option<TypedFunc<(), ()>>,
     deliver: TypedFunc<u32, ()>,
     memory: Memory,
@@ -65,6 +67,9 @@ impl GuestInstance {
             describe: instance
                 .get_typed_func(&mut store, "vatwork_describe")
                 .context("the module must export `vatwork_describe()`, as `component!` does")?,
+            describe_defaults: instance
+                .get_typed_func(&mut store, "vatwork_describe_defaults")
+                .ok(),
             check_overflow: instance.get_typed_func(&mut store, "vatwork_check_overflow").ok(),
             deliver: instance
                 .get_typed_func(&mut store, "vatwork_deliver")
@@ -74,10 +79,6 @@ impl GuestInstance {
             dirty_ranges: Vec::new(),
             store,
         }))
-    }
-
-    pub fn has_overflow_check(&self) -> bool {
-        self.check_overflow.is_some()
     }
 
     pub fn take_output(&mut self) -> Option<Vec<u8>> {
@@ -99,10 +100,12 @@ impl GuestInstance {
         self.store.set_fuel(limits.total_fuel)?;
         match entry_point {
             EntryPoint::Describe => self.describe.call_async(&mut self.store, ()).await?,
-            EntryPoint::CheckOverflow => match &self.check_overflow {
-                Some(check) => check.call_async(&mut self.store, ()).await?,
-                None => unreachable!("the module has no overflow check"),
-            },
+            EntryPoint::DescribeDefaults | EntryPoint::CheckOverflow => {
+                let is_check = matches!(entry_point, EntryPoint::CheckOverflow);
+                let export = if is_check { &self.check_overflow } else { &self.describe_defaults };
+                let export = export.as_ref().context("the module lacks the optional export")?;
+                export.call_async(&mut self.store, ()).await?
+            }
             EntryPoint::Deliver => self.deliver.call_async(&mut self.store, input_length).await?,
         }
         Ok(limits.total_fuel - self.store.get_fuel()?)

@@ -115,7 +115,12 @@ fn run_export(instance: Box<GuestInstance>, entry_point: EntryPoint) -> Result<V
 }
 
 fn read_manifest(module: &LinkedModule) -> Result<Manifest> {
-    match run_export(module.create_instance()?, EntryPoint::Describe) {
+    // This export is optional, and runs the author's default functions, which may trap.
+    let result = match run_export(module.create_instance()?, EntryPoint::DescribeDefaults) {
+        Ok(output) => Ok(output),
+        Err(_) => run_export(module.create_instance()?, EntryPoint::Describe),
+    };
+    match result {
         Ok(output) => decode_manifest(&output).map_err(wasmtime::Error::msg),
         Err(message) => bail!("vatwork_describe trapped: {message}"),
     }
@@ -123,8 +128,7 @@ fn read_manifest(module: &LinkedModule) -> Result<Manifest> {
 
 /// Stable Rust cannot read `overflow-checks` at compile time, so the SDK exports an overflow.
 fn check_overflow_traps(module: &LinkedModule) -> Result<()> {
-    let instance = module.create_instance()?;
-    if instance.has_overflow_check() && run_export(instance, EntryPoint::CheckOverflow).is_ok() {
+    if run_export(module.create_instance()?, EntryPoint::CheckOverflow).is_ok() {
         bail!(
             "it was built without overflow checks, so it would commit wrapped integers: use `vatwork \
              build`, or set `overflow-checks = true` in the Cargo profile"

@@ -82,7 +82,12 @@ fn generate_struct_shape(fields: &Fields) -> Result<TokenStream> {
         let Some(identifier) = ident else { return Ok(value) };
         let name = SerdeOptions::parse(attrs)?.get_declared_name(identifier);
         let default = quote!(::vatwork_sdk::abi::layout::FieldDefault::Required);
-        Ok(generate_field_shape(generate_member_name(&name, None, &[]), value, default, false))
+        Ok(generate_field_shape(
+            generate_member_name(&name, None, &[]),
+            value,
+            (default, None),
+            false,
+        ))
     });
     Ok(match (fields, &members.collect::<Result<Vec<_>>>()?[..]) {
         (Fields::Unnamed(_), [member]) => quote!(::vatwork_sdk::private::Shape::Newtype(#member)),

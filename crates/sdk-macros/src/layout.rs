@@ -57,7 +57,9 @@ pub fn generate_value_shape(
     input: &DeriveInput,
     carries_unknown_fields: bool,
 ) -> Result<TokenStream> {
-    let options = SerdeOptions { carries_unknown_fields, ..SerdeOptions::parse(&input.attrs)? };
+    let is_generic = !input.generics.params.is_empty();
+    let options =
+        SerdeOptions { carries_unknown_fields, is_generic, ..SerdeOptions::parse(&input.attrs)? };
     match &input.data {
         Data::Struct(_) if options.tag.is_some() => {
             Err(Error::new_spanned(&input.ident, "#[data] supports #[serde(tag)] only on an enum"))
@@ -132,7 +134,8 @@ fn generate_fields_shape(
             Some(identifier) if !container.is_transparent => {
                 let name = generate_serde_name(identifier, &options, rule);
                 let default = generate_field_default(field, &options, container)?;
-                generate_field_shape(name, value, default, options.is_omitted_if_empty())
+                let source = generate_default_source(field, &options, container)?;
+                generate_field_shape(name, value, (default, source), options.is_omitted_if_empty())
             }
             _ => value,
         });
@@ -148,14 +151,16 @@ fn generate_fields_shape(
 pub fn generate_field_shape(
     name: TokenStream,
     value: TokenStream,
-    default: TokenStream,
+    (default, default_source): (TokenStream, Option<TokenStream>),
     is_omitted_if_empty: bool,
 ) -> TokenStream {
+    let default_source = quote_option(default_source);
     quote! {
         ::vatwork_sdk::private::FieldShape {
             name: #name,
             value: #value,
             default: #default,
+            default_source: #default_source,
             is_omitted_if_empty: #is_omitted_if_empty,
         }
     }
@@ -210,4 +215,30 @@ fn generate_field_default(
             if <#ty as ::vatwork_sdk::Data>::IS_OPTIONAL { #default::TypeDefault } else { #default::Required }
         },
     })
+}
+
+/// The `DefaultSource` of a field. A generic type has none, because its `Layout` lacks serde's bounds.
+fn generate_default_source(
+    Field { ident, ty, .. }: &Field,
+    options: &SerdeOptions,
+    container: &SerdeOptions,
+) -> Result<Option<TokenStream>> {
+    let is_of_container = options.default.is_none();
+    let owner = if is_of_container { container } else { options };
+    if owner.default.is_none() || container.is_generic {
+        return Ok(None);
+    }
+    let function = owner.default_function.as_deref().unwrap_or("::std::default::Default::default");
+    let function: syn::ExprPath = syn::parse_str(function)?;
+    let (value_type, member) =
+        if is_of_container { (quote!(Self), quote!(.#ident)) } else { (quote!(#ty), quote!()) };
+    Ok(Some(quote! {
+        ::vatwork_sdk::private::DefaultSource {
+            is_of_container: #is_of_container,
+            encode: || {
+                let value: #value_type = #function();
+                ::vatwork_sdk::abi::codec::encode_value(&value #member).ok()
+            },
+        }
+    }))
 }

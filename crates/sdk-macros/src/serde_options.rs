@@ -36,12 +36,15 @@ pub struct SerdeOptions {
     pub tag: Option<String>,
     pub content: Option<String>,
     pub default: Option<DefaultOption>,
+    /// The path of a [`DefaultOption::Function`].
+    pub default_function: Option<String>,
     pub is_skipped: bool,
     pub is_transparent: bool,
     pub denies_unknown_fields: bool,
     /// Whether the struct has a member of type `UnknownFields`.
     pub carries_unknown_fields: bool,
     pub uses_serde_bytes: bool,
+    pub is_generic: bool,
     /// The element of [`EMPTINESS_PREDICATES`] that `skip_serializing_if` names.
     pub emptiness_predicate: Option<&'static str>,
     /// The options that a `type_name` shows, such as ` #[tag="type"]`.
@@ -73,7 +76,9 @@ impl SerdeOptions {
         match (name.as_str(), value) {
             ("crate" | "bound" | "expecting", _) => {}
             ("default", None) => self.default = Some(DefaultOption::Trait),
-            ("default", Some(_)) => self.default = Some(DefaultOption::Function),
+            ("default", path) => {
+                (self.default, self.default_function) = (Some(DefaultOption::Function), path)
+            }
             ("skip", _) => self.is_skipped = true,
             ("deny_unknown_fields", _) => self.denies_unknown_fields = true,
             ("alias", Some(alias)) => self.aliases.push(alias),

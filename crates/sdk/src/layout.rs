@@ -90,7 +90,16 @@ pub struct FieldShape<'a> {
     pub name: MemberName<'a>,
     pub value: DescribeLayout,
     pub default: FieldDefault,
+    pub default_source: Option<DefaultSource>,
     pub is_omitted_if_empty: bool,
+}
+
+/// The author's code that computes a field's default.
+#[derive(Clone, Copy)]
+pub struct DefaultSource {
+    /// Whether it builds the whole struct.
+    pub is_of_container: bool,
+    pub encode: fn() -> Option<vatwork_abi::Value>,
 }
 
 pub struct MemberName<'a> {
@@ -118,6 +127,8 @@ pub struct LayoutCollector {
     handles: Vec<(TypeIndex, String, DescribeLayout)>,
     /// The entry schemas whose layouts omit the type of a promise or a resolver.
     incomplete_entries: Vec<String>,
+    /// Each with its struct and the index of its field.
+    default_sources: Vec<(TypeIndex, usize, DefaultSource)>,
 }
 
 impl LayoutCollector {
@@ -173,8 +184,13 @@ impl LayoutCollector {
             Shape::Newtype(describe) => return describe(self),
             Shape::Tuple(parts) => Type::Tuple(parts.iter().map(|part| part(self)).collect()),
             Shape::Struct { fields, unknown_fields } => {
+                let sources = fields.iter().map(|field| field.default_source).enumerate();
                 let fields = fields.iter().map(|field| self.describe_field(field)).collect();
-                Type::Struct(StructType { fields, unknown_fields })
+                let container = self.add_type(Type::Struct(StructType { fields, unknown_fields }));
+                let sources =
+                    sources.filter_map(|(index, source)| Some((container, index, source?)));
+                self.default_sources.extend(sources);
+                return container;
             }
             Shape::Enum { tag, content, variants } => {
                 let tagging = match (tag.map(String::from), content.map(String::from)) {
@@ -302,6 +318,20 @@ impl LayoutCollector {
         }
     }
 
+    /// Runs the author's default functions, except those that would create a collection.
+    pub(crate) fn declare_default_values(&mut self) {
+        for (container, index, source) in std::mem::take(&mut self.default_sources) {
+            let field_type = self.layouts.get_type(container).list_parts()[index];
+            let built_type = if source.is_of_container { container } else { field_type };
+            let is_collection = |part: &Type| matches!(part, Type::Collection(_));
+            if self.find_stored_type(built_type, &is_collection).is_none()
+                && let Some(value) = (source.encode)()
+            {
+                self.layouts.add_default_value(container, index, &value.body);
+            }
+        }
+    }
+
     /// Panics if a value could be written and then not be read.
     pub fn into_layouts(mut self) -> Layouts {
         self.declare_handle_values();
@@ -323,13 +353,26 @@ impl LayoutCollector {
     /// Serde copies the payload of an internally tagged enum to a buffer, which has no 128-bit
     /// integers.
     fn find_unbufferable_scalar(&self, root: TypeIndex) -> Option<&str> {
+        let names = ["u128", "i128", Type::ANY_VALUE];
+        let is_unbufferable =
+            |part: &Type| matches!(part, Type::Scalar(name) if names.contains(&&**name));
+        match self.find_stored_type(root, &is_unbufferable)? {
+            Type::Scalar(name) => Some(name),
+            _ => None,
+        }
+    }
+
+    /// Searches `root` and the types that a value of it holds.
+    fn find_stored_type(
+        &self,
+        root: TypeIndex,
+        predicate: &dyn Fn(&Type) -> bool,
+    ) -> Option<&Type> {
         let (mut pending, mut is_visited) = (vec![root], vec![false; self.layouts.types.len()]);
         while let Some(index) = pending.pop() {
             match self.layouts.get_type(index) {
                 _ if std::mem::replace(&mut is_visited[index.0 as usize], true) => {}
-                Type::Scalar(name) if ["u128", "i128", Type::ANY_VALUE].contains(&&**name) => {
-                    return Some(name);
-                }
+                found if predicate(found) => return Some(found),
                 Type::Named(named) => pending.push(named.body),
                 Type::Promise(_) | Type::Resolver(_) | Type::Collection(_) => {}
                 container => pending.extend(container.list_parts()),

@@ -1,8 +1,20 @@
 //! Compares what two modules read for an absent field.
 
-use vatwork_abi::layout::{Field, FieldDefault, Type, TypeIndex};
+use vatwork_abi::{
+    Value,
+    codec::decode_value,
+    layout::{Field, FieldDefault, Type, TypeIndex},
+};
 
-use super::{Budget, TooComplex, description::ModuleDescription, members::MemberIndex};
+use super::{
+    Budget, TooComplex,
+    description::ModuleDescription,
+    members::MemberIndex,
+    values::{Node, ValueInterpreter},
+};
+
+/// The search for a declaration only tests each type's prefix.
+const TYPES_PER_STEP: usize = 16;
 
 pub fn has_default(field: &Field) -> bool {
     matches!(field.default, FieldDefault::TypeDefault | FieldDefault::Custom)
@@ -19,7 +31,34 @@ pub fn is_default_changed(
         return Ok(false);
     }
     Ok(old_field.default != new_field.default
-        || !have_equal_type_defaults((old, old_field.value), (new, new_field.value), budget)?)
+        || !have_equal_type_defaults((old, old_field.value), (new, new_field.value), budget)?
+        || are_declared_values_different((old, old_field), (new, new_field), budget)?)
+}
+
+/// Whether both modules declare the result of a default function, and `new` reads them differently.
+fn are_declared_values_different(
+    old: (&ModuleDescription, &Field),
+    (new, new_field): (&ModuleDescription, &Field),
+    budget: &Budget,
+) -> Result<bool, TooComplex> {
+    let is_authored = new_field.default == FieldDefault::Custom
+        || matches!(
+            new.get_type(new_field.value),
+            Type::Named(_) | Type::Tuple(_) | Type::Array { .. }
+        );
+    if !is_authored {
+        return Ok(false);
+    }
+    let (values, mut contents) = (ValueInterpreter::new(new.get_layouts()), Vec::new());
+    for (module, field) in [old, (new, new_field)] {
+        budget.add_steps(module.get_layouts().types.len() / TYPES_PER_STEP)?;
+        let Some(body) = module.get_layouts().find_default_value(field) else { return Ok(false) };
+        budget.add_steps(body.len())?;
+        let item = decode_value(&Value { body, slots: Vec::new() }).ok();
+        contents
+            .push(item.map(|item| values.encode_canonically(Node::new(new_field.value), &item)));
+    }
+    Ok(contents[0] != contents[1])
 }
 
 /// Whether derived implementations of `Default` give both types the same value.

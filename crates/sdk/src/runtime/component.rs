@@ -39,7 +39,12 @@ macro_rules! component {
 
             #[cfg_attr(target_arch = "wasm32", unsafe(no_mangle))]
             extern "C" fn vatwork_describe() {
-                COMPONENT.write_manifest()
+                COMPONENT.write_manifest(false)
+            }
+
+            #[cfg_attr(target_arch = "wasm32", unsafe(no_mangle))]
+            extern "C" fn vatwork_describe_defaults() {
+                COMPONENT.write_manifest(true)
             }
 
             #[cfg_attr(target_arch = "wasm32", unsafe(no_mangle))]
@@ -54,7 +59,7 @@ macro_rules! component {
             }
 
             // Marks the component as used on the host, where nothing is exported.
-            let _ = (vatwork_describe, vatwork_deliver, vatwork_check_overflow);
+            let _ = (vatwork_describe, vatwork_describe_defaults, vatwork_deliver, vatwork_check_overflow);
         };
     };
 }
@@ -112,9 +117,9 @@ impl HandlerEntry {
 }
 
 impl Component {
-    pub fn write_manifest(&self) {
+    pub fn write_manifest(&self, has_default_values: bool) {
         host::install_panic_hook();
-        let manifest = self.describe_module();
+        let manifest = self.build_description(has_default_values);
         host::write_output(&(&manifest, manifest.layouts.as_ref().expect("layouts are declared")));
     }
 
@@ -123,14 +128,19 @@ impl Component {
     }
 
     pub fn describe_module(&self) -> Manifest {
+        self.build_description(true)
+    }
+
+    /// The values of defaults come from the author's code, which may trap.
+    fn build_description(&self, has_default_values: bool) -> Manifest {
         let mut schemas = SchemaCollector::default();
         let mut manifest = self.build_manifest(&mut schemas);
-        manifest.layouts = Some(self.build_layouts(&schemas));
+        manifest.layouts = Some(self.build_layouts(&schemas, has_default_values));
         manifest
     }
 
     /// `schemas` has built the manifest.
-    fn build_layouts(&self, schemas: &SchemaCollector) -> Layouts {
+    fn build_layouts(&self, schemas: &SchemaCollector, has_default_values: bool) -> Layouts {
         let (mut collector, mut records, mut methods) =
             (LayoutCollector::default(), Vec::new(), Vec::new());
         for kind in self.kinds {
@@ -155,6 +165,9 @@ impl Component {
         for (name, types) in schemas.iter_entry_layouts() {
             let value = collector.describe_shared_entry(name, &types);
             records.push(RecordLayout { value, input: None });
+        }
+        if has_default_values {
+            collector.declare_default_values();
         }
         Layouts { records, methods, ..collector.into_layouts() }
     }

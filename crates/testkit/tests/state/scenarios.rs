@@ -541,3 +541,22 @@ fn module_without_overflow_checks_is_refused() {
     let error = describe_module(&CURRENT_SDK.compile_wrapping_module(EXCHANGE)).unwrap_err();
     assert_contains(&error.message, "overflow-checks = true");
 }
+
+#[test]
+fn changed_default_function_needs_a_migration_and_one_that_traps_still_loads() {
+    let [first, second, trapping] = ["1", "2", "{ let _ = Set::<u8>::new(); 2 }"].map(|result| {
+        build_exchange(&[
+            ("    terms: Terms,", r#"terms: Terms, #[serde(default = "get_fee")] fee: u8,"#),
+            ("component!", &format!("fn get_fee() -> u8 {{ {result} }} component!")),
+        ])
+    });
+    let mut exchange = Deployment::new(build_exchange(&[]));
+    exchange.upgrade(&first).unwrap();
+    assert_contains(&exchange.upgrade(&second).unwrap_err(), "vatwork migrate");
+    let admin = exchange.cluster.get_admin(exchange.root);
+    exchange.cluster.call(admin.migrate()).unwrap();
+    for module in [second, trapping] {
+        exchange.upgrade(&module).unwrap();
+        exchange.assert_state("fee: 1");
+    }
+}

@@ -153,3 +153,49 @@ fn rollback_cannot_read_a_variant_through_the_alias_of_another() {
     Component::with_record(declare_state::<New>())
         .assert_refused(declare_state::<Renamed>(), "like another variant");
 }
+
+#[test]
+fn result_of_a_default_function_cannot_change_while_a_record_lacks_its_field() {
+    macro_rules! define_defaults {
+        ($hold:literal) => {
+            #[data]
+            pub struct Function {
+                balance: u64,
+                #[serde(default = "get_default_hold")]
+                hold: u64,
+            }
+            fn get_default_hold() -> u64 {
+                $hold
+            }
+            #[data]
+            #[serde(default)]
+            pub struct Container {
+                balance: u64,
+                hold: u64,
+            }
+            impl Default for Container {
+                fn default() -> Self {
+                    Self { balance: $hold, hold: $hold }
+                }
+            }
+            #[data]
+            pub struct Nested {
+                balance: u64,
+                #[serde(default)]
+                hold: Container,
+            }
+        };
+    }
+    mod first {
+        use super::*;
+        define_defaults!(1000);
+    }
+    mod second {
+        use super::*;
+        define_defaults!(2000);
+    }
+    let expected = "whose default may differ";
+    assert_refused_until_migrated::<Plain, first::Function, second::Function>(expected);
+    assert_refused_until_migrated::<Plain, first::Container, second::Container>(expected);
+    assert_refused_until_migrated::<Plain, first::Nested, second::Nested>(expected);
+}
