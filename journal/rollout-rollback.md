@@ -12,6 +12,10 @@ had requested that.
 target in doubt: the next batch, and those that failed. An upgrade is then either in the history or refused. Records of earlier format
 versions have no key, and are attributed as before.
 
+The first version of this fix missed a batch that release 0.2 had saved and the new binary performed, as another model found with
+`operator/rollout_batch_of_release_0_2`. A session's upgrade that names its incarnation and has no key is now attributed as before too.
+A target with the rollout's key counts even beyond the next batch, because a backup's record of the progress can be older than its shards.
+
 A target that another command upgraded to the same module now counts as skipped. The test
 `components_that_changed_after_planning_are_not_upgraded_again` expected it to count as upgraded, which was this bug.
 

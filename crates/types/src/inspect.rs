@@ -248,7 +248,7 @@ pub struct UpgradeRecord {
 }
 
 impl UpgradeRecord {
-    /// The `key` of the records of format versions 1 and 2, whose requests had none.
+    /// The `key` of an upgrade that a rollout of release 0.1 or 0.2, which sent none, may have requested.
     pub const UNKNOWN_KEY: &str = "unknown";
 }
 

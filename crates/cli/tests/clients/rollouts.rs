@@ -7,6 +7,7 @@ use std::{
 
 use futures::future::try_join_all;
 use serde_json::{Value, json};
+use vatwork_abi::services::UpgradeOptions;
 use vatwork_client::{
     Error, NoArguments, Operator, ServiceError, SpawnOptions, types::rollout::Rollout,
 };
@@ -218,4 +219,25 @@ async fn rollback_refuses_a_batch_that_is_still_in_flight() {
         Some(key),
     );
     assert!(matches!(upgrade.await, Err(Error::Service(ServiceError::Cancelled))));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rollback_includes_an_earlier_releases_batch_and_own_upgrades_beyond_the_progress() {
+    let cluster = TestCluster::start(1);
+    for index in 0..4 {
+        cluster.run(&format!("deploy counter{index} counter_v1.wasm --label tier=a"));
+    }
+    let start = "rollout start counter_v2.wasm --label tier=a --soak 1s --concurrency 1";
+    cluster.assert_failure(start, "halted");
+    let rollout: Rollout = serde_json::from_value(get_first_rollout(&cluster)).unwrap();
+    let module = cluster.run("upload counter_v2.wasm").parse().ok();
+    let operator = Operator::new(&cluster.connect().await);
+    // Only target 1 is in the next batch, so the upgrade of target 2 is another requester's.
+    for (index, key) in [(1, None), (2, None), (3, Some(rollout.get_upgrade_key()))] {
+        let component = get_target(&cluster, index).parse().unwrap();
+        let options = UpgradeOptions { expected_incarnation: Some(1), ..Default::default() };
+        operator.upgrade_with_key(component, module, &NoArguments {}, options, key).await.unwrap();
+    }
+    assert_contains(&cluster.run("rollout rollback 1 --allow-removed-methods"), "3 of 3");
+    assert_eq!(count_incarnations(&cluster), [(2, 1), (3, 3)]);
 }

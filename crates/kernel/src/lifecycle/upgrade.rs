@@ -11,7 +11,7 @@ use vatwork_abi::{
     ModuleHash, Rejection, Value,
     services::{self, ServiceError, Spawned, UpgradeArguments, UpgradeOptions, UpgradeReport},
 };
-use vatwork_types::{MonotonicTime, engine::GuestModule};
+use vatwork_types::{MonotonicTime, engine::GuestModule, inspect::UpgradeRecord};
 
 use super::{
     admin::{create_index_slot, decode_arguments, encode_result, get_slot_indexes},
@@ -48,8 +48,13 @@ pub struct StartPlan {
 
 /// `request` is a spawn or an upgrade that has been validated.
 fn find_upgrade_key(request: &Message) -> Option<String> {
-    let is_upgrade = request.method == services::UPGRADE;
-    is_upgrade.then(|| decode_arguments::<UpgradeArguments>(request).ok()?.key).flatten()
+    if request.method != services::UPGRADE {
+        return None;
+    }
+    let UpgradeArguments { key, options, .. } = decode_arguments(request).ok()?;
+    // The rollouts of releases 0.1 and 0.2 send such requests.
+    let may_be_rollout = request.sender.holder.is_session && options.expected_incarnation.is_some();
+    key.or_else(|| may_be_rollout.then(|| UpgradeRecord::UNKNOWN_KEY.to_owned()))
 }
 
 impl Kernel {

@@ -114,24 +114,27 @@ impl Cluster<'_> {
             let TargetStatus { target, ref outcome } = *status;
             let summary = summaries.remove(&target.component)?;
             let is_recorded = *outcome == Some(TargetOutcome::Upgraded);
+            let is_in_doubt = rollout.is_target_in_doubt(index, outcome.as_ref());
+            // A backup can have upgrades that are newer than its record of the rollout's progress.
             (summary.incarnation > target.previous_incarnation
-                && (is_recorded || rollout.is_target_in_doubt(index, outcome.as_ref())))
-            .then_some((target, summary, is_recorded))
+                && !matches!(outcome, Some(TargetOutcome::Skipped { .. })))
+            .then_some((target, summary, is_recorded, is_in_doubt))
         });
-        let inspections = stream::iter(candidates).map(async |(target, summary, is_recorded)| {
-            let trap_count = summary.incarnation_trap_count;
-            let mut upgraded = UpgradedTarget { target, summary, trap_count };
-            if is_recorded && upgraded.is_current() {
-                return Ok(Some(upgraded));
-            }
-            let record = self.find_upgrade_record(target).await?;
-            if let Some(record) = record.as_ref().filter(|_| !upgraded.is_current()) {
-                upgraded.trap_count = record.final_trap_count;
-            }
-            let is_own =
-                is_recorded || record.is_some_and(|record| is_own_upgrade(rollout, &record));
-            anyhow::Ok(is_own.then_some(upgraded))
-        });
+        let inspections =
+            stream::iter(candidates).map(async |(target, summary, is_recorded, is_in_doubt)| {
+                let trap_count = summary.incarnation_trap_count;
+                let mut upgraded = UpgradedTarget { target, summary, trap_count };
+                if is_recorded && upgraded.is_current() {
+                    return Ok(Some(upgraded));
+                }
+                let record = self.find_upgrade_record(target).await?;
+                if let Some(record) = record.as_ref().filter(|_| !upgraded.is_current()) {
+                    upgraded.trap_count = record.final_trap_count;
+                }
+                let is_own = is_recorded
+                    || record.is_some_and(|record| is_own_upgrade(rollout, &record, is_in_doubt));
+                anyhow::Ok(is_own.then_some(upgraded))
+            });
         let upgraded: Vec<_> = inspections.buffered(MAX_BATCH_SIZE as usize).try_collect().await?;
         Ok(upgraded.into_iter().flatten().collect())
     }
@@ -186,10 +189,11 @@ pub fn is_live(summary: &ComponentSummary) -> bool {
     !matches!(summary.status, ComponentStatus::Terminated { .. })
 }
 
-/// A record of an earlier format version has no requester, and can match only a rollout of that time.
-pub fn is_own_upgrade(rollout: &Rollout, record: &UpgradeRecord) -> bool {
+/// An upgrade by an unknown requester counts only if its target `is_in_doubt`.
+pub fn is_own_upgrade(rollout: &Rollout, record: &UpgradeRecord, is_in_doubt: bool) -> bool {
     let key = record.key.as_deref();
-    key == Some(&rollout.get_upgrade_key()) || key == Some(UpgradeRecord::UNKNOWN_KEY)
+    key == Some(&rollout.get_upgrade_key())
+        || (is_in_doubt && key == Some(UpgradeRecord::UNKNOWN_KEY))
 }
 
 pub fn count_traps(upgraded_targets: &[UpgradedTarget]) -> u64 {

@@ -126,7 +126,7 @@ impl<'a> Driver<'a> {
     /// Whether another driver, or one that crashed, has performed the upgrade.
     async fn was_upgraded(&self, target: Target) -> Result<bool> {
         let record = self.cluster.find_upgrade_record(target).await?;
-        Ok(record.is_some_and(|record| is_own_upgrade(&self.rollout, &record)))
+        Ok(record.is_some_and(|record| is_own_upgrade(&self.rollout, &record, true)))
     }
 
     /// First reads the outcomes that any driver has recorded since the last call.
