@@ -28,11 +28,17 @@ pub struct MachineProbes {
     pub read_packet_cost: fn() -> Duration,
     /// The idle time of all cores so far, if it is known.
     pub read_idle_time: fn() -> Option<Duration>,
+    /// The CPU time of the worker thread with this index so far, if it is known.
+    pub read_worker_cpu_time: fn(usize) -> Option<Duration>,
 }
 
 impl Default for MachineProbes {
     fn default() -> Self {
-        Self { read_packet_cost: || Duration::ZERO, read_idle_time: || None }
+        Self {
+            read_packet_cost: || Duration::ZERO,
+            read_idle_time: || None,
+            read_worker_cpu_time: |_| None,
+        }
     }
 }
 
@@ -167,8 +173,11 @@ mod tests {
     use super::{PacketClass::*, *};
     use crate::TICK_INTERVAL;
 
-    const FAST_MACHINE: MachineProbes =
-        MachineProbes { read_packet_cost: || Duration::from_micros(5), read_idle_time: || None };
+    const FAST_MACHINE: MachineProbes = MachineProbes {
+        read_packet_cost: || Duration::from_micros(5),
+        read_idle_time: || None,
+        read_worker_cpu_time: |_| None,
+    };
     const SLOW_MACHINE: MachineProbes =
         MachineProbes { read_packet_cost: || Duration::from_micros(20), ..FAST_MACHINE };
 

@@ -1,10 +1,10 @@
 //! The host's side of its workers: which one owns each shard, and the queues to their threads.
 
-use std::{collections::BTreeMap, mem, sync::Arc};
+use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
 
 use vatwork_types::{MonotonicTime, NodeId, Now, ShardId, cluster_map::ClusterMap};
 
-use crate::worker::{Backlog, Command, Worker, WorkerInput, WorkerOutput, WorkerSummary};
+use crate::worker::{Backlog, Command, LongStep, Worker, WorkerInput, WorkerOutput, WorkerSummary};
 
 /// A dedicated shard counts as this many leaders, which keeps others off its worker.
 const DEDICATED_LEADER_WEIGHT: usize = 4;
@@ -13,6 +13,7 @@ const DEDICATED_LEADER_WEIGHT: usize = 4;
 struct WorkerThread {
     inputs: Vec<WorkerInput>,
     backlog: Arc<Backlog>,
+    long_step: LongStep,
     leader_weight: usize,
     shard_count: usize,
     summary: WorkerSummary,
@@ -63,8 +64,15 @@ impl WorkerPool {
         self.find_thread(shard).is_some_and(|thread| thread.backlog.is_full())
     }
 
+    pub fn send_tick(&mut self, now: Now, read_cpu_time: fn(usize) -> Option<Duration>) {
+        for (index, thread) in (1..).zip(&mut self.threads) {
+            thread.long_step.handle_tick(&thread.backlog, || read_cpu_time(index));
+        }
+        self.broadcast_command(now, || Command::Tick);
+    }
+
     pub fn has_stalled_thread(&self) -> bool {
-        self.threads.iter().any(|thread| thread.backlog.find_stall().is_some())
+        self.threads.iter().any(|thread| thread.backlog.find_stall(&thread.long_step).is_some())
     }
 
     /// Sends `command` to the worker of `shard`.
@@ -122,7 +130,7 @@ impl WorkerPool {
             let first_index = summary.replicas.len();
             summary.merge(&thread.summary);
             for replica in &mut summary.replicas[first_index..] {
-                replica.stalls.extend(thread.backlog.find_stall());
+                replica.stalls.extend(thread.backlog.find_stall(&thread.long_step));
             }
         }
         summary.replicas.sort_by_key(|replica| replica.shard);

@@ -16,7 +16,7 @@ use crate::{
     store::{Store, StorePart},
     threads::{
         event::{Event, EventSender},
-        worker::WorkerThread,
+        worker::{WorkerThread, read_worker_cpu_time},
     },
 };
 
@@ -100,7 +100,8 @@ fn build_host_config(config: &NodeConfig, cluster: &ClusterFile, store: &Store) 
     );
     host_config.worker_count = config.worker_count.get().into();
     host_config.read_thread_cpu_time = read_thread_cpu_time;
-    host_config.machine_probes = MachineProbes { read_packet_cost, read_idle_time };
+    host_config.machine_probes =
+        MachineProbes { read_packet_cost, read_idle_time, read_worker_cpu_time };
     host_config.kernel.slice_clock = Some(read_slice_clock);
     host_config.kernel.node_cache_bytes = usize::from(config.row_cache_mib.get()) << 20;
     host_config.kernel.max_descendant_count = config.max_descendant_count.get().into();

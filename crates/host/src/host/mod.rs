@@ -294,7 +294,7 @@ impl Host {
         self.handle_peer_events(now);
         self.update_relay_tree(now);
         self.broadcast_changed_disk_spaces(now);
-        self.workers.broadcast_command(now, || Command::Tick);
+        self.workers.send_tick(now, self.config.machine_probes.read_worker_cpu_time);
         self.handle_membership_tick(now);
         self.has_been_ready = self.has_been_ready || self.is_ready();
         self.apply_starvation(now);

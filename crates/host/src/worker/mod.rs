@@ -23,7 +23,7 @@ use std::{
     sync::{Arc, mpsc},
 };
 
-pub(crate) use backlog::Backlog;
+pub(crate) use backlog::{Backlog, LongStep};
 use bytes::Bytes;
 use cuts::Cuts;
 pub(crate) use cuts::describe_lost_cut;

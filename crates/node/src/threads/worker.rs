@@ -1,9 +1,14 @@
 //! An additional thread that runs kernel shards, on a machine with more than two cores.
 
 use std::{
-    io,
+    collections::BTreeMap,
+    fs, io,
+    path::PathBuf,
     rc::Rc,
-    sync::mpsc::{self, Receiver, Sender},
+    sync::{
+        Mutex, MutexGuard,
+        mpsc::{self, Receiver, Sender},
+    },
     thread::{self, JoinHandle},
     time::{Duration, Instant},
 };
@@ -21,6 +26,19 @@ use crate::{
 
 /// The same as the main thread's usual limit, so that shards behave alike on every thread.
 const STACK_BYTES: usize = 8 << 20;
+
+/// Each worker thread's directory in `/proc`, by index.
+static THREAD_DIRECTORIES: Mutex<BTreeMap<usize, PathBuf>> = Mutex::new(BTreeMap::new());
+
+fn lock_thread_directories() -> MutexGuard<'static, BTreeMap<usize, PathBuf>> {
+    THREAD_DIRECTORIES.lock().expect("no holder of the lock panics")
+}
+
+/// `None` without Linux's `/proc`.
+pub(crate) fn read_worker_cpu_time(index: usize) -> Option<Duration> {
+    let text = fs::read_to_string(lock_thread_directories().get(&index)?.join("schedstat")).ok()?;
+    text.split_whitespace().next()?.parse().ok().map(Duration::from_nanos)
+}
 
 enum WorkerEvent {
     Inputs(Vec<WorkerInput>),
@@ -51,6 +69,9 @@ impl WorkerThread {
         let builder =
             thread::Builder::new().name(format!("worker-{index}")).stack_size(STACK_BYTES);
         let thread = builder.spawn(move || {
+            if let Ok(directory) = fs::canonicalize("/proc/thread-self") {
+                lock_thread_directories().insert(index, directory);
+            }
             let worker = Worker::new(&config, stores, Rc::new(WasmtimeEngine::new(modules)));
             run_worker(worker, clock, SlowStepLog::new(slow_step_threshold), &receiver, &outputs);
         })?;
