@@ -1,6 +1,7 @@
 """A delivery within the limits causes no failover.
 
 Three nodes run for 10 ms in every 80, and one delivery writes 120,000 rows. The control writes 1,000.
+`--single-thread` sets `worker_count = 1`.
 """
 
 import asyncio
@@ -18,7 +19,7 @@ from audit.modules import prepare_modules
 
 ROW_COUNT = 1000 if IS_CONTROL else 120_000
 CALL_TIMEOUT_S = 60
-NODE_FLAGS = ["--worker-count", "2"] if "--worker-thread" in sys.argv else []
+NODE_FLAGS = ["--worker-count", "1"] if "--single-thread" in sys.argv else []
 MODULE_DIRECTORY = prepare_modules(BINARY, Path(os.environ["VATWORK_BUILD_CACHE"]), ["bulk_writer"])
 
 
@@ -34,8 +35,9 @@ async def throttle_nodes(cluster: Cluster) -> None:
 
 
 def count_elections(cluster: Cluster) -> int:
+    """Omits handovers, which the throttling causes without any delivery."""
     logs = (cluster.get_log_path(node).read_text(errors="replace") for node in cluster.nodes)
-    return sum(log.count("became the leader") for log in logs)
+    return sum(log.count("became the leader") - log.count("transferring leadership") for log in logs)
 
 
 async def run_scenario() -> str:

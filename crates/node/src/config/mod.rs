@@ -95,7 +95,7 @@ define_settings! {
     seeds: SeedList = SeedList::default(),
     /// This node's share of the machine's cores [default: all available]
     core_count: NonZeroU16 = count_available_cores(),
-    /// Threads that run shards, including the socket thread [default: core_count - 1, from 1 to 8]
+    /// Threads that run shards, including the socket thread [default: core_count - 1, from 2 to 8]
     worker_count: NonZeroU8 = choose_worker_count(core_count),
     /// Threads that serve clients; with 0, the socket thread does [default: core_count / 2, at most 8]
     gateway_thread_count: u8 = (core_count.get() / 2).min(MAX_DEFAULT_WORKER_COUNT) as u8,
@@ -155,9 +155,10 @@ pub fn count_available_cores() -> NonZeroU16 {
 }
 
 /// Leaves one core for the log writer, compactions and the operating system's network processing.
+/// With one worker, a large commit would delay the heartbeats: `journal/large-commit-failovers.md`.
 fn choose_worker_count(core_count: NonZeroU16) -> NonZeroU8 {
-    NonZeroU8::new((core_count.get() - 1).min(MAX_DEFAULT_WORKER_COUNT) as u8)
-        .unwrap_or(NonZeroU8::MIN)
+    NonZeroU8::new((core_count.get() - 1).clamp(2, MAX_DEFAULT_WORKER_COUNT) as u8)
+        .expect("the count is at least 2")
 }
 
 impl NodeSettings {
