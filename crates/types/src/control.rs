@@ -203,7 +203,6 @@ pub enum ControlResponse {
 }
 
 /// Tells the next deployment of a name where to find the spawn of one that has not finished.
-/// Binding the name removes it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NameReservation {
     pub shard: ShardId,

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, path::PathBuf};
 use anyhow::{Result, ensure};
 use serde_json::json;
 use vatwork_abi::services::Placement;
-use vatwork_client::{EncodedArguments, Operator, SpawnOptions};
+use vatwork_client::{Deployment, EncodedArguments, Operator, SpawnOptions};
 use vatwork_types::{ComponentId, ShardId};
 
 use crate::{connection::ConnectionOptions, input, output::OutputOptions};
@@ -76,17 +76,17 @@ pub fn run(arguments: Arguments) -> Result<()> {
             input::resolve_references(operator, &session, start_arguments).await?;
         let options =
             SpawnOptions { labels, placement: Placement::Shard(shard.0), session: Some(session) };
-        let component = operator
+        let (Deployment { component, .. }, key) = operator
             .deploy_with_fingerprint(name, module, &EncodedArguments(start_arguments), options, Some(fingerprint))
-            .await?
-            .component;
+            .await?;
         upload.output.print_summary(
             &json!({"name": name, "component": component, "module": module, "shard": component.shard}),
             format_args!(
                 "Deployed {name} as {component}: {} {}, module {module:.12}",
                 manifest.name, manifest.version
             ),
-        )
+        )?;
+        Ok(operator.finish_deployment(name, key).await?)
     })
 }
 

@@ -79,3 +79,14 @@ async fn deployment_completes_or_cancels_an_interrupted_one() {
     names.sort_unstable();
     assert_eq!(names, [Some("delayed"), Some("spawned")]);
 }
+
+#[test]
+fn repeated_deployment_reports_the_first_component_even_if_that_has_terminated() {
+    let cluster = TestCluster::start(1);
+    let command = "deploy counter counter_v1.wasm";
+    run_without_output(&cluster, command);
+    let first_component = cluster.run_json("list")[0]["component"].take();
+    cluster.run("terminate counter");
+    assert_eq!(cluster.run_json(command)["component"], first_component);
+    assert_ne!(cluster.run_json(command)["component"], first_component);
+}

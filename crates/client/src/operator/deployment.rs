@@ -2,6 +2,7 @@
 //!
 //! A deployment first reserves the name with the shard and the key of its spawn. One that finds
 //! another's reservation cancels that spawn, or gives the name to the component that it created.
+//! The reservation stays until the caller has the result, because the component may exit by then.
 
 use vatwork_abi::{
     ModuleHash,
@@ -28,11 +29,14 @@ impl Operator {
         arguments: &impl StartArguments,
         options: SpawnOptions,
     ) -> Result<Deployment> {
-        self.deploy_with_fingerprint(name, module, arguments, options, None).await
+        let (deployment, key) =
+            self.deploy_with_fingerprint(name, module, arguments, options, None).await?;
+        self.finish_deployment(name, key).await.map(|()| deployment)
     }
 
     /// Like [`Self::deploy`], but returns the component of an interrupted deployment that had the
-    /// same `fingerprint`.
+    /// same `fingerprint`, even if it has terminated. The deployment counts as interrupted until
+    /// [`Self::finish_deployment`] gets the returned key.
     pub async fn deploy_with_fingerprint(
         &self,
         name: &str,
@@ -40,20 +44,20 @@ impl Operator {
         arguments: &impl StartArguments,
         options: SpawnOptions,
         fingerprint: Option<String>,
-    ) -> Result<Deployment> {
+    ) -> Result<(Deployment, String)> {
         let shard = match options.placement {
             Placement::Shard(shard) => ShardId(shard),
             Placement::Any => self.client.get_topology().choose_shard()?,
         };
         let reservation = NameReservation { shard, key: generate_key(), fingerprint };
-        if let Some(component) = self.reserve_name(name, &reservation).await? {
+        if let Some((component, key)) = self.reserve_name(name, &reservation).await? {
             let session = match options.session {
                 Some(session) => session,
                 None => self.pool.get_session(component.shard).await?,
             };
             let root = session.import(Capability::Root(component)).await?;
             let admin = session.import(Capability::Admin(component)).await?;
-            return Ok(Deployment { component, root, admin });
+            return Ok((Deployment { component, root, admin }, key));
         }
         let spawn_component = async {
             self.check_name_is_available(name).await?;
@@ -62,26 +66,31 @@ impl Operator {
         };
         match spawn_component.await {
             Ok(deployment) => {
-                self.bind_deployed_name(name, deployment.component).await.map(|()| deployment)
+                self.bind_deployed_name(name, deployment.component).await?;
+                Ok((deployment, reservation.key))
             }
             Err(Error::Service(ServiceError::Cancelled)) => {
                 Err(create_conflict(format!("another deployment of name={name:?} has taken over")))
             }
             Err(error @ (Error::Service(_) | Error::Refused(RequestError::Conflict { .. }))) => {
-                self.exchange_reservation(name, Some(reservation.key), None).await?;
+                self.finish_deployment(name, reservation.key).await?;
                 Err(error)
             }
             Err(error) => Err(error),
         }
     }
 
+    pub async fn finish_deployment(&self, name: &str, key: String) -> Result<()> {
+        self.exchange_reservation(name, Some(key), None).await.map(drop)
+    }
+
     /// Stores `reservation`, or completes the earlier deployment that it repeats and returns that
-    /// one's component.
+    /// one's component and key.
     async fn reserve_name(
         &self,
         name: &str,
         reservation: &NameReservation,
-    ) -> Result<Option<ComponentId>> {
+    ) -> Result<Option<(ComponentId, String)>> {
         let mut expected_key = None;
         loop {
             let exchange =
@@ -90,12 +99,14 @@ impl Operator {
             if current.key == reservation.key {
                 return Ok(None);
             }
+            let is_repetition =
+                current.fingerprint.is_some() && current.fingerprint == reservation.fingerprint;
             if let Some(component) = self.cancel_spawn(current.shard, &current.key).await?
-                && self.is_live(component).await?
+                && (is_repetition || self.is_live(component).await?)
             {
                 self.bind_deployed_name(name, component).await?;
-                if current.fingerprint.is_some() && current.fingerprint == reservation.fingerprint {
-                    return Ok(Some(component));
+                if is_repetition {
+                    return Ok(Some((component, current.key)));
                 }
                 return Err(create_conflict(format!(
                     "name={name:?} is already bound to component={component}, which an earlier \

@@ -25,7 +25,6 @@ impl Controller {
             }
             None => {
                 Table::Names.put_row(&mut self.state, name.as_bytes(), &component);
-                self.state.delete(&Table::NameReservations.encode_key(name.as_bytes()));
                 self.append_audit_record(
                     context,
                     format!("bind name={name:?} component={component}"),
