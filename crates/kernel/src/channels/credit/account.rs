@@ -13,8 +13,9 @@ use crate::{
     storage::rows::Lane,
     tuning::{
         CYCLE_CREDIT_COUNTS, CYCLE_CREDIT_PERIOD, MAX_CREDIT_REVIEW_INTERVAL,
-        MAX_CYCLE_CREDIT_LENGTH, MAX_OVERDRAFT_DELAY, MIN_CREDIT_REVIEW_INTERVAL, OVERDRAFT_PERIOD,
-        QUEUE_REPORT_LIFETIME, SHARED_LANE_CREDIT_COUNT,
+        MAX_CYCLE_CREDIT_LENGTH, MAX_OVERDRAFT_DELAY, MAX_PROBE_INTERVAL,
+        MIN_CREDIT_REVIEW_INTERVAL, OVERDRAFT_PERIOD, QUEUE_REPORT_LIFETIME,
+        SHARED_LANE_CREDIT_COUNT,
     },
 };
 
@@ -51,7 +52,22 @@ struct Balance {
     /// When the sink first waited for a lane that waited for it, since it had its ordinary credit.
     cycle_time: Option<MonotonicTime>,
     /// The methods that were not held only because their lane is shared, since the sink had credit.
-    overdrawing_methods: BTreeSet<MethodId>,
+    overdrawing_methods: BTreeMap<MethodId, Probe>,
+}
+
+/// When to admit the next message of a refused method, to see whether it still feeds the sink.
+struct Probe {
+    time: MonotonicTime,
+    interval: Duration,
+}
+
+impl Probe {
+    /// The interval grows with the backlog, which each probe can add to.
+    fn new(size: QueueSize, credit_bytes: u64, now: MonotonicTime) -> Self {
+        let credit_count = size.byte_count / credit_bytes.max(1);
+        let interval = Duration::from_secs(credit_count.clamp(1, MAX_PROBE_INTERVAL.as_secs()));
+        Self { time: now + interval, interval }
+    }
 }
 
 impl Balance {
@@ -144,7 +160,7 @@ impl Account {
             use_time: now,
             held_lanes: VecDeque::new(),
             cycle_time: None,
-            overdrawing_methods: BTreeSet::new(),
+            overdrawing_methods: BTreeMap::new(),
         });
         balance.message_bytes = balance.message_bytes.max(message_bytes);
     }
@@ -168,6 +184,13 @@ impl Account {
         mut measure_queue: impl FnMut(Sink, u64) -> QueueSize,
     ) -> bool {
         let is_released = self.released_lanes.remove(&consumption.lane);
+        if let Some(method) = consumption.shared_method {
+            for (_, balance) in
+                self.balances.iter_mut().filter(|(sink, _)| !demands.contains_key(sink))
+            {
+                balance.overdrawing_methods.remove(&method);
+            }
+        }
         let mut payments = Vec::new();
         for (&sink, &byte_count) in demands {
             let Some(balance) = self.balances.get_mut(&sink) else { continue };
@@ -184,7 +207,9 @@ impl Account {
                 if let Some(method) = consumption.shared_method
                     && size.byte_count <= self.credit_bytes.saturating_mul(SHARED_LANE_CREDIT_COUNT)
                 {
-                    balance.overdrawing_methods.insert(method);
+                    balance
+                        .overdrawing_methods
+                        .insert(method, Probe::new(size, self.credit_bytes, now));
                     continue;
                 }
                 balance.held_lanes.push_back((consumption, byte_count));
@@ -201,12 +226,24 @@ impl Account {
         true
     }
 
-    /// Whether further messages for `method` must stay out of the shared lane. A refusal keeps the
-    /// balance open, as a held lane would.
+    /// Whether a message for `method` must stay out of the shared lane. A refusal keeps the balance
+    /// open, as a held lane would.
     pub fn refuse_shared_message(&mut self, method: MethodId, now: MonotonicTime) -> bool {
-        let mut balances = self.balances.values_mut();
-        let balance = balances.find(|balance| balance.overdrawing_methods.contains(&method));
-        balance.map(|balance| balance.use_time = now).is_some()
+        let mut is_refused = false;
+        for balance in self.balances.values_mut() {
+            if let Some(probe) = balance.overdrawing_methods.get(&method) {
+                balance.use_time = now;
+                is_refused |= now < probe.time;
+            }
+        }
+        if !is_refused {
+            let balances = self.balances.values_mut();
+            for probe in balances.filter_map(|balance| balance.overdrawing_methods.get_mut(&method))
+            {
+                probe.time = now + probe.interval;
+            }
+        }
+        is_refused
     }
 
     /// Returns whether `lane` has to wait because `preceding_lane` is held.
