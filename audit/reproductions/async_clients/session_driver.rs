@@ -73,6 +73,16 @@ impl Application {
                     .call(get_text("method"), &command["arguments"]);
                 self.store_reference(pending.await?)
             }
+            "call_for_promise" => {
+                let pending = self.references[get_text("target")]
+                    .call("create_promise", &json!({"id": command["id"]}));
+                let mut fields: HashMap<String, Reference> = pending.await?;
+                self.store_reference(fields.remove("promise").unwrap())
+            }
+            "watch_for_reference" => {
+                let pending = self.references[get_text("target")].watch();
+                self.store_reference(pending.await?)
+            }
             "start_records" => {
                 let padding = "x".repeat(command["padding_bytes"].as_u64().unwrap_or(0) as usize);
                 let mut sequences = Vec::new();
@@ -100,6 +110,9 @@ impl Application {
                     Ok(value) => get_session().decode_value(&value)?,
                     Err(rejection) => json!({"rejection": format!("{rejection:?}")}),
                 }
+            }
+            "discard_below" => {
+                json!(get_session().discard_results(0..command["end"].as_u64().unwrap()).await?)
             }
             "fetch" => {
                 let sequences =

@@ -1,0 +1,44 @@
+"""A Rust application's stored sequence number must not yield the result of a Python process that opened its session.
+
+The application stores the number of a payment, and crashes while the node is down. A Python script then opens
+the session by its key and makes one call. The control's script is a Rust process.
+"""
+
+import asyncio
+
+from support import IS_CONTROL, run_scenario, start_application, start_cluster
+from vatwork import Client
+
+
+def run_python_script(config) -> None:
+    with Client(config) as client, client.open_session(key="desk") as session:
+        session.import_name("ledger").call("record", tag="pay-bob")
+
+
+async def scenario():
+    async with start_cluster(1, shard_count=1) as cluster:
+        await cluster.deploy_probe("ledger", 1)
+        async with start_application(cluster) as application:
+            session = await application.get_result("open", key="desk", is_manual=True)
+            ledger = await application.get_result("import", name="ledger")
+            await cluster.stop_node(1)
+            [sequence] = await application.get_result("start_records", target=ledger, tags=["pay-alice"])
+        cluster.start_node(1)
+        assert await cluster.wait_until_healthy(60)
+        if IS_CONTROL:
+            async with start_application(cluster) as application:
+                await application.get_result("open", key="desk", is_manual=True)
+                ledger = await application.get_result("import", name="ledger")
+                await application.get_result("call", target=ledger, method="record", arguments={"tag": "pay-bob"})
+        else:
+            await asyncio.to_thread(run_python_script, cluster.create_client_config())
+        async with start_application(cluster) as application:
+            await application.get_result("resume", id=session["id"])
+            [outcome] = await application.get_result("fetch", sequences=[sequence])
+        log = await cluster.read_log("ledger")
+        if "result" in outcome and "pay-alice" not in log:
+            return [f"the number of pay-alice returned outcome={outcome}, and log={log}"]
+        return []
+
+
+run_scenario(scenario)
