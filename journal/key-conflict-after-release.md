@@ -11,8 +11,10 @@ although the call had run and was the same.
 A fingerprint of identities was rejected: it cannot be computed for a repeat that uses the released name, which must get the outcome too.
 Letting the result hold its command's names would keep released objects alive for the key's retention.
 
-A name that release 0.2 issued changes once, at its first release after the upgrade.
+A tester showed that a name of release 0.2 still changed at its first release after the upgrade. Such a name is now never released if it keeps
+nothing alive, which covers every root. One for another object or a promise still changes once: keeping it would keep its referent for as long as the session.
 
-**Tests.** `keyed_call_gets_its_outcome_after_its_target_is_released_and_imported_again` in the kernel, and the reproduction `clients/key_conflict_after_release`.
+**Tests.** `keyed_call_gets_its_outcome_after_its_target_is_released_and_imported_again` in the kernel, and the reproductions `clients/key_conflict_after_release`
+and `clients/name_of_release_0_2_conflicts`.
 
 **Cost.** None beyond that of the names.

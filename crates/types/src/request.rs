@@ -84,7 +84,7 @@ impl RequestBody {
 pub enum ShardRequest {
     /// Opens a session, or returns the one that this client opened with the same `key`.
     /// With `sheds_load`, a numbered message to an overloaded target gets `LoadShed` instead of
-    /// `Overloaded`, and so delays no later command. An existing session keeps its settings.
+    /// `Overloaded`, and so delays no later command. A live session keeps its settings.
     /// `process` owns a new session, and must send `TakeOver` to own an existing one.
     OpenSession { key: String, idle_timeout_s: u32, sheds_load: bool, process: ProcessId },
     /// Only the client that opened `session` can use it.
@@ -116,7 +116,7 @@ pub enum Response {
         next_sequence: u64,
         /// The only process that can submit numbered commands.
         owner: ProcessId,
-        /// The session's own, which a later `OpenSession` does not change.
+        /// The session's own, which no `OpenSession` changes while it is live.
         idle_timeout_s: u32,
         /// For [`RequestOptions::key_deadline`]. It is nearly `idle_timeout_s` ahead.
         key_deadline: u64,

@@ -60,6 +60,9 @@ impl Kernel {
         if session.is_some_and(|session| self.release_closed_rows(session)) {
             return Err(CLOSING_REFUSAL);
         }
+        if let Some(session) = session.filter(|&session| !self.is_session_live(session)) {
+            self.adopt_settings(session, &settings)?;
+        }
         let session =
             match session.and_then(|session| self.reopen_session(session, principal, process)) {
                 Some(session) => session,
@@ -76,6 +79,21 @@ impl Kernel {
         (store.get(SessionIndexKey(principal.token, key.to_owned())).copied())
             .or_else(|| store.get(ClientSessionKey(principal.client, key.to_owned())).copied())
             .or_else(|| store.get(SessionIndexKey(stand_in, key.to_owned())).copied())
+    }
+
+    /// An ended session takes the settings of its next opener, but no key gets a shorter retention.
+    fn adopt_settings(
+        &mut self,
+        session: HolderId,
+        settings: &SessionSettings,
+    ) -> Result<(), RequestError> {
+        if settings.idle_timeout_s > self.get_session(session).idle_timeout_s {
+            check_limit("idle_timeout_s", settings.idle_timeout_s, self.config.max_idle_timeout_s)
+                .map_err(create_invalid_error)?;
+            self.get_session_mut(session).idle_timeout_s = settings.idle_timeout_s;
+        }
+        self.get_session_mut(session).sheds_load = settings.sheds_load;
+        Ok(())
     }
 
     /// `None` if the session had ended and has no keys left.

@@ -30,6 +30,7 @@ use crate::{
     Kernel,
     identity::{HolderId, Identity},
     names::derive_session_name,
+    references::is_counted,
     storage::{
         KeyRange,
         rows::{Entry, Referent, Session, SessionDetails},
@@ -245,8 +246,7 @@ impl Kernel {
     /// Returns the session's name for `identity`, which it then holds until it releases it.
     fn hold_identity(&mut self, session: HolderId, identity: Identity) -> LocalName {
         let Some(&name) = self.store.get(ImportNameKey(identity, session)) else {
-            let order_group = sequences::compute_order_group(identity);
-            let name = derive_session_name(self.shard, session, identity, order_group);
+            let name = self.derive_name(session, identity);
             self.insert_import(session, name, identity, 1);
             let import_count = self.store.get_usage_mut(session).live.imports;
             self.charge_count(session, import_count);
@@ -265,9 +265,21 @@ impl Kernel {
 
     /// Does nothing if `name` is not held, or occurs in a result with a sequence number.
     fn release_name(&mut self, session: HolderId, name: LocalName) {
-        if self.get_name_count(session, name) == 1 {
+        if self.get_name_count(session, name) == 1 && !self.is_permanent_name(session, name) {
             self.adjust_name(session, name, -1);
         }
+    }
+
+    /// Before format version 3 names were allocated, so a new import would change one that keyed
+    /// commands may contain. Such a name is kept if it keeps nothing alive, as a root's does not.
+    fn is_permanent_name(&mut self, session: HolderId, name: LocalName) -> bool {
+        self.get_held_identity(session, name).is_ok_and(|identity| {
+            !is_counted(&identity) && name != self.derive_name(session, identity)
+        })
+    }
+
+    fn derive_name(&self, session: HolderId, identity: Identity) -> LocalName {
+        derive_session_name(self.shard, session, identity, sequences::compute_order_group(identity))
     }
 
     /// 1 while the session holds `name`, plus its occurrences in results with sequence numbers.

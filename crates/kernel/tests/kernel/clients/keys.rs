@@ -301,3 +301,17 @@ fn late_discard_spares_the_keys_of_a_session_that_was_opened_again() {
     assert_eq!(client.run_request(1, discard), Response::Refused(error));
     expect_total(&mut client, create_principal(3, "a"), component, 1);
 }
+
+#[test]
+fn closed_session_takes_a_longer_retention_from_its_next_opener() {
+    let mut client = Client::new(1);
+    let ((_, component), principal) = (spawn_component(&mut client, 1), create_principal(2, "a"));
+    for (requested_s, expected_s) in [(5, 10), (1000, 1000)] {
+        let process = expect_total(&mut client, principal, component, 1);
+        process.run_operation(&mut client, SessionOperation::Close);
+        let request = create_open_request("payments", requested_s, 0);
+        let request_id = client.send_request(1, principal, request);
+        client.wait_for_response(request_id);
+        assert_eq!(list_sessions(&mut client)[0].idle_timeout_s, expected_s);
+    }
+}
