@@ -7,7 +7,7 @@ Recorded in `replica-membership.md`, and reproduced by a model acting as tester,
 **Cause.** A wiped node returned only as a new learner, and adding one needs a majority, which here included the lost voter.
 
 **Fix.** If its committed and its newest membership both have these two voters, the intact one holds every commit. It then has the lost voter created again with an empty log,
-which recovers as after a rollback, a case that the recovery model covers. Demoting later was rejected, because every restart during a repair would then wait for the dead node.
+which recovers as after a rollback, a case that the recovery model covers; `recreated-voter.md` has later corrections. Demoting later was rejected, because every restart during a repair would then wait for the dead node.
 Letting the survivor lead alone was rejected, because commits would be on one disk.
 
 **Limits.** The shard commits nothing until the snapshot has arrived. A survivor that has restarted cannot prove that its own disk is current, and needs `vouch`.

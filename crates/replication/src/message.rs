@@ -104,8 +104,8 @@ pub(crate) enum Body {
         next_number: Option<u64>,
     },
 
-    /// Asks the process with `boot_id` to create again its lost replica, which is one of the two
-    /// voters of this committed `membership`.
+    /// Asks the process with `boot_id` to recover its lost or incomplete replica, which is one of
+    /// the two voters of this committed `membership`.
     VoterInvitation {
         boot_id: u64,
         membership: Membership,

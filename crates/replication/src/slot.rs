@@ -133,7 +133,7 @@ impl Slot {
             }
             Body::Invitation(membership) => self.handle_invitation(environment, sender, membership),
             Body::VoterInvitation { boot_id, membership } if boot_id == environment.boot_id => {
-                self.recreate_voter(environment, membership)
+                self.handle_voter_invitation(environment, membership)
             }
             Body::Removal(membership) => self.remove_replica(environment, membership),
             Body::RecoveryAnswer { nonce, boot_id, report } => {
@@ -237,17 +237,18 @@ impl Slot {
         }
     }
 
-    /// The replica starts as one whose disk was rolled back to an empty log, so it recovers first.
-    fn recreate_voter(&mut self, environment: &mut Environment, membership: Membership) {
-        if let Some(&member) = membership.members.get(&environment.node)
-            && member.role == MemberRole::Voter
-            && self.get_replica().is_none()
-            && member.serial > self.get_serial()
-        {
+    fn handle_voter_invitation(&mut self, environment: &mut Environment, membership: Membership) {
+        let Some(&member) = membership.members.get(&environment.node) else { return };
+        if member.role == MemberRole::Voter && member.serial > self.get_serial() {
             tracing::info!(shard = %self.shard, "creating again a lost voter of a group of two");
-            let mut replica = Replica::create(environment, self.shard, member.serial, membership);
-            replica.start_recovery(environment);
+            self.remove_replica(environment, membership.clone());
+            let replica = Replica::recreate(environment, self.shard, member.serial, membership);
             self.state = SlotState::Active(Box::new(replica));
+        }
+        if let Some(replica) = self.get_replica_mut()
+            && replica.address.serial == member.serial
+        {
+            replica.accept_invitation();
         }
     }
 
@@ -267,6 +268,7 @@ impl Slot {
     pub fn delete_replica(&mut self, environment: &mut Environment, tombstone: ReplicaRecord) {
         if let Some(replica) = self.get_replica_mut() {
             replica.step_down(environment);
+            replica.end_recovery(environment);
         }
         self.write_tombstone(environment, tombstone);
         environment.events.push_back(Event::ReplicaRemoved { shard: self.shard });

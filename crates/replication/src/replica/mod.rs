@@ -118,6 +118,9 @@ impl Replica {
 
     pub fn handle_message(&mut self, environment: &mut Environment, sender: Address, body: Body) {
         self.schedule_immediate_step();
+        if let Body::FindLeader = body {
+            self.request_invitation(environment, sender);
+        }
         if self.recovery.is_recovering() {
             self.handle_message_while_recovering(environment, sender, &body);
             return;

@@ -146,6 +146,22 @@ impl Replica {
         replica
     }
 
+    /// Creates again a voter that was lost. Its empty log is incomplete, so it recovers first.
+    pub fn recreate(
+        environment: &mut Environment,
+        shard: ShardId,
+        serial: Serial,
+        membership: Membership,
+    ) -> Self {
+        let mut replica = Self::create(environment, shard, serial, membership);
+        environment.log.push_record(mark_log_incomplete(shard, true));
+        // The group has had an election, and a replica in term 0 would confirm a bootstrap.
+        replica.raft.become_follower(1, raft::INVALID_ID);
+        replica.persist_changes(environment);
+        replica.start_recovery(environment, true);
+        replica
+    }
+
     /// Loads a replica, which starts recovering.
     pub fn open(
         environment: &mut Environment,
@@ -182,7 +198,8 @@ impl Replica {
             Some(state) => replica.adopt_state(environment, &state),
             None => environment.state.clear_shard(shard),
         }
-        replica.start_recovery(environment);
+        let is_log_incomplete = is_log_incomplete(&**environment.log.get_store(), shard);
+        replica.start_recovery(environment, is_log_incomplete);
         Ok(replica)
     }
 
@@ -191,7 +208,9 @@ impl Replica {
         if let Some(leader) = self.get_leader().filter(|_| self.raft.commit_to_current_term()) {
             return Err(OverrideError::WorkingLeader { leader: leader.node });
         }
-        if !self.has_state {
+        let last_index = self.get_last_position().index;
+        let is_initial_voter = self.get_reported_serial() == Serial::INITIAL;
+        if !self.has_state || (last_index == 0 && !is_initial_voter) {
             return Err(OverrideError::MissingState);
         }
         if !self.is_log_durable() {
@@ -202,7 +221,7 @@ impl Replica {
         let mut record = self.create_replica_record();
         record.term += MAX_UNKNOWN_TERM_COUNT;
         // No entry has this position, and it supersedes every membership in any log.
-        record.membership.position = Position { term: record.term, ..self.get_last_position() };
+        record.membership.position = Position { term: record.term, index: last_index.max(1) };
         record.membership.reduce_to_sole_voter(self.address);
         self.raft = create_raft(
             environment,

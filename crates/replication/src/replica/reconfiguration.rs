@@ -84,7 +84,7 @@ impl Replica {
         was_removed: bool,
     ) {
         self.observe_absent_peer(environment, address);
-        if !was_removed && self.has_every_commit_of(address) {
+        if !was_removed && self.can_invite_voter(address) {
             let body = Body::VoterInvitation { boot_id, membership: self.membership.clone() };
             self.send_message(environment, address, body);
         }
@@ -99,15 +99,14 @@ impl Replica {
     }
 
     /// Whether this intact replica and `voter` are the only voters. No entry then commits without
-    /// this replica, including one that would replace `voter`.
-    fn has_every_commit_of(&self, voter: Address) -> bool {
+    /// `voter`, including one that would replace it. If a newer membership exists, the recovery of
+    /// `voter` finds it.
+    fn can_invite_voter(&self, voter: Address) -> bool {
         let voters = BTreeSet::from([self.address, voter]);
         self.get_term() > 0
             && self.has_state
             && self.recovery.permits_vote(self.get_last_position())
-            && [&self.membership, self.find_newest_membership(u64::MAX)]
-                .iter()
-                .all(|membership| membership.iter_voters().eq(voters.iter().copied()))
+            && self.membership.iter_voters().eq(voters)
     }
 
     /// Whether the target is recorded, the members are exactly its voters, and none is faulty. This

@@ -10,10 +10,11 @@
 //!
 //! A log that a repair has marked as incomplete is a rollback that is known. Its replica follows the
 //! same rule, and also counts as lost until it has caught up, so that a majority of such logs waits.
+//! So does a voter that was created again. One of two voters needs the other's invitation to go on.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use vatwork_storage::{is_log_incomplete, mark_log_incomplete};
+use vatwork_storage::mark_log_incomplete;
 use vatwork_types::{MonotonicTime, NodeId};
 
 use super::Replica;
@@ -33,6 +34,8 @@ pub(super) struct Recovery {
     /// True from the restart until the first query has finished.
     is_recovering: bool,
     is_log_incomplete: bool,
+    /// Whether a voter that has finished its own recovery has invited this one during `query`.
+    is_invited: bool,
     /// See [`crate::Replicator::set_possible_members`].
     possible_members: BTreeSet<NodeId>,
     are_possible_members_unknown: bool,
@@ -78,14 +81,20 @@ impl Query {
     }
 
     /// A node that has lost its replica answers as an empty log would. That counts only while a
-    /// majority of the voters exists, since otherwise a newer membership could go unreported.
-    fn get_missing_nodes(&self) -> BTreeSet<NodeId> {
-        let has_majority = [&self.committed_membership, &self.newest_membership]
+    /// majority of the voters exists, since otherwise a newer membership could go unreported. If
+    /// `is_invited`, it is enough that every majority has a voter that exists.
+    fn get_missing_nodes(&self, is_invited: bool) -> BTreeSet<NodeId> {
+        let memberships = [&self.committed_membership, &self.newest_membership];
+        let has_majority = memberships
             .iter()
             .any(|membership| membership.has_majority(|voter| self.has_replica_answered(voter)));
+        let has_lost_majority = memberships
+            .iter()
+            .any(|membership| membership.has_majority(|voter| !self.has_replica_answered(voter)));
+        let are_losses_tolerated = has_majority || (is_invited && !has_lost_majority);
         let has_answered = |member: Address| {
             self.has_replica_answered(member)
-                || (has_majority && self.answers.contains_key(&member.node))
+                || (are_losses_tolerated && self.answers.contains_key(&member.node))
         };
         let missing_members = self.iter_required_members().filter(|&member| !has_answered(member));
         missing_members.map(|member| member.node).collect()
@@ -122,7 +131,7 @@ impl Recovery {
         if self.are_possible_members_unknown && query.is_sender_sole_voter() {
             return None;
         }
-        let mut nodes = query.get_missing_nodes();
+        let mut nodes = query.get_missing_nodes(self.is_invited);
         nodes.extend(
             self.iter_possible_members(query).filter(|node| !query.answers.contains_key(node)),
         );
@@ -142,11 +151,23 @@ impl Recovery {
 }
 
 impl Replica {
-    pub fn start_recovery(&mut self, environment: &mut Environment) {
+    pub fn start_recovery(&mut self, environment: &mut Environment, is_log_incomplete: bool) {
         self.recovery.is_recovering = true;
-        self.recovery.is_log_incomplete =
-            is_log_incomplete(&**environment.log.get_store(), self.shard);
+        self.recovery.is_log_incomplete = is_log_incomplete;
         self.start_recovery_query(environment);
+    }
+
+    /// An incomplete log asks for an invitation as a lost replica does, while its query is open.
+    pub(super) fn request_invitation(&self, environment: &mut Environment, peer: Address) {
+        if self.recovery.is_log_incomplete && self.recovery.query.is_some() {
+            let body = Body::Absent { boot_id: environment.boot_id, was_removed: false };
+            self.send_message(environment, peer, body);
+        }
+    }
+
+    pub fn accept_invitation(&mut self) {
+        self.recovery.is_invited = self.recovery.is_log_incomplete && self.recovery.query.is_some();
+        self.schedule_immediate_step();
     }
 
     pub fn set_possible_members(&mut self, nodes: BTreeSet<NodeId>, is_complete: bool) {
@@ -157,7 +178,7 @@ impl Replica {
         }
     }
 
-    pub(super) fn end_recovery(&mut self, environment: &mut Environment) {
+    pub fn end_recovery(&mut self, environment: &mut Environment) {
         if std::mem::take(&mut self.recovery).is_log_incomplete {
             environment.log.push_record(mark_log_incomplete(self.shard, false));
         }
@@ -263,7 +284,7 @@ impl Replica {
             return self.end_recovery(environment);
         }
         if self.get_leader().is_some() {
-            self.recovery.query = None;
+            (self.recovery.query, self.recovery.is_invited) = (None, false);
             return;
         }
         if self.recovery.deadline <= environment.now {
@@ -323,6 +344,7 @@ impl Replica {
     fn finish_recovery_query(&mut self, environment: &mut Environment) {
         let Some(query) = self.recovery.query.take() else { return };
         self.recovery.are_possible_members_unknown = false;
+        self.recovery.is_invited = false;
         self.recovery.required_position = query.get_best_position();
         self.recovery.deadline =
             environment.now + environment.config.retransmit_interval * REPEAT_INTERVAL_FACTOR;

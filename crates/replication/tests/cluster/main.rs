@@ -8,3 +8,4 @@ mod recovery;
 mod replication;
 mod snapshots;
 mod spanning;
+mod two_voters;

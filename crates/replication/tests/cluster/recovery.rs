@@ -257,7 +257,7 @@ fn forced_sole_voter_rebuilds_a_group_that_has_lost_its_majority() {
 }
 
 /// Restarts `node` on what a salvage of its store leaves.
-fn restart_salvaged(cluster: &mut Cluster, node: NodeId, salvage_disk: impl FnOnce(&Disk)) {
+pub fn restart_salvaged(cluster: &mut Cluster, node: NodeId, salvage_disk: impl FnOnce(&Disk)) {
     cluster.crash_node(node);
     let disk = &cluster.get_node(node).disk;
     salvage_disk(disk);
@@ -265,7 +265,7 @@ fn restart_salvaged(cluster: &mut Cluster, node: NodeId, salvage_disk: impl FnOn
     cluster.start_node(node);
 }
 
-fn lose_log(disk: &Disk) {
+pub fn lose_log(disk: &Disk) {
     let records = vec![LogRecord::ClearEntries { shard: SHARD }, mark_log_incomplete(SHARD, true)];
     disk.log.submit_batch(records);
 }

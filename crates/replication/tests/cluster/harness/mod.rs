@@ -29,7 +29,7 @@ pub const NODE_3: NodeId = NodeId(3);
 pub const NODE_4: NodeId = NodeId(4);
 pub const NODE_5: NodeId = NodeId(5);
 
-const HEARTBEAT_INTERVAL_MS: u64 = 100;
+pub const HEARTBEAT_INTERVAL_MS: u64 = 100;
 const LIVENESS_TIMEOUT_MS: u64 = 600;
 const WAIT_TIMEOUT_MS: u64 = 60_000;
 
