@@ -60,7 +60,7 @@ pub async fn restore_backup(cluster: Cluster<'_>, path: &Path) -> Result<Restore
     };
     // The original cluster may have created a shard after the backup, so a shard that the archive
     // lacks needs the new generation too.
-    let shards = create_shards(cluster, &header.shards).await?;
+    let shards = create_shards(&restore, &header.shards).await?;
     restore.broadcast_step(&shards, RestoreStep::Begin { generation }).await?;
     restore
         .load_chunks(BatchReader::new(&mut reader, header.shards.len(), tokens.get_clients()))
@@ -83,18 +83,26 @@ fn choose_generation(earlier_generations: &BTreeSet<u32>) -> u32 {
     }
 }
 
-/// Adds shards, whose IDs are consecutive, until all of `required_shards` exist. Returns all shards.
+/// Adds each run of consecutive IDs of `required_shards` that the cluster lacks. Returns all shards.
 async fn create_shards(
-    cluster: Cluster<'_>,
+    restore: &Restore<'_>,
     required_shards: &BTreeSet<ShardId>,
 ) -> Result<BTreeSet<ShardId>> {
+    let cluster = restore.cluster;
     let mut shards = list_shards(cluster).await?;
-    let get_last_id = |shards: &BTreeSet<ShardId>| shards.last().map_or(0, |shard| shard.0);
-    let additions = (get_last_id(&shards)..get_last_id(required_shards)).map(|_| async {
-        let key = format!("restore-{}", vatwork_client::generate_key());
-        cluster.apply_timeout(ShardId::CONTROL, cluster.operator.create_shard(&key, false)).await
-    });
-    shards.extend(try_join_all(additions).await?);
+    let later_shards = required_shards.iter().filter(|&shard| Some(shard) > shards.last());
+    let later_ids = Vec::from_iter(later_shards.map(|shard| shard.0));
+    for ids in later_ids.chunk_by(|id, next_id| id + 1 == *next_id) {
+        let step = RestoreStep::SkipShardIds { last_shard: ShardId(ids[0] - 1) };
+        restore.run_step(ShardId::CONTROL, step).await?;
+        let additions = ids.iter().map(|_| async {
+            let key = format!("restore-{}", vatwork_client::generate_key());
+            cluster
+                .apply_timeout(ShardId::CONTROL, cluster.operator.create_shard(&key, false))
+                .await
+        });
+        shards.extend(try_join_all(additions).await?);
+    }
     if let Some(shard) = required_shards.difference(&shards).next() {
         bail!("shard={shard} could not form because a node was down; restore into a new cluster");
     }

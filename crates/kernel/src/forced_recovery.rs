@@ -9,6 +9,9 @@
 //! Forcing also commits the replica's uncommitted entries, so equal cursors prove nothing by
 //! themselves. They do if each peer's segments came from epochs that the replica has seen commit.
 //! See `journal/lost-shards.md`.
+//!
+//! The cluster map can lack a shard, if it is stale or was forced too. So the channel with a shard
+//! that is listed later carries no frame until it has been compared, and a conflict stops the kernel.
 
 use std::collections::BTreeSet;
 
@@ -20,9 +23,9 @@ use crate::{
     backup::check_channel,
     identity::HolderId,
     storage::{
-        encode,
+        KeyRange, Store, encode,
         rows::{Channel, ShardOrigin},
-        schema::{ChannelKey, ConfirmedEpochKey, EpochFenceKey},
+        schema::{ChannelKey, ComparedPeersKey, ConfirmedEpochKey, EpochFenceKey},
     },
 };
 
@@ -30,6 +33,7 @@ use crate::{
 const COMPARISON_VERSION: u8 = 0x81;
 /// A forced shard skips this many epochs, which is more than the lost commits can have used.
 const SKIPPED_EPOCH_COUNT: u32 = 1 << 16;
+const CHANNEL_PAGE_SIZE: usize = 256;
 
 #[derive(Serialize, Deserialize)]
 pub enum Comparison {
@@ -57,6 +61,8 @@ pub struct PeerView {
 #[derive(Default)]
 pub struct ForcedRecovery {
     nonce: u64,
+    /// The shards with which the replica has a channel, whether or not the map lists them.
+    channel_peers: BTreeSet<ShardId>,
     consistent_peers: BTreeSet<ShardId>,
     conflict: Option<String>,
     /// The highest sequence number of this shard's epochs that a peer has seen or fenced off.
@@ -65,8 +71,15 @@ pub struct ForcedRecovery {
 }
 
 impl ForcedRecovery {
-    pub fn new(nonce: u64) -> Self {
-        Self { nonce, ..Self::default() }
+    pub fn new(nonce: u64, store: &mut Store) -> Self {
+        let (mut range, mut channel_peers) =
+            (KeyRange::from_prefix::<ChannelKey>(()), BTreeSet::new());
+        while let channels = store.scan_page::<ChannelKey>(&mut range, CHANNEL_PAGE_SIZE)
+            && !channels.is_empty()
+        {
+            channel_peers.extend(channels.into_iter().map(|(ChannelKey(peer), _)| peer));
+        }
+        Self { nonce, channel_peers, ..Self::default() }
     }
 
     pub fn get_deadline(&self) -> Option<MonotonicTime> {
@@ -103,8 +116,10 @@ impl Kernel {
 
     fn list_unverified_peers(&self) -> Vec<ShardId> {
         let Some(recovery) = &self.forced_recovery else { return Vec::new() };
-        let shards = self.directory.get_shards().difference(&recovery.consistent_peers);
-        shards.copied().filter(|&peer| peer != self.shard).collect()
+        let shards = self.directory.get_shards().union(&recovery.channel_peers).copied();
+        shards
+            .filter(|peer| *peer != self.shard && !recovery.consistent_peers.contains(peer))
+            .collect()
     }
 
     pub(crate) fn advance_forced_recovery(&mut self) {
@@ -121,6 +136,9 @@ impl Kernel {
                 self.replacement_letter_count =
                     self.store.get_usage(HolderId::KERNEL).dead_letter_count;
             }
+            let mut compared_peers = std::mem::take(&mut recovery.consistent_peers);
+            compared_peers.insert(self.shard);
+            *self.store.get_slot(ComparedPeersKey(())) = Some(compared_peers);
             self.raise_fence(self.shard, fence);
             self.forced_recovery = None;
             self.start_generation(nonce);
@@ -128,6 +146,49 @@ impl Kernel {
             recovery.query_time = now + self.config.retransmit_timeout;
             for peer in peers {
                 self.send_comparison(peer, Comparison::Query { nonce, fence });
+            }
+        }
+    }
+
+    /// Whether `peer` was unknown during this shard's forced recovery, and has not answered since.
+    pub(crate) fn is_comparison_pending(&mut self, peer: ShardId) -> bool {
+        self.store.get(ComparedPeersKey(())).is_some_and(|peers| !peers.contains(&peer))
+    }
+
+    fn list_late_peers(&mut self) -> Vec<ShardId> {
+        let compared_peers = self.store.get(ComparedPeersKey(()));
+        let shards = self.directory.get_shards();
+        compared_peers.into_iter().flat_map(|peers| shards.difference(peers)).copied().collect()
+    }
+
+    pub(crate) fn schedule_late_comparisons(&mut self) {
+        self.late_comparison_time =
+            (!self.list_late_peers().is_empty()).then_some(self.now.monotonic);
+    }
+
+    /// The fence serves as the nonce: no answer with it changes until the channel carries frames.
+    pub(crate) fn send_late_comparisons(&mut self) {
+        let now = self.now.monotonic;
+        if self.late_comparison_time.take_if(|time| *time <= now).is_none() {
+            return;
+        }
+        let fence = self.get_fence(self.shard);
+        for peer in self.list_late_peers() {
+            self.late_comparison_time = Some(now + self.config.retransmit_timeout);
+            self.send_comparison(peer, Comparison::Query { nonce: fence.into(), fence });
+        }
+    }
+
+    fn finish_late_comparison(&mut self, peer: ShardId, conflict: Option<String>) {
+        self.is_commit_due = true;
+        if conflict.is_some() {
+            // Each later leader then compares all channels before it serves.
+            self.store.get_header_mut().forced_recovery_count = 0;
+            self.forced_recovery = Some(ForcedRecovery { conflict, ..ForcedRecovery::default() });
+        } else if let Some(peers) = self.store.get_mut(ComparedPeersKey(())) {
+            peers.insert(peer);
+            if self.store.get(ChannelKey(peer)).is_some() {
+                self.channels.schedule_urgent_frame(peer);
             }
         }
     }
@@ -158,6 +219,13 @@ impl Kernel {
             }
             Ok(Comparison::Answer { nonce, peer_view }) => {
                 let conflict = self.find_conflict(peer, &peer_view);
+                if self.forced_recovery.is_none()
+                    && nonce == u64::from(self.get_fence(self.shard))
+                    && self.is_comparison_pending(peer)
+                {
+                    self.finish_late_comparison(peer, conflict);
+                    return true;
+                }
                 let recovery = self.forced_recovery.as_mut();
                 if let Some(recovery) = recovery.filter(|recovery| recovery.nonce == nonce) {
                     let PeerView { channel, fence, .. } = peer_view;
@@ -207,7 +275,8 @@ impl Kernel {
         };
         let mut channel = row.unwrap_or_default();
         channel.next_inbound_sequence += self.deferred.get_segment_count(peer);
-        if self.is_unverified_replacement() {
+        // Such a channel has sent none of its segments.
+        if self.is_unverified_replacement() || self.is_comparison_pending(peer) {
             channel.outbox.end = channel.outbox.start;
         }
         channel

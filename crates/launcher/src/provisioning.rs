@@ -170,8 +170,8 @@ impl ClusterDirectory {
         write_private_files(&self.0, &files)?;
         let template = self.load_node_template(&cluster)?;
         nodes.iter().try_for_each(|node| self.write_node_directory(&template, node, None))?;
-        if let Some(first_founder) = nodes.iter().map(|node| node.member.id).min() {
-            write_bootstrap_permit(&self.get_node_directory(first_founder))?;
+        for node in nodes {
+            write_bootstrap_permit(&self.get_node_directory(node.member.id))?;
         }
         write_private_files(&self.0, &[(CLUSTER_FILE, &template.cluster_file_text)])
     }

@@ -13,12 +13,12 @@ use anyhow::{Context, Result};
 use vatwork_host::INITIAL_MAP_VERSION;
 use vatwork_types::cluster_map::ClusterMap;
 
-/// Lets the first founder create the cluster, once.
+/// Lets a founder create the cluster, once.
 const PERMIT_FILE_NAME: &str = "bootstrap-permit";
 /// Rewritten at each start and each change of the seeds, and invalid in a copy of the directory.
 const IDENTITY_FILE_NAME: &str = "directory-identity";
 
-/// Declares that the cluster of the first founder with `data_directory` has never run.
+/// Declares that the cluster of the founder with `data_directory` has never run.
 pub fn write_bootstrap_permit(data_directory: &Path) -> Result<()> {
     write_marker(data_directory, PERMIT_FILE_NAME)
         .with_context(|| format!("cannot write {PERMIT_FILE_NAME} in data_dir={data_directory:?}"))

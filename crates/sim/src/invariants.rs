@@ -10,7 +10,7 @@ use vatwork_types::{ShardId, state::StateReader};
 use crate::{cluster::Cluster, program::Marker};
 
 /// The tables whose rows are permanent: exit records, and what describes a shard or a channel.
-const PERMANENT_TABLES: [&str; 13] = [
+const PERMANENT_TABLES: [&str; 14] = [
     "header",
     "manifests",
     "layouts",
@@ -20,6 +20,7 @@ const PERMANENT_TABLES: [&str; 13] = [
     "logs",
     "channels",
     "epoch_fences",
+    "compared_peers",
     "restore",
     "tree_members",
     "tree_usage",

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    NodeId,
+    NodeId, ShardId,
     format::FormatVersion,
     request::RequestError,
     state::{Write, WriteSet},
@@ -85,6 +85,10 @@ pub enum RestoreStep {
         chunk: Bytes,
     },
     Finish,
+    /// The control group allocates no further shard ID up to `last_shard`. Shards ignore it.
+    SkipShardIds {
+        last_shard: ShardId,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -105,6 +105,7 @@ pub enum ControlRequest {
     /// Asserts that the process `boot_id` of `node` started from its latest disk, so that its
     /// replicas stop waiting for recovery answers or missing founders. A false assertion can lose
     /// committed data. Performed by `node`, without the control group. Returns `VouchedShards`.
+    /// If any replica refuses, a `Conflict` lists those and the ones that have stopped waiting.
     VouchForDisk {
         node: NodeId,
         boot_id: u64,
@@ -147,6 +148,10 @@ pub enum ControlRequest {
     },
     /// Returns `ClusterMap` from the control group, with every change that was answered before.
     GetCommittedClusterMap,
+    /// Like `RemoveNode`, but also for a `node` that the cluster map has never listed.
+    RemoveUnjoinedNode {
+        node: NodeId,
+    },
 }
 
 /// A part of the cluster map that a later request can change back.
@@ -162,9 +167,9 @@ impl ControlRequest {
         match *self {
             Self::HoldVersion { .. } => Some(Setting::VersionHold),
             Self::SetReplicaCount { .. } => Some(Setting::ReplicaCount),
-            Self::SetDraining { node, .. } | Self::RemoveNode { node } => {
-                Some(Setting::NodeState(node))
-            }
+            Self::SetDraining { node, .. }
+            | Self::RemoveNode { node }
+            | Self::RemoveUnjoinedNode { node } => Some(Setting::NodeState(node)),
             _ => None,
         }
     }
@@ -188,11 +193,8 @@ pub enum ControlResponse {
     Rollout(RolloutResponse),
     AuditRecords(Vec<AuditRecord>),
     ClusterMap(Box<ClusterMap>),
-    /// The `shards` whose replicas have stopped waiting, and the reason of each that has refused.
-    VouchedShards {
-        shards: Vec<ShardId>,
-        refusals: BTreeMap<ShardId, String>,
-    },
+    /// The shards whose replicas have stopped waiting.
+    VouchedShards(Vec<ShardId>),
     /// The first process that registered for the node, and the last shard ID allocated so far.
     Registration {
         first_boot_id: u64,

@@ -12,13 +12,13 @@ use vatwork_node::{
 pub enum Command {
     /// Run one node in the foreground, until SIGTERM or SIGINT
     Run(Box<RunArguments>),
-    /// Let the first node create the cluster at its next start. Never use it for a replacement
+    /// Let a founder create the cluster at its next start. Never use it for a replacement
     Bootstrap(Box<BootstrapArguments>),
 }
 
 #[derive(clap::Args)]
 pub struct BootstrapArguments {
-    /// TOML file with the first node's settings; flags override it
+    /// TOML file with the founder's settings; flags override it
     #[arg(long, value_name = "FILE")]
     config: Option<PathBuf>,
     #[command(flatten)]
@@ -45,11 +45,16 @@ pub fn run(command: Command) -> anyhow::Result<()> {
 fn permit_bootstrap(arguments: BootstrapArguments) -> anyhow::Result<()> {
     let config = NodeConfig::load(arguments.config.as_deref(), arguments.settings)?;
     let (node, cluster) = (config.get_node(), ClusterFile::load(&config.cluster_file)?);
-    let first_node = cluster.nodes.iter().map(|member| member.id).min().unwrap_or(node);
-    ensure!(node == first_node, "only node={first_node} creates the cluster; this is node={node}");
+    ensure!(
+        cluster.nodes.iter().any(|member| member.id == node),
+        "node={node} is not in cluster_file={:?}, so it can only join the cluster",
+        config.cluster_file
+    );
     DirBuilder::new().recursive(true).mode(0o700).create(&config.data_dir)?;
     write_bootstrap_permit(&config.data_dir)?;
-    eprintln!("Node {node} creates the cluster at its next start, unless it finds that one exists");
+    eprintln!(
+        "Node {node} may create the cluster at its next start, unless it finds that one exists"
+    );
     Ok(())
 }
 

@@ -75,7 +75,9 @@ impl Controller {
         if placement.replicas.len() < self.map.get_attainable_replica_count() {
             return Err(RequestError::from_overload(Cause::NotReady, 1000));
         }
-        let shard = ShardId(self.get_last_shard().0 + 1);
+        let shard = self.get_last_shard().0.checked_add(1).map(ShardId).ok_or_else(|| {
+            RequestError::Conflict { message: "every shard ID has been allocated".to_owned() }
+        })?;
         self.map.shards.insert(shard, placement);
         Table::LastShard.put_row(&mut self.state, &[], &shard);
         Table::ShardKeys.put_row(&mut self.state, key.as_bytes(), &shard);
@@ -86,7 +88,7 @@ impl Controller {
         Ok(shard)
     }
 
-    fn get_last_shard(&self) -> ShardId {
+    pub(super) fn get_last_shard(&self) -> ShardId {
         Table::LastShard.get_row(&self.state, &[]).unwrap_or(self.last_initial_shard)
     }
 
@@ -173,7 +175,6 @@ impl Controller {
         if self.map.removed_nodes.contains(&node) {
             return Ok(());
         }
-        self.check_node_exists(node)?;
         let replica_count = self.map.iter_node_shards(node).count();
         if replica_count > 0 {
             let message =
@@ -190,7 +191,7 @@ impl Controller {
         Ok(())
     }
 
-    fn check_node_exists(&self, node: NodeId) -> Result<(), RequestError> {
+    pub(super) fn check_node_exists(&self, node: NodeId) -> Result<(), RequestError> {
         if self.map.nodes.contains_key(&node) {
             return Ok(());
         }

@@ -27,8 +27,9 @@ use vatwork_types::{
 };
 
 use crate::{
-    BootstrapConfig, ControlConfig, DEFAULT_REPLICA_COUNT, MapDelta, MembershipReport, NodeReport,
-    node_health::NodeHealth, placement::DeliveryRates, planner::Planner, schema, token_history,
+    BootstrapConfig, ControlConfig, DEFAULT_REPLICA_COUNT, MAX_SHARD_COUNT, MapDelta,
+    MembershipReport, NodeReport, node_health::NodeHealth, placement::DeliveryRates,
+    planner::Planner, schema, token_history,
 };
 
 /// The least time between planning steps, which limits the rate of new map versions.
@@ -42,6 +43,8 @@ const MAX_CHANGES_PER_STEP: usize = 4;
 const GROWTH_VERSION_STEP: u64 = 1 << 32;
 /// Added to the map's version by a forced recovery. It exceeds all steps that the survivor has missed.
 const RECOVERY_VERSION_STEP: u64 = GROWTH_VERSION_STEP << 8;
+/// The shard IDs that a forced recovery skips, because lost commits may have allocated them.
+const RECOVERY_SHARD_ID_STEP: u32 = 2 * MAX_SHARD_COUNT;
 
 pub struct Controller {
     config: ControlConfig,
@@ -142,8 +145,9 @@ impl Controller {
         if cached_map.version > self.map.version {
             self.map = cached_map.clone();
             token_history::store_valid_tokens(&mut self.state, &self.map);
-            self.reserve_shard_ids();
         }
+        let last_shard = self.map.shards.keys().copied().fold(self.get_last_shard(), ShardId::max);
+        self.reserve_shard_ids(ShardId(last_shard.0.saturating_add(RECOVERY_SHARD_ID_STEP)));
         self.map.version += RECOVERY_VERSION_STEP;
         // A group may have recorded the target of a lost map.
         for placement in self.map.shards.values_mut() {
@@ -151,10 +155,9 @@ impl Controller {
         }
     }
 
-    /// Ensures that no shard ID of the map is allocated again.
-    fn reserve_shard_ids(&mut self) {
-        let stored_shard = schema::Table::LastShard.get_row(&self.state, &[]).unwrap_or_default();
-        let last_shard = self.map.shards.keys().copied().fold(stored_shard, ShardId::max);
+    /// Ensures that no shard ID up to `last_shard` is allocated from now on.
+    fn reserve_shard_ids(&mut self, last_shard: ShardId) {
+        let last_shard = last_shard.max(self.get_last_shard());
         schema::Table::LastShard.put_row(&mut self.state, &[], &last_shard);
     }
 
@@ -172,7 +175,7 @@ impl Controller {
             ..ShardPlacement::new(voters, leader)
         };
         self.map.shards.insert(shard, placement);
-        self.reserve_shard_ids();
+        self.reserve_shard_ids(shard);
     }
 
     pub fn handle_request(
@@ -275,7 +278,13 @@ impl Controller {
             ControlRequest::SetReplicaCount { replica_count } => {
                 self.set_replica_count(context, replica_count)?
             }
-            ControlRequest::RemoveNode { node } => self.remove_node(context, node)?,
+            ControlRequest::RemoveNode { node } => {
+                if !self.map.removed_nodes.contains(&node) {
+                    self.check_node_exists(node)?;
+                }
+                self.remove_node(context, node)?
+            }
+            ControlRequest::RemoveUnjoinedNode { node } => self.remove_node(context, node)?,
             ControlRequest::Rollout(request) => {
                 let response = self.execute_rollout_request(context, *request)?;
                 result = Some(ControlResponse::Rollout(response))

@@ -56,8 +56,12 @@ impl Controller {
                 self.append_audit_record(RequestContext { now, reply_to, principal }, action);
                 progress.is_finished = true;
             }
+            RestoreStep::SkipShardIds { last_shard } if !progress.is_finished => {
+                self.reserve_shard_ids(last_shard)
+            }
             RestoreStep::CheckReplacement
             | RestoreStep::BeginReplacement
+            | RestoreStep::SkipShardIds { .. }
             | RestoreStep::Load { .. }
             | RestoreStep::Finish => {}
         }

@@ -59,7 +59,9 @@ impl Controller {
             ControlRequest::SetDraining { node, is_draining } => {
                 self.map.draining_nodes.contains(&node) == is_draining
             }
-            ControlRequest::RemoveNode { node } => self.map.removed_nodes.contains(&node),
+            ControlRequest::RemoveNode { node } | ControlRequest::RemoveUnjoinedNode { node } => {
+                self.map.removed_nodes.contains(&node)
+            }
             _ => false,
         }
     }

@@ -313,3 +313,13 @@ fn forced_recovery_supersedes_the_targets_of_lost_maps() {
     fixture.force_recovery();
     assert!(fixture.map.shards.values().all(|placement| placement.target_version > lost_version));
 }
+
+#[test]
+fn forced_recovery_skips_the_shard_ids_that_lost_commits_may_have_allocated() {
+    let mut fixture = Fixture::new(create_bootstrap(1..=3, 1));
+    fixture.force_recovery();
+    let request = ControlRequest::AddShard { key: "key".into(), is_dedicated: false };
+    fixture.execute_request_as(OPERATOR, request);
+    let added_shard = *fixture.map.shards.keys().last().unwrap();
+    assert!(added_shard.0 > vatwork_control::MAX_SHARD_COUNT, "added_shard={added_shard}");
+}

@@ -12,7 +12,8 @@
 //!
 //! Reinstalled witnesses look new too. So the first founder also needs a one-time permit from an
 //! operator, and the control group's other founders wait for it. A sole founder's witnesses are its
-//! seeds. See `journal/reinstalled-founders.md`.
+//! seeds. A founder that an operator lets go on without the others needs a permit of its own.
+//! See `journal/reinstalled-founders.md`.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -107,7 +108,8 @@ impl Host {
                 }
                 _ if is_initial => continue,
                 _ => false,
-            } || founding.is_disk_vouched_for;
+            } || (founding.is_disk_vouched_for
+                && (shard != ShardId::CONTROL || config.has_bootstrap_permit));
             self.workers.send_command(
                 now,
                 shard,
@@ -137,13 +139,16 @@ impl Host {
         let bootstrapping_replicas =
             replicas.iter().filter(|replica| replica.role == ReplicaRole::Bootstrapping);
         let mut shards = BTreeSet::from_iter(bootstrapping_replicas.map(|replica| replica.shard));
-        if self.is_waiting_for_permit() || self.is_waiting_for_witnesses() {
+        if self.is_control_group_delayed() {
             shards.insert(ShardId::CONTROL);
         }
+        let is_permit_missing = shards.contains(&ShardId::CONTROL)
+            && self.map_cache.get_map().version == INITIAL_MAP_VERSION
+            && !self.config.has_bootstrap_permit;
         let refusal = if self.config.has_lost_store || self.config.is_disk_copied {
             Some("the store was lost or copied, so the shard may exist; start its other nodes")
         } else {
-            self.is_waiting_for_permit().then_some(PERMIT_WAIT_MESSAGE)
+            is_permit_missing.then_some(PERMIT_WAIT_MESSAGE)
         };
         if let Some(reason) = refusal {
             return (
@@ -177,7 +182,20 @@ impl Host {
     }
 
     pub(super) fn is_waiting_for_permit(&self) -> bool {
-        self.founding.is_permit_missing && self.map_cache.get_map().version == INITIAL_MAP_VERSION
+        self.founding.is_permit_missing
+            && self.map_cache.get_map().version == INITIAL_MAP_VERSION
+            && !self.has_control_replica()
+    }
+
+    /// A node that stopped just after founding has one, although its stored map is the initial one.
+    fn has_control_replica(&self) -> bool {
+        let replicas = self.workers.get_summary().replicas;
+        replicas.iter().any(|replica| replica.shard == ShardId::CONTROL)
+    }
+
+    fn is_control_group_delayed(&self) -> bool {
+        self.is_waiting_for_permit()
+            || (self.is_waiting_for_witnesses() && !self.has_control_replica())
     }
 
     pub(super) fn probe_witnesses(&mut self, now: Now) {
@@ -207,8 +225,7 @@ impl Host {
 
     /// The status of the control group's replica while the permit or the witnesses delay its creation.
     pub(super) fn summarize_witness_wait(&self) -> Option<ReplicaSummary> {
-        let is_waiting = self.is_waiting_for_permit() || self.is_waiting_for_witnesses();
-        (self.map_cache.has_stored_map() && is_waiting).then(|| {
+        (self.map_cache.has_stored_map() && self.is_control_group_delayed()).then(|| {
             let nodes = self.founding.unconfirmed_witnesses.clone();
             let waiting_for = Some(match self.is_waiting_for_permit() {
                 true => PERMIT_WAIT_MESSAGE.to_owned(),

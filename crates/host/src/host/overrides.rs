@@ -30,15 +30,20 @@ struct PendingOverride {
 }
 
 impl PendingOverride {
-    fn into_response(mut self) -> Response {
-        if self.kind != OverrideKind::ForceSoleVoter {
-            let (shards, refusals) = (self.changed_shards.into_iter().collect(), self.refusals);
-            return ControlResponse::VouchedShards { shards, refusals }.into();
+    fn into_response(self) -> Response {
+        if self.refusals.is_empty() {
+            return match self.kind {
+                OverrideKind::ForceSoleVoter => Response::Done,
+                _ => ControlResponse::VouchedShards(Vec::from_iter(self.changed_shards)).into(),
+            };
         }
-        self.refusals.pop_first().map_or(Response::Done, |(shard, reason)| {
-            let message = format!("shard={shard} is unchanged: {reason}");
-            Response::Refused(RequestError::Conflict { message })
-        })
+        let refusals = self
+            .refusals
+            .iter()
+            .map(|(shard, reason)| format!("shard={shard} is unchanged: {reason}"));
+        let changes = self.changed_shards.iter().map(|shard| format!("shard={shard} has resumed"));
+        let message = Vec::from_iter(refusals.chain(changes)).join("\n");
+        Response::Refused(RequestError::Conflict { message })
     }
 }
 

@@ -255,8 +255,7 @@ fn vouching_for_a_disk_ends_the_wait_for_a_dead_node() {
     assert!(matches!(result, Err(RequestError::Conflict { .. })));
     let boot_id = cluster.get_statuses()[&node].boot_id;
     let result = cluster.execute_control(NodeId(1), ControlRequest::VouchForDisk { node, boot_id });
-    let (shards, refusals) = ((0..=3).map(ShardId).collect(), Default::default());
-    assert_eq!(result, Ok(Some(ControlResponse::VouchedShards { shards, refusals })));
+    assert_eq!(result, Ok(Some(ControlResponse::VouchedShards((0..=3).map(ShardId).collect()))));
     counter.verify_increments(&mut cluster);
     let request = ControlRequest::ForceSoleVoter { node, boot_id, shard: ShardId(1) };
     let result = cluster.execute_control(NodeId(1), request);

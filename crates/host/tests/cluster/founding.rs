@@ -6,7 +6,7 @@ use vatwork_sim::cluster::{Cluster, OPERATOR};
 use vatwork_types::{
     NodeId, ShardId,
     control::ControlRequest,
-    request::{RequestBody, Response, ShardRequest},
+    request::{RequestBody, RequestError, Response, ShardRequest},
 };
 
 use crate::{
@@ -115,4 +115,39 @@ fn founder_with_a_second_empty_disk_waits_for_the_missing_one() {
     assert_eq!(cluster.get_leader(ShardId(2)), None);
     cluster.start_node(NodeId(4));
     cluster.wait_until(Cluster::is_healthy);
+}
+
+#[test]
+fn reinstalled_founders_form_no_second_cluster_when_an_operator_vouches() {
+    for is_first_founder_running in [false, true] {
+        let mut cluster = start_cluster(3);
+        wipe_nodes(&mut cluster, 1..=3);
+        if !is_first_founder_running {
+            cluster.crash_node(NodeId(1));
+        }
+        cluster.run_for(Duration::from_secs(5));
+        for node in [2, 3].map(NodeId) {
+            let boot_id = cluster.get_statuses()[&node].boot_id;
+            let result =
+                cluster.execute_control(node, ControlRequest::VouchForDisk { node, boot_id });
+            assert!(
+                matches!(&result, Err(RequestError::Conflict { message }) if message.contains("node bootstrap")),
+                "{result:?}"
+            );
+        }
+        cluster.run_for(Duration::from_secs(30));
+        assert_eq!(cluster.get_leader(ShardId::CONTROL), None);
+    }
+}
+
+#[test]
+fn sole_founder_that_stopped_before_storing_its_map_needs_no_second_permit() {
+    let (mut cluster, node) = (create_cluster_without(1, &[]), NodeId(1));
+    cluster.wait_until(|cluster| !cluster.has_bootstrap_permit);
+    cluster.crash_node(node);
+    cluster.start_node(node);
+    cluster.run_for(Duration::from_millis(300));
+    let boot_id = cluster.get_statuses()[&node].boot_id;
+    cluster.execute_control(node, ControlRequest::VouchForDisk { node, boot_id }).unwrap();
+    cluster.wait_until_healthy();
 }

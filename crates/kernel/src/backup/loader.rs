@@ -16,7 +16,9 @@ use crate::{
     storage::{
         Key, KeyRange, decode, encode,
         rows::ShardHeader,
-        schema::{ComponentKey, EpochFenceKey, HeaderKey, RestoreKey, SCHEMA_VERSION},
+        schema::{
+            ComparedPeersKey, ComponentKey, EpochFenceKey, HeaderKey, RestoreKey, SCHEMA_VERSION,
+        },
     },
 };
 
@@ -106,7 +108,8 @@ impl ShardLoader {
             RestoreStep::CheckReplacement
             | RestoreStep::BeginReplacement
             | RestoreStep::Load { .. }
-            | RestoreStep::Finish => {}
+            | RestoreStep::Finish
+            | RestoreStep::SkipShardIds { .. } => {}
         }
         // This also replaces the row that the backup of a restored cluster holds.
         if self.progress.replace(progress) != Some(progress) {
@@ -177,6 +180,7 @@ impl ShardLoader {
         header.forced_recovery_count = 0;
         let fences = KeyRange::from_prefix::<EpochFenceKey>(());
         self.state.delete_range(&fences.start, &fences.end);
+        self.state.delete(&ComparedPeersKey(()).to_bytes());
         header.epoch = u64::from(generation) << 32 | u64::from(header.epoch as u32);
         self.state.put(&HeaderKey(()).to_bytes(), encode(&header));
     }

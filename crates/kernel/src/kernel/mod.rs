@@ -41,7 +41,10 @@ use crate::{
     session::Sessions,
     storage::{
         CacheAccount, Store,
-        schema::{ChargeKey, ConfirmedEpochKey, EpochFenceKey, HeaderKey, SCHEMA_VERSION},
+        schema::{
+            ChargeKey, ComparedPeersKey, ConfirmedEpochKey, EpochFenceKey, HeaderKey,
+            SCHEMA_VERSION,
+        },
     },
     time::{alarms::Alarms, service_clock::ServiceClock},
     trees::Trees,
@@ -68,6 +71,8 @@ pub struct Kernel {
     pub(crate) disk_limits: DiskLimits,
     pub(crate) executions: Executions,
     pub(crate) forced_recovery: Option<ForcedRecovery>,
+    /// When to query the shards that were listed only after this one's forced recovery.
+    pub(crate) late_comparison_time: Option<MonotonicTime>,
     pub(crate) forwarding: Forwarding,
     pub(crate) ingress: Ingress,
     pub(crate) modules: Modules,
@@ -114,6 +119,7 @@ impl Kernel {
         store.body_sharing = config.body_sharing;
         let is_new = store.load_table::<HeaderKey>().is_empty();
         store.load_table::<EpochFenceKey>();
+        store.load_table::<ComparedPeersKey>();
         let header = store.get_header_mut();
         assert!(
             is_new || header.schema_version == SCHEMA_VERSION,
@@ -130,9 +136,10 @@ impl Kernel {
         };
         let is_forced = header.forced_recovery_count != config.forced_recovery_count;
         let mut kernel = Self {
-            forced_recovery: is_forced.then(|| ForcedRecovery::new(seed)),
             clock: ServiceClock::new(header.service_time_us, now.monotonic),
             garbage: GarbageQueue::new(header.garbage.end - header.garbage.start),
+            forced_recovery: is_forced.then(|| ForcedRecovery::new(seed, &mut store)),
+            late_comparison_time: None,
             cache_account: CacheAccount::new(config.cache_usage.clone()),
             channels: Channels::new(config.lazy_frame_delay),
             admission: Admission::new(config.queue_budget_bytes),
@@ -248,6 +255,7 @@ impl Kernel {
     /// Sets the shards that new components can be placed in, each with whether it is dedicated.
     pub fn set_shards(&mut self, shards: impl IntoIterator<Item = (ShardId, bool)>) {
         self.directory.set_shards(shards);
+        self.schedule_late_comparisons();
     }
 
     pub fn release_caches(&mut self) {
@@ -304,8 +312,9 @@ impl Kernel {
         self.store.get_unapplied_bytes() > self.config.max_unapplied_bytes
     }
 
+    /// A shard loses its epoch if a late comparison finds a conflict.
     fn has_epoch(&self) -> bool {
-        self.names.get_epoch() != 0
+        self.names.get_epoch() != 0 && self.forced_recovery.is_none()
     }
 
     /// Timers that are due from this service time on wait for the frames that have arrived.

@@ -92,13 +92,15 @@ async fn restore_shards(context: &TaskContext, archive: &Archive) -> Result<(), 
     broadcast_step(context, &shards, create_request(RestoreStep::Finish)).await.map(drop)
 }
 
-/// Adds shards up to the last one of `archive`, and returns all shards.
+/// Adds the shards of `archive` that follow the cluster's last, and returns all shards.
 async fn create_shards(
     context: &TaskContext,
     archive: &Archive,
 ) -> Result<BTreeSet<ShardId>, TransientError> {
     let mut shards = read_outline(context).await?.0.shards;
-    while shards.last() < archive.chunks.keys().last() {
+    while let Some(next_shard) = archive.chunks.keys().find(|&shard| Some(shard) > shards.last()) {
+        let step = RestoreStep::SkipShardIds { last_shard: ShardId(next_shard.0 - 1) };
+        send_step(context, ShardId::CONTROL, create_request(step)).await?;
         let key = format!("restore-{}", context.access_workload(Workload::allocate_id).await);
         let response =
             context.send_control(ControlRequest::AddShard { key, is_dedicated: false }).await;

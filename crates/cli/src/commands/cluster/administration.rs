@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use anyhow::{Result, anyhow, bail, ensure};
+use anyhow::{Result, anyhow, bail};
 use serde_json::json;
 use vatwork_client::{Operator, SHARD_PROPAGATION_TIMEOUT, generate_key};
 use vatwork_launcher::ClusterDirectory;
@@ -179,14 +179,22 @@ pub fn run_undrain(target: NodeArguments) -> Result<()> {
 /// Also revokes the node's certificate, if the client's configuration is in the cluster's directory.
 pub fn run_remove(target: NodeArguments) -> Result<()> {
     let node = NodeId(target.node);
-    target.run_request(ControlRequest::RemoveNode { node }, "removed")?;
-    let config_path = std::path::absolute(target.connection.config.unwrap_or_default())?;
+    let config_path = std::path::absolute(target.connection.config.clone().unwrap_or_default())?;
     let directory = ClusterDirectory::new(config_path.parent().unwrap_or(&config_path));
-    let revocation =
-        match directory.get_client_config_path() == config_path && directory.is_initialized() {
-            true => directory.revoke_node(node),
-            false => Err(anyhow!("--config is not the client.toml of the cluster's directory")),
-        };
+    let is_own_directory =
+        directory.get_client_config_path() == config_path && directory.is_initialized();
+    // Only the directory can tell a node that has never started from a mistyped ID.
+    let is_issued = is_own_directory
+        && directory.get_next_node_id().is_ok_and(|next_node| (1..next_node.0).contains(&node.0));
+    let request = match is_issued {
+        true => ControlRequest::RemoveUnjoinedNode { node },
+        false => ControlRequest::RemoveNode { node },
+    };
+    target.run_request(request, "removed")?;
+    let revocation = match is_own_directory {
+        true => directory.revoke_node(node),
+        false => Err(anyhow!("--config is not the client.toml of the cluster's directory")),
+    };
     match revocation {
         Ok(()) => eprintln!("{REVOCATION_STEPS}"),
         Err(error) => eprintln!(
@@ -202,23 +210,16 @@ pub fn run_vouch(arguments: VouchArguments) -> Result<()> {
     let node = NodeId(node);
     connection.run_command(async |operator| {
         let boot_id = fetch_node_status(operator, node).await?.boot_id;
-        let (shards, refusals) =
+        let shards =
             match operator.send_control(ControlRequest::VouchForDisk { node, boot_id }).await? {
-                Some(ControlResponse::VouchedShards { shards, refusals }) => (shards, refusals),
+                Some(ControlResponse::VouchedShards(shards)) => shards,
                 response => bail!("unexpected response {response:?}"),
             };
         let summary = match shards.is_empty() {
             true => format!("Node {node} resumed no replica"),
             false => format!("Node {node} resumed its replicas of shards {}", format_list(&shards)),
         };
-        output.print_summary(
-            &json!({"node": node, "shards": shards, "refusals": refusals}),
-            summary,
-        )?;
-        let reasons =
-            refusals.iter().map(|(shard, reason)| format!("shard={shard} is unchanged: {reason}"));
-        ensure!(refusals.is_empty(), "{}", Vec::from_iter(reasons).join("\n"));
-        Ok(())
+        output.print_summary(&json!({"node": node, "shards": shards}), summary)
     })
 }
 
