@@ -19,7 +19,7 @@ use vatwork_abi::{LocalName, limits::MAX_SLOT_COUNT};
 use vatwork_api::ClientRequest;
 use vatwork_types::{
     ProcessId, SessionId,
-    session::{Command, CommandId, SessionOperation},
+    session::{CommandId, RequestOptions, SessionOperation},
 };
 
 use crate::{
@@ -27,6 +27,7 @@ use crate::{
     dispatch::Timing,
     generate_trace,
     name_table::{Garbage, NameTable},
+    pending::decode_done,
     session::{OpenedSession, SessionState},
 };
 
@@ -110,8 +111,8 @@ impl Maintenance {
         {
             let _import_exclusion = session.0.release_lock.write().await;
             self.names.retain_unused_names(names);
-            for names in mem::take(names).chunks(MAX_SLOT_COUNT) {
-                session.submit_release(names.to_vec()).await?;
+            for (options, command) in self.names.create_releases(mem::take(names)) {
+                session.enqueue_command(options, None, Ok(command), decode_done).await?;
             }
         }
         Ok(())
@@ -131,11 +132,13 @@ impl Maintenance {
         }
         names.extend(self.names.take_garbage().names);
         self.names.retain_unused_names(&mut names);
-        for names in names.chunks(MAX_SLOT_COUNT) {
+        for (options, command) in self.names.create_releases(names) {
             let (id, trace) = (CommandId::Sequence(next_sequence), generate_trace());
-            let command = Command::Release { names: names.to_vec() };
+            let options = RequestOptions { process: self.process, ..options };
             let release = SessionOperation::Submit { id, trace, command };
-            self.perform_operation(release, Timing::Immediate).await?;
+            self.client
+                .send_request(ClientRequest::with_options(self.id, options, release))
+                .await?;
             discard_results(next_sequence..next_sequence + 1).await?;
             next_sequence += 1;
         }

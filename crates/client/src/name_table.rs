@@ -5,8 +5,8 @@ use std::{mem, ops::Range, sync::Arc};
 use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::Notify;
-use vatwork_abi::LocalName;
-use vatwork_types::session::Command;
+use vatwork_abi::{LocalName, limits::MAX_SLOT_COUNT};
+use vatwork_types::session::{Command, RequestOptions};
 
 const DISCARD_BATCH_LENGTH: usize = 256;
 
@@ -24,6 +24,8 @@ struct TableState {
     reference_counts: FxHashMap<LocalName, usize>,
     /// Names that the application holds in raw form, so that their use cannot be counted.
     pinned_names: FxHashSet<LocalName>,
+    /// Names that the application has released, as opposed to dropped.
+    released_names: FxHashSet<LocalName>,
     /// Candidates for release.
     dropped_names: FxHashSet<LocalName>,
     finished_sequences: Vec<u64>,
@@ -98,7 +100,11 @@ impl NameTable {
     }
 
     pub fn pin_names(&self, names: impl IntoIterator<Item = LocalName>) {
-        self.state.lock().pinned_names.extend(names);
+        let mut state = self.state.lock();
+        for name in names {
+            state.released_names.remove(&name);
+            state.pinned_names.insert(name);
+        }
     }
 
     pub fn unpin_names(&self, names: &[LocalName]) {
@@ -106,6 +112,26 @@ impl NameTable {
         for name in names {
             state.pinned_names.remove(name);
         }
+    }
+
+    pub fn mark_released(&self, names: &[LocalName]) {
+        self.state.lock().released_names.extend(names);
+    }
+
+    /// Returns the commands that release `names`. Those that were only dropped stay held if another
+    /// process may have them.
+    pub fn create_releases(&self, names: Vec<LocalName>) -> Vec<(RequestOptions, Command)> {
+        let mut state = self.state.lock();
+        let (released_names, dropped_names): (Vec<_>, Vec<_>) =
+            names.into_iter().partition(|name| state.released_names.remove(name));
+        let mut releases = Vec::new();
+        for (names, keeps_shared_names) in [(released_names, false), (dropped_names, true)] {
+            let options = RequestOptions { keeps_shared_names, ..RequestOptions::default() };
+            let create_release =
+                |names: &[_]| (options, Command::Release { names: names.to_vec() });
+            releases.extend(names.chunks(MAX_SLOT_COUNT).map(create_release));
+        }
+        releases
     }
 
     /// Records that the result of `sequence`, which mentions `names`, will not be read again.

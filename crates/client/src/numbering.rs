@@ -53,10 +53,19 @@ impl Numbering {
             .ok_or(Error::ForeignSequence { sequence, session: self.session })
     }
 
-    /// The part of `sequences` that belongs to this session.
-    pub fn to_kernel_range(&self, sequences: Range<u64>) -> Range<u64> {
-        let convert_bound = |bound| self.remove_offset(bound).unwrap_or(0);
-        convert_bound(sequences.start)..convert_bound(sequences.end)
+    /// The part of `sequences` that belongs to this session. An end that another session issued
+    /// covers nothing.
+    pub fn to_kernel_range(&self, sequences: Range<u64>, next_sequence: u64) -> Range<u64> {
+        let start = match sequences.start {
+            start @ ..MIN_OFFSET => start,
+            start => self.to_kernel_sequence(start, next_sequence).unwrap_or(0),
+        };
+        let end = match sequences.end {
+            // No session issues such a number.
+            end if end >= 3 * MIN_OFFSET => next_sequence,
+            end => self.to_kernel_sequence(end, next_sequence).unwrap_or(0),
+        };
+        start..end.max(start)
     }
 
     fn remove_offset(&self, sequence: u64) -> Option<u64> {
@@ -82,12 +91,15 @@ mod tests {
         for origin in [Origin::OpenedByKey, Origin::Resumed] {
             let numbering = create_numbering("s1.1.1", origin);
             assert_eq!(numbering.to_kernel_sequence(sequence, 1).unwrap(), 7);
-            assert_eq!(numbering.to_kernel_range(0..sequence), 0..7);
+            assert_eq!(numbering.to_kernel_range(0..sequence, 10), 0..7);
+            assert_eq!(numbering.to_kernel_range(sequence..u64::MAX, 10), 7..10);
             for counter in 2..100 {
                 let successor = create_numbering(&format!("s1.1.{counter}"), origin);
                 let error = successor.to_kernel_sequence(sequence, 10).unwrap_err();
                 assert!(error.is_outcome_unknown(), "{error}");
-                assert!(!successor.to_kernel_range(sequence..sequence + 1).contains(&7));
+                for start in [0, sequence] {
+                    assert!(successor.to_kernel_range(start..sequence + 1, 10).is_empty());
+                }
             }
         }
     }

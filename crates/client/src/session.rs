@@ -292,8 +292,7 @@ impl Session {
 
     /// Frees stored results. Only [`Cleanup::Manual`] needs it.
     pub async fn discard_results(&self, sequences: Range<u64>) -> Result<()> {
-        let sequences = self.0.numbering.to_kernel_range(sequences);
-        let sequences = sequences.start..sequences.end.max(sequences.start);
+        let sequences = self.0.numbering.to_kernel_range(sequences, *self.0.next_sequence.lock());
         self.submit_discard(sequences.clone()).await?;
         let has_releases = self.0.deferred_releases.lock().has_released_names(sequences.clone());
         let _import_exclusion = match has_releases {
@@ -323,6 +322,7 @@ impl Session {
         match self.0.cleanup {
             // The next round of cleanup releases them, after discarding the results that hold them.
             Cleanup::Automatic => {
+                self.0.names.mark_released(&names);
                 names.into_iter().for_each(|name| drop(Reference::new(self, name)))
             }
             Cleanup::Manual => {
@@ -333,7 +333,7 @@ impl Session {
         Ok(())
     }
 
-    pub(crate) fn submit_release(&self, names: Vec<LocalName>) -> Pending<()> {
+    fn submit_release(&self, names: Vec<LocalName>) -> Pending<()> {
         self.submit_command(None, Ok(Command::Release { names }), pending::decode_done)
     }
 

@@ -46,6 +46,9 @@ pub struct RequestOptions {
     /// If the session has ended, a key that it still stores is answered all the same. An HTTP caller
     /// may have no session key with which to continue it. Only the gateway sets this.
     pub reads_ended_keys: bool,
+    /// In a session that its key can open again, a `Release` skips the names that an import or a
+    /// keyed command's result has returned, since other processes may hold those.
+    pub keeps_shared_names: bool,
     /// A numbered command needs only this one to be admitted before it, or none if it is 0. Without
     /// it, the command needs all earlier ones. See [`get_order_group`].
     pub predecessor: Option<u64>,

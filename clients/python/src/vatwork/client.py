@@ -134,7 +134,7 @@ class Client:
         while takes_over and opened.owner != process:
             # Each attempt has a new ID, so that no ID becomes the owner twice.
             process = generate_process_id()
-            take_over = TakeOver(previous_owner=opened.owner)
+            take_over = TakeOver(previous_owner=opened.owner, skips_sequences=True)
             request = SessionRequest(session=opened.session, process=process, take_over=take_over)
             opened = yield from self._request_session(Request(session=request), shard)
         windows = Windows(self._budget, sheds_load)

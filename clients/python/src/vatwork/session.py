@@ -50,7 +50,7 @@ class Session:
         self._process = process
         self._has_numbered_commands = False
         # Only the driver's thread numbers commands.
-        self._next_sequence = opened.next_sequence
+        self._first_sequence = self._next_sequence = opened.next_sequence
         # The last command of the session's lane, and of each order group since then.
         self._session_sequence = 0
         self._group_sequences: dict[int, int] = {}
@@ -70,7 +70,7 @@ class Session:
     def __exit__(self, *_exception: object) -> None:
         """A session with a key is left open, because a later process needs its stored outcomes."""
         if self._has_key:
-            self._driver.run_operation(self._leave_session(SessionRequest(keep_alive=Empty())))
+            self._driver.run_operation(self._leave_keyed_session())
         else:
             self.close()
 
@@ -104,6 +104,14 @@ class Session:
         """Waits until every submitted call is saved, then frees all but the idempotency keys."""
         request = SessionRequest(close=Empty(), process=self._process)
         self._driver.run_operation(self._leave_session(request))
+
+    def _leave_keyed_session(self) -> Steps[None]:
+        """No later process would discard the results of this one's numbered commands."""
+        yield from self._leave_session(SessionRequest(keep_alive=Empty()))
+        if self._next_sequence > self._first_sequence:
+            request = SessionRequest(process=self._process, predecessor=0)
+            request.discard_results.ranges.add(start=self._first_sequence, end=self._next_sequence)
+            yield from self._leave_session(request)
 
     def _leave_session(self, request: SessionRequest) -> Steps[None]:
         """Stops the keep-alives, and sends `request` once every submitted call is saved."""

@@ -95,6 +95,7 @@ fn encode_session_request(
         needs_receipt: options.needs_receipt,
         predecessor: options.predecessor,
         key_deadline: options.key_deadline,
+        keeps_shared_names: options.keeps_shared_names,
     })
 }
 

@@ -87,6 +87,7 @@ impl TryFrom<proto::SessionRequest> for ClientRequest {
             reads_ended_keys: false,
             predecessor: request.predecessor,
             key_deadline: request.key_deadline,
+            keeps_shared_names: request.keeps_shared_names,
         };
         Ok(Self::with_options(session, options, operation))
     }

@@ -8,7 +8,7 @@ use crate::{
     names::{has_ended, is_root},
     storage::{
         rows::{Entry, Garbage, RecordRole, Referent, adjust_count},
-        schema::{EntryKey, ImportNameKey, UsageKey},
+        schema::{EntryKey, ImportNameKey, SharedImportKey, UsageKey},
     },
 };
 
@@ -111,6 +111,9 @@ impl Kernel {
     /// Releases what a removed import entry held.
     pub(crate) fn release_import(&mut self, holder: HolderId, identity: Identity) {
         self.store.delete(ImportNameKey(identity, holder));
+        if holder.is_session {
+            self.store.remove(SharedImportKey(holder, identity));
+        }
         self.release_identity(&identity);
     }
 }

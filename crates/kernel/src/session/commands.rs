@@ -49,7 +49,10 @@ enum Action {
     Send(Box<Message>),
     Watch(PromiseId),
     Answer(bool),
-    Release(Vec<LocalName>),
+    Release {
+        names: Vec<LocalName>,
+        keeps_shared_names: bool,
+    },
     Refuse(CommandState),
 }
 
@@ -78,7 +81,7 @@ impl Action {
 
     /// Releasing and administration can be needed to free storage, so no quota stops them.
     fn is_exempt_from_quota(&self) -> bool {
-        matches!(self, Self::Release(_))
+        matches!(self, Self::Release { .. })
             || self.get_message().is_some_and(|message| {
                 matches!(message.target, Identity::Admin(_) | Identity::Spawner)
             })
@@ -307,7 +310,7 @@ impl Kernel {
             }
             Command::Release { names } => {
                 check_limit("released_name_count", names.len(), MAX_SLOT_COUNT)?;
-                Ok(Action::Release(names))
+                Ok(Action::Release { names, keeps_shared_names: options.keeps_shared_names })
             }
         }
     }
@@ -417,8 +420,10 @@ impl Kernel {
                 result.state = CommandState::Settled(Ok(create_plain_value(&flag)))
             }
             Action::Refuse(state) => result.state = state,
-            Action::Release(names) => {
-                names.into_iter().for_each(|name| self.release_name(session, name));
+            Action::Release { names, keeps_shared_names } => {
+                for name in names {
+                    self.release_unless_shared(session, name, keeps_shared_names);
+                }
                 self.update_account(session);
             }
         }

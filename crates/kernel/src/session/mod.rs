@@ -11,6 +11,7 @@ mod quota;
 mod reply_budget;
 mod results;
 mod sequences;
+mod sharing;
 mod tokens;
 
 use std::time::Duration;
@@ -173,7 +174,9 @@ impl Kernel {
                 if options.is_target_cached && self.has_ended_owner(identity) {
                     return Err(results::create_stale_target_error());
                 }
-                Ok(Some(Response::Imported(self.hold_identity(session, identity))))
+                let name = self.hold_identity(session, identity);
+                self.mark_shared_name(session, name);
+                Ok(Some(Response::Imported(name)))
             }
             SessionOperation::Identify(name) => {
                 // Any caller can ask whose upgrade rejected its call.

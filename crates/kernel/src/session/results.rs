@@ -102,6 +102,7 @@ impl Kernel {
             let alarm = Alarm::ExpireResult(id.clone());
             result.alarm = Some(self.schedule_alarm(session, retention, alarm));
             self.adjust_keyed_uses(session, &result, 1);
+            result.iter_names().for_each(|name| self.mark_shared_name(session, *name));
         }
         self.charge_result(session, &id, &result, 1);
         self.store.insert(ResultKey(session, id), result);
@@ -133,7 +134,10 @@ impl Kernel {
             let result = self.store.get(ResultKey(session, id.clone()));
             let names =
                 Vec::from_iter(result.into_iter().flat_map(CommandResult::iter_names).copied());
-            names.into_iter().for_each(|name| self.hold_name(session, name));
+            for name in names {
+                self.hold_name(session, name);
+                self.mark_shared_name(session, name);
+            }
         }
         self.report_result(reply_to, session, id)
     }

@@ -199,6 +199,8 @@ define_tables! {
     /// The part of an entry's count that comes from results with idempotency keys. A client cannot
     /// discard those, so they do not prevent the release of the name.
     25 Lazy keyed_uses: KeyedUseKey(session: HolderId, name: LocalName) => u64;
+    /// A session's imports that any of its processes may hold. See `RequestOptions::keeps_shared_names`.
+    140 Lazy shared_imports: SharedImportKey(session: HolderId, identity: Identity) => ();
 
     /// The messages and subscribers that settled promises have yet to serve, oldest first.
     26 Resident settlements: SettlementKey(index: u64) => DependentGroup;

@@ -8,13 +8,13 @@ use vatwork_abi::{
 };
 
 /// Sorts the entries of one map, whose keys and values are sorted already.
-pub type MapSorter = fn(&mut [(Item, Item)]);
+pub type MapSorter<'a> = &'a mut dyn FnMut(&mut [(Item, Item)]);
 
 /// Encodes `arguments` again with each map sorted, which also numbers the slots in their new order.
 /// `None` if the body is invalid. `item_count` grows by the number of items.
 pub fn sort_arguments(
     arguments: &Value,
-    sort_map: MapSorter,
+    sort_map: MapSorter<'_>,
     item_count: &mut u64,
 ) -> Option<Value> {
     let mut item = decode_value(arguments).ok()?;
@@ -22,7 +22,7 @@ pub fn sort_arguments(
     encode_value(&item).ok()
 }
 
-fn sort_item(item: &mut Item, sort_map: MapSorter, item_count: &mut u64) {
+fn sort_item(item: &mut Item, sort_map: MapSorter<'_>, item_count: &mut u64) {
     *item_count += 1;
     match item {
         Item::Array(elements) => {
@@ -39,27 +39,49 @@ fn sort_item(item: &mut Item, sort_map: MapSorter, item_count: &mut u64) {
     }
 }
 
-/// Stored fingerprints depend on this order, so it must never change.
+/// Stored fingerprints depend on this order, so it must never change. The HTTP API and the command
+/// line of release 0.2 sent the fields of objects in it.
 pub fn sort_canonically(entries: &mut [(Item, Item)]) {
     entries.sort_by(|left, right| compare_items(&left.0, &right.0));
 }
 
-/// The order that the HTTP API and the command line of release 0.2 sent: only objects were sorted.
-pub fn sort_like_json_0_2(entries: &mut [(Item, Item)]) {
-    if entries.iter().all(|(key, _)| matches!(key, Item::Text(_))) {
-        sort_canonically(entries);
+/// Sorts as the JSON parser or the Python client of release 0.2 did, unless `skip_map` exempts the
+/// map. It is asked only about a map that this would change.
+pub fn sort_like_release_0_2(
+    entries: &mut [(Item, Item)],
+    is_python_order: bool,
+    skip_map: impl FnOnce() -> bool,
+) {
+    let is_unchanged = match is_python_order {
+        true => entries.is_sorted_by_key(|(key, _)| format_like_python(key)),
+        false => {
+            entries.iter().any(|(key, _)| !matches!(key, Item::Text(_)))
+                || entries.is_sorted_by(|left, right| compare_items(&left.0, &right.0).is_le())
+        }
+    };
+    if is_unchanged || skip_map() {
+        return;
+    }
+    match is_python_order {
+        true => entries.sort_by_cached_key(|(key, _)| format_like_python(key)),
+        false => sort_canonically(entries),
     }
 }
 
-/// The order that the Python client of release 0.2 sent, for integers and texts without escapes.
-pub fn sort_like_python_0_2(entries: &mut [(Item, Item)]) {
-    entries.sort_by_cached_key(|(key, _)| match key {
-        Item::Text(text) if text.contains('\'') => format!("\"{text}\""),
-        Item::Text(text) => format!("'{text}'"),
+/// The `repr` by which the Python client of release 0.2 sorted keys. It is exact for integers, and
+/// for texts without control characters other than tabs and line breaks.
+fn format_like_python(key: &Item) -> String {
+    match key {
+        Item::Text(text) => {
+            let quote = if text.contains('\'') && !text.contains('"') { "\"" } else { "'" };
+            let escapes = [("\\", "\\\\"), ("\t", "\\t"), ("\n", "\\n"), ("\r", "\\r")];
+            let text = escapes.iter().fold(text.clone(), |text, (from, to)| text.replace(from, to));
+            format!("{quote}{}{quote}", text.replace(quote, &format!("\\{quote}")))
+        }
         Item::Unsigned(integer) => integer.to_string(),
         Item::Signed(integer) => integer.to_string(),
         _ => String::new(),
-    });
+    }
 }
 
 fn compare_items(left: &Item, right: &Item) -> Ordering {

@@ -9,9 +9,7 @@ use vatwork_types::{
 };
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::canonical::{
-    MapSorter, sort_arguments, sort_canonically, sort_like_json_0_2, sort_like_python_0_2,
-};
+use super::canonical::{MapSorter, sort_arguments, sort_canonically, sort_like_release_0_2};
 use crate::{
     Kernel,
     identity::HolderId,
@@ -19,6 +17,10 @@ use crate::{
 };
 
 const SORTED_ITEM_COST_NS: u64 = 40;
+/// Bounds the search for the maps that a client of release 0.2 left unsorted: the number of subsets,
+/// and the bytes of all of them.
+const MAX_SUBSET_COUNT: usize = 64;
+const MAX_SEARCH_BYTES: usize = 64 << 10;
 /// The leading bytes of a keyed fingerprint that hash the command. The others hash the trace ID,
 /// which a resend keeps and a repetition does not. In format version 1 all hash the command.
 const KEYED_COMMAND_BYTES: usize = 5;
@@ -43,8 +45,9 @@ impl Kernel {
     }
 }
 
-/// Before format version 3 the kernel hashed the bytes that it received, which some clients had
-/// sorted. If such a fingerprint is `stored` for an equal command, this returns that form.
+/// Before format version 3 the kernel hashed the bytes that it received, in which a client may have
+/// sorted some maps: JSON objects but no `$map`, or each `dict` but no subclass. If such a
+/// fingerprint is `stored` for an equal command, this returns that form.
 fn select_fingerprint(
     id: &CommandId,
     command: &Command,
@@ -52,7 +55,7 @@ fn select_fingerprint(
     stored: Option<[u8; 8]>,
     item_count: &mut u64,
 ) -> [u8; 8] {
-    let mut hash_sorted = |sort_map: MapSorter| {
+    let mut hash_sorted = |sort_map: MapSorter<'_>| {
         let mut command = command.clone();
         if let Command::Call { arguments, .. } | Command::Send { arguments, .. } = &mut command
             && let Some(sorted) = sort_arguments(arguments, sort_map, item_count)
@@ -61,14 +64,31 @@ fn select_fingerprint(
         }
         hash_command(id, &command, trace)
     };
-    let canonical = hash_sorted(sort_canonically);
+    let canonical = hash_sorted(&mut sort_canonically);
     let Some(stored) = stored.filter(|stored| !is_same_command(id, *stored, canonical)) else {
         return canonical;
     };
-    let client_orders: [MapSorter; 2] = [sort_like_json_0_2, sort_like_python_0_2];
-    std::iter::once(hash_command(id, command, trace))
-        .chain(client_orders.into_iter().map(hash_sorted))
-        .find(|fingerprint| is_same_command(id, stored, *fingerprint))
+    let is_stored = |fingerprint: &[u8; 8]| is_same_command(id, stored, *fingerprint);
+    let subset_count =
+        (MAX_SEARCH_BYTES / command.get_payload_size().max(1)).clamp(1, MAX_SUBSET_COUNT);
+    let search_subsets = |is_python_order: bool| {
+        // Bit `n` of `subset` exempts the `n`th map that the client may have sorted.
+        for subset in 0..subset_count {
+            let mut map_count = 0;
+            let fingerprint = hash_sorted(&mut |entries| {
+                sort_like_release_0_2(entries, is_python_order, || {
+                    map_count += 1;
+                    subset.unbounded_shr(map_count - 1) & 1 == 1
+                })
+            });
+            if is_stored(&fingerprint) || (subset + 1).unbounded_shr(map_count) > 0 {
+                return Some(fingerprint).filter(is_stored);
+            }
+        }
+        None
+    };
+    (Some(hash_command(id, command, trace)).filter(is_stored))
+        .or_else(|| [false, true].into_iter().find_map(search_subsets))
         .unwrap_or(canonical)
 }
 
@@ -136,6 +156,21 @@ mod tests {
         let [first, second] =
             pairs.map(|pair| Item::Map(keys[..2].iter().cloned().zip(pair).collect()));
         assert_ne!(hash_arguments(&first, None), hash_arguments(&second, None));
+    }
+
+    #[test]
+    fn fingerprint_of_release_0_2_matches_whichever_maps_its_client_sorted() {
+        let create_arguments = |orders: [[&str; 2]; 3]| {
+            Item::Array(orders.map(|keys| create_map(&keys.map(create_text), Item::clone)).into())
+        };
+        // Only Python orders a tab after a space.
+        let (sent, json_order, python_order) = (["b", "a"], ["a", "b"], ["a ", "a\t"]);
+        let arguments = create_arguments([sent, sent, ["a\t", "a "]]);
+        for orders in [[json_order, sent, ["a\t", "a "]], [sent, json_order, python_order]] {
+            let command = create_send(&create_arguments(orders));
+            let stored = hash_command(&CommandId::Key("key".into()), &command, TraceId(1));
+            assert_eq!(hash_arguments(&arguments, Some(stored)), stored);
+        }
     }
 
     #[test]

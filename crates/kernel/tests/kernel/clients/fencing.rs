@@ -146,3 +146,18 @@ fn replaying_all_earlier_requests_neither_runs_them_nor_fences_the_owner() {
         }
     }
 }
+
+#[test]
+fn release_that_keeps_shared_names_leaves_an_import() {
+    let mut client = Client::new(1);
+    let (_, component) = spawn_component(&mut client, 1);
+    let mut process = Process::open(&mut client, 1, create_principal(2, "payments"), "key", 1);
+    let root = process.import_root(&mut client, component);
+    for keeps_shared_names in [true, false] {
+        process.options.keeps_shared_names = keeps_shared_names;
+        let release = Command::Release { names: vec![root.0] };
+        assert_eq!(process.run_command(&mut client, None, release), Response::Done);
+        let response = process.run_command(&mut client, None, create_call(root, "add", 1));
+        assert_eq!(response == create_total(1), keeps_shared_names, "{response:?}");
+    }
+}

@@ -1,0 +1,36 @@
+//! Keeps one process's automatic cleanup from releasing what another process holds.
+//!
+//! A session counts a name once for all of its processes. Only the owner reads numbered results, but
+//! an import or a keyed result can reach any of them.
+
+use vatwork_abi::LocalName;
+use vatwork_types::session::SINGLE_USE_KEY_PREFIX;
+
+use crate::{Kernel, identity::HolderId, storage::schema::SharedImportKey};
+
+impl Kernel {
+    pub(super) fn mark_shared_name(&mut self, session: HolderId, name: LocalName) {
+        if !self.get_session(session).key.starts_with(SINGLE_USE_KEY_PREFIX)
+            && let Ok(identity) = self.get_held_identity(session, name)
+            && self.store.get(SharedImportKey(session, identity)).is_none()
+        {
+            self.store.insert(SharedImportKey(session, identity), ());
+        }
+    }
+
+    /// With `keeps_shared_names`, this skips a marked name. Otherwise it removes the mark.
+    pub(super) fn release_unless_shared(
+        &mut self,
+        session: HolderId,
+        name: LocalName,
+        keeps_shared_names: bool,
+    ) {
+        let Ok(identity) = self.get_held_identity(session, name) else { return };
+        if !keeps_shared_names {
+            self.store.remove(SharedImportKey(session, identity));
+        } else if self.store.get(SharedImportKey(session, identity)).is_some() {
+            return;
+        }
+        self.release_name(session, name);
+    }
+}
