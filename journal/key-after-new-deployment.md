@@ -12,6 +12,9 @@ Such a request has the same bytes as a repeat or a delayed attempt, and a paused
 outcome [was tried](idempotency-keys.md#one-request-on-two-components), and lost the new request. Refusing it would break both promises for 24 hours after each
 deployment, and `paused_node_sends_nothing_to_the_previous_binding_of_a_name` asserts them. A node's own resends are recognized by their trace ID.
 
+**Left to try.** That argument does not cover a running node that read the request and was then cut off. It could answer with an unknown outcome
+if the binding has changed since. It must tell that case from a pause, after which the request may be new.
+
 A session's reference designates one component, so a key that is used through it runs once.
 
 **Tests.** `known/repeated_key_runs_again` and `connectors/delayed_key_runs_on_successor` are expected to fail.

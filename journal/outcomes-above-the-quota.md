@@ -12,6 +12,7 @@
 A call is admitted for 256 bytes and can return a megabyte. Storing every outcome would let one token fill the disks. Reserving a megabyte for each
 pending call would limit a client to 32,768 of them at the smallest default quota. Holding back its deliveries does not bound the results of
 calls that were already delivered, and stalls a client whose results have keys for a day. These three were reasoned about, not built.
+Left to try: reserving the largest result for each keyed call, or for each call of a client that is near its quota.
 
 **Tests.** The reproduction `known/quota_drops_outcomes` passes. `known/quota_drops_keyed_outcomes` is expected to fail.
 
