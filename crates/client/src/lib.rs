@@ -42,8 +42,8 @@ pub use client::{
 pub use dispatch::ClientStatistics;
 pub use error::{Error, Result};
 pub use operator::{
-    ClusterSurvey, Deployment, EncodedArguments, Operator, SHARD_PROPAGATION_TIMEOUT, SpawnOptions,
-    StartArguments, collect_pages,
+    ClusterSurvey, Deployment, DeploymentOutcome, EncodedArguments, Operator,
+    SHARD_PROPAGATION_TIMEOUT, SpawnOptions, StartArguments, collect_pages,
 };
 pub use pending::Pending;
 pub use pool::SessionPool;

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, path::PathBuf};
 use anyhow::{Result, ensure};
 use serde_json::json;
 use vatwork_abi::services::Placement;
-use vatwork_client::{Deployment, EncodedArguments, Operator, SpawnOptions};
+use vatwork_client::{DeploymentOutcome, EncodedArguments, Operator, SpawnOptions};
 use vatwork_types::{ComponentId, ShardId};
 
 use crate::{connection::ConnectionOptions, input, output::OutputOptions};
@@ -76,9 +76,18 @@ pub fn run(arguments: Arguments) -> Result<()> {
             input::resolve_references(operator, &session, start_arguments).await?;
         let options =
             SpawnOptions { labels, placement: Placement::Shard(shard.0), session: Some(session) };
-        let (Deployment { component, .. }, key) = operator
+        let (outcome, key) = operator
             .deploy_with_fingerprint(name, module, &EncodedArguments(start_arguments), options, Some(fingerprint))
             .await?;
+        let component = match outcome {
+            DeploymentOutcome::Created(deployment) => deployment.component,
+            // The other run may still be running, and only one of them may succeed.
+            DeploymentOutcome::Repeated(component) => {
+                eprintln!("Another run of this command has deployed {name} as {component}");
+                operator.finish_deployment(name, key).await?;
+                anyhow::bail!("conflict: name={name:?} is already bound to component={component}");
+            }
+        };
         upload.output.print_summary(
             &json!({"name": name, "component": component, "module": module, "shard": component.shard}),
             format_args!(

@@ -87,6 +87,6 @@ fn repeated_deployment_reports_the_first_component_even_if_that_has_terminated()
     run_without_output(&cluster, command);
     let first_component = cluster.run_json("list")[0]["component"].take();
     cluster.run("terminate counter");
-    assert_eq!(cluster.run_json(command)["component"], first_component);
+    cluster.assert_failure(command, first_component.as_str().unwrap());
     assert_ne!(cluster.run_json(command)["component"], first_component);
 }

@@ -12,11 +12,16 @@ use vatwork_types::{
     ComponentId, ShardId,
     control::{ControlRequest, ControlResponse, NameReservation},
     request::RequestError,
-    session::Capability,
 };
 
 use super::{Deployment, Operator, SpawnOptions, StartArguments};
 use crate::{Error, Result, generate_key};
+
+pub enum DeploymentOutcome {
+    Created(Deployment),
+    /// An unfinished deployment with the same fingerprint has created this component.
+    Repeated(ComponentId),
+}
 
 impl Operator {
     /// Spawns a component and binds `name` to it. `name` must be free or name a terminated
@@ -29,9 +34,13 @@ impl Operator {
         arguments: &impl StartArguments,
         options: SpawnOptions,
     ) -> Result<Deployment> {
-        let (deployment, key) =
+        let (outcome, key) =
             self.deploy_with_fingerprint(name, module, arguments, options, None).await?;
-        self.finish_deployment(name, key).await.map(|()| deployment)
+        self.finish_deployment(name, key).await?;
+        match outcome {
+            DeploymentOutcome::Created(deployment) => Ok(deployment),
+            DeploymentOutcome::Repeated(_) => unreachable!("a repetition needs a fingerprint"),
+        }
     }
 
     /// Like [`Self::deploy`], but returns the component of an interrupted deployment that had the
@@ -44,20 +53,14 @@ impl Operator {
         arguments: &impl StartArguments,
         options: SpawnOptions,
         fingerprint: Option<String>,
-    ) -> Result<(Deployment, String)> {
+    ) -> Result<(DeploymentOutcome, String)> {
         let shard = match options.placement {
             Placement::Shard(shard) => ShardId(shard),
             Placement::Any => self.client.get_topology().choose_shard()?,
         };
-        let reservation = NameReservation { shard, key: generate_key(), fingerprint };
-        if let Some((component, key)) = self.reserve_name(name, &reservation).await? {
-            let session = match options.session {
-                Some(session) => session,
-                None => self.pool.get_session(component.shard).await?,
-            };
-            let root = session.import(Capability::Root(component)).await?;
-            let admin = session.import(Capability::Admin(component)).await?;
-            return Ok((Deployment { component, root, admin }, key));
+        let mut reservation = NameReservation { shard, key: String::new(), fingerprint };
+        if let Some((component, key)) = self.reserve_name(name, &mut reservation).await? {
+            return Ok((DeploymentOutcome::Repeated(component), key));
         }
         let spawn_component = async {
             self.check_name_is_available(name).await?;
@@ -67,7 +70,7 @@ impl Operator {
         match spawn_component.await {
             Ok(deployment) => {
                 self.bind_deployed_name(name, deployment.component).await?;
-                Ok((deployment, reservation.key))
+                Ok((DeploymentOutcome::Created(deployment), reservation.key))
             }
             Err(Error::Service(ServiceError::Cancelled)) => {
                 Err(create_conflict(format!("another deployment of name={name:?} has taken over")))
@@ -84,15 +87,17 @@ impl Operator {
         self.exchange_reservation(name, Some(key), None).await.map(drop)
     }
 
-    /// Stores `reservation`, or completes the earlier deployment that it repeats and returns that
+    /// Stores `reservation` with a new key, or completes the earlier deployment that it repeats and returns that
     /// one's component and key.
     async fn reserve_name(
         &self,
         name: &str,
-        reservation: &NameReservation,
+        reservation: &mut NameReservation,
     ) -> Result<Option<(ComponentId, String)>> {
         let mut expected_key = None;
         loop {
+            // An attempt whose response was lost may have been stored, and its key cancelled since.
+            reservation.key = generate_key();
             let exchange =
                 self.exchange_reservation(name, expected_key.take(), Some(reservation.clone()));
             let Some(current) = exchange.await? else { continue };
