@@ -71,6 +71,10 @@ def run_script(script: str, arguments: list[str], log_path: Path) -> int | None:
                 os.killpg(process.pid, signal.SIGKILL)
 
 
+def has_missed_trigger(log_path: Path) -> bool:
+    return "missed trigger:" in log_path.read_text(errors="replace").rstrip().rpartition("\n")[2]
+
+
 def run_reproduction(reproduction: Reproduction, is_control: bool, log_directory: Path) -> str:
     """Prints and returns the result."""
     if not reproduction.is_runnable:
@@ -79,7 +83,7 @@ def run_reproduction(reproduction: Reproduction, is_control: bool, log_directory
     log_path = log_directory / f"{reproduction.name.replace('/', '-').replace(' ', '')}.log"
     start_s = time.monotonic()
     exit_code = run_script(reproduction.script, reproduction.arguments + ["--control"] * is_control, log_path)
-    if reproduction.expectation == "race" and exit_code == 2 and not is_control:
+    if reproduction.expectation == "race" and exit_code == 2 and has_missed_trigger(log_path):
         result = "inconclusive"
     elif is_control or reproduction.expectation != "fail":
         result = "passed" if exit_code == 0 else "FAILED"

@@ -37,7 +37,7 @@ def reproduce():
             break
         delay_s *= 0.8 if process.returncode == 0 else 1.15
     else:
-        raise RuntimeError("no timeout occurred after the request was sent")
+        raise RuntimeError("missed trigger: no timeout occurred after the request was sent")
     repeated = cluster.run_command(*command)
     version, fee_count = cluster.call_method(name, "get_version"), cluster.call_method(name, "get_fee_count")
     return (version, fee_count) != (expected_version, 1), (

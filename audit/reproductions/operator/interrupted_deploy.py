@@ -26,7 +26,7 @@ def run_scenario():
         assert wait_until(lambda: cluster.run_command("audit").stdout.count("spawn module") == 2, 30, 0)
         process.send_signal(signal.SIGINT)
     first_exit_code = process.wait()
-    assert IS_CONTROL or first_exit_code != 0, "the command finished before the signal"
+    assert IS_CONTROL or first_exit_code != 0, "missed trigger: the command finished before the signal"
     time.sleep(8)
     inspection = cluster.run_command("inspect", "escrow")
     repetition = cluster.run_command(*command)

@@ -25,13 +25,13 @@ def run_scenario():
     rollout.kill()
     incarnations = [entry["incarnation"] for entry in cluster.query_json("list")]
     cluster.stop_nodes()
-    assert incarnations == [1] * len(NAMES), f"the upgrades were not in flight: incarnations={incarnations}"
+    assert incarnations == [1] * len(NAMES), f"missed trigger: incarnations={incarnations}"
     cluster.binary = BINARY
     cluster.start_nodes()
     assert wait_until(lambda: all(cluster.call_method(name, "get_version") == 2 for name in NAMES), 20)
     rollback = cluster.run_command("rollout", "rollback", 1)
     versions = [cluster.call_method(name, "get_version") for name in NAMES]
-    return rollback.returncode != 0 or 2 not in versions, f"versions={versions} after {rollback}"
+    return rollback.returncode == 0 and 2 not in versions, f"versions={versions} after {rollback}"
 
 
 run_reproduction(run_scenario)

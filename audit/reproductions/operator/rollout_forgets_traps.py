@@ -37,7 +37,7 @@ def run_scenario():
         cluster.query_json("rollback", first_canary)
     cause_traps(second_canary, 10)
     time.sleep(2)
-    assert len(list_upgraded_names()) <= 2, "the soak ended before the traps"
+    assert len(list_upgraded_names()) <= 2, "missed trigger: the soak ended before the traps"
     exit_code = resumption.wait(90)
     upgraded_count = len(list_upgraded_names())
     return (

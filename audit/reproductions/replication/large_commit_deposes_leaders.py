@@ -7,6 +7,7 @@ Three nodes run for 10 ms in every 80, and one delivery writes 120,000 rows. The
 import asyncio
 import itertools
 import os
+import re
 import signal
 import sys
 import time
@@ -19,6 +20,9 @@ from audit.modules import prepare_modules
 
 ROW_COUNT = 1000 if IS_CONTROL else 120_000
 CALL_TIMEOUT_S = 60
+LEADERSHIP_EVENT = re.compile(
+    r"^(\S+) .*(?:became the leader|transferring leadership) shard=(\d+)(?: successor=(\d+))?", re.MULTILINE
+)
 NODE_FLAGS = ["--worker-count", "1"] if "--single-thread" in sys.argv else []
 MODULE_DIRECTORY = prepare_modules(BINARY, Path(os.environ["VATWORK_BUILD_CACHE"]), ["bulk_writer"])
 
@@ -35,9 +39,16 @@ async def throttle_nodes(cluster: Cluster) -> None:
 
 
 def count_elections(cluster: Cluster) -> int:
-    """Omits handovers, which the throttling causes without any delivery."""
-    logs = (cluster.get_log_path(node).read_text(errors="replace") for node in cluster.nodes)
-    return sum(log.count("became the leader") - log.count("transferring leadership") for log in logs)
+    """Omits each election whose winner the shard's previous event chose for a handover. Throttling causes those."""
+    logs = {node: cluster.get_log_path(node).read_text(errors="replace") for node in cluster.nodes}
+    events = sorted((*event, node) for node, log in logs.items() for event in LEADERSHIP_EVENT.findall(log))
+    successors, election_count = {}, 0
+    for _, shard, successor, node in events:
+        if successor:
+            successors[shard] = int(successor)
+        else:
+            election_count += successors.pop(shard, None) != node
+    return election_count
 
 
 async def run_scenario() -> str:
