@@ -20,6 +20,12 @@ lacks that declaration, so none of its types may change while such promises are 
 A new field in `CollectionType` would have made the layouts of existing modules undecodable, and another entry schema name would have refused every rebuild. So the
 declaration is an unreferenced `Map` from the handle to the type, which older nodes ignore.
 
-**Tests.** `lifecycle/compatibility/tests/messages.rs`, and the reproductions `state/dropped_alias_in_messages`, `state/shared_promise_schema` and `state/queued_argument_step`.
+A tester then got past the first fix in three ways, and found one needless refusal. A step went unseen if its parameter also changed its container, as from `Option<T>` to `T`:
+the comparison now continues into the parts that can still decode. A step on a result or a stored `Resolver<T>` was read with the old unit, and is now refused like one on a
+parameter. Collections of collections of promises share an entry schema too, so every handle declares its value type. And a default whose kind changed but whose value did not was refused:
+the values are now compared where both are known.
 
-**Cost.** A step on a parameter type that keeps its encoding now needs a new parameter or method name. Dropping a parameter's alias needs `--allow-removed-methods`.
+**Tests.** `lifecycle/compatibility/tests/messages.rs`, and the reproductions `state/dropped_alias_in_messages`, `state/shared_promise_schema`, `state/queued_argument_step`,
+`state/nested_promise_schema`, `state/required_argument_step`, `state/pending_result_step` and `state/container_default_refused`.
+
+**Cost.** A step on a parameter or result type that keeps its encoding now needs a new parameter or method name. Dropping a parameter's alias needs `--allow-removed-methods`.

@@ -123,10 +123,10 @@ impl MemberName<'_> {
 pub struct LayoutCollector {
     layouts: Layouts,
     named_types: Vec<(TypeId, TypeIndex)>,
-    /// Each collection's handle, with the name of its entry schema and its value type.
-    handles: Vec<(TypeIndex, String, DescribeLayout)>,
-    /// The entry schemas whose layouts omit the type of a promise or a resolver.
-    incomplete_entries: Vec<String>,
+    /// Each collection's handle, with its value type.
+    handles: Vec<(TypeIndex, DescribeLayout)>,
+    /// Whether the layout of an entry schema omits the type of a promise or a resolver.
+    has_incomplete_entry: bool,
     /// Each with its struct and the index of its field.
     default_sources: Vec<(TypeIndex, usize, DefaultSource)>,
 }
@@ -222,19 +222,14 @@ impl LayoutCollector {
         handle: CollectionType,
         describe_value: Option<DescribeLayout>,
     ) -> TypeIndex {
-        let entry = handle.entry_schema.clone().zip(describe_value);
         let index = self.add_type(Type::Collection(handle));
-        self.handles.extend(entry.map(|(name, describe)| (index, name, describe)));
+        self.handles.extend(describe_value.map(|describe| (index, describe)));
         index
     }
 
-    /// Describes the types that share the entry schema `name`. They have equal `type_name`s, which
+    /// Describes the types that share the name of an entry schema. They have equal `type_name`s, which
     /// omit the types of promises' values. The result omits those in which they differ.
-    pub(crate) fn describe_shared_entry(
-        &mut self,
-        name: &str,
-        types: &[DescribeLayout],
-    ) -> TypeIndex {
+    pub(crate) fn describe_shared_entry(&mut self, types: &[DescribeLayout]) -> TypeIndex {
         let (first, mut differing) = (types[0](self), Vec::new());
         for describe in &types[1..] {
             let other = describe(self);
@@ -244,7 +239,7 @@ impl LayoutCollector {
         if differing.is_empty() {
             return first;
         }
-        self.incomplete_entries.push(name.into());
+        self.has_incomplete_entry = true;
         self.copy_without_values(first, &differing, &mut Vec::new())
     }
 
@@ -308,13 +303,12 @@ impl LayoutCollector {
         copy
     }
 
-    /// See [`Layouts::iter_handle_values`]. Describing a value can add handles.
+    /// See [`Layouts::iter_handle_values`]. Every handle gets a declaration, because collections of
+    /// such handles share an entry schema too. Describing a value can add handles.
     fn declare_handle_values(&mut self) {
-        while let Some((key, name, describe)) = self.handles.pop() {
-            if self.incomplete_entries.contains(&name) {
-                let value = describe(self);
-                self.add_type(Type::Map { key, value });
-            }
+        while let Some((key, describe)) = self.handles.pop().filter(|_| self.has_incomplete_entry) {
+            let value = describe(self);
+            self.add_type(Type::Map { key, value });
         }
     }
 

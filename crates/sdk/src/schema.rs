@@ -125,11 +125,11 @@ impl SchemaCollector {
         }
     }
 
-    /// Each entry schema's name, and the functions that describe the types of that name.
-    pub(crate) fn iter_entry_layouts(&self) -> impl Iterator<Item = (&str, Vec<DescribeLayout>)> {
-        self.entries.iter().map(|(schema, types)| {
-            (&*schema.name, types.iter().map(|entry| entry.describe_layout).collect())
-        })
+    /// For each entry schema, the functions that describe the types of that name.
+    pub(crate) fn iter_entry_layouts(&self) -> impl Iterator<Item = Vec<DescribeLayout>> {
+        self.entries
+            .iter()
+            .map(|(_, types)| types.iter().map(|entry| entry.describe_layout).collect())
     }
 
     pub(crate) fn get_entry_schemas(&self) -> Vec<Schema> {

@@ -2,7 +2,7 @@
 
 use vatwork_abi::{
     Value,
-    codec::decode_value,
+    codec::{Item, decode_value},
     layout::{Field, FieldDefault, Type, TypeIndex},
 };
 
@@ -14,7 +14,7 @@ use super::{
 };
 
 /// The search for a declaration only tests each type's prefix.
-const TYPES_PER_STEP: usize = 16;
+const TYPES_PER_STEP: usize = 64;
 
 pub fn has_default(field: &Field) -> bool {
     matches!(field.default, FieldDefault::TypeDefault | FieldDefault::Custom)
@@ -30,35 +30,32 @@ pub fn is_default_changed(
     if !are_exact || !has_default(old_field) || !has_default(new_field) {
         return Ok(false);
     }
+    let old_value = find_default_value(old, old_field, budget)?;
+    if let Some((old_value, new_value)) = old_value.zip(find_default_value(new, new_field, budget)?)
+    {
+        let values = ValueInterpreter::new(new.get_layouts());
+        let encode = |item| values.encode_canonically(Node::new(new_field.value), item);
+        return Ok(encode(&old_value) != encode(&new_value));
+    }
     Ok(old_field.default != new_field.default
-        || !have_equal_type_defaults((old, old_field.value), (new, new_field.value), budget)?
-        || are_declared_values_different((old, old_field), (new, new_field), budget)?)
+        || !have_equal_type_defaults((old, old_field.value), (new, new_field.value), budget)?)
 }
 
-/// Whether both modules declare the result of a default function, and `new` reads them differently.
-fn are_declared_values_different(
-    old: (&ModuleDescription, &Field),
-    (new, new_field): (&ModuleDescription, &Field),
+/// `None` if `module` does not declare it.
+fn find_default_value(
+    module: &ModuleDescription,
+    field: &Field,
     budget: &Budget,
-) -> Result<bool, TooComplex> {
-    let is_authored = new_field.default == FieldDefault::Custom
-        || matches!(
-            new.get_type(new_field.value),
-            Type::Named(_) | Type::Tuple(_) | Type::Array { .. }
-        );
-    if !is_authored {
-        return Ok(false);
+) -> Result<Option<Item>, TooComplex> {
+    if let (FieldDefault::TypeDefault, Type::Optional(_)) =
+        (field.default, module.get_type(field.value))
+    {
+        return Ok(Some(Item::Null));
     }
-    let (values, mut contents) = (ValueInterpreter::new(new.get_layouts()), Vec::new());
-    for (module, field) in [old, (new, new_field)] {
-        budget.add_steps(module.get_layouts().types.len() / TYPES_PER_STEP)?;
-        let Some(body) = module.get_layouts().find_default_value(field) else { return Ok(false) };
-        budget.add_steps(body.len())?;
-        let item = decode_value(&Value { body, slots: Vec::new() }).ok();
-        contents
-            .push(item.map(|item| values.encode_canonically(Node::new(new_field.value), &item)));
-    }
-    Ok(contents[0] != contents[1])
+    budget.add_steps(module.get_layouts().types.len() / TYPES_PER_STEP)?;
+    let Some(body) = module.get_layouts().find_default_value(field) else { return Ok(None) };
+    budget.add_steps(body.len())?;
+    Ok(decode_value(&Value { body, slots: Vec::new() }).ok())
 }
 
 /// Whether derived implementations of `Default` give both types the same value.

@@ -1,22 +1,22 @@
 //! Checks a new module against the layouts of a component's live records, and derives their stamps.
 
+mod rollbacks;
+
 use std::{
     collections::{BTreeMap, BTreeSet},
     rc::Rc,
 };
 
-use vatwork_abi::{
-    Durability, ModuleHash, SchemaOwner,
-    layout::{HandlerInputLayout, TypeIndex},
-};
+use vatwork_abi::{Durability, ModuleHash, SchemaOwner, layout::HandlerInputLayout};
 
+use self::rollbacks::MergedFields;
+pub use self::rollbacks::{describe_misplaceable_field, has_fixed_identity};
 use super::{
     Budget, TooComplex,
     comparison::{Cause, Difference, Effect, MemberId, UnknownFieldPolicy, Usage, compare_types},
     description::{ModuleDescription, ReaderKind},
     hidden_promises::find_hidden_promise_change,
-    kept_fields::{KeptFields, get_field},
-    paths::can_hold_reference_encoding,
+    kept_fields::KeptFields,
     readers::list_changed_readings,
     sample::RecordSample,
     stamps::{RecordCounts, SchemaStamps, Stamp, Stamps, Writer},
@@ -134,36 +134,11 @@ fn describe_replacement(removed: &Difference, differences: &[Difference]) -> Opt
     ))
 }
 
-/// Whether `holder` is the outermost struct of the root or of a handler's context, and is stored
-/// nowhere else. A module replaces, copies or moves any other value without the kernel's knowledge.
-pub fn has_fixed_identity(
-    owner: &SchemaOwner,
-    module: &ModuleDescription,
-    holder: TypeIndex,
-    budget: &Budget,
-) -> Result<bool> {
-    let is_fixed = match owner {
-        SchemaOwner::Kind(name) => *name == module.manifest.root_kind,
-        SchemaOwner::Handler(_) => true,
-        SchemaOwner::Entry(_) => false,
-    };
-    let Some(schema) = module.find_schema(owner).filter(|_| is_fixed) else { return Ok(false) };
-    let reader = module.find_reader(owner, schema.version, budget)?;
-    Ok(reader.is_some_and(|reader| reader.body == holder) && !module.is_movable(holder, true))
-}
-
-pub fn describe_misplaceable_field(removed: &Difference) -> String {
-    format!(
-        "field {:?} is removed, and would not follow a value that is replaced, copied or moved: \
-         rebuild the module with an UnknownFields member in that struct",
-        removed.path
-    )
-}
-
 /// Why a module would refuse records with `differences`, if their writer were the running module.
 pub fn list_record_problems(differences: &[Difference]) -> Vec<String> {
-    let breaks =
-        differences.iter().filter(|difference| matches!(difference.effect, Effect::Breaks(_)));
+    let breaks = differences.iter().filter(|difference| {
+        matches!(difference.effect, Effect::Breaks(_) | Effect::ReinterpretsMessages)
+    });
     let replacement = iter_lost_fields(differences)
         .next()
         .and_then(|(_, removed)| describe_replacement(removed, differences));
@@ -255,14 +230,6 @@ struct RecordVerdict {
     extended: Modules,
 }
 
-/// What the records of one schema may keep when the new module rewrites them.
-#[derive(Default)]
-struct MergedFields {
-    fields: KeptFields,
-    /// The modules of which a record may keep any field, because no extended layout describes it.
-    modules: Vec<ModuleHash>,
-}
-
 impl RecordCheck<'_> {
     /// Also returns the reasons to refuse the new module, and warnings.
     pub fn check_live_records(&self) -> Result<(RecordLayouts, Vec<String>, Vec<String>)> {
@@ -291,36 +258,6 @@ impl RecordCheck<'_> {
             verdict.problems,
             verdict.warnings,
         ))
-    }
-
-    /// A carried field is re-encoded without its type, and so is the whole record of a preserved one.
-    fn find_ambiguous_encoding(
-        &self,
-        owner: &SchemaOwner,
-        writer: &ModuleDescription,
-        differences: &[Difference],
-    ) -> Result<Option<String>> {
-        let mut checked_types = BTreeSet::new();
-        for difference in differences {
-            let untyped = match difference.effect {
-                Effect::CarriedField(id, _) => Some(get_field(writer, id).value),
-                Effect::PreservedField(..) => {
-                    writer.find_record(owner).map(|(_, layout)| layout.value)
-                }
-                _ => None,
-            };
-            if let Some(untyped) = untyped
-                && checked_types.insert(untyped)
-                && can_hold_reference_encoding(writer, untyped, self.budget)?
-            {
-                return Ok(Some(format!(
-                    "field {:?} cannot be kept, because a map from an Option or () to an integer has \
-                     the encoding of a reference if its only key is null",
-                    difference.path
-                )));
-            }
-        }
-        Ok(None)
     }
 
     /// Returns `stamp` as it is under the new module.
@@ -392,7 +329,7 @@ impl RecordCheck<'_> {
                     Effect::PreservedField(field, _) if misplaceable.contains(&field) => {
                         causes.extend(is_used(field).then(|| describe_misplaceable_field(difference)))
                     }
-                    Effect::Breaks(_) => causes.push(cause),
+                    Effect::Breaks(_) | Effect::ReinterpretsMessages => causes.push(cause),
                     Effect::BreaksCallers if !self.allows_broken_callers => {
                         causes.push(cause + " (--allow-removed-methods permits this)");
                     }
@@ -438,75 +375,10 @@ impl RecordCheck<'_> {
         Ok(updated)
     }
 
-    /// Adds the fields that a record with `stamp` keeps to `verdict`. Returns whether there are any.
-    fn add_kept_fields(
-        &self,
-        owner: &SchemaOwner,
-        stamp: &Stamp,
-        all_differences: &[(&ModuleDescription, Vec<Difference>)],
-        verdict: &mut RecordVerdict,
-    ) -> bool {
-        let has_same_version =
-            self.new.find_schema(owner).is_some_and(|schema| schema.version == stamp.version);
-        let mut has_kept_fields = false;
-        for (writer, differences) in all_differences {
-            for difference in differences {
-                match difference.effect {
-                    Effect::CarriedField(..) => {
-                        verdict.carried_fields.add_field(writer, difference)
-                    }
-                    // A migration must not forget a field that an outcome may have.
-                    Effect::IgnoredField(..) if !has_same_version => continue,
-                    Effect::PreservedField(..) | Effect::IgnoredField(..) => {
-                        let merged = verdict.merged_owners.entry(owner.clone()).or_default();
-                        merged.fields.add_field(writer, difference);
-                    }
-                    _ => continue,
-                }
-                has_kept_fields = true;
-            }
-        }
-        // The kernel keeps all of such a record's unknown fields, discarded ones included.
-        for (writer, differences) in all_differences.iter().filter(|_| has_kept_fields) {
-            let is_discarded =
-                |difference: &Difference| matches!(difference.effect, Effect::DiscardedField(_));
-            if !self.new.has_declared_layouts() || differences.iter().any(is_discarded) {
-                verdict.merged_owners.entry(owner.clone()).or_default().modules.push(writer.hash);
-            }
-        }
-        has_kept_fields
-    }
-
     fn has_live_entries(&self, name: &str) -> bool {
         self.counts.keys().any(|(SchemaIndex(index), _)| {
             matches!(&self.schemas[*index], SchemaOwner::Entry(entry) if entry == name)
         })
-    }
-
-    /// The fields that the kernel would begin to keep at a location whose value can change identity.
-    fn list_misplaceable_fields(
-        &self,
-        owner: &SchemaOwner,
-        writer: &ModuleDescription,
-        differences: &[Difference],
-    ) -> Result<BTreeSet<MemberId>> {
-        let mut fields = BTreeSet::new();
-        for difference in differences {
-            if let Effect::PreservedField(field, holder) = difference.effect
-                && !has_fixed_identity(owner, self.new, holder, self.budget)?
-            {
-                fields.insert(field);
-            }
-        }
-        if !fields.is_empty() {
-            let earlier = compare_records(owner, writer, self.running, self.budget)?;
-            for difference in earlier.unwrap_or_default() {
-                if let Effect::PreservedField(field, _) = difference.effect {
-                    fields.remove(&field);
-                }
-            }
-        }
-        Ok(fields)
     }
 
     /// Whether the new module writes exactly what `writer` does.

@@ -70,8 +70,8 @@ pub fn check_upgrade(check: &RecordCheck) -> Result<(Verdict, RecordLayouts)> {
     for InterfaceChange { text, effect } in interface_changes {
         match effect {
             // An old caller's message can be in another shard, or wait for a promise.
-            Effect::ReinterpretsArguments => verdict.problems.push(
-                text + ", which would change the meaning of messages that are already sent: give \
+            Effect::ReinterpretsMessages => verdict.problems.push(
+                text + ", which would change the meaning of calls that are already sent: give \
                         the parameter or the method a new name",
             ),
             _ if effect.is_breaking() && !check.allows_broken_callers => {

@@ -162,8 +162,8 @@ impl Component {
             let value = (handler.context.describe_layout)(&mut collector);
             records.push(RecordLayout { value, input: Some(input) });
         }
-        for (name, types) in schemas.iter_entry_layouts() {
-            let value = collector.describe_shared_entry(name, &types);
+        for types in schemas.iter_entry_layouts() {
+            let value = collector.describe_shared_entry(&types);
             records.push(RecordLayout { value, input: None });
         }
         if has_default_values {

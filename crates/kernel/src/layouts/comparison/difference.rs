@@ -25,15 +25,15 @@ pub enum Effect {
     IgnoredField(MemberId, TypeIndex),
     /// Other components would not read what the new module sends.
     BreaksCallers,
-    /// The new module would read the arguments of old callers with another meaning.
-    ReinterpretsArguments,
+    /// An argument of an old caller, or a result for one, would be read with another meaning.
+    ReinterpretsMessages,
     /// A value would be lost, changed or unreadable.
     Breaks(Cause),
 }
 
 impl Effect {
     pub fn is_breaking(self) -> bool {
-        matches!(self, Self::Breaks(_) | Self::BreaksCallers | Self::ReinterpretsArguments)
+        matches!(self, Self::Breaks(_) | Self::BreaksCallers | Self::ReinterpretsMessages)
     }
 }
 

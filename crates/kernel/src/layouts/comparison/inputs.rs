@@ -1,5 +1,6 @@
 //! The rules for arguments and outcomes, which another component encodes. It may use any alias, omit
-//! any field that has a default, and have sent the value before the upgrade.
+//! any field that has a default, and have sent the value before the upgrade. A result must likewise
+//! not decode with another meaning for a caller that expects the old type.
 
 use vatwork_abi::{
     layout::{Field, FieldDefault, Type, TypeIndex},
@@ -35,11 +36,38 @@ impl<'a> Comparison<'a> {
         matches!(self.get_context().usage, Usage::Arguments | Usage::Outcome)
     }
 
-    /// The new module would decode an input of the old one, with another meaning.
+    /// Whether a break affects only callers, and can therefore be allowed.
+    pub(super) fn is_interface(&self) -> bool {
+        matches!(self.get_context().usage, Usage::Arguments | Usage::Result)
+    }
+
+    /// Compares the parts of two containers of different types that can have the same encoding.
+    pub(super) fn compare_overlapping_parts(&mut self, old: &Type, new: &Type) -> Result {
+        let class = classify_encoding(old);
+        if !self.is_interface() || class.is_none() || class != classify_encoding(new) {
+            return Ok(());
+        }
+        let [old_parts, new_parts] = [old, new].map(|container| match container {
+            Type::Map { value, .. } => vec![*value],
+            _ => container.list_parts(),
+        });
+        // Two tuples of different lengths share no value.
+        if matches!((old, new), (Type::Tuple(_), Type::Tuple(_))) {
+            return Ok(());
+        }
+        for old in old_parts {
+            for new in &new_parts {
+                self.queue_visit(Segment::Text("[]"), old, *new, self.get_context())?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The reader would decode the value, with another meaning.
     pub(super) fn add_reinterpretation(&mut self, segment: Segment<'a>, text: String) -> Result {
-        match self.get_context().usage {
-            Usage::Arguments => self.add_difference(segment, Effect::ReinterpretsArguments, text),
-            _ => self.add_break(segment, Cause::Structure, text),
+        match self.is_interface() {
+            true => self.add_difference(segment, Effect::ReinterpretsMessages, text),
+            false => self.add_break(segment, Cause::Structure, text),
         }
     }
 
@@ -75,16 +103,27 @@ impl<'a> Comparison<'a> {
         Ok(())
     }
 
-    /// Whether the layouts prove that no argument of the type `old` decodes as `new`.
-    pub(super) fn are_disjoint(
+    /// Whether the layouts prove that the reader decodes no value that the writer sends.
+    pub(super) fn are_disjoint(&self, old: TypeIndex, new: TypeIndex) -> Result<bool> {
+        match self.get_context().usage {
+            Usage::Result => {
+                Self::new(self.new, self.old, self.budget).refuses_all(new, old, false, 0)
+            }
+            _ => self.refuses_all(old, new, self.new.has_declared_layouts(), 0),
+        }
+    }
+
+    /// Whether `new` refuses every value of `old`. `is_strict` says that it refuses unknown fields.
+    fn refuses_all(
         &self,
         old: TypeIndex,
         new: TypeIndex,
+        is_strict: bool,
         depth: usize,
     ) -> Result<bool> {
         self.budget.add_steps(1)?;
         let [old_type, new_type] = [self.old.get_type(old), self.new.get_type(new)];
-        let are_parts_disjoint = |old, new| self.are_disjoint(old, new, depth + 1);
+        let are_parts_disjoint = |old, new| self.refuses_all(old, new, is_strict, depth + 1);
         match (old_type, new_type) {
             _ if depth == MAX_NESTING_DEPTH => Ok(false),
             (Type::Named(named), _) => are_parts_disjoint(named.body, new),
@@ -102,8 +141,8 @@ impl<'a> Comparison<'a> {
                     indexes.iter().for_each(|index| is_sent[*index] = true);
                     let is_refused = match indexes[..] {
                         _ if !is_required(field) => false,
-                        // An unknown field is ignored if it is `null`, or the module has no layouts.
-                        [] => self.new.has_declared_layouts() && !self.is_nullable(field.value)?,
+                        // An unknown field is ignored if it is `null`.
+                        [] => is_strict && !self.is_nullable(self.old, field.value)?,
                         [index] => are_parts_disjoint(field.value, new.fields[index].value)?,
                         _ => false,
                     };

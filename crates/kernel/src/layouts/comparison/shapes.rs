@@ -27,8 +27,21 @@ impl<'a> Comparison<'a> {
             (Type::Optional(old), Type::Optional(new)) => {
                 self.queue_visit(Segment::None, *old, *new, context)
             }
-            (_, Type::Optional(value)) if may_widen && !self.is_nullable(old)? => {
+            (_, Type::Optional(value)) if may_widen && !self.is_nullable(self.old, old)? => {
                 self.add_difference(Segment::None, Effect::Compatible, "becomes optional".into())?;
+                self.queue_visit(Segment::None, old, *value, context)
+            }
+            // Callers may be allowed to break, and the values that still decode must keep their meaning.
+            (Type::Optional(value), _)
+                if self.is_interface() && !self.is_nullable(self.new, new)? =>
+            {
+                self.add_type_change(false)?;
+                self.queue_visit(Segment::None, *value, new, context)
+            }
+            (_, Type::Optional(value))
+                if self.is_interface() && !self.is_nullable(self.old, old)? =>
+            {
+                self.add_type_change(false)?;
                 self.queue_visit(Segment::None, old, *value, context)
             }
             (Type::Named(_), _) | (_, Type::Named(_)) => {
@@ -79,7 +92,10 @@ impl<'a> Comparison<'a> {
             (Type::Collection(old_handle), Type::Collection(new_handle)) => {
                 self.compare_collections((old, old_handle), (new, new_handle))
             }
-            _ => self.add_type_change(false),
+            _ => {
+                self.add_type_change(false)?;
+                self.compare_overlapping_parts(old_type, new_type)
+            }
         }
     }
 
@@ -93,9 +109,13 @@ impl<'a> Comparison<'a> {
         }
     }
 
-    /// Whether a value of the old type `index` can be `null`, which an `Optional` reads as `None`.
-    pub(super) fn is_nullable(&self, index: TypeIndex) -> Result<bool> {
-        Ok(match self.old.get_type(self.unwrap_named_type(self.old, index)?.1) {
+    /// Whether a value of the type `index` can be `null`, which an `Optional` reads as `None`.
+    pub(super) fn is_nullable(
+        &self,
+        module: &'a ModuleDescription,
+        index: TypeIndex,
+    ) -> Result<bool> {
+        Ok(match module.get_type(self.unwrap_named_type(module, index)?.1) {
             Type::Scalar(name) => name == Type::UNIT || name == Type::ANY_VALUE,
             body => matches!(body, Type::Optional(_) | Type::Named(_)),
         })

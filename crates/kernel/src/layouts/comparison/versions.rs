@@ -39,8 +39,8 @@ impl<'a> Comparison<'a> {
             if !new_versions.contains(&old_version)
                 && (is_stored || !old_versions.contains(&new_version))
             {
-                if context.usage == Usage::Arguments && !self.are_disjoint(old_body, new_body, 0)? {
-                    let text = format!("{change}, and an old argument could be read as a new one");
+                if self.is_interface() && !self.are_disjoint(old_body, new_body)? {
+                    let text = format!("{change}, and a value of one could be read as the other");
                     return self.add_reinterpretation(Segment::None, text);
                 }
                 let text = format!(

@@ -28,6 +28,13 @@ macro_rules! declare_method {
     }};
 }
 
+macro_rules! declare_result {
+    ($result:ty) => {{
+        define_module!(describe { pub fn submit(&self) -> $result { unreachable!() } });
+        describe()
+    }};
+}
+
 macro_rules! declare_handler {
     ($value:ty) => {{
         define_module!(describe { #[handler] fn finish(_result: Outcome<$value>) {} });
@@ -83,6 +90,10 @@ fn parameter_cannot_change_its_meaning_even_if_callers_may_break() {
         (declare_method!(Plain), declare_method!(FromPlain)),
         (declare_method!(WithHold), declare_method!(FromHold)),
         (declare_method!(Fill), declare_method!(ReusingFill)),
+        (declare_method!(Option<(Plain,)>), declare_method!((FromPlain,))),
+        (declare_method!(Vec<Plain>), declare_method!([FromPlain; 2])),
+        (declare_result!(Plain), declare_result!(FromPlain)),
+        (declare_result!(Plain), declare_result!(Option<FromPlain>)),
         (declare_method!(DefaultedHold), declare_method!(WithHold)),
     ] {
         let mut component = Component::new(old);
@@ -148,4 +159,32 @@ fn module_that_omits_the_types_of_its_promises_is_rebuilt_before_a_type_changes(
     component.assert_refused(changed.clone(), "rebuilt with the current SDK");
     component.upgrade(declare_state::<Payouts<Plain, bool>>());
     component.assert_refused(changed, "changes from version 1 to 2");
+}
+
+#[test]
+fn value_of_a_stored_resolver_cannot_change_its_meaning() {
+    let mut component = Component::with_record(declare_state::<Resolver<Plain>>());
+    component.allows_broken_callers = true;
+    component.assert_refused(declare_state::<Resolver<FromPlain>>(), "could be read as the other");
+}
+
+#[test]
+fn promises_of_nested_collections_that_share_an_entry_schema_are_checked_for_each() {
+    type Nested<T> = (Map<u8, Map<u8, Promise<bool>>>, Map<u8, Map<u8, Promise<T>>>);
+    let mut component = create_component_with_promises(declare_state::<Nested<Plain>>());
+    component.assert_refused(declare_state::<Nested<FromPlain>>(), "[1][][][value]");
+    component.upgrade(declare_state::<Nested<WithHold>>());
+}
+
+#[test]
+fn parameter_can_get_a_default_for_its_whole_struct_if_no_value_changes() {
+    #[data]
+    #[derive(Default)]
+    #[serde(default)]
+    struct Defaulted {
+        balance: u64,
+        hold: Option<u64>,
+        fee: u64,
+    }
+    Component::new(declare_method!(WithHold)).upgrade(declare_method!(Defaulted));
 }

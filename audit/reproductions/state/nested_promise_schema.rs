@@ -1,0 +1,72 @@
+//! v2 converts `Amount` from units to cents. The broker holds promises of amounts that v1 requested.
+//! They are in a map of maps. The `control` feature removes the unrelated, always empty `confirmations`.
+use vatwork_sdk::prelude::*;
+
+#[cfg(feature = "v1")]
+#[data]
+pub struct Amount(u64);
+
+#[cfg(feature = "v2")]
+#[data]
+pub struct AmountV1(u64);
+
+#[cfg(feature = "v2")]
+#[data(version = 2, previous = AmountV1)]
+pub struct Amount(u64);
+
+#[cfg(feature = "v2")]
+impl From<AmountV1> for Amount {
+    fn from(units: AmountV1) -> Self {
+        Self(units.0 * 100)
+    }
+}
+
+impl Amount {
+    fn to_cents(&self) -> u64 {
+        if cfg!(feature = "v1") { self.0 * 100 } else { self.0 }
+    }
+}
+
+#[interface]
+pub trait Bank {
+    fn get_payout(&self) -> Amount;
+}
+
+#[data]
+#[derive(Default)]
+pub struct Broker {
+    #[cfg(not(feature = "control"))]
+    confirmations: Map<u64, Map<u64, Promise<bool>>>,
+    payouts: Map<u64, Map<u64, Promise<Amount>>>,
+}
+
+#[object]
+impl Broker {
+    /// The bank's method. The bank stays on v1, so it answers in units.
+    pub fn get_payout(&self) -> u64 {
+        7
+    }
+
+    pub fn request_payout(&mut self, id: u64, bank: BankRef) {
+        let mut payouts = Map::new();
+        payouts.insert(&id, bank.get_payout().call());
+        self.payouts.insert(&id, payouts);
+    }
+
+    pub fn get_payout_cents(&self, id: u64) -> Reply<u64> {
+        let (reply, resolver) = defer_result();
+        self.payouts
+            .get(&id)
+            .and_then(|payouts| payouts.get(&id))
+            .expect("the payout exists")
+            .watch(Self::handlers().report_cents(resolver));
+        reply
+    }
+
+    #[handler]
+    fn report_cents(resolver: Resolver<u64>, amount: Outcome<Amount>) {
+        resolver.settle(amount.map(|amount| amount.to_cents()));
+    }
+}
+
+component!(Broker);
