@@ -18,7 +18,8 @@ An unbounded scan would pause the shard, and a count of the records that use eac
 rejected, because it would only make the wrong answer optional. The merge and its move detection remain for components that were rolled back under 0.2.
 
 **Tests.** `crates/testkit/tests/state/scenarios/rolled_back_writes.rs`, the random histories, in which no move may trap or lose a field, and the reproduction
-`known/rollback_misplaces_fields`.
+`known/rollback_misplaces_fields`. `known/rollback_under_release_0_2` covers the remaining merge. Its `--replace` is an expected failure: such a component already runs the
+module, and only stopping it could prevent the write.
 
 The audit's `added-fields` scenarios rolled back plain structs, which is now refused. Their structs have the member instead, and a sixth field in the root keeps the
 kernel's merge under the same faults.

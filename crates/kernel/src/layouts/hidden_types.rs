@@ -27,6 +27,9 @@ const CONFIRMATION_HINT: &str = "upgrade to the unchanged types with --allow-rem
 /// rebuilt with layouts.
 const RETRY_HANDLER: &str = "vatwork.retry_on_upgrade";
 
+/// The SDK's own type, which no author can change.
+const SPAWN_RESULT: &str = "Spawned";
+
 pub struct UpgradeFacts {
     /// Whether the component has run the new module before.
     pub has_run: bool,
@@ -117,7 +120,9 @@ fn list_awaited_value_breaks(owner: &SchemaOwner, check: &RecordCheck) -> Result
 /// Whether a value of `root` holds one of an author's types.
 fn holds_named_type(module: &ModuleDescription, root: TypeIndex, budget: &Budget) -> Result<bool> {
     let mut types = collect_stored_types(module, root, budget)?.into_iter();
-    Ok(types.any(|index| matches!(module.get_type(index), Type::Named(_))))
+    Ok(types.any(
+        |index| matches!(module.get_type(index), Type::Named(named) if named.name != SPAWN_RESULT),
+    ))
 }
 
 /// Whether a record of `owner`, whose type is `body`, awaits one of an author's types. A change to
