@@ -166,8 +166,9 @@ impl Replica {
         if self.raft.term == 0 {
             self.election.settled_voters.insert(voter);
             let deadline = *self.election.minority_deadline.get_or_insert(now + MINORITY_TIMEOUT);
+            let mut peers = self.membership.iter_voters().filter(|&peer| peer != self.address);
             return deadline <= now
-                || self.election.settled_voters.len() + 1 >= self.membership.members.len();
+                || peers.all(|peer| self.election.settled_voters.contains(&peer));
         }
         // raft-rs requires a new leader's log to be durable.
         self.is_log_durable()

@@ -191,6 +191,19 @@ fn first_election_stops_waiting_for_a_voter_whose_disk_stalls() {
 }
 
 #[test]
+fn first_election_does_not_count_target_nodes_as_initial_voters() {
+    let mut cluster = Cluster::new(1, 5, create_small_config());
+    cluster.add_group(SHARD, create_node_set(1..=3));
+    cluster.set_target_nodes(SHARD, create_node_set(3..=5));
+    cluster.start_all_nodes();
+    cluster.get_node(NODE_3).is_disk_stalled = true;
+    cluster.run_for_ms(5000);
+    assert_eq!([NODE_1, NODE_2].map(|node| cluster.get_status(node).term), [0, 0]);
+    cluster.get_node(NODE_3).is_disk_stalled = false;
+    cluster.wait_until_converged();
+}
+
+#[test]
 fn vouching_for_a_disk_ends_the_wait_for_a_dead_voter() {
     let mut cluster = Cluster::start(4, 3);
     cluster.commit_writes(10);
