@@ -7,12 +7,15 @@ It dropped 10 of 15 new messages from shard 1 as duplicates, and the status was 
 
 **Cause.** A forced shard compared its channels once, with the shards in its map. The controller allocated the next ID after the last one that it knew.
 
-**Fix.** A forced shard also waits for every shard with which it has a channel, and stores the set that it has compared. A channel with any other shard carries no frame until
+**Fix.** A forced shard also waits for every shard that has sent or acknowledged a segment, and stores the set that it has compared. A channel with any other shard carries no frame until
 that shard is listed and has answered. A conflict stops the kernel, and `replace-shards` reports the unsent messages as dead letters.
 A forced recovery of the control group skips 32,768 shard IDs, twice the limit of shards. A restore therefore creates only the IDs of its archive.
 
 **Rejected.** Stopping when a peer acknowledges more than was sent comes too late: after enough new segments the cursors agree again.
 Repeating the whole forced recovery for each new shard would end all sessions at every `add-shard`.
+
+**A regression.** The first version waited for the peer of every channel. Another model found that this never ended if release 0.2 had accepted a reference to a shard that does not exist
+(`known/absent_shard_of_release_0_2 --force`).
 
 **Limits.** Nothing can reveal an unlisted shard whose nodes are down, so the forced shard serves until they return.
 

@@ -61,7 +61,7 @@ pub struct PeerView {
 #[derive(Default)]
 pub struct ForcedRecovery {
     nonce: u64,
-    /// The shards with which the replica has a channel, whether or not the map lists them.
+    /// The shards that have sent or acknowledged a segment, whether or not the map lists them.
     channel_peers: BTreeSet<ShardId>,
     consistent_peers: BTreeSet<ShardId>,
     conflict: Option<String>,
@@ -77,7 +77,12 @@ impl ForcedRecovery {
         while let channels = store.scan_page::<ChannelKey>(&mut range, CHANNEL_PAGE_SIZE)
             && !channels.is_empty()
         {
-            channel_peers.extend(channels.into_iter().map(|(ChannelKey(peer), _)| peer));
+            for (ChannelKey(peer), channel) in channels {
+                // Release 0.2 opened channels to shards that do not exist.
+                if channel.next_inbound_sequence > 0 || channel.outbox.start > 0 {
+                    channel_peers.insert(peer);
+                }
+            }
         }
         Self { nonce, channel_peers, ..Self::default() }
     }
@@ -275,7 +280,7 @@ impl Kernel {
         };
         let mut channel = row.unwrap_or_default();
         channel.next_inbound_sequence += self.deferred.get_segment_count(peer);
-        // Such a channel has sent none of its segments.
+        // Such a channel has sent no segment since the forced recovery, and had none acknowledged.
         if self.is_unverified_replacement() || self.is_comparison_pending(peer) {
             channel.outbox.end = channel.outbox.start;
         }
