@@ -16,7 +16,9 @@ A takeover by a client of 0.2 still reuses numbers.
 **Rejected.** Skipping in every takeover: clients of 0.2 may read `next_sequence` as "every lower number was admitted", and would then drop unsaved calls.
 Starting a new session above its predecessor: the kernel keeps nothing of an expired session, and a restore forgets later numbers.
 
-**Cost.** Such numbers need 63 bits. `get_next_sequence` no longer tells which commands were saved, and is deprecated so that the compiler says so.
+**Cost.** Such numbers need 63 bits. `get_next_sequence` used to be both the next number and the end of the saved ones, which is the reuse itself.
+Deprecating it was not enough: a tester's rebuilt program lost an unsaved payment. Returning the end of the saved ones would mislead a program that stores the number before its call. So its result
+can be serialized, but a program that compares it does not compile (`async_clients/next_sequence_of_release_0_2`).
 A number that 0.2 issued can be fetched only after `resume_session`.
 
 **Tests.** `takeover_skips_the_numbers_of_unsaved_commands_once`, `crates/cli/tests/clients/recovery.rs`, `async_clients/resumed_session_reuses_sequence`, `async_clients/reopened_session_forgets_results`,

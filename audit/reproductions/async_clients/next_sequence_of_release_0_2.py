@@ -17,7 +17,9 @@ def build_old_driver() -> Path | None:
     base_project = support.build_driver().parents[2]
     project, source_path = base_project.with_name("old_session_driver"), Path(__file__).parent / "session_driver.rs"
     project.mkdir(exist_ok=True)
-    (project / "main.rs").write_text(source_path.read_text().replace("get_sequence_end", "get_next_sequence"))
+    # The scenario compares the number on the program's behalf, which in Rust requires an integer.
+    source = source_path.read_text().replace("session.get_sequence_end()", "0_u64.max(session.get_next_sequence())")
+    (project / "main.rs").write_text(source)
     manifest = (base_project / "Cargo.toml").read_text().replace(str(source_path), "main.rs")
     (project / "Cargo.toml").write_text(manifest.replace('"session_driver"', '"old_session_driver"'))
     (project / "Cargo.lock").write_text((base_project / "Cargo.lock").read_text())

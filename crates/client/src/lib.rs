@@ -41,6 +41,7 @@ pub use client::{
 };
 pub use dispatch::ClientStatistics;
 pub use error::{Error, Result};
+pub use numbering::NextSequence;
 pub use operator::{
     ClusterSurvey, Deployment, DeploymentOutcome, EncodedArguments, Operator,
     SHARD_PROPAGATION_TIMEOUT, SpawnOptions, StartArguments, collect_pages,

@@ -34,7 +34,7 @@ use crate::{
     error::check_limit,
     maintenance::Maintenance,
     name_table::NameTable,
-    numbering::{Numbering, Origin},
+    numbering::{NextSequence, Numbering, Origin},
     pending::{self, Decoder},
     reply::{Reply, ReplySender},
     window::{Permit, Windows},
@@ -205,8 +205,8 @@ impl Session {
 
     #[deprecated = "a lower number no longer shows that a command was saved: call `fetch_result` \
                     for that, and `get_sequence_end` for the next number"]
-    pub fn get_next_sequence(&self) -> u64 {
-        self.get_sequence_end()
+    pub fn get_next_sequence(&self) -> NextSequence {
+        NextSequence(self.get_sequence_end())
     }
 
     /// Requires an operator token.

@@ -19,6 +19,7 @@ use crate::{
     Backend,
     authentication::{Caller, CallerTable, describe_invalid_token},
     budget::Holder,
+    isolation::Isolation,
     limits::MemoryBudgets,
     outbox::Outbox,
 };
@@ -32,7 +33,7 @@ pub(crate) struct GatewayState {
     pub backend: Arc<dyn Backend>,
     pub budgets: MemoryBudgets,
     pub tables: Mutex<Tables>,
-    pub is_cut_off: watch::Sender<bool>,
+    pub isolation: watch::Sender<Isolation>,
 }
 
 #[derive(Default)]
@@ -51,9 +52,9 @@ impl Gateway {
         // A response addressed to this node's previous process must match no connection.
         let tables =
             Tables { last_connection_id: rand::random_range(0..1 << 62), ..Tables::default() };
-        let (budgets, is_cut_off) = Default::default();
+        let (budgets, isolation) = Default::default();
         let tables = Mutex::new(tables);
-        Self(Arc::new(GatewayState { node, backend, budgets, tables, is_cut_off }))
+        Self(Arc::new(GatewayState { node, backend, budgets, tables, isolation }))
     }
 
     /// Queues each response on its connection, if that is still open.

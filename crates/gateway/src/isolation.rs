@@ -2,7 +2,7 @@
 //!
 //! A gRPC client changes nodes by itself, and its operator may need a node that is cut off.
 
-use std::time::Duration;
+use std::{mem, time::Duration};
 
 use axum::{
     extract::{Request, State},
@@ -10,7 +10,7 @@ use axum::{
     middleware::Next,
     response::{IntoResponse, Response},
 };
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, sleep_until};
 use vatwork_types::status::NodeStatus;
 
 use crate::{Gateway, http::ApiError};
@@ -20,32 +20,62 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const IDLE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 /// Outlasts an election and the restart of a peer.
 const MIN_FAILED_CHECK_COUNT: u32 = 15;
+/// How long a request can wait in a node with [`Isolation::Partial`].
+const PARTIAL_ISOLATION_TIMEOUT: Duration = Duration::from_secs(15);
 
-/// Whether no replica knows a leader, and the node and the peers that it reaches are a minority.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum Isolation {
+    #[default]
+    None,
+    /// The node and the peers that it reaches are a minority, which can still serve some shard.
+    Partial,
+    /// As `Partial`, and none of its replicas knows a leader.
+    Total,
+}
+
 fn is_in_minority(status: &NodeStatus) -> bool {
     let up_count = status.peers.values().filter(|is_up| **is_up).count();
     status.peers.len() - up_count > up_count + 1
-        && status.replicas.iter().all(|replica| replica.leader.is_none())
 }
 
 impl Gateway {
     pub(crate) async fn watch_isolation(&self) -> ! {
-        let mut failed_count = 0;
+        let (mut minority_count, mut leaderless_count) = (0, 0);
         loop {
-            sleep(if failed_count == 0 { IDLE_CHECK_INTERVAL } else { CHECK_INTERVAL }).await;
+            sleep(if minority_count == 0 { IDLE_CHECK_INTERVAL } else { CHECK_INTERVAL }).await;
             let status = self.0.backend.get_node_status().await;
-            failed_count = if is_in_minority(&status) { failed_count + 1 } else { 0 };
-            self.0.is_cut_off.send_if_modified(|is_cut_off| {
-                let was_cut_off = *is_cut_off;
-                *is_cut_off = failed_count >= MIN_FAILED_CHECK_COUNT;
-                *is_cut_off != was_cut_off
-            });
+            let has_leader = status.replicas.iter().any(|replica| replica.leader.is_some());
+            minority_count = if is_in_minority(&status) { minority_count + 1 } else { 0 };
+            leaderless_count =
+                if has_leader { 0 } else { minority_count.min(leaderless_count + 1) };
+            let isolation = match (minority_count, leaderless_count) {
+                (_, MIN_FAILED_CHECK_COUNT..) => Isolation::Total,
+                (MIN_FAILED_CHECK_COUNT.., _) => Isolation::Partial,
+                _ => Isolation::None,
+            };
+            self.0
+                .isolation
+                .send_if_modified(|current| mem::replace(current, isolation) != isolation);
         }
     }
 
-    /// `None` unless the node is cut off.
+    /// Returns once a request that arrived at `start_time` should stop waiting for its answer.
+    async fn wait_for_isolation(&self, start_time: Instant) {
+        let mut isolation = self.0.isolation.subscribe();
+        let deadline = start_time + PARTIAL_ISOLATION_TIMEOUT;
+        loop {
+            let current = *isolation.borrow_and_update();
+            tokio::select! {
+                _ = isolation.changed(), if current != Isolation::Total => {}
+                () = async { sleep_until(deadline).await }, if current == Isolation::Partial => return,
+                else => return,
+            }
+        }
+    }
+
+    /// `None` unless the isolation is total.
     pub(crate) fn describe_isolation(&self) -> Option<String> {
-        self.0.is_cut_off.borrow().then(|| self.format_isolation_message())
+        (*self.0.isolation.borrow() == Isolation::Total).then(|| self.format_isolation_message())
     }
 
     fn format_isolation_message(&self) -> String {
@@ -59,13 +89,12 @@ pub(crate) async fn refuse_while_cut_off(
     request: Request,
     next: Next,
 ) -> Response {
-    let mut is_cut_off = gateway.0.is_cut_off.subscribe();
-    let is_started = !*is_cut_off.borrow();
+    let is_started = gateway.describe_isolation().is_none();
     if is_started {
         tokio::select! {
             biased;
             response = next.run(request) => return response,
-            _ = is_cut_off.changed() => {}
+            () = gateway.wait_for_isolation(Instant::now()) => {}
         }
     }
     ApiError::new(

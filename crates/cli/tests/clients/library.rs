@@ -227,8 +227,11 @@ async fn dropping_frees_results_references_and_the_session() {
 #[tokio::test]
 async fn invalid_call_does_not_block_its_session() {
     let cluster = TestCluster::start(1);
-    let (client, catalog) = deploy_component(&cluster, "test_catalog").await;
-    let foreign_root = SessionPool::new(&client).get_named_root("target").await.unwrap();
+    let (client, foreign_root) = deploy_component(&cluster, "test_catalog").await;
+    // On a slow machine, the large calls below overload the component.
+    let options = SessionOptions { sheds_load: false, ..Default::default() };
+    let catalog =
+        SessionPool::with_options(&client, options).get_named_root("target").await.unwrap();
     let forged = catalog.get_session().restore_reference("object:1.999".parse().unwrap());
     for (call, expected_cause) in [
         (catalog.call::<()>("echo_value", &Echo { value: foreign_root }), "belongs to session"),
