@@ -63,8 +63,10 @@ pub const INBOX_CREDIT_COUNT: u64 = 4;
 /// further credits: some at once, and then one in each period, since the cycle may grow without end.
 pub const CYCLE_CREDIT_COUNTS: std::ops::RangeInclusive<u64> = 8..=128;
 pub const CYCLE_CREDIT_PERIOD: Duration = Duration::from_millis(500);
-/// The most messages that those credits cover.
+/// The most messages that each of those credits covers.
 pub const MAX_CYCLE_CREDIT_LENGTH: u64 = 2048;
+/// The same for notifications, each of which has several rows.
+pub const MAX_HANDLER_CYCLE_CREDIT_LENGTH: u64 = 256;
 /// A sender whose backlog is `n` credits can add one more credit in `n` of these periods.
 pub const OVERDRAFT_PERIOD: Duration = Duration::from_secs(1);
 /// The longest that one delivery's overdraft holds the next delivery.

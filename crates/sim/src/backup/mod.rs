@@ -26,7 +26,7 @@ pub struct Archive {
     named_components: Vec<ComponentId>,
 }
 
-/// The attempt must be repeated, because a cut or a forming shard was lost.
+/// The attempt must be repeated, because a cut or a forming shard was lost, or no cut was free.
 struct TransientError;
 
 async fn send_step(
@@ -36,6 +36,10 @@ async fn send_step(
 ) -> Result<Response, TransientError> {
     match context.send_request(RequestBody::Backup(shard, request)).await {
         Response::Refused(RequestError::NotFound { .. }) => Err(TransientError),
+        // The cuts of crashed clients count toward their token's limit until they expire.
+        Response::Refused(RequestError::Conflict { message }) if message.contains("cut_count=") => {
+            Err(TransientError)
+        }
         Response::Refused(error) => panic!("shard={shard} refused a backup request: {error}"),
         response => Ok(response),
     }

@@ -13,8 +13,8 @@ use crate::{
     storage::rows::Lane,
     tuning::{
         CYCLE_CREDIT_COUNTS, CYCLE_CREDIT_PERIOD, MAX_CREDIT_REVIEW_INTERVAL,
-        MAX_CYCLE_CREDIT_LENGTH, MAX_OVERDRAFT_DELAY, MAX_PROBE_INTERVAL,
-        MIN_CREDIT_REVIEW_INTERVAL, OVERDRAFT_PERIOD, QUEUE_REPORT_LIFETIME,
+        MAX_CYCLE_CREDIT_LENGTH, MAX_HANDLER_CYCLE_CREDIT_LENGTH, MAX_OVERDRAFT_DELAY,
+        MAX_PROBE_INTERVAL, MIN_CREDIT_REVIEW_INTERVAL, OVERDRAFT_PERIOD, QUEUE_REPORT_LIFETIME,
         SHARED_LANE_CREDIT_COUNT,
     },
 };
@@ -51,6 +51,8 @@ struct Balance {
     held_lanes: VecDeque<(Consumption, u64)>,
     /// When the sink first waited for a lane that waited for it, since it had its ordinary credit.
     cycle_time: Option<MonotonicTime>,
+    /// The most events that each credit of a cycle covers.
+    cycle_credit_length: u64,
     /// The methods that were not held only because their lane is shared, since the sink had credit.
     overdrawing_methods: BTreeMap<MethodId, Probe>,
 }
@@ -84,8 +86,8 @@ impl Balance {
         let credit_count =
             (CYCLE_CREDIT_COUNTS.start() + period_count).min(*CYCLE_CREDIT_COUNTS.end());
         let cycle_bytes = credit_bytes
-            .saturating_mul(credit_count)
-            .min(self.message_bytes.saturating_mul(MAX_CYCLE_CREDIT_LENGTH));
+            .min(self.message_bytes.saturating_mul(self.cycle_credit_length))
+            .saturating_mul(credit_count);
         let covered_bytes = cycle_bytes / size.weight.max(1);
         QueueSize { byte_count: size.byte_count.saturating_sub(covered_bytes), ..size }
     }
@@ -161,6 +163,10 @@ impl Account {
             held_lanes: VecDeque::new(),
             cycle_time: None,
             overdrawing_methods: BTreeMap::new(),
+            cycle_credit_length: match sink {
+                Sink::Notifications => MAX_HANDLER_CYCLE_CREDIT_LENGTH,
+                _ => MAX_CYCLE_CREDIT_LENGTH,
+            },
         });
         balance.message_bytes = balance.message_bytes.max(message_bytes);
     }

@@ -129,10 +129,7 @@ impl Meter<'_> {
                 let length = self.store.get_lane_length(target.into(), lane);
                 let inbox_length = self.scheduler.get_queue_length(target.into());
                 let weight = compute_weight(length, inbox_length);
-                let chains = self.wait_chains.get(&target.into());
-                let wait_chain = chains
-                    .and_then(|chains| chains.get(&lane).copied())
-                    .unwrap_or(WaitChain::EMPTY);
+                let wait_chain = self.get_wait_chain(target.into(), lane);
                 QueueSize { weight, wait_chain, ..self.estimate_size(length, message_bytes) }
             }
             Sink::Lane(target, _) => {
@@ -147,15 +144,20 @@ impl Meter<'_> {
                 self.estimate_size(messages.end - messages.start, message_bytes)
             }
             Sink::Notifications => {
-                let lanes = [Lane::Notifications, Lane::Timers];
-                let length = lanes
-                    .map(|lane| self.store.get_lane_length(self.sender.holder, lane))
-                    .iter()
-                    .sum();
-                QueueSize::new(length, length * NOTIFICATION_BYTES)
+                let [notifications, timers] = [Lane::Notifications, Lane::Timers].map(|lane| {
+                    let length = self.store.get_lane_length(self.sender.holder, lane);
+                    let wait_chain = self.get_wait_chain(self.sender.holder, lane);
+                    QueueSize { wait_chain, ..QueueSize::new(length, length * NOTIFICATION_BYTES) }
+                });
+                notifications + timers
             }
             Sink::Forwarded | Sink::Starts => QueueSize::EMPTY,
         }
+    }
+
+    fn get_wait_chain(&self, component: HolderId, lane: Lane) -> WaitChain {
+        let chain = self.wait_chains.get(&component).and_then(|chains| chains.get(&lane));
+        chain.copied().unwrap_or(WaitChain::EMPTY)
     }
 
     fn estimate_size(&mut self, length: u64, message_bytes: u64) -> QueueSize {

@@ -194,6 +194,26 @@ fn cycle_that_must_grow_before_it_shrinks_does_not_wait_for_the_overdraft() {
 }
 
 #[test]
+fn handlers_that_wait_for_their_own_credit_get_the_credit_of_a_cycle() {
+    let config = KernelConfig { flow_credit_bytes: 1000, ..KernelConfig::default() };
+    let mut client = Client::with_config(1, config);
+    let producer = spawn_producer(&mut client, 1).root;
+    client.call_method::<()>(producer, "expand_timers", 4);
+    client.run_for(Duration::from_secs(60));
+    assert_eq!(client.get_statistics(1).notification_count, 4 + 16 + 64 + 256);
+}
+
+#[test]
+fn cycle_of_a_million_small_messages_finishes() {
+    let mut client = Client::new(2);
+    let [first, second] = [2, 2].map(|shard| spawn_producer(&mut client, shard).root);
+    let initial_count = client.get_statistics(2).message_count;
+    client.call_method::<()>(first, "search", (second, 6));
+    client.run_for(Duration::from_secs(60));
+    assert_eq!(client.get_statistics(2).message_count - initial_count, 1_111_111);
+}
+
+#[test]
 fn cycle_that_grows_without_end_grows_slowly_and_then_stalls() {
     let (mut client, components) = start_amplifier([1, 2], u64::MAX);
     for (duration_s, max_bytes) in [(5, 3 * CREDIT_BYTES), (115, 16 * CREDIT_BYTES)] {

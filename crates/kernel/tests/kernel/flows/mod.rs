@@ -50,6 +50,15 @@ fn produce_messages(guest: &mut Guest, stream: Stream) -> GuestResult<()> {
     Ok(())
 }
 
+/// Sets four due timers, each of which does the same, to `depth` levels.
+fn expand_timers(guest: &mut Guest, depth: u64) -> GuestResult<()> {
+    for _ in 0..4 * u64::from(depth > 0) {
+        let (handler, context) = ("expand_timers".into(), to_record(depth - 1));
+        guest.run_syscall(Syscall::SetTimer { delay_us: 0, handler, context })?;
+    }
+    Ok(())
+}
+
 fn run_producer(guest: &mut Guest, event: Event) -> GuestResult {
     let root = Slot(guest.root);
     match event {
@@ -95,6 +104,13 @@ fn run_producer(guest: &mut Guest, event: Event) -> GuestResult {
                     send_message(guest, peer, "amplify", to_value((root, depth - 1, payload)))?;
                 }
             }
+            "search" => {
+                let (peer, depth): (Slot, u64) = from_value(&arguments);
+                for _ in 0..10 * u64::from(depth > 0) {
+                    send_message(guest, peer, "search", to_value((root, depth - 1)))?;
+                }
+            }
+            "expand_timers" => expand_timers(guest, from_value(&arguments))?,
             "set_timer" => {
                 let (delay_us, handler, context) =
                     (from_value(&arguments), "fire".into(), to_record(()));
@@ -102,6 +118,9 @@ fn run_producer(guest: &mut Guest, event: Event) -> GuestResult {
             }
             _ => {}
         },
+        Event::Notification { handler, context, .. } if handler == "expand_timers" => {
+            expand_timers(guest, from_value(&context.value))?
+        }
         _ => {}
     }
     Ok(Completion::Return(Value::null()))
@@ -115,12 +134,14 @@ fn register_producer(client: &mut Client) -> ModuleHash {
             "spawn",
             "bounce",
             "amplify",
+            "search",
+            "expand_timers",
             "set_timer",
             "take",
             "echo",
             "pipeline",
         ],
-        &["fire"],
+        &["fire", "expand_timers"],
         1,
     );
     client.engine.register_module(manifest, run_producer)
