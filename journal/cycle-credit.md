@@ -6,7 +6,7 @@ Both were taken for cycles that needed more than their credit. A trace showed an
 
 Separately, a cycle's credit covered 2,048 messages in all, which for small ones is less than the ordinary credit. That limit now applies to each of its up to 128 credits. The cost: an endless cycle of small messages stores up to 262,144 of them for each sink. The same rate for notifications failed `component_that_multiplies_its_timers_is_throttled`, so they get an eighth of it.
 
-A cycle that needs more still runs on the overdraft, and a large one waits up to a minute for its credit to grow. The kernel cannot tell it from an endless one, so some bound must remain.
+A cycle that needs more still runs on the overdraft, and a large one waits up to a minute for its credit to grow. The kernel cannot tell it from an endless one, so some bound must remain. For the same reason the test of a growing cycle keeps its bound of 60,000 rounds: the earlier 2,000 need all credit at once, which the test of an endless cycle forbids.
 
 Seed 2775 was a fault of the simulator. It crashed a restore's client more than 8 times within a minute, and panicked at the documented refusal of a ninth cut. It now repeats the attempt, as an operator would, within the same time limit.
 

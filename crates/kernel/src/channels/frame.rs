@@ -56,6 +56,8 @@ pub enum Item {
     Decider(HolderId),
     /// Later items that wait in a flow queue of the sender.
     Backlog(BacklogReport),
+    /// Answers a `Subscribe` to a promise that is unsettled.
+    Subscribed(PromiseId),
 }
 
 impl Item {
@@ -76,6 +78,7 @@ impl Item {
                 | Self::CycleSearch(_)
                 | Self::ReleaseBody(_)
                 | Self::Decider(_)
+                | Self::Subscribed(_)
         )
     }
 

@@ -82,7 +82,8 @@ impl Kernel {
             | Item::Chunk(_)
             | Item::ReleaseBody(_)
             | Item::Decider(_)
-            | Item::Backlog(_) => Ok(()),
+            | Item::Backlog(_)
+            | Item::Subscribed(_) => Ok(()),
             Item::Wait(promise, _) | Item::Probe(promise, _) => self.validate_resolvable(*promise),
         }
     }

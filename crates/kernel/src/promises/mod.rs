@@ -6,6 +6,7 @@
 
 pub mod cycles;
 pub mod forwarding;
+pub mod pending_watches;
 pub mod propagation;
 mod retried_calls;
 pub mod settlements;
@@ -145,6 +146,7 @@ impl Kernel {
             self.notify_subscriber(promise, subscriber);
         }
         if was_subscribed {
+            self.pending_watches.record_settlement(promise);
             self.adjust_promise(promise, -1);
         }
     }
@@ -182,7 +184,9 @@ impl Kernel {
     }
 
     /// Ends `subscription`, whether or not it has been notified.
-    pub(crate) fn remove_subscription(&mut self, Subscription { promise, index }: Subscription) {
+    pub(crate) fn remove_subscription(&mut self, subscription: Subscription) {
+        self.pending_watches.remove_watch(subscription);
+        let Subscription { promise, index } = subscription;
         let row = self.get_promise_mut(promise);
         if index == 0 {
             row.first_subscriber = None;
@@ -200,12 +204,16 @@ impl Kernel {
             self.queue_late_dependent(promise, may_settle_promises);
         } else if is_proxy && !std::mem::replace(&mut row.is_subscribed, true) {
             row.reference_count += 1;
+            self.pending_watches.record_subscription(promise);
             self.send_item(promise.shard, Item::Subscribe(promise));
         }
     }
 
     pub(crate) fn handle_subscribe(&mut self, source: ShardId, promise: PromiseId) {
         self.add_subscriber(promise, Subscriber::Shard(source));
+        if !promise.is_monitor && self.store.get_promise(promise).outcome.is_none() {
+            self.send_item(source, Item::Subscribed(promise));
+        }
     }
 
     /// Returns the outcome of a settled promise, without counts of its own.

@@ -19,7 +19,7 @@ use crate::{
     scheduler::{Task, TaskKind, TaskState, WorkClass},
     storage::{
         KeyRange,
-        rows::{DependentGroup, Promise, Subscriber},
+        rows::{DependentGroup, Promise, Subscriber, Subscription},
         schema::{SettlementKey, SubscriberKey},
     },
     tuning::{STEP_BYTES, STEP_TIME_NS},
@@ -342,6 +342,7 @@ impl Kernel {
             0 => row.first_subscriber.take(),
             _ => self.store.remove(SubscriberKey(promise, index)),
         };
+        self.pending_watches.remove_watch(Subscription { promise, index });
         if subscriber.is_some() || index + 1 == end {
             return subscriber;
         }

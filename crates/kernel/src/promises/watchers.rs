@@ -71,6 +71,10 @@ impl Kernel {
         let subscribe =
             |promise| self.add_subscriber(promise, Subscriber::Watcher(component, name));
         let subscriptions: Vec<_> = promises.into_iter().map(subscribe).collect();
+        for subscription in &subscriptions {
+            let is_settled = self.store.get_promise(subscription.promise).outcome.is_some();
+            self.pending_watches.add_watch(component, *subscription, is_settled);
+        }
         let unsettled_count = subscriptions.len();
         let watcher =
             Watcher { handler, context, subscriptions, unsettled_count, alarm_time_us, trace };
@@ -92,6 +96,7 @@ impl Kernel {
         }
         if let Some(unix_us) = watcher.alarm_time_us {
             self.cancel_timer(component, (unix_us, name));
+            self.pending_watches.remove_proof(component, name);
         }
         for subscription in watcher.subscriptions {
             self.remove_subscription(subscription);
@@ -114,27 +119,30 @@ impl Kernel {
         let rejection = summary.longest_chain.filter(|_| !summary.has_result);
         match rejection.and_then(|(retry, promise)| self.reserve_backoff(component, promise, retry))
         {
-            Some(delay) => {
-                let time_us = self.set_timer(component, name, delay);
-                self.get_watcher_mut(component, name).alarm_time_us = Some(time_us);
-            }
+            Some(delay) => self.delay_notification(component, name, delay),
             None => {
                 let is_background = summary.has_upgrade_rejection && !summary.has_result;
-                self.queue_notification(component, name, summary.proofs, is_background);
+                self.queue_notification(component, name, summary, is_background);
             }
         }
     }
 
-    /// A timer is due, or a rejection's back-off has ended.
+    fn delay_notification(&mut self, component: HolderId, name: LocalName, delay: Duration) {
+        let time_us = self.set_timer(component, name, delay);
+        self.get_watcher_mut(component, name).alarm_time_us = Some(time_us);
+    }
+
+    /// A timer is due, or the delay of a rejection or a proof has ended.
     pub(crate) fn handle_watcher_alarm(&mut self, component: HolderId, name: LocalName) {
         let watcher = self.get_watcher_mut(component, name);
         watcher.alarm_time_us = None;
         let subscriptions = watcher.subscriptions.clone();
-        let proofs = self.summarize_outcomes(&subscriptions).proofs;
         if subscriptions.is_empty() {
-            self.push_event(component, Lane::Timers, Event::Notification { watcher: name, proofs });
+            let event = Event::Notification { watcher: name, proofs: Vec::new() };
+            self.push_event(component, Lane::Timers, event);
         } else {
-            self.queue_notification(component, name, proofs, true);
+            let summary = self.summarize_outcomes(&subscriptions);
+            self.queue_notification(component, name, summary, true);
         }
     }
 
@@ -146,9 +154,15 @@ impl Kernel {
         &mut self,
         component: HolderId,
         watcher: LocalName,
-        proofs: Vec<ComponentId>,
+        OutcomeSummary { proofs, has_result, .. }: OutcomeSummary,
         is_background: bool,
     ) {
+        if !proofs.is_empty()
+            && !has_result
+            && let Some(delay) = self.pending_watches.hold_proof(component, watcher)
+        {
+            return self.delay_notification(component, watcher, delay);
+        }
         // A proof stays in order with the terminated component's last results.
         let is_background = is_background && proofs.is_empty();
         let lane = if is_background { Lane::Rejections } else { Lane::Notifications };
@@ -166,7 +180,8 @@ impl Kernel {
                 promise.outcome,
                 Some(Err(Rejection { reason: Reason::Upgraded { .. }, .. }))
             );
-            summary.has_result |= matches!(promise.outcome, Some(Ok(_)));
+            summary.has_result |=
+                !subscription.promise.is_monitor && matches!(promise.outcome, Some(Ok(_)));
             let chain = (extend_retry_chain(promise), subscription.promise);
             summary.longest_chain = summary.longest_chain.max(Some(chain));
         }

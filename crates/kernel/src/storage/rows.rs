@@ -291,7 +291,7 @@ pub struct Watcher {
     /// Empty for a timer.
     pub subscriptions: Vec<Subscription>,
     pub unsettled_count: usize,
-    /// The service time of its [`Alarm`]: a timer's deadline, or the end of a rejection's back-off.
+    /// The service time of its [`Alarm`]: a timer's deadline, or the end of a rejection's or proof's delay.
     pub alarm_time_us: Option<u64>,
     pub trace: TraceId,
 }

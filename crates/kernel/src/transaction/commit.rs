@@ -48,9 +48,14 @@ impl Kernel {
         for (body, bytes) in std::mem::take(&mut changes.bodies) {
             self.store.insert_body(body, bytes);
         }
+        let mut has_watch = false;
         for effect in changes.effects.drain(..) {
             // Forwarding what an earlier effect released usually keeps this one out of a backlog.
-            self.run_settlements(settlement_limit.saturating_sub(self.store.get_cost_ns()));
+            // But no watcher may be served before all are added, or a proof could miss a result.
+            if !has_watch {
+                self.run_settlements(settlement_limit.saturating_sub(self.store.get_cost_ns()));
+            }
+            has_watch |= matches!(effect, Effect::Watch { .. });
             self.apply_effect(component, trace, effect);
         }
         bodies.into_iter().for_each(|body| self.adjust_body(body, -1));

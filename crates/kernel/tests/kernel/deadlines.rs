@@ -22,7 +22,7 @@ use crate::{
 type Label = u64;
 
 const TIMER: Label = u64::MAX;
-const METHODS: [&str; 13] = [
+const METHODS: [&str; 14] = [
     "record",
     "set_timer",
     "send",
@@ -36,6 +36,7 @@ const METHODS: [&str; 13] = [
     "monitor",
     "pipeline",
     "join",
+    "watch_each",
 ];
 
 fn record_label(guest: &mut Guest, label: Label) -> GuestResult<()> {
@@ -125,6 +126,11 @@ fn run_method(
         "monitor" => {
             let promise = guest.obtain_name(Syscall::Monitor { object: arguments.slots[0] })?;
             return Ok(to_value([Slot(promise)]));
+        }
+        "watch_each" => {
+            for (Slot(promise), label) in from_value::<Vec<(Slot, Label)>>(&arguments) {
+                watch_promise(guest, promise, "record", to_record(label))?;
+            }
         }
         "join" => {
             let (_, label): (Vec<Slot>, Label) = from_value(&arguments);

@@ -225,3 +225,43 @@ fn message_does_not_wait_for_pipelined_messages_to_another_component() {
     scenario.set_timer(Duration::ZERO);
     scenario.assert_timer_follows(1);
 }
+
+#[test]
+fn proof_follows_a_result_whose_watch_is_delayed_by_a_failed_link() {
+    let mut scenario = Scenario::with_shards(4);
+    let [caller, decider, escrow] = [2, 3, 4].map(|shard| scenario.spawn_peer(shard));
+    scenario.escrow = escrow;
+    let promise = scenario.call_with_retry(caller.root, decider.root);
+    scenario.client.run_until_idle();
+    scenario.client.broken_links.insert((4, 2));
+    scenario.watch_result_and_proof(promise, decider);
+    scenario.resolve_and_terminate(decider);
+    scenario.client.run_for(Duration::from_secs(2));
+    scenario.client.broken_links.clear();
+    assert_eq!(scenario.read_labels(), [RESULT, PROOF]);
+    scenario.client.audit_state();
+}
+
+#[test]
+fn proof_follows_a_result_if_both_are_watched_after_the_termination() {
+    for [caller_shard, decider_shard] in [[1, 1], [2, 1], [1, 2], [2, 2]] {
+        let mut scenario = Scenario::new();
+        let [caller, decider] =
+            [caller_shard, decider_shard].map(|shard| scenario.spawn_peer(shard));
+        let promise = scenario.call_with_retry(caller.root, decider.root);
+        scenario.client.run_until_idle();
+        scenario.resolve_and_terminate(decider);
+        let monitor = scenario.create_monitor(decider);
+        scenario.client.run_until_idle();
+        scenario.call(
+            scenario.escrow.root,
+            "watch_each",
+            vec![(monitor, PROOF), (promise, RESULT)],
+        );
+        assert_eq!(
+            scenario.read_labels(),
+            [RESULT, PROOF],
+            "shards={caller_shard},{decider_shard}"
+        );
+    }
+}

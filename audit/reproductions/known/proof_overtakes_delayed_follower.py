@@ -1,0 +1,36 @@
+"""An escrow must see a contract's result before its proof, also through a follower in a fourth shard.
+
+A relay answers the escrow's call with a hub's promise while the link between the relay's and the hub's shards is down.
+The contract then resolves that promise and exits. The control lets the relay answer before the link fails.
+"""
+
+import time
+
+from support import IS_CONTROL, Cluster, build_module, refer_to, run_reproduction, wait_until
+
+
+def reproduce() -> tuple[bool, str]:
+    module, cluster = build_module("trader"), Cluster(5, shard_count=4, replica_count=1, has_proxy=True)
+    for shard, name in enumerate(("hub", "contract", "escrow", "relay"), 1):
+        cluster.deploy_component(name, module, shard)
+    cluster.call_method("hub", "request_answer", source=refer_to("contract"), is_retried=False)
+    cluster.call_method("hub", "share_result", receiver=refer_to("relay"))
+    cluster.call_method("escrow", "monitor_peer", peer=refer_to("contract"))
+    leaders = [shard["leader"] for shard in cluster.list_shards()]
+    assert len(set(leaders[1:])) == 4, leaders
+    failed_directions = [(leaders[1], leaders[4]), (leaders[4], leaders[1])]
+    cluster.block_directions([] if IS_CONTROL else failed_directions)
+    cluster.call_method("escrow", "request_result", source=refer_to("relay"), is_retried=False)
+    assert cluster.send_http(leaders[2], "/v1/components/escrow/call/watch_result", {})[0] == 200
+    time.sleep(0.5)
+    cluster.block_directions(failed_directions)
+    assert cluster.send_http(leaders[2], "/v1/components/contract/call/resolve_and_exit", {})[0] == 200
+    time.sleep(2)
+    cluster.block_directions([])
+    cluster.wait_until_healthy(30)
+    assert wait_until(lambda: len(cluster.call_method("escrow", "get_events")) == 2, 30)
+    events = cluster.call_method("escrow", "get_events")
+    return events != ["result", "proof"], f"{events=}"
+
+
+run_reproduction(reproduce)
