@@ -4,7 +4,7 @@ Found by models acting as testers. With 500 independent retry loops, one rejecti
 
 All delays of one caller and callee were summed, to bound a caller that doubles its calls. And a chain restarted only for a higher incarnation number, whichever component had it.
 
-Each handled rejection now permits one more with its own delay. Only the excess is summed, and only after 64 maximum back-offs of it does anything wait longer than 1 s. A chain restarts for any upgrade that its shard did not know of when the call was made.
+Each handled rejection now permits one more with its own delay. Only the excess is summed, once it reaches 16 delays. A first threshold of 64 s let a doubling caller store 5,594 rows, which failed `endless_and_multiplying_retries_add_a_few_rows_a_second_at_most`. A chain restarts for any upgrade that its shard did not know of when the call was made.
 
 Considered and dropped: capping the sum lets the doubling caller grow exponentially, and storing the component in the chain lets two stored markers restart it for ever.
 

@@ -19,8 +19,8 @@ use crate::{
 /// A call and this many retries of it are rejected without delay.
 const UNDELAYED_RETRY_COUNT: u8 = 1;
 const INITIAL_BACKOFF: Duration = Duration::from_millis(1);
-/// A caller multiplies its retries once its summed delays exceed this many maximum back-offs.
-const MAX_TOLERATED_DELAY_COUNT: u32 = 64;
+/// A caller multiplies its retries once its summed delays exceed this multiple of a single one.
+const MAX_TOLERATED_DELAY_COUNT: u32 = 16;
 
 #[derive(Default)]
 struct Caller {
@@ -72,7 +72,7 @@ impl Kernel {
         pruner.prune_map(ends, |end| *end <= now);
         let end = ends.entry((caller, callee)).or_default();
         *end = now.max(*end) + delay;
-        if *end <= now + max_delay * MAX_TOLERATED_DELAY_COUNT {
+        if state.multiplication_end <= now && *end <= now + delay * MAX_TOLERATED_DELAY_COUNT {
             return Some(delay);
         }
         state.multiplication_end = state.multiplication_end.max(*end);
