@@ -21,8 +21,8 @@ use crate::{
 struct InboxOrder {
     /// Includes the lanes that have grown since the latest timer arrived.
     grown_lanes: BTreeSet<Lane>,
-    /// The timer's index and the lane of each row of `timer_prerequisites`.
-    prerequisites: BTreeSet<(u64, Lane)>,
+    /// The timer's index, and the lane and index of the event, of each row of `timer_prerequisites`.
+    prerequisites: BTreeSet<(u64, Lane, u64)>,
 }
 
 /// Has an element for each component with a due timer or a prerequisite.
@@ -33,10 +33,10 @@ impl Kernel {
     /// `components` are those with a due timer. Their lanes must be loaded.
     pub(crate) fn load_timer_order(&mut self, components: impl Iterator<Item = HolderId>) {
         components.for_each(|component| self.begin_timer_order(component));
-        for key @ TimerPrerequisiteKey(component, lane, _) in self.store.load_table() {
+        for key @ TimerPrerequisiteKey(component, lane, index) in self.store.load_table() {
             let timer_index = *self.store.get(key).expect("row was just loaded");
             let order = self.alarms.timer_order.0.entry(component).or_default();
-            order.prerequisites.insert((timer_index, lane));
+            order.prerequisites.insert((timer_index, lane, index));
         }
     }
 
@@ -56,10 +56,11 @@ impl Kernel {
         }
         for lane in std::mem::take(&mut order.grown_lanes) {
             let Some(bounds) = self.store.get(LaneKey(component, lane)) else { continue };
-            let key = TimerPrerequisiteKey(component, lane, bounds.events.end - 1);
+            let event_index = bounds.events.end - 1;
+            let key = TimerPrerequisiteKey(component, lane, event_index);
             if self.store.get(key.clone()).is_none() {
                 self.store.insert(key, index);
-                order.prerequisites.insert((index, lane));
+                order.prerequisites.insert((index, lane, event_index));
             }
         }
     }
@@ -68,7 +69,7 @@ impl Kernel {
     pub(crate) fn order_popped_event(&mut self, component: HolderId, lane: Lane, index: u64) {
         let Some(order) = self.alarms.timer_order.0.get_mut(&component) else { return };
         if let Some(timer_index) = self.store.remove(TimerPrerequisiteKey(component, lane, index)) {
-            order.prerequisites.remove(&(timer_index, lane));
+            order.prerequisites.remove(&(timer_index, lane, index));
         }
         if order.prerequisites.is_empty()
             && self.store.get_lane_length(component, Lane::Timers) == 0
@@ -79,7 +80,7 @@ impl Kernel {
 
     /// Finds a lane whose head arrived before the first due timer of `component`.
     pub(crate) fn find_lane_before_timer(&mut self, component: HolderId) -> Option<Lane> {
-        let &(timer_index, lane) =
+        let &(timer_index, lane, _) =
             self.alarms.timer_order.0.get(&component)?.prerequisites.first()?;
         (timer_index <= self.store.get(LaneKey(component, Lane::Timers))?.events.start)
             .then_some(lane)
