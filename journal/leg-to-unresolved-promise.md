@@ -11,6 +11,8 @@ Three properties conflict: the proof is issued, no message follows it, and every
 | Hold it for a limited time | The same loss, later. |
 | Trap an exit while such a message waits | A timeout handler that refunds and exits is rolled back whenever the counterparty is silent, which is when it runs. A message cannot be withdrawn, and `Admin.terminate` cannot be refused. |
 
+The argument needs a proof that somebody has seen. In the reproduction nobody monitors the contract, so its leg could be kept until a proof is first requested. That was not tried.
+
 No option would make the two legs atomic, because the promise can also be rejected. The cancelled leg is kept, as a rejection or a dead letter.
 
 Test: the expected failure `known/termination_cancels_one_leg`.

@@ -85,6 +85,7 @@ impl Kernel {
             return self.return_to_sender(message, rejection);
         }
         if message.iter_proofs().next().is_some() {
+            self.release_delayed_results(component.into());
             let notifications = self.store.get(LaneKey(component.into(), Lane::Notifications));
             message.preceding_notification_end = notifications.map_or(0, |lane| lane.events.end);
         }

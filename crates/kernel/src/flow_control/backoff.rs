@@ -4,9 +4,10 @@
 //! caller that answers one rejection with two calls double its traffic after every delay. So each handled
 //! rejection earns a *permit* for one more, and the delays of the rejections without one add up.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use rustc_hash::FxHashMap;
+use vatwork_abi::LocalName;
 use vatwork_types::{ComponentId, MonotonicTime};
 
 use crate::{
@@ -35,6 +36,8 @@ pub struct Backoff {
     /// When the summed delays of each caller and callee end.
     ends: FxHashMap<(HolderId, Option<ComponentId>), MonotonicTime>,
     pruner: Pruner,
+    /// The delayed watchers that also hold a result.
+    pub delayed_results: BTreeSet<(HolderId, LocalName)>,
 }
 
 impl Backoff {
@@ -63,7 +66,7 @@ impl Kernel {
             return Some(delay);
         }
         let callee = self.store.get_promise(promise).callee;
-        let (Backoff { callers, ends, pruner }, now) = (&mut self.backoff, self.now.monotonic);
+        let (Backoff { callers, ends, pruner, .. }, now) = (&mut self.backoff, self.now.monotonic);
         let state = callers.entry(caller).or_default();
         if state.permit_count > 0 {
             state.permit_count -= 1;

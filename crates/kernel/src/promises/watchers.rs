@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use vatwork_abi::{LocalName, Reason, Record, Rejection};
+use vatwork_abi::{LocalName, NameKind, Reason, Record, Rejection};
 use vatwork_types::{ComponentId, TraceId};
 
 use crate::{
@@ -97,6 +97,7 @@ impl Kernel {
         if let Some(unix_us) = watcher.alarm_time_us {
             self.cancel_timer(component, (unix_us, name));
             self.pending_watches.remove_proof(component, name);
+            self.backoff.delayed_results.remove(&(component, name));
         }
         for subscription in watcher.subscriptions {
             self.remove_subscription(subscription);
@@ -115,15 +116,29 @@ impl Kernel {
             return self.finish_retried_call(component, name, attempt);
         }
         let summary = self.summarize_outcomes(&subscriptions);
-        // A join that holds a result is ordered like one: ahead of later proofs and timers.
-        let rejection = summary.longest_chain.filter(|_| !summary.has_result);
-        match rejection.and_then(|(retry, promise)| self.reserve_backoff(component, promise, retry))
-        {
-            Some(delay) => self.delay_notification(component, name, delay),
+        let chain = summary.longest_chain;
+        match chain.and_then(|(retry, promise)| self.reserve_backoff(component, promise, retry)) {
+            Some(delay) => {
+                self.backoff
+                    .delayed_results
+                    .extend(summary.has_result.then_some((component, name)));
+                self.delay_notification(component, name, delay);
+            }
             None => {
                 let is_background = summary.has_upgrade_rejection && !summary.has_result;
                 self.queue_notification(component, name, summary, is_background);
             }
+        }
+    }
+
+    /// Ends the back-off of the component's joins that hold a result. A proof or a timer is about to arrive.
+    pub(crate) fn release_delayed_results(&mut self, component: HolderId) {
+        let first = (component, LocalName { kind: NameKind::Object, epoch: 0, counter: 0 });
+        let keys = self.backoff.delayed_results.range(first..);
+        for (_, name) in Vec::from_iter(keys.copied().take_while(|key| key.0 == component)) {
+            let time_us = self.get_watcher_mut(component, name).alarm_time_us;
+            self.cancel_timer(component, (time_us.expect("delayed watcher has a timer"), name));
+            self.handle_watcher_alarm(component, name);
         }
     }
 
@@ -138,11 +153,14 @@ impl Kernel {
         watcher.alarm_time_us = None;
         let subscriptions = watcher.subscriptions.clone();
         if subscriptions.is_empty() {
+            self.release_delayed_results(component);
             let event = Event::Notification { watcher: name, proofs: Vec::new() };
             self.push_event(component, Lane::Timers, event);
         } else {
             let summary = self.summarize_outcomes(&subscriptions);
-            self.queue_notification(component, name, summary, true);
+            self.backoff.delayed_results.remove(&(component, name));
+            let is_background = !summary.has_result;
+            self.queue_notification(component, name, summary, is_background);
         }
     }
 
@@ -157,11 +175,11 @@ impl Kernel {
         OutcomeSummary { proofs, has_result, .. }: OutcomeSummary,
         is_background: bool,
     ) {
-        if !proofs.is_empty()
-            && !has_result
-            && let Some(delay) = self.pending_watches.hold_proof(component, watcher)
-        {
-            return self.delay_notification(component, watcher, delay);
+        if !proofs.is_empty() && !has_result {
+            if let Some(delay) = self.pending_watches.hold_proof(component, watcher) {
+                return self.delay_notification(component, watcher, delay);
+            }
+            self.release_delayed_results(component);
         }
         // A proof stays in order with the terminated component's last results.
         let is_background = is_background && proofs.is_empty();

@@ -62,6 +62,9 @@ pub struct SettlementBarrier {
     reaches: BTreeSet<(Reach, u64, u64)>,
     /// In order. No queue is empty.
     held_timers: FxHashMap<HolderId, VecDeque<HeldTimer>>,
+    /// For a component with due timers: the ends of its latest held timer, and the service time before which
+    /// they cover every timer. Otherwise each page of timers would wait for all that has arrived meanwhile.
+    snapshots: FxHashMap<HolderId, (HeldTimer, u64)>,
     /// The origin that the first held timer of a component waits for.
     waiting_components: BTreeSet<(u64, HolderId)>,
 }
@@ -139,15 +142,33 @@ impl Kernel {
 
     fn hold_due_timers(&mut self, component: HolderId) {
         for alarm in self.read_due_timers(component) {
-            let timer = HeldTimer {
-                alarm,
-                origin_end: Some(self.settlements.seal_origins()),
-                arrival_end: self.deferred.get_arrival_end(),
-                report_end: self.channels.reports.get_arrival_end(),
+            let snapshot = self.alarms.settlement_barrier.snapshots.get(&component);
+            let timer = match snapshot.filter(|(_, end_us)| alarm.0 < *end_us) {
+                Some((timer, _)) => HeldTimer { alarm, ..*timer },
+                None => {
+                    let timer = HeldTimer {
+                        alarm,
+                        origin_end: Some(self.settlements.seal_origins()),
+                        arrival_end: self.deferred.get_arrival_end(),
+                        report_end: self.channels.reports.get_arrival_end(),
+                    };
+                    let end_us = self.get_due_end_us().min(self.get_service_time_us());
+                    self.alarms.settlement_barrier.snapshots.insert(component, (timer, end_us));
+                    timer
+                }
             };
             let timers = self.alarms.settlement_barrier.held_timers.entry(component).or_default();
             timers.push_back(timer);
         }
+    }
+
+    /// The state of the task of a component that has no held timer.
+    fn finish_held_timers(&mut self, component: HolderId) -> TaskState {
+        let has_due_timers = self.review_timer_cursor(component);
+        if !has_due_timers {
+            self.alarms.settlement_barrier.snapshots.remove(&component);
+        }
+        TaskState::from_readiness(has_due_timers)
     }
 
     pub(crate) fn run_held_timer_step(&mut self, component: HolderId) -> TaskState {
@@ -158,7 +179,7 @@ impl Kernel {
         }
         let timers = self.alarms.settlement_barrier.held_timers.get_mut(&component);
         let Some(timer) = timers.and_then(VecDeque::front_mut) else {
-            return TaskState::from_readiness(self.review_timer_cursor(component));
+            return self.finish_held_timers(component);
         };
         let HeldTimer { alarm, arrival_end, report_end, .. } = *timer;
         let reports = &mut self.channels.reports;
@@ -184,7 +205,7 @@ impl Kernel {
             barrier.held_timers.remove(&component);
         }
         self.fire_timer(component, alarm);
-        TaskState::from_readiness(has_more || self.review_timer_cursor(component))
+        if has_more { TaskState::Ready } else { self.finish_held_timers(component) }
     }
 
     /// Finds a cascade before `origin_end` that may still add an event to the inbox of `component`.

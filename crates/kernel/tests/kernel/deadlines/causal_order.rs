@@ -129,6 +129,26 @@ fn proof_follows_a_join_that_holds_a_result_and_an_upgrade_rejection() {
 fn trapped_message_with_a_proof_precedes_a_later_result() {
     let mut scenario = Scenario::new();
     let [terminated, earlier, later] = [2; 3].map(|shard| scenario.spawn_peer(shard));
+    let manifest = Manifest {
+        on_trap: TrapPolicy::Suspend,
+        ..create_manifest(&METHODS, &["record", "retry", RETRY_HANDLER], 1)
+    };
+    let has_trapped = std::sync::atomic::AtomicBool::new(false);
+    scenario.module =
+        scenario.client.engine.register_module(manifest, move |guest, event| match event {
+            Event::Message { method, .. } if method == "record" => {
+                if !has_trapped.swap(true, std::sync::atomic::Ordering::Relaxed) {
+                    return Err(Interrupt::Trap("requested".into()));
+                }
+                guest.run_syscall(Syscall::Log {
+                    level: LogLevel::Info,
+                    message: PROOF.to_string(),
+                })?;
+                Ok(Completion::Return(Value::null()))
+            }
+            event => run_recorder(guest, event),
+        });
+    scenario.escrow = scenario.spawn_peer(1);
     let Spawned { root, admin } = scenario.escrow;
     for (decider, label) in [(earlier, 10), (later, 11)] {
         let promise = scenario.create_promise(decider.root);
@@ -140,18 +160,6 @@ fn trapped_message_with_a_proof_precedes_a_later_result() {
     else {
         panic!("expected a proof");
     };
-    let manifest = Manifest {
-        on_trap: TrapPolicy::Suspend,
-        ..create_manifest(&METHODS, &["record", "retry", RETRY_HANDLER], 1)
-    };
-    let module = scenario.client.engine.register_module(manifest, |guest, event| match event {
-        Event::Message { .. } if guest.incarnation == 2 => Err(Interrupt::Trap("requested".into())),
-        Event::Message { .. } => {
-            record_label(guest, PROOF).map(|()| Completion::Return(Value::null()))
-        }
-        event => run_recorder(guest, event),
-    });
-    scenario.call(admin, UPGRADE, create_upgrade(module, ()));
     scenario.call(admin, SUSPEND, ());
     scenario.call(earlier.root, "resolve", ());
     scenario.client.run_until_idle();
@@ -161,7 +169,7 @@ fn trapped_message_with_a_proof_precedes_a_later_result() {
     scenario.client.run_until_idle();
     scenario.call(later.root, "resolve", ());
     scenario.client.run_until_idle();
-    scenario.call(admin, UPGRADE, create_upgrade(module, ()));
+    scenario.call(admin, RESUME, ());
     assert_eq!(scenario.read_labels(), [10, PROOF, 11]);
 }
 
@@ -263,5 +271,56 @@ fn proof_follows_a_result_if_both_are_watched_after_the_termination() {
             [RESULT, PROOF],
             "shards={caller_shard},{decider_shard}"
         );
+    }
+}
+
+#[test]
+fn join_with_a_result_backs_off_until_a_proof_or_a_timer_arrives() {
+    for has_timer in [false, true] {
+        let mut scenario = Scenario::new();
+        let [payer, terminated] = [1; 2].map(|shard| scenario.spawn_peer(shard));
+        let manifest = create_manifest(&METHODS, &["record", "retry", RETRY_HANDLER], 1);
+        // Each attempt logs itself, and joins a call that succeeds with one that is rejected.
+        scenario.module = scenario.client.engine.register_module(manifest, |guest, event| {
+            let target = match event {
+                Event::Message { method, arguments, .. } if method == "retry" => arguments.slots[0],
+                Event::Notification { handler, context, .. } if handler == "retry" => {
+                    context.value.slots[0]
+                }
+                event => return run_recorder(guest, event),
+            };
+            record_label(guest, RESULT)?;
+            let mut promises = Vec::new();
+            for method in ["create", "missing"] {
+                let (method, arguments, reply) = (method.into(), Value::null(), ReplyMode::Promise);
+                promises.push(guest.obtain_name(Syscall::Send {
+                    target,
+                    method,
+                    arguments,
+                    reply,
+                })?);
+            }
+            let (handler, context) = ("retry".into(), to_record(Slot(target)));
+            guest.run_syscall(Syscall::Watch { promises, handler, context })?;
+            Ok(Completion::Return(Value::null()))
+        });
+        scenario.escrow = scenario.spawn_peer(1);
+        let root = scenario.escrow.root;
+        let monitor = scenario.create_monitor(terminated);
+        scenario.call(root, "watch", (monitor, PROOF..PROOF + 1));
+        scenario.call(root, "retry", payer.root);
+        scenario.client.run_for(Duration::from_millis(3600));
+        let attempt_count = read_log(&mut scenario.client, root).len();
+        assert!(attempt_count < 20, "attempt_count={attempt_count}");
+        match has_timer {
+            true => scenario.call(root, "set_timer", (PROOF, 0)),
+            false => scenario.call(
+                terminated.admin,
+                TERMINATE,
+                TerminateArguments { reason: "test".into() },
+            ),
+        }
+        scenario.client.run_for(Duration::from_millis(50));
+        assert_eq!(read_log(&mut scenario.client, root)[attempt_count..], ["1", "2"]);
     }
 }
