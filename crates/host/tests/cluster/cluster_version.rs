@@ -48,7 +48,7 @@ fn count_migrated_replicas(cluster: &Cluster, node: NodeId) -> usize {
 #[test]
 fn calls_survive_a_power_cut_at_any_time_during_the_rise() {
     for (node_count, delay_ms) in
-        [1, 3].into_iter().flat_map(|count| (0..8).map(move |step| (count, step * 70)))
+        [1, 3, 6].into_iter().flat_map(|count| (0..12).map(move |step| (count, step * 45)))
     {
         let mut cluster = start_cluster(node_count);
         let nodes = Vec::from_iter((1..=node_count).map(NodeId));
