@@ -41,6 +41,27 @@ define_tests! {
     looping_start_holds_no_bystander: LoopingStart,
 }
 
+/// For a known issue, which only some seeds show. Once it is fixed, move the offence to the list above.
+fn expect_violation(offence: Offence) {
+    let has_violation = |seed| !run_offence(offence, seed, 1).list_violations().is_empty();
+    assert!((0..24).any(has_violation), "offence={offence:?} no longer holds a bystander");
+}
+
+#[test]
+fn expected_failure_of_spawn_tree() {
+    expect_violation(Offence::SpawnTree);
+}
+
+#[test]
+fn expected_failure_of_blob_writes_on_slow_links() {
+    expect_violation(Offence::BlobWritesOnSlowLinks);
+}
+
+#[test]
+fn expected_failure_of_large_transaction() {
+    expect_violation(Offence::LargeTransaction);
+}
+
 #[test]
 fn seed_reproduces_its_report() {
     assert_eq!(run_offence(Offence::Broadcast, 7, 1), run_offence(Offence::Broadcast, 7, 1));
