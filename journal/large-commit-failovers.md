@@ -8,15 +8,19 @@
 could not tell a long step from a blocked thread.
 
 **Fix.** Kernel shards run off the socket thread by default, on any machine. A worker thread counts as blocked only in the ticks in which it uses
-almost no CPU time, or after 5 s of CPU time in one step. In two runs, the same delivery then committed in 4.8 and 7.9 s, with no failover.
+almost no CPU time, or after 5 s of CPU time in one step. In seven runs, the same delivery then committed in 4.8 to 10.1 s. In the four whose logs were read, its shard kept its leader.
 
 Dividing the commit into steps was rejected without being built: encoding the write set and applying it on each replica are single steps of
-the same order. We first took two remaining elections for failovers. They were handovers, which the throttling causes by itself.
+the same order.
 
 **What remains.** `worker_count = 1` behaves as before, so the growing timeout stays. The shards that share the worker thread wait for the step.
 
-**Tests.** The unit test in `crates/host/src/worker/backlog.rs`, and the reproduction `replication/large_commit_deposes_leaders`, which CI runs only with
-`--single-thread`, as an expected failure. Without the flag its verdict depends on the machine's load.
+Throttled nodes also hand leaderships to the busy one, which cannot take them, so another shard has an election. A first count, which subtracted every
+handover, hid that. A stricter one found one such election in five of five runs. The likely fix, not tried, is that a node announces itself as
+ineligible during a long step.
+
+**Tests.** The unit test in `crates/host/src/worker/backlog.rs`, and the reproduction `replication/large_commit_deposes_leaders`, which is
+expected to fail for what remains, with and without `--single-thread`.
 
 **Cost.** Only on nodes with one or two cores. Earlier measurements of this setting found [4 to 15% more CPU time](node-threads.md) for each message,
 and [15% less peak throughput](fan-in.md) at a saturated hub.
