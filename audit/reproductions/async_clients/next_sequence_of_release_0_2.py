@@ -3,9 +3,11 @@
 Release 0.2 documented that after `resume_session` exactly the commands below `get_next_sequence()` were admitted.
 The application crashes while the node is down, and repeats the payments that are not below that number.
 A compile error counts as held. The control asks `fetch_result` instead.
+With `--serialize` the program only serializes the number, and another one compares it.
 """
 
 import subprocess
+import sys
 from pathlib import Path
 
 import support
@@ -15,18 +17,22 @@ from support import IS_CONTROL, run_scenario, start_application, start_cluster
 def build_old_driver() -> Path | None:
     """Returns None if `get_next_sequence` does not compile."""
     base_project = support.build_driver().parents[2]
-    project, source_path = base_project.with_name("old_session_driver"), Path(__file__).parent / "session_driver.rs"
+    name = "serializing_session_driver" if "--serialize" in sys.argv else "old_session_driver"
+    project, source_path = base_project.with_name(name), Path(__file__).parent / "session_driver.rs"
     project.mkdir(exist_ok=True)
     # The scenario compares the number on the program's behalf, which in Rust requires an integer.
-    source = source_path.read_text().replace("session.get_sequence_end()", "0_u64.max(session.get_next_sequence())")
+    expression = (
+        "session.get_next_sequence()" if "--serialize" in sys.argv else "0_u64.max(session.get_next_sequence())"
+    )
+    source = source_path.read_text().replace("session.get_sequence_end()", expression)
     (project / "main.rs").write_text(source)
     manifest = (base_project / "Cargo.toml").read_text().replace(str(source_path), "main.rs")
-    (project / "Cargo.toml").write_text(manifest.replace('"session_driver"', '"old_session_driver"'))
+    (project / "Cargo.toml").write_text(manifest.replace('"session_driver"', f'"{name}"'))
     (project / "Cargo.lock").write_text((base_project / "Cargo.lock").read_text())
     command = ["cargo", "build", "-q", "-j4", "--target-dir", base_project / "target"]
     result = subprocess.run(command, cwd=project, capture_output=True, text=True, check=False)
     assert result.returncode == 0 or "get_next_sequence" in result.stderr, result.stderr
-    return base_project / "target/debug/old_session_driver" if result.returncode == 0 else None
+    return base_project / "target/debug" / name if result.returncode == 0 else None
 
 
 async def scenario():

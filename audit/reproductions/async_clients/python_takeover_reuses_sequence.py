@@ -2,17 +2,20 @@
 
 The application stores the number of a payment, and crashes while the node is down. A Python script then opens
 the session by its key and makes one call. The control's script is a Rust process.
+With `--release-0.2` the script uses the Python client of that release.
 """
 
-import asyncio
+import sys
 
 from support import IS_CONTROL, run_scenario, start_application, start_cluster
-from vatwork import Client
 
-
-def run_python_script(config) -> None:
-    with Client(config) as client, client.open_session(key="desk") as session:
-        session.import_name("ledger").call("record", tag="pay-bob")
+USES_RELEASE_0_2 = "--release-0.2" in sys.argv
+# Leaving a `with session` block of release 0.2 would end the session.
+SCRIPT = f"""
+session = client.open_session(key="desk")
+with {"client" if USES_RELEASE_0_2 else "session"}:
+    session.import_name("ledger").call("record", tag="pay-bob")
+"""
 
 
 async def scenario():
@@ -31,7 +34,7 @@ async def scenario():
                 ledger = await application.get_result("import", name="ledger")
                 await application.get_result("call", target=ledger, method="record", arguments={"tag": "pay-bob"})
         else:
-            await asyncio.to_thread(run_python_script, cluster.create_client_config())
+            await cluster.run_python_program(SCRIPT, uses_release_0_2=USES_RELEASE_0_2)
         async with start_application(cluster) as application:
             await application.get_result("resume", id=session["id"])
             [outcome] = await application.get_result("fetch", sequences=[sequence])

@@ -2,11 +2,13 @@
 
 The application imports `bank` under release 0.2. After the binary upgrade it makes a keyed call, closes
 the session, and repeats the call. The control starts from the current binary.
+With `--child` it calls an object that `bank` returns, instead of the root.
 """
 
 import asyncio
 import os
 import signal
+import sys
 from pathlib import Path
 
 from harness import BINARY, IS_CONTROL, run_scenario, start_cluster
@@ -17,7 +19,10 @@ from vatwork.errors import ConflictError
 def pay_invoice(config, invoice: str, closes_session: bool) -> int:
     with Client(config) as client:
         session = client.open_session(key="payments", idle_timeout_s=86_400)
-        index = session.import_name("bank").call_with_key(invoice, "record", tag=invoice)
+        target = session.import_name("bank")
+        if "--child" in sys.argv:
+            target = target.call("get_account")
+        index = target.call_with_key(invoice, "record", tag=invoice)
         if closes_session:
             session.close()
         return index

@@ -11,8 +11,28 @@ async fn main() -> Result<()> {
     let client = Client::connect(&ClientConfig::load(arguments[1].as_ref()).unwrap()).await?;
     let is_control = arguments[3] == "true";
     let options = SessionOptions { cleanup: Cleanup::Manual, ..Default::default() };
+    let keyed_options = SessionOptions { key: Some("desk".into()), shard: Some(ShardId(1)), ..options.clone() };
     match arguments[2].as_str() {
         "release_first" => release_children(client.open_session(options).await?, is_control).await,
+        "exit_after_release" => {
+            let session = client.open_session(keyed_options).await?;
+            let bank = session.import_name("bank").await?;
+            let pending = bank.call::<Reference>("create_child", &json!({"label": "escrow"}));
+            let sequence = pending.get_sequence().expect("the call has no key");
+            let name = pending.await?.get_name();
+            if is_control {
+                session.discard_results(sequence..sequence + 1).await?;
+            }
+            session.release(vec![name]).await?;
+            println!("released");
+            std::process::exit(0)
+        }
+        "discard_results" => {
+            let session = client.open_session(keyed_options).await?;
+            session.discard_results(0..session.get_sequence_end()).await?;
+            println!("discarded");
+            Ok(())
+        }
         "hash_map" => repeat_keyed_call(client.open_session(options).await?, is_control).await,
         "short_timeout" => {
             let options = SessionOptions { idle_timeout: Duration::from_secs(2), ..options };

@@ -1,10 +1,11 @@
 """An object in the result of a sessionless keyed HTTP call must be freed when its key expires, also after a disconnect.
 
 The script first opens the session in which the nodes keep the keys, to shorten their retention from 24 hours to 3 s.
-The control waits for each response.
+The control waits for each response. With `--crash` the node restarts after the disconnect, before the calls run.
 """
 
 import asyncio
+import sys
 
 from support import IS_CONTROL, build_fixture, count_children, deploy_fixture, run_scenario, start_cluster
 from vatwork import Client
@@ -25,6 +26,10 @@ async def scenario():
                 )
             )
             await asyncio.sleep(2)
+            if "--crash" in sys.argv and not IS_CONTROL:
+                await cluster.stop_node(1)
+                cluster.start_node(1)
+                assert await cluster.wait_until_healthy(30)
             await cluster.query_json("resume", "bank")
             print("statuses:", [status for status, _ in await requests])
             assert await count_children(cluster, "bank") == 10, "the calls did not run"

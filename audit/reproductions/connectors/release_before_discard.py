@@ -1,7 +1,9 @@
 """An object must be freed after a manual Rust session has released it and discarded its result, in either order.
 
-The control discards first.
+The control discards first. With `--crash` the process exits between the two, and its successor discards the results.
 """
+
+import sys
 
 from support import (
     build_client_driver,
@@ -17,7 +19,11 @@ from support import (
 async def scenario():
     async with start_cluster(1, shard_count=1) as cluster:
         await deploy_fixture(cluster, "bank")
-        assert await run_client_case(cluster, "release_first") == "released"
+        if "--crash" in sys.argv:
+            assert await run_client_case(cluster, "exit_after_release") == "released"
+            assert await run_client_case(cluster, "discard_results") == "discarded"
+        else:
+            assert await run_client_case(cluster, "release_first") == "released"
         count = await count_children(cluster, "bank", timeout_s=10)
         return [f"object_count={count} remain after every release and discard succeeded"] if count else []
 
