@@ -4,7 +4,6 @@ The restore is interrupted, and a scheduled backup of the target runs before the
 then restored. The control lets the first restore finish.
 """
 
-import signal
 import time
 
 from support import IS_CONTROL, Cluster, build_agent, run_reproduction, wait_until
@@ -33,9 +32,7 @@ def run_scenario():
     target = Cluster(node_count=1, shard_count=1)
     restore = target.start_command("restore", first_archive)
     if not IS_CONTROL:
-        # The audit log of the archive is loaded before most rows of the shard.
-        assert wait_until(lambda: "bind name" in target.run_command("audit").stdout, 60, 0)
-        restore.send_signal(signal.SIGINT)
+        target.interrupt_restore(restore)
     assert (restore.wait(120) == 0) == IS_CONTROL
     print(target.run_command("cluster", "status").stdout)
     backup = target.run_command("backup", second_archive, "--rate", 500, "--timeout", 10)

@@ -3,8 +3,6 @@
 The control lets the restore finish.
 """
 
-import signal
-
 from support import IS_CONTROL, Cluster, build_agent, run_reproduction, wait_until
 
 
@@ -21,8 +19,7 @@ def run_scenario():
     target = Cluster()
     restore = target.start_command("restore", archive)
     if not IS_CONTROL:
-        assert wait_until(lambda: "bind name" in target.run_command("audit").stdout, 60, 0)
-        restore.send_signal(signal.SIGINT)
+        target.interrupt_restore(restore)
     assert (restore.wait(120) == 0) == IS_CONTROL
     call = target.start_command("call", "ledger", "get_version", "--timeout", 60)
     is_serving = wait_until(lambda: call.poll() == 0, 30)
