@@ -71,7 +71,8 @@ impl Poller {
 
     fn send_attempt(&mut self, target: PollerRef, has_result: bool) {
         self.attempt_count += 1;
-        let first = if has_result { target.get_price().call() } else { target.reserve_funds().call() };
+        let first =
+            if has_result { target.get_price().call() } else { target.reserve_funds().call() };
         join((first, target.reserve_funds().call()))
             .watch(Self::handlers().retry_if_rejected(target, has_result));
     }

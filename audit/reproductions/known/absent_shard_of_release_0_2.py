@@ -1,0 +1,51 @@
+"""A cluster in which release 0.2 accepted a mistyped component ID can be backed up and recovered after its upgrade.
+
+Under release 0.2 a component calls a reference to a shard that does not exist. After the upgrade a backup must succeed.
+With `--force`, the component's shard instead loses two replicas, and must serve after `force-recover`.
+The control uses the correct ID.
+"""
+
+import os
+import signal
+import sys
+import time
+from pathlib import Path
+
+import support
+from support import BINARY, IS_CONTROL, Cluster, build_module, refer_to, run_reproduction, wait_until
+
+
+def reproduce():
+    support.BINARY = Path(os.environ["VATWORK_0_2_BINARY"])
+    module, cluster = build_module("poller"), Cluster()
+    cluster.deploy_component("caller", module)
+    component = cluster.deploy_component("bank", module)["component"]
+    target = refer_to(component if IS_CONTROL else component.replace("c1.", "c11."))
+    cluster.call_method("caller", "start_retries", target=target, has_result=True, duration_ms=0)
+    for node in cluster.nodes:
+        cluster.stop_node(node, signal.SIGKILL)
+    cluster.inner.binary = BINARY
+    for node in cluster.nodes:
+        cluster.start_node(node)
+    assert wait_until(lambda: cluster.run_command("call", "caller", "get_price", "--timeout", 3).exit_code == 0, 40)
+    if "--force" not in sys.argv:
+        result = cluster.run_command("backup", cluster.scratch_directory / "archive", "--timeout", 10)
+        return result.exit_code != 0, f"backup: {result}"
+
+    time.sleep(3)
+    for node in (2, 3):
+        cluster.stop_node(node)
+    for shard in (0, 1):
+        command = ("cluster", "force-recover", shard, 1, "--accept-data-loss")
+        assert wait_until(lambda command=command: cluster.run_command(*command).exit_code == 0, 20, 1)
+    is_serving = wait_until(
+        lambda: cluster.run_command("call", "caller", "get_price", "--timeout", 3).exit_code == 0, 12
+    )
+    cluster.print_status()
+    if is_serving:
+        return False, "the forced shard serves"
+    result = cluster.run_command("cluster", "replace-shards", 1, "--accept-data-loss", "--timeout", 5)
+    return True, f"the forced shard does not serve; replace-shards: {result}"
+
+
+run_reproduction(reproduce)
