@@ -3,10 +3,12 @@
 Each entry records one decision or investigation: the problem, the options with their numbers, and what failed.
 Its figures belong to the commit that it names. [Performance](../docs/performance.md) has the current ones.
 
+## Design and measurements
+
 | Topic | Entries |
 |---|---|
 | Kernel semantics | [kernel reference counts](kernel-reference-counts.md), [promise cycles](promise-cycles.md), [timers](timers.md), [timer order](timer-order.md), [unknown outcomes](unknown-outcomes.md), [restore generation](restore-generation.md), [false channel items](false-channel-items.md) |
-| Schemas and formats | [record layouts](record-layouts.md), [state tests](state-tests.md), [strict arguments](strict-arguments.md), [format versions](format-versions.md), [unknown fields](unknown-fields.md), [undeclared layouts](undeclared-layouts.md) |
+| Schemas and formats | [record layouts](record-layouts.md), [state tests](state-tests.md), [strict arguments](strict-arguments.md), [format versions](format-versions.md), [format version 3](format-version-3.md), [unknown fields](unknown-fields.md), [undeclared layouts](undeclared-layouts.md) |
 | Upgrades | [sweeper](sweeper.md), [retry storm](retry-storm.md), [storm profile](storm-profile.md), [row pipeline](row-pipeline.md), [delivery cost](delivery-cost.md), [upgrade tail latency](upgrade-tail-latency.md), [shared compilation](shared-compilation.md), [rollouts](rollouts.md), [storm batching](storm-batching.md), [start budget](start-budget.md) |
 | Isolation | [scheduler](scheduler.md), [flows](flows.md), [admission](admission.md), [shared values](shared-values.md), [fan-in](fan-in.md), [isolation in the simulator](isolation-simulation.md), [isolation on 80 machines](isolation-runs.md) |
 | Overload | [backpressure](backpressure.md), [ingress queue](ingress-queue.md), [load shedding](load-shedding.md), [traffic shapes](traffic-shapes.md) |
@@ -22,3 +24,32 @@ Its figures belong to the commit that it names. [Performance](../docs/performanc
 | Benchmark results | [baseline](baseline.md), [headline runs](headline-runs.md), [cost of safety](cost-of-safety.md), [Restate comparison](restate-comparison.md), [scaling out](scaling-out.md), [headroom](headroom.md), [hot nodes](hot-nodes.md), [thousand machines](thousand-machines.md) |
 | Testing | [simulation](simulation.md), [fuzzing](fuzzing.md), [planted bugs](planted-bugs.md), [local clusters](local-clusters.md) |
 | Reviews | [audit](audit.md), [node review](node-review.md), [speed change review](speed-change-review.md), [code structure](code-structure.md) |
+
+## Bugs
+
+Each entry says who found one bug, how it showed, its cause, its fix and its test. The [known issues](../README.md#known-issues) list those that are open.
+
+| Topic | Entries |
+|---|---|
+| Order of proofs and messages | [proof behind results](proof-behind-results.md), [retried result order](retried-result-order.md), [joined result order](joined-result-order.md), [trapped proof order](trapped-proof-order.md), [pipelined message order](pipelined-message-order.md), [send to resolved promise](send-to-resolved-promise.md), [leg to unresolved promise](leg-to-unresolved-promise.md), [promise chain limit](promise-chain-limit.md) |
+| Timers | [timeout before payment](timeout-before-payment.md), [late timers](late-timers.md), [barrier starvation](barrier-starvation.md) |
+| Retries and credit | [accumulating back-off](accumulating-backoff.md), [relayed upgrade rejection](relayed-upgrade-rejection.md), [rebuilt retries](rebuilt-retries.md), [cycle credit](cycle-credit.md), [shared lane credit](shared-lane-credit.md), [gaps after a refusal](gaps-after-a-refusal.md) |
+| Quotas | [client memory](client-memory.md), [outcomes above the quota](outcomes-above-the-quota.md), [stored result quota](stored-result-quota.md), [deploy at client quota](deploy-at-client-quota.md) |
+| Dead letters | [dead letter contents](dead-letter-contents.md), [redelivery order](redelivery-order.md), [redelivered spawn](redelivered-spawn.md), [listed dead letters](listed-dead-letters.md) |
+| Upgrade checks | [idle records](idle-records.md), [changed messages](changed-messages.md), [misplaced fields](misplaced-fields.md), [skipped migrations](skipped-migrations.md), [hidden types](hidden-types.md), [swapped positional fields](swapped-positional-fields.md) |
+| SDK, testkit and examples | [ambiguous encodings](ambiguous-encodings.md), [wrapping modules](wrapping-modules.md), [testkit upgrade points](testkit-upgrade-points.md), [testkit cpu limit](testkit-cpu-limit.md), [settlement traps](settlement-traps.md), [escrow on lost contract](escrow-on-lost-contract.md) |
+| Deployments and rollouts | [interrupted deploy](interrupted-deploy.md), [repeated upgrade](repeated-upgrade.md), [rollout rollback](rollout-rollback.md), [rollout soak](rollout-soak.md) |
+| References | [reused session names](reused-session-names.md), [local name in start arguments](local-name-in-start-arguments.md), [import from absent shard](import-from-absent-shard.md), [reference to absent component](reference-to-absent-component.md), [reference in repeated result](reference-in-repeated-result.md), [release before discard](release-before-discard.md), [disconnected keyed call](disconnected-keyed-call.md) |
+| Lost idempotency keys | [closed session lost keys](closed-session-lost-keys.md), [resend after key expiry](resend-after-key-expiry.md), [keys lost with a new token](keys-lost-with-a-new-token.md), [keys of ended HTTP sessions](keys-of-ended-http-sessions.md), [late discard of keys](late-discard-of-keys.md), [key after new deployment](key-after-new-deployment.md) |
+| Answers to keyed calls | [equal arguments conflict](equal-arguments-conflict.md), [key conflict after release](key-conflict-after-release.md), [refused resend](refused-resend.md), [stored invalid refusal](stored-invalid-refusal.md), [fetch overtakes keyed call](fetch-overtakes-keyed-call.md), [forgotten key waiters](forgotten-key-waiters.md) |
+| Sessions | [reused sequence numbers](reused-sequence-numbers.md), [reopened session timeout](reopened-session-timeout.md), [raw gRPC races](raw-grpc-races.md) |
+| Rust client | [cleanup of shared sessions](cleanup-of-shared-sessions.md), [dropped client cancels calls](dropped-client-cancels-calls.md), [starved keep-alive](starved-keep-alive.md), [slow link](slow-link.md) |
+| Python client | [keyed session exit](python-keyed-session-exit.md), [missing key](python-missing-key.md), [pending operations](python-pending-operations.md), [interrupt](python-interrupt.md), [fork](python-fork.md), [cancelled await](python-cancelled-await.md), [token unknown to one node](token-unknown-to-one-node.md) |
+| Founding and sole voters | [reinstalled founders](reinstalled-founders.md), [old sole voter](old-sole-voter.md), [undetected copies](undetected-copies.md), [unstarted node](unstarted-node.md), [first election count](first-election-count.md) |
+| Membership and routing | [two voter disk loss](two-voter-disk-loss.md), [recreated voter](recreated-voter.md), [unknown peer addresses](unknown-peer-addresses.md), [client endpoints](client-endpoints.md), [relayed responses](relayed-responses.md), [cut-off node holds HTTP](cut-off-node-holds-http.md), [delayed control requests](delayed-control-requests.md), [stale map answers](stale-map-answers.md) |
+| `vouch` | [vouch on old disk](vouch-on-old-disk.md), [vouch on copied sole voter](vouch-on-copied-sole-voter.md), [vouch without permit](vouch-without-permit.md), [vouch of release 0.2](vouch-of-release-0.2.md), [refused overrides](refused-overrides.md) |
+| Forced recovery | [forced control recovery](forced-control-recovery.md), [unlisted shards](unlisted-shards.md), [restarted replica](force-recover-restarted-replica.md), [forced shard healthy at election](forced-shard-healthy-at-election.md), [repeated replacement](repeated-replacement.md) |
+| Backup and restore | [backup outline](backup-outline.md), [backup of unfinished restore](backup-of-unfinished-restore.md), [backup of diverged shard](backup-of-diverged-shard.md), [old backup command](old-backup-command.md), [restore with dead founder](restore-with-dead-founder.md), [restore dedicated shards](restore-dedicated-shards.md) |
+| Node | [large commit failovers](large-commit-failovers.md), [stalled disk](stalled-disk.md), [blocked log output](blocked-log-output.md), [log lock at restart](log-lock-at-restart.md), [sigterm in repair](sigterm-in-repair.md) |
+| Access control and monitoring | [revocation and partitions](revocation-and-partitions.md), [revoked token label](revoked-token-label.md), [authority expiry](authority-expiry.md), [silent alerts](silent-alerts.md), [dashboard search after outage](dashboard-search-after-outage.md) |
+| Manual | [contradictions in the manual](contradictions-in-the-manual.md) |
