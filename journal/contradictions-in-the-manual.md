@@ -1,4 +1,4 @@
-# The manual contradicted itself, or promised less than the brief
+# The manual contradicted itself, or promised less than the requirements
 
 **Found by** a model that listed every promise of the documents.
 
@@ -18,7 +18,7 @@ Each statement below was checked against the code. The text was corrected where 
 | Only the storage quota is configurable | Two other limits are too. |
 | No guarantee depends on a clock, but a sole founder listened for 600 ms | Fixed: [founding needs a permit](reinstalled-founders.md). |
 
-These promises of the brief hold only with the conditions that the manual states:
+These requirements hold only with the conditions that the manual states:
 
 | Promise | Condition |
 |---|---|

@@ -1,6 +1,6 @@
 # Review of the node, the clients and the benchmarks
 
-A reviewer who wrote none of it read the changes since 9cbdc53 in replication, host, control, node, gateway, api, client, cli,
+A model that wrote none of it read the changes since 9cbdc53 in replication, host, control, node, gateway, api, client, cli,
 backup, launcher, bench and the Python client. [Another review](speed-change-review.md) covers the other crates.
 
 ## Faults
