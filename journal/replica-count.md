@@ -91,3 +91,4 @@ A client still needs the new `ca.pem`: nothing else can tell a client that talks
 ## Open gaps of a sole voter on an old disk
 
 Both were found by reading. A lagging peer's map that lacks the later nodes can still release the old voter. And the nodes to wait for are computed once, so removing a failed one does not end the wait.
+Both were [fixed later](old-sole-voter.md).

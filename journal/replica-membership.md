@@ -53,6 +53,7 @@ just before the demotion, so the operator must force the replica with the most r
 
 Seeds 0 to 11,999 now pass. One stall remains by reasoning: a promoted learner syncs uncommitted
 entries and restarts before it applies its promotion, and the leader loses those entries.
+Since `7f5bce3`, such a learner infers that its promotion is committed (`restarted_learner_applies_the_promotion_in_its_log`).
 `vouch_for_disk` ends it.
 
 The test missed a panic that the first real cluster met at its first truncation. Its small limits gave
