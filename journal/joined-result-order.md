@@ -4,7 +4,7 @@ Found by a model acting as tester. An escrow joined a payer's result with a call
 
 One upgrade rejection made the whole join background work, which no proof waits for. A repeated rejection likewise put the join into back-off, behind proofs and timers.
 
-A join that holds a result is now queued like a result, and its back-off ends when a proof or a timer arrives. A new leader does not know such joins, so by reading they can be overtaken for up to 1 s after a leader change.
+A join that holds a result is now queued like a result, and its back-off ends when a proof or a timer arrives. A new leader does not know such joins, so they can be overtaken for up to 1 s after a leader change (`known/new_leader_delays_joined_result`).
 
 The first fix gave these joins no back-off. A model that tested it showed a loop of 100,000 attempts in 5 s.
 

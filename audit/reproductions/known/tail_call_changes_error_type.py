@@ -1,0 +1,20 @@
+"""An upgrade changes the error type that a method passes on by a tail call. It must be refused, or stay decodable.
+
+The control upgrades to the unchanged source.
+"""
+
+from support import IS_CONTROL, Cluster, build_module, refer_to, run_reproduction
+
+
+def reproduce():
+    first, second = build_module("teller"), build_module("teller", "" if IS_CONTROL else "v2")
+    cluster = Cluster(1)
+    for name in ("caller", "teller"):
+        cluster.deploy_component(name, first)
+    assert cluster.call_method("caller", "request_shortfall", teller=refer_to("teller")) == 500
+    print(cluster.run_command("upgrade", "teller", second))
+    missing_cents = cluster.call_method("caller", "request_shortfall", teller=refer_to("teller"))
+    return missing_cents != 500, f"missing_cents={missing_cents}, expected=500"
+
+
+run_reproduction(reproduce)
