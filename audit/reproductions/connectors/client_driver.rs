@@ -11,7 +11,8 @@ async fn main() -> Result<()> {
     let client = Client::connect(&ClientConfig::load(arguments[1].as_ref()).unwrap()).await?;
     let is_control = arguments[3] == "true";
     let options = SessionOptions { cleanup: Cleanup::Manual, ..Default::default() };
-    let keyed_options = SessionOptions { key: Some("desk".into()), shard: Some(ShardId(1)), ..options.clone() };
+    let keyed_options =
+        SessionOptions { key: Some("desk".into()), shard: Some(ShardId(1)), ..options.clone() };
     match arguments[2].as_str() {
         "release_first" => release_children(client.open_session(options).await?, is_control).await,
         "exit_after_release" => {
