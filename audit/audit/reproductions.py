@@ -83,7 +83,7 @@ def run_reproduction(reproduction: Reproduction, is_control: bool, log_directory
     log_path = log_directory / f"{reproduction.name.replace('/', '-').replace(' ', '')}.log"
     start_s = time.monotonic()
     exit_code = run_script(reproduction.script, reproduction.arguments + ["--control"] * is_control, log_path)
-    if reproduction.expectation == "race" and exit_code == 2 and has_missed_trigger(log_path):
+    if reproduction.expectation == "race" and exit_code == 2 and not is_control and has_missed_trigger(log_path):
         result = "inconclusive"
     elif is_control or reproduction.expectation != "fail":
         result = "passed" if exit_code == 0 else "FAILED"
