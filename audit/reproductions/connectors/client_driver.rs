@@ -34,6 +34,7 @@ async fn main() -> Result<()> {
             println!("discarded");
             Ok(())
         }
+        "drop_after_release" => drop_after_release(client, is_control).await,
         "hash_map" => repeat_keyed_call(client.open_session(options).await?, is_control).await,
         "short_timeout" => {
             let options = SessionOptions { idle_timeout: Duration::from_secs(2), ..options };
@@ -64,6 +65,34 @@ async fn release_children(session: Session, discards_first: bool) -> Result<()> 
         }
     }
     println!("released");
+    Ok(())
+}
+
+/// The owner releases a name and receives it again. Another user then receives it, and the owner drops it.
+async fn drop_after_release(client: Client, is_control: bool) -> Result<()> {
+    let options = SessionOptions {
+        key: Some("desk".into()),
+        idle_timeout: Duration::from_secs(10),
+        ..Default::default()
+    };
+    let owner = client.open_session(options.clone()).await?;
+    let bank = owner.import_name("bank").await?;
+    let name = bank.call::<Reference>("get_account", &json!({})).await?.get_name();
+    if !is_control {
+        owner.release(vec![name]).await?;
+    }
+    let account = bank.call::<Reference>("get_account", &json!({})).await?;
+    tokio::time::sleep(Duration::from_secs(12)).await;
+    let other = client.join_session(options).await?;
+    let call_with_key = async |target, method: &str| {
+        let arguments = other.encode_value(&json!({}))?;
+        let call = Command::Call { target, method: method.into(), arguments, names_promise: false };
+        Result::Ok(other.submit_raw_command(Some(method.into()), call).await?.unwrap())
+    };
+    let name = call_with_key(bank.get_name(), "get_account").await?.slots[0];
+    drop(account);
+    tokio::time::sleep(Duration::from_secs(15)).await;
+    println!("{:?}", call_with_key(name, "get_label").await.map(drop));
     Ok(())
 }
 

@@ -79,8 +79,11 @@ impl NameTable {
         NameLease { table: self.clone(), target, other_names }
     }
 
+    /// Cancels a pending release, which would otherwise apply when this reference is dropped.
     pub fn add_reference(&self, name: LocalName) {
-        *self.state.lock().reference_counts.entry(name).or_default() += 1;
+        let mut state = self.state.lock();
+        state.released_names.remove(&name);
+        *state.reference_counts.entry(name).or_default() += 1;
     }
 
     pub fn remove_reference(&self, name: LocalName) {
@@ -115,7 +118,10 @@ impl NameTable {
     }
 
     pub fn mark_released(&self, names: &[LocalName]) {
-        self.state.lock().released_names.extend(names);
+        let mut state = self.state.lock();
+        state.released_names.extend(names);
+        state.dropped_names.extend(names);
+        self.garbage_signal.notify_one();
     }
 
     /// Returns the commands that release `names`. Those that were only dropped stay held if another

@@ -321,10 +321,7 @@ impl Session {
         self.0.names.unpin_names(&names);
         match self.0.cleanup {
             // The next round of cleanup releases them, after discarding the results that hold them.
-            Cleanup::Automatic => {
-                self.0.names.mark_released(&names);
-                names.into_iter().for_each(|name| drop(Reference::new(self, name)))
-            }
+            Cleanup::Automatic => self.0.names.mark_released(&names),
             Cleanup::Manual => {
                 names.iter().for_each(|name| self.0.deferred_releases.lock().record_release(*name));
                 self.submit_release(names).await?
