@@ -10,7 +10,7 @@ and the shard's record of a termination was then dropped as a repetition. Going 
 | A backup was recorded only because the command chose to, so a backup token could read everything unseen. A restore was recorded only if it finished. | The node records them before it forwards the request. |
 | An import or a `force-recover` was recorded once for each session or process, so a harmless early attempt stood in for a later one. | The key includes the minute. |
 | A spawn had no record, apart from the import of the `Spawner`. | The session's shard records it. |
-| A message that left its promise after its session had closed was attributed to `key of node N`. | Its token is `unknown`. The record names the session. |
+| A message that left its promise after its session had closed was attributed to `key of node N`. | The record names the session, and at first had the token `unknown`. |
 
 Removing `record_action` would have been simpler, but the released `backup` and `recount` send it. Unpredictable keys were the other option: a viewer can read epochs, and the kernel has no secret.
 
@@ -22,4 +22,4 @@ A `vouch` or `force-recover` cannot wait for the control group, which may be the
 It is now a metadata value of the node's log, submitted before the override's own writes. The log keeps a prefix, so no stored effect survives without its record, and the response need not wait for a sync.
 Each start resends the records, and their keys make that harmless. A disk that is lost first still loses them.
 
-The token `unknown` remains. It needs a token in each pipelined message.
+Each such message now [carries its token](token-of-delayed-request.md).

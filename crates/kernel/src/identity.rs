@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 use vatwork_abi::{Incarnation, LocalName, NameKind, Outcome, Rejection, Value};
-use vatwork_types::{ComponentId, Epoch, SessionId, ShardId, TraceId};
+use vatwork_types::{ComponentId, Epoch, SessionId, ShardId, TokenId, TraceId};
 
 use crate::{
     names::get_root_name,
@@ -252,6 +252,8 @@ pub struct Message {
     pub forward_count: u8,
     /// For a queued message that carries a proof: the end of its target's notification lane on
     /// arrival. Those notifications may report the terminated component's last results.
+    ///
+    /// Until its arrival, a session's message keeps its token here: see [`Self::set_token`].
     pub preceding_notification_end: u64,
 }
 
@@ -276,6 +278,24 @@ impl Message {
             forward_count,
             preceding_notification_end,
         }
+    }
+
+    /// Stores the token that sends this message, if the audit log may need it. It shares a field
+    /// with the arrival index, so the encoding of messages is that of format version 1.
+    pub fn set_token(&mut self, token: TokenId) {
+        if !matches!(self.target, Identity::Object(_)) {
+            self.preceding_notification_end = token.0;
+        }
+    }
+
+    /// The token of a message that has yet to arrive, or [`TokenId::NODE`] if none was stored.
+    pub fn get_token(&self) -> TokenId {
+        TokenId(self.preceding_notification_end)
+    }
+
+    /// Like [`Self::get_token`], for a message in an inbox.
+    pub fn get_token_after_arrival(&self) -> TokenId {
+        if self.iter_proofs().next().is_some() { TokenId::NODE } else { self.get_token() }
     }
 
     /// The reply, and the resolvers among the arguments.

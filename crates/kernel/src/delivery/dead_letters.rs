@@ -4,7 +4,7 @@
 use vatwork_abi::{
     Reason, Value, codec::decode_value, limits::MAX_TEXT_BYTES, services::ServiceError,
 };
-use vatwork_types::inspect::DeadLetter;
+use vatwork_types::{TokenId, inspect::DeadLetter};
 
 use crate::{
     Kernel,
@@ -90,6 +90,7 @@ impl Kernel {
         component: HolderId,
         sequence: u64,
         requester: Sender,
+        token: TokenId,
     ) -> Result<(), ServiceError> {
         let letter = self.store.get(DeadLetterKey(component, sequence));
         let own_id = component.to_component(self.shard);
@@ -123,6 +124,7 @@ impl Kernel {
             }
             Event::Message(mut message) => {
                 message.sender = parent.unwrap_or(requester);
+                message.set_token(token);
                 // The requester's token was not checked for this message's method.
                 if matches!(message.target, Identity::Admin(_)) {
                     message.forward_count = 1;

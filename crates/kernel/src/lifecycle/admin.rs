@@ -96,9 +96,10 @@ impl Kernel {
         let request = self.store.peek_message(component, Lane::Admin);
         let (DeadLetterArguments { sequence }, requester) =
             (decode_arguments(request)?, request.sender);
+        let token = request.get_token_after_arrival();
         let result = match request.method.as_str() {
             services::DISCARD_DEAD_LETTER => self.discard_dead_letter(component, sequence),
-            _ => self.redeliver_dead_letter(component, sequence, requester),
+            _ => self.redeliver_dead_letter(component, sequence, requester, token),
         };
         result.map_err(|error| create_failure(&error))
     }

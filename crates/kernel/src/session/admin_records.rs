@@ -15,12 +15,9 @@ use vatwork_types::{
 
 use crate::{
     Kernel,
-    identity::{Message, Sender},
+    identity::Message,
     lifecycle::admin::decode_arguments,
-    storage::{
-        rows::push_index,
-        schema::{AdminRecordKey, SessionKey},
-    },
+    storage::{rows::push_index, schema::AdminRecordKey},
 };
 
 /// `None` if the request will be rejected without any effect.
@@ -49,7 +46,7 @@ impl Kernel {
     pub(crate) fn queue_admin_record(&mut self, component: ComponentId, request: &Message) {
         let Some(arguments) = describe_arguments(request) else { return };
         let action = format!("{} component={component}{arguments}", request.method);
-        self.queue_session_record(request.sender, action);
+        self.queue_session_record(request, action);
     }
 
     /// `request` is from a session to the `Spawner`.
@@ -57,16 +54,12 @@ impl Kernel {
         if request.method == services::SPAWN
             && let Ok(SpawnArguments { module, .. }) = decode_arguments(request)
         {
-            self.queue_session_record(request.sender, format!("spawn module={module}"));
+            self.queue_session_record(request, format!("spawn module={module}"));
         }
     }
 
-    fn queue_session_record(&mut self, sender: Sender, action: String) {
-        // A session can close while its message waits for a promise, and a session of another shard
-        // can redeliver a dead letter.
-        let row = self.store.get(SessionKey(sender.holder)).filter(|_| sender.shard == self.shard);
-        let token = row.map_or(TokenId::NODE, |row| row.token);
-        self.push_admin_record(token, format!("{action} session={sender}"));
+    fn queue_session_record(&mut self, request: &Message, action: String) {
+        self.push_admin_record(request.get_token(), format!("{action} session={}", request.sender));
     }
 
     pub(super) fn push_admin_record(&mut self, token: TokenId, action: String) {

@@ -146,7 +146,8 @@ impl Kernel {
         // Sending can settle the command, so its result must exist first.
         self.store_result(session, id.clone(), result);
         self.report_result(reply_to, session, id)?;
-        if let Some(message) = message {
+        if let Some(mut message) = message {
+            message.set_token(principal.token);
             self.retain_message(&message);
             self.send_message(message);
         }
