@@ -47,7 +47,6 @@ fn encodings_are_pinned() {
         NameReservations: NameReservation,
         LastSequence: u64,
         SettingSequences: u64,
-        RevokedLabels: String,
     }
     pins.add_group_conversions(CONTROL_FORMAT);
     pins.assert_pinned("control");

@@ -22,7 +22,6 @@
 //! | `g`, generation | the generation of a restore that this cluster descends from |
 //! | `f`, node | the boot ID of its first process that registered |
 //! | `h`, token | `TokenHistory`, also of revoked and backed-up tokens |
-//! | `L`, token | the label of a revoked token |
 //! | `F` | the number of forced recoveries that the map's version reflects |
 //! | `S` | the last result of `AllocateSequence` |
 //! | `u`, setting | the highest sequence among its requests |
@@ -64,7 +63,6 @@ pub enum Table {
     NameReservations = b'e',
     LastSequence = b'S',
     SettingSequences = b'u',
-    RevokedLabels = b'L',
 }
 
 impl Table {

@@ -35,6 +35,31 @@ impl TokenHistory {
         Table::TokenHistories.put_row(state, &self.token.0.to_be_bytes(), self);
     }
 
+    /// Reverses the escaping of the label by [`describe_token`]. `None` if the text is malformed.
+    pub fn parse_label(&self) -> Option<String> {
+        let mut characters = self.description.strip_prefix("label=\"")?.chars();
+        let mut label = String::new();
+        loop {
+            label.push(match characters.next()? {
+                '"' => return Some(label),
+                '\\' => match characters.next()? {
+                    '0' => '\0',
+                    'n' => '\n',
+                    'r' => '\r',
+                    't' => '\t',
+                    'u' => {
+                        let (digits, remainder) =
+                            characters.as_str().strip_prefix('{')?.split_once('}')?;
+                        characters = remainder.chars();
+                        char::from_u32(u32::from_str_radix(digits, 16).ok()?)?
+                    }
+                    character => character,
+                },
+                character => character,
+            });
+        }
+    }
+
     /// Whether `record` has this token's label, and its grant or one of its roots.
     pub fn resembles(&self, record: &TokenRecord) -> bool {
         self.is_covered_by(record) || !self.list_common_roots(record).is_empty()

@@ -8,7 +8,7 @@ use vatwork_types::{
 };
 
 use super::{Controller, RequestContext, check_length, get_page_size};
-use crate::schema::Table;
+use crate::{schema::Table, token_history::TokenHistory};
 
 /// Precedes the key of a node's record. No UTF-8 text has this byte, so no note's key can match.
 const NODE_KEY_PREFIX: &[u8] = &[0xFF];
@@ -23,8 +23,9 @@ impl Controller {
         let token_label = match self.map.tokens.get(&token) {
             Some(record) => record.label.clone(),
             None if token == TokenId::NODE => format!("key of node {}", context.reply_to.node),
-            None => Table::RevokedLabels
-                .get_row(&self.state, &token.0.to_be_bytes())
+            // A shard or node can report an action after a revocation or a restore.
+            None => TokenHistory::load_row(&self.state, token)
+                .and_then(|history| history.parse_label())
                 .unwrap_or_default(),
         };
         let unix_time_us = context.now.unix_us;
@@ -78,7 +79,7 @@ impl Controller {
         }
         for (key, action) in actions {
             let mut record = self.create_audit_record(context, action);
-            // A shard reports this ID for a session that had closed before its message was sent.
+            // A shard reports this ID for a message without a token, such as one of format version 2.
             if record.token == TokenId::NODE {
                 record.token_label = "unknown".to_owned();
             }

@@ -12,10 +12,7 @@ use vatwork_types::{
 };
 
 use super::{Controller, RequestContext, check_length};
-use crate::{
-    schema::Table,
-    token_history::{TokenHistory, describe_token, has_sessions},
-};
+use crate::token_history::{TokenHistory, describe_token, has_sessions};
 
 /// Every node holds every token, so their total size is limited.
 const MAX_TOKEN_COUNT: usize = 1024;
@@ -86,9 +83,7 @@ impl Controller {
         }
         self.record_map_change(context, format!("revoke token={token}"));
         let client = self.map.get_client_id(token);
-        // Shards and nodes can still report what the token did before.
-        let label = self.map.tokens.remove(&token).expect("the token exists").label;
-        Table::RevokedLabels.put_row(&mut self.state, &token.0.to_be_bytes(), &label);
+        self.map.tokens.remove(&token);
         self.map.token_clients.remove(&token);
         self.mark_revoked_tokens(client);
         self.map.revoked_tokens.insert(token);

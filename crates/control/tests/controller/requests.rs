@@ -253,7 +253,8 @@ fn delayed_copy_of_a_refused_request_is_refused() {
 #[test]
 fn action_that_is_reported_after_its_token_is_revoked_has_the_label() {
     let (mut fixture, token) = (create_fixture(), TokenId(2));
-    let record = TokenRecord { label: "mei".into(), secret_hash: [2; 32], grant: Grant::Operator };
+    let label = "mei's \"é\" \\n\0\n\r\t\u{7f}\u{301}";
+    let record = TokenRecord { label: label.into(), secret_hash: [2; 32], grant: Grant::Operator };
     fixture.execute_request(ControlRequest::PutToken { token, record, client: Default::default() });
     fixture.execute_request(ControlRequest::RevokeToken { token });
     fixture.replace_leader();
@@ -261,5 +262,5 @@ fn action_that_is_reported_after_its_token_is_revoked_has_the_label() {
     fixture
         .execute_request_as(Principal { token, ..OPERATOR }, ControlRequest::RecordActions(batch));
     let record = list_audit_records(&mut fixture).pop().unwrap();
-    assert_eq!((record.action.as_str(), record.token_label.as_str()), ("terminate", "mei"));
+    assert_eq!((record.action.as_str(), record.token_label.as_str()), ("terminate", label));
 }
