@@ -5,9 +5,10 @@ use std::{path::PathBuf, time::Duration};
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, stream};
 use serde_json::json;
+use vatwork_api::token::hash_token;
 use vatwork_client::{Client, ClientConfig, Error, Operator};
 use vatwork_node::{NodeConfig, NodeSettings, load_recovery_token};
-use vatwork_types::{TokenId, cluster_map::Grant, control::ClientChoice};
+use vatwork_types::{TokenId, cluster_map::Grant, control::ClientChoice, request::RequestError};
 
 use crate::{
     connection::ConnectionOptions,
@@ -128,11 +129,29 @@ fn revoke_token(
     id: TokenId,
     CommonArguments { output, connection }: CommonArguments,
 ) -> Result<()> {
-    connection.run_without_timeout(async |operator| {
-        connection.apply_timeout(operator.revoke_token(id)).await?;
+    let config = connection.load_config()?;
+    connection.run_with_config(&config, async |operator| {
+        let revocation = async {
+            let record = operator.get_committed_cluster_map().await?.tokens.remove(&id);
+            let is_own_token =
+                record.is_some_and(|record| record.secret_hash == hash_token(&config.token));
+            match operator.revoke_token(id).await {
+                // The revocation ends the stream before its response, and the token was valid above.
+                Err(
+                    Error::Unauthenticated(_) | Error::Refused(RequestError::TokenRevoked { .. }),
+                ) if is_own_token => Ok(true),
+                result => result.map(|()| is_own_token),
+            }
+        };
+        let is_own_token = connection.apply_timeout(revocation).await?;
         output.print_summary(&json!({"id": id}), format_args!("Revoked token {id}"))?;
-        // This fails if the command has revoked its own token.
-        if let Ok(map) = connection.apply_timeout(operator.get_committed_cluster_map()).await {
+        if is_own_token {
+            eprintln!(
+                "warning: the command used token={id}, so it cannot check that every node refuses \
+                 it; repeat the command with another operator token to check"
+            );
+        } else if let Ok(map) = connection.apply_timeout(operator.get_committed_cluster_map()).await
+        {
             let nodes = operator.wait_for_map_propagation(&map, PROPAGATION_TIMEOUT).await;
             if !nodes.is_empty() {
                 eprintln!(
