@@ -6,6 +6,7 @@ mod bootstrap;
 mod config;
 mod controller;
 mod conversions;
+mod link_health;
 mod map_delta;
 mod map_rows;
 mod node_health;

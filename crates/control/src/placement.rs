@@ -116,14 +116,19 @@ impl ClusterLoad {
         domains.len() >= members.len().min(self.eligible_domain_count)
     }
 
-    /// Chooses a node to add to `members`: by failure domain, then by load, then by the fewest
-    /// new peer connections.
-    pub fn choose_replica(&self, members: &BTreeSet<NodeId>) -> Option<NodeId> {
+    /// Chooses a node to add to `members`: by `has_failed_link`, then by failure domain, then by load,
+    /// then by the fewest new peer connections.
+    pub fn choose_replica(
+        &self,
+        members: &BTreeSet<NodeId>,
+        has_failed_link: impl Fn(NodeId) -> bool,
+    ) -> Option<NodeId> {
         self.nodes
             .iter()
             .filter(|(node, load)| load.is_eligible && !members.contains(node))
             .min_by_key(|(node, load)| {
                 (
+                    has_failed_link(**node),
                     self.count_domain_conflicts(**node, members),
                     load.weight.get_total() / BASE_WEIGHT,
                     members.difference(&load.peers).count(),
@@ -156,7 +161,7 @@ impl ClusterLoad {
     pub fn place_shard(&self, leader: NodeId, replica_count: u32) -> ShardPlacement {
         let mut replicas = BTreeSet::from([leader]);
         for _ in 1..replica_count {
-            replicas.extend(self.choose_replica(&replicas));
+            replicas.extend(self.choose_replica(&replicas, |_| false));
         }
         ShardPlacement::new(replicas, leader)
     }

@@ -7,7 +7,10 @@ use vatwork_types::{
     cluster_map::{ClusterMap, ShardPlacement},
 };
 
-use crate::placement::{ClusterLoad, DeliveryRates, Weight, get_shard_weight};
+use crate::{
+    link_health::LinkHealth,
+    placement::{ClusterLoad, DeliveryRates, Weight, get_shard_weight},
+};
 
 /// Most snapshots that one node receives at a time.
 const MAX_INCOMING_MOVE_COUNT: usize = 2;
@@ -19,6 +22,7 @@ pub struct Planner<'a> {
     rates: &'a DeliveryRates,
     /// Nodes that have been down for longer than the replacement timeout.
     failed_nodes: &'a BTreeSet<NodeId>,
+    links: &'a LinkHealth,
     load: ClusterLoad,
     can_start_move: bool,
 }
@@ -30,6 +34,7 @@ impl<'a> Planner<'a> {
         map: &'a ClusterMap,
         rates: &'a DeliveryRates,
         failed_nodes: &'a BTreeSet<NodeId>,
+        links: &'a LinkHealth,
         max_concurrent_moves: usize,
     ) -> Self {
         // A move without a quorum makes no progress, and must not block the others.
@@ -38,13 +43,21 @@ impl<'a> Planner<'a> {
             .values()
             .filter(|placement| placement.is_moving() && map.has_quorum(placement));
         let can_start_move = moves.count() < max_concurrent_moves;
-        Self { map, rates, failed_nodes, load: ClusterLoad::from_map(map, rates), can_start_move }
+        Self {
+            map,
+            rates,
+            failed_nodes,
+            links,
+            load: ClusterLoad::from_map(map, rates),
+            can_start_move,
+        }
     }
 
     /// Returns the most urgent change of one shard's placement.
     pub fn find_next_change(&self) -> Option<Change> {
         self.find_change(Self::shrink_shard)
             .or_else(|| self.find_change(Self::repair_shard))
+            .or_else(|| self.redirect_blocked_move())
             .or_else(|| self.find_change(Self::spread_shard))
             .or_else(|| self.balance_replicas())
             .or_else(|| self.balance_leaders())
@@ -97,8 +110,47 @@ impl<'a> Planner<'a> {
             return None;
         }
         let members = exclude_node(&placement.replicas, outgoing);
-        let incoming = self.load.choose_replica(&members)?;
+        // A failed link may have recovered, so it does not exclude the only spare node.
+        let incoming =
+            self.load.choose_replica(&members, |node| self.has_failed_link(placement, node))?;
         self.create_move(placement, members, Some(incoming))
+    }
+
+    /// Gives a move another target, or else a leader that may reach its target.
+    fn redirect_blocked_move(&self) -> Option<Change> {
+        self.map.shards.iter().find_map(|(&shard, placement)| {
+            let target = self.links.find_blocked_target(shard)?;
+            if !placement.replicas.contains(&target)
+                || !self.has_failed_link(placement, target)
+                || !self.map.has_quorum(placement)
+            {
+                return None;
+            }
+            let members = exclude_node(&placement.replicas, Some(target));
+            if let Some(incoming) = self.choose_reachable_replica(placement, &members) {
+                return Some((shard, self.create_move(placement, members, Some(incoming))?));
+            }
+            let mut candidates = members;
+            candidates.retain(|&node| !self.links.has_failed_link(node, [target]));
+            if candidates.contains(&placement.preferred_leader) {
+                return None;
+            }
+            let preferred_leader = self.load.choose_leader(&candidates)?;
+            Some((shard, ShardPlacement { preferred_leader, ..placement.clone() }))
+        })
+    }
+
+    fn has_failed_link(&self, placement: &ShardPlacement, node: NodeId) -> bool {
+        self.links.has_failed_link(node, placement.iter_nodes())
+    }
+
+    fn choose_reachable_replica(
+        &self,
+        placement: &ShardPlacement,
+        members: &BTreeSet<NodeId>,
+    ) -> Option<NodeId> {
+        let has_failed_link = |node| self.has_failed_link(placement, node);
+        self.load.choose_replica(members, has_failed_link).filter(|&node| !has_failed_link(node))
     }
 
     /// Moves a replica to a failure domain that the shard does not use.
@@ -108,7 +160,7 @@ impl<'a> Planner<'a> {
         }
         placement.replicas.iter().find_map(|&outgoing| {
             let members = exclude_node(&placement.replicas, Some(outgoing));
-            let incoming = self.load.choose_replica(&members)?;
+            let incoming = self.choose_reachable_replica(placement, &members)?;
             let count_conflicts = |node| self.load.count_domain_conflicts(node, &members);
             if count_conflicts(incoming) >= count_conflicts(outgoing) {
                 return None;
@@ -145,7 +197,7 @@ impl<'a> Planner<'a> {
         candidates.into_iter().find_map(|(_, _, weight, shard, outgoing)| {
             let placement = &self.map.shards[&shard];
             let members = exclude_node(&placement.replicas, Some(outgoing));
-            let incoming = self.load.choose_replica(&members)?;
+            let incoming = self.choose_reachable_replica(placement, &members)?;
             let count_conflicts = |node| self.load.count_domain_conflicts(node, &members);
             if count_conflicts(incoming) > count_conflicts(outgoing)
                 || !is_imbalanced(get_node_weight(outgoing), get_node_weight(incoming), weight)
@@ -159,7 +211,9 @@ impl<'a> Planner<'a> {
     fn balance_leaders(&self) -> Option<Change> {
         let get_node_weight = |node| self.load.nodes[&node].weight.leader;
         self.iter_balanceable_shards().find_map(|(shard, placement)| {
-            let preferred_leader = self.load.choose_leader(&placement.replicas)?;
+            let candidates =
+                placement.replicas.iter().filter(|&&node| !self.has_failed_link(placement, node));
+            let preferred_leader = self.load.choose_leader(candidates)?;
             let source_weight = get_node_weight(placement.preferred_leader);
             let weight = get_shard_weight(shard, placement, self.rates).leader;
             is_imbalanced(source_weight, get_node_weight(preferred_leader), weight)

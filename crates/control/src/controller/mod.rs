@@ -28,8 +28,8 @@ use vatwork_types::{
 
 use crate::{
     BootstrapConfig, ControlConfig, DEFAULT_REPLICA_COUNT, MAX_SHARD_COUNT, MapDelta,
-    MembershipReport, NodeReport, node_health::NodeHealth, placement::DeliveryRates,
-    planner::Planner, schema, token_history,
+    MembershipReport, NodeReport, link_health::LinkHealth, node_health::NodeHealth,
+    placement::DeliveryRates, planner::Planner, schema, token_history,
 };
 
 /// The least time between planning steps, which limits the rate of new map versions.
@@ -66,6 +66,7 @@ pub struct Controller {
     /// `AddShard` requests whose shard has no leader yet.
     shard_waiters: BTreeMap<ReplyAddress, ShardId>,
     health: NodeHealth,
+    links: LinkHealth,
     rates: DeliveryRates,
     /// They replace `rates` at `rate_deadline`.
     collected_rates: DeliveryRates,
@@ -124,6 +125,7 @@ impl Controller {
             reports: BTreeMap::new(),
             shard_waiters: BTreeMap::new(),
             health,
+            links: LinkHealth::default(),
             rates: DeliveryRates::new(),
             collected_rates: DeliveryRates::new(),
             rate_deadline: None,
@@ -331,7 +333,7 @@ impl Controller {
         }
         self.record_newest_version(node, report.newest_version);
         self.health.reset_node(node);
-        for peer in report.unreachable_peers {
+        for &peer in &report.unreachable_peers {
             if self.map.nodes.contains_key(&peer) && !self.map.down_nodes.contains(&peer) {
                 self.health.start_probe(now, peer);
             }
@@ -342,6 +344,10 @@ impl Controller {
         for (shard, MembershipReport { voters, target_version }) in report.memberships {
             let Some(mut placement) = self.map.shards.get(&shard).cloned() else { continue };
             placement.founders.clear();
+            let unreachable_target = (placement.replicas.difference(&voters).copied())
+                .find(|target| placement.is_moving() && report.unreachable_peers.contains(target));
+            let timeout = self.config.replacement_timeout;
+            self.links.handle_report(now, timeout, shard, node, unreachable_target);
             // Until the group has recorded the target, a leader can still adopt an earlier one.
             if placement.replicas == voters && placement.target_version == target_version {
                 placement.previous_replicas.clear();
@@ -362,8 +368,15 @@ impl Controller {
         let ControlConfig { replacement_timeout, max_concurrent_moves } = self.config;
         let failed_nodes =
             self.health.update_down_nodes(now, replacement_timeout, &mut self.map.down_nodes);
+        self.links.remove_expired_links(now);
         for _ in 0..MAX_CHANGES_PER_STEP {
-            let planner = Planner::new(&self.map, &self.rates, failed_nodes, max_concurrent_moves);
+            let planner = Planner::new(
+                &self.map,
+                &self.rates,
+                failed_nodes,
+                &self.links,
+                max_concurrent_moves,
+            );
             let Some((shard, placement)) = planner.find_next_change() else { return false };
             tracing::info!(%shard, ?placement, "placement changed");
             self.map.shards.insert(shard, placement);
@@ -394,8 +407,9 @@ impl LeaderStateMachine for Controller {
         if self.needs_planning {
             return Some(self.earliest_planning_time);
         }
-        let deadline =
-            self.health.get_next_deadline().into_iter().chain(self.rate_deadline).min()?;
+        let deadlines =
+            [self.health.get_next_deadline(), self.links.get_next_deadline(), self.rate_deadline];
+        let deadline = deadlines.into_iter().flatten().min()?;
         Some(deadline.max(self.earliest_planning_time))
     }
 

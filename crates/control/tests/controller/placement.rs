@@ -323,3 +323,44 @@ fn forced_recovery_skips_the_shard_ids_that_lost_commits_may_have_allocated() {
     let added_shard = *fixture.map.shards.keys().last().unwrap();
     assert!(added_shard.0 > vatwork_control::MAX_SHARD_COUNT, "added_shard={added_shard}");
 }
+
+/// For `duration_s` seconds, the leader of `initial` reports that it does not reach `target`.
+fn report_blocked_move(
+    fixture: &mut Fixture,
+    initial: &ShardPlacement,
+    target: NodeId,
+    duration_s: u32,
+) {
+    fixture.report_unreachable(target, true);
+    for _ in 0..duration_s {
+        fixture.send_report(initial.preferred_leader, |report| {
+            report.unreachable_peers.insert(target);
+            report.memberships.insert(ShardId(1), create_membership_report(initial));
+        });
+        fixture.run_for(Duration::from_secs(1));
+    }
+}
+
+#[test]
+fn move_across_a_failed_link_gets_another_target_or_else_another_leader() {
+    for (node_count, has_other_target) in [(5, true), (4, false)] {
+        let mut fixture = Fixture::new(create_bootstrap(1..=node_count, 1));
+        let initial = fixture.map.shards[&ShardId(1)].clone();
+        let &node =
+            initial.replicas.iter().find(|&&node| node != initial.preferred_leader).unwrap();
+        fixture.execute_request(ControlRequest::SetDraining { node, is_draining: true });
+        fixture.run_for(Duration::from_secs(1));
+        let blocked = fixture.map.shards[&ShardId(1)].clone();
+        let &target = blocked.replicas.difference(&initial.replicas).next().unwrap();
+
+        report_blocked_move(&mut fixture, &initial, target, 15);
+        assert_eq!(fixture.map.shards[&ShardId(1)], blocked);
+        report_blocked_move(&mut fixture, &initial, target, 10);
+        let redirected = fixture.map.shards[&ShardId(1)].clone();
+        assert_eq!(redirected.replicas.len(), 3);
+        assert_eq!(redirected.replicas.contains(&target), !has_other_target);
+        assert_eq!(redirected.preferred_leader == initial.preferred_leader, has_other_target);
+        report_blocked_move(&mut fixture, &initial, target, 30);
+        assert_eq!(fixture.map.shards[&ShardId(1)], redirected);
+    }
+}
