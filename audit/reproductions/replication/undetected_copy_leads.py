@@ -1,7 +1,8 @@
 """On a file-level copy of the data directory, a sole voter never leads alone.
 
 A one-node cluster's directory is copied, the cluster grows to three nodes, and the first node restarts on the copy in a
-partition. Default: the previous release wrote the copy, as when an operator takes one before an upgrade.
+partition. Default: release 0.1 wrote the copy, as when an operator takes one before an upgrade. The upgraded original
+must serve without `vouch`. `--release-0.2`: the same with that release.
 `--in-place`: the copy is from a running node, and is restored as by `rsync -a --delete`, which keeps unchanged files.
 The control takes the copy from the stopped node after the upgrade, and restores it in the same way.
 """
@@ -31,11 +32,12 @@ from harness import (
 from audit.cluster import CLIENT_PORT, Cluster
 
 IS_IN_PLACE = "--in-place" in sys.argv
+BINARY_VARIABLE = "VATWORK_0_2_BINARY" if "--release-0.2" in sys.argv else "VATWORK_PREVIOUS_BINARY"
 
 
 class InitialBinaryCluster(Cluster):
     def __init__(self, binary: Path, directory: Path, node_flags: list[str]) -> None:
-        super().__init__(binary if IS_IN_PLACE else Path(os.environ["VATWORK_PREVIOUS_BINARY"]), directory, node_flags)
+        super().__init__(binary if IS_IN_PLACE else Path(os.environ[BINARY_VARIABLE]), directory, node_flags)
 
 
 def restore_changed_files(copy: Path, directory: Path) -> None:

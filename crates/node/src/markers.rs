@@ -6,17 +6,21 @@ use std::{
     io::{self, Write},
     os::unix::fs::{MetadataExt, OpenOptionsExt},
     path::{Path, PathBuf},
-    time::UNIX_EPOCH,
+    time::{Duration, UNIX_EPOCH},
 };
 
 use anyhow::{Context, Result};
 use vatwork_host::INITIAL_MAP_VERSION;
 use vatwork_types::cluster_map::ClusterMap;
 
+use crate::store::STORE_DIRECTORY_NAME;
+
 /// Lets a founder create the cluster, once.
 const PERMIT_FILE_NAME: &str = "bootstrap-permit";
 /// Rewritten at each start and each change of the seeds, and invalid in a copy of the directory.
 const IDENTITY_FILE_NAME: &str = "directory-identity";
+/// Whenever RocksDB opens, it renames its info log to this prefix and the Unix time in microseconds.
+const ROTATED_LOG_PREFIX: &str = "LOG.old.";
 
 /// Declares that the cluster of the founder with `data_directory` has never run.
 pub fn write_bootstrap_permit(data_directory: &Path) -> Result<()> {
@@ -31,7 +35,11 @@ pub(crate) struct Markers {
 }
 
 impl Markers {
+    /// Must precede opening the store.
     pub(crate) fn load(data_directory: &Path) -> Result<Self> {
+        mark_copied_store(data_directory).with_context(|| {
+            format!("cannot create {IDENTITY_FILE_NAME} in data_dir={data_directory:?}")
+        })?;
         let verify = |name| {
             verify_marker(&data_directory.join(name))
                 .with_context(|| format!("cannot read {name} in data_dir={data_directory:?}"))
@@ -72,6 +80,34 @@ impl Markers {
     }
 }
 
+/// Releases 0.1 and 0.2 wrote no identity marker. Creates an invalid one unless the store is provably
+/// no copy. It must be durable before the store opens, because that rotates the info log again.
+fn mark_copied_store(data_directory: &Path) -> io::Result<()> {
+    let [marker_path, store_directory] =
+        [IDENTITY_FILE_NAME, STORE_DIRECTORY_NAME].map(|name| data_directory.join(name));
+    if marker_path.try_exists()?
+        || !store_directory.try_exists()?
+        || is_original_store(&store_directory)
+    {
+        return Ok(());
+    }
+    File::create(marker_path)?.sync_all()?;
+    File::open(data_directory)?.sync_all()
+}
+
+/// A rotated info log was created before the time in its name, and any copy of it after that time.
+/// False if there is no such file, or if the file system records no creation time.
+fn is_original_store(store_directory: &Path) -> bool {
+    let entries = fs::read_dir(store_directory.join("state")).into_iter().flatten().flatten();
+    let results = entries.filter_map(|entry| {
+        let time_us = entry.file_name().to_str()?.strip_prefix(ROTATED_LOG_PREFIX)?.parse().ok()?;
+        let rotation_time = UNIX_EPOCH + Duration::from_micros(time_us);
+        let creation_time = entry.metadata().and_then(|metadata| metadata.created());
+        Some(creation_time.is_ok_and(|time| UNIX_EPOCH < time && time <= rotation_time))
+    });
+    results.reduce(|first, second| first && second).unwrap_or(false)
+}
+
 fn format_identity(metadata: &Metadata) -> String {
     let created = metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
     format!("inode={} created_ns={}\n", metadata.ino(), created.unwrap_or_default().as_nanos())
@@ -101,7 +137,41 @@ fn verify_marker(path: &Path) -> io::Result<Option<bool>> {
 
 #[cfg(test)]
 mod tests {
+    use std::{process::Command, thread};
+
+    use vatwork_storage::rocks::StateOptions;
+    use vatwork_types::NodeId;
+
     use super::*;
+    use crate::{ClusterId, store::Store};
+
+    /// The kernel takes creation times from a clock that lags by up to one timer tick.
+    const MAX_FILE_CLOCK_LAG: Duration = Duration::from_millis(50);
+
+    #[test]
+    fn store_without_a_marker_is_a_copy_unless_it_was_opened_in_place() {
+        let parent = tempfile::tempdir().unwrap();
+        let open_store = |directory: &Path| {
+            let options = StateOptions { cache_bytes: 1 << 20, memtable_bytes: 1 << 20 };
+            Store::open(directory, ClusterId([1; 16]), NodeId(1), options).unwrap();
+        };
+        let original = parent.path().join("original");
+        fs::create_dir(&original).unwrap();
+        open_store(&original);
+        thread::sleep(MAX_FILE_CLOCK_LAG);
+        for flag in ["--archive", "--recursive"] {
+            let copy = parent.path().join(flag);
+            let status = Command::new("cp").arg(flag).args([&original, &copy]).status().unwrap();
+            assert!(status.success());
+            for start_index in 0..2 {
+                let is_disk_copied = Markers::load(&copy).unwrap().is_disk_copied;
+                assert!(is_disk_copied, "flag={flag}, start_index={start_index}");
+                open_store(&copy);
+            }
+        }
+        let has_creation_times = original.metadata().unwrap().created().is_ok();
+        assert_eq!(Markers::load(&original).unwrap().is_disk_copied, !has_creation_times);
+    }
 
     #[test]
     fn copied_directory_has_no_permit_and_stays_a_copy_until_it_is_renewed() {
