@@ -1,6 +1,7 @@
 """A cluster in which release 0.2 accepted a mistyped component ID can be backed up and recovered after its upgrade.
 
-Under release 0.2 a component calls a reference to a shard that does not exist. After the upgrade a backup must succeed.
+Under release 0.2 a component calls a reference to a shard that does not exist. After the upgrade a backup, its recount
+and its restore must succeed, and so must a backup of the restored cluster.
 With `--force`, the component's shard instead loses two replicas, and must serve after `force-recover`.
 The control uses the correct ID.
 """
@@ -15,6 +16,21 @@ import support
 from support import BINARY, IS_CONTROL, Cluster, build_module, refer_to, run_reproduction, wait_until
 
 
+def check_backup_commands(cluster):
+    archive, restored_cluster = cluster.scratch_directory / "archive", Cluster(1)
+    for target, *command in [
+        (cluster, "backup", archive),
+        (cluster, "recount", archive),
+        (restored_cluster, "restore", archive),
+        (restored_cluster, "call", "caller", "get_price"),
+        (restored_cluster, "backup", restored_cluster.scratch_directory / "archive"),
+    ]:
+        result = target.run_command(*command, "--timeout", 10)
+        if result.exit_code != 0:
+            return True, f"command={command}: {result}"
+    return False, "the backup was recounted and restored"
+
+
 def reproduce():
     support.BINARY = Path(os.environ["VATWORK_0_2_BINARY"])
     module, cluster = build_module("poller"), Cluster()
@@ -24,13 +40,12 @@ def reproduce():
     cluster.call_method("caller", "start_retries", target=target, has_result=True, duration_ms=0)
     for node in cluster.nodes:
         cluster.stop_node(node, signal.SIGKILL)
-    cluster.inner.binary = BINARY
+    cluster.inner.binary = support.BINARY = BINARY
     for node in cluster.nodes:
         cluster.start_node(node)
     assert wait_until(lambda: cluster.run_command("call", "caller", "get_price", "--timeout", 3).exit_code == 0, 40)
     if "--force" not in sys.argv:
-        result = cluster.run_command("backup", cluster.scratch_directory / "archive", "--timeout", 10)
-        return result.exit_code != 0, f"backup: {result}"
+        return check_backup_commands(cluster)
 
     time.sleep(3)
     for node in (2, 3):

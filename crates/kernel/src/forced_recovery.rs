@@ -78,8 +78,7 @@ impl ForcedRecovery {
             && !channels.is_empty()
         {
             for (ChannelKey(peer), channel) in channels {
-                // Release 0.2 opened channels to shards that do not exist.
-                if channel.next_inbound_sequence > 0 || channel.outbox.start > 0 {
+                if channel.has_peer_responded() {
                     channel_peers.insert(peer);
                 }
             }

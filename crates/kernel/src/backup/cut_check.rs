@@ -57,9 +57,13 @@ impl CutChecker {
                     return Err(CutError::UnsupportedSchema { shard, version });
                 }
                 ([ChannelKey::TAG, ..], _) => {
-                    let row = self.peers.get(key).zip(postcard::from_bytes(value).ok());
-                    let (&peer, channel) = row.ok_or(CutError::InvalidChannel { shard })?;
-                    self.channels.insert((shard, peer), channel);
+                    match (self.peers.get(key), postcard::from_bytes::<Channel>(value)) {
+                        (Some(&peer), Ok(channel)) => {
+                            _ = self.channels.insert((shard, peer), channel)
+                        }
+                        (None, Ok(channel)) if !channel.has_peer_responded() => {}
+                        _ => return Err(CutError::InvalidChannel { shard }),
+                    }
                 }
                 ([RestoreKey::TAG], _)
                     if !postcard::from_bytes(value)
@@ -90,6 +94,14 @@ impl CutChecker {
             check_channel((shard, channel), (peer, peer_channel))?;
         }
         Ok(())
+    }
+}
+
+impl Channel {
+    /// Whether the peer has sent or acknowledged a segment. Otherwise it may not exist, because
+    /// releases 0.1 and 0.2 opened a channel to any shard that a reference named.
+    pub(crate) fn has_peer_responded(&self) -> bool {
+        self.next_inbound_sequence > 0 || self.outbox.start > 0
     }
 }
 
@@ -146,6 +158,15 @@ mod tests {
             let progress = RestoreProgress { is_finished, ..RestoreProgress::new([0; 32], 1) };
             checker.add_rows(ShardId(1), &[(&[RestoreKey::TAG], &encode(&progress))]).unwrap();
             assert_eq!(checker.check_channels().is_ok(), is_finished);
+        }
+    }
+
+    #[test]
+    fn only_an_acknowledged_segment_needs_a_receiver_in_the_cut() {
+        for (outbox, is_consistent) in [(0..2, true), (1..2, false)] {
+            let mut checker = CutChecker::new([ShardId(1)]);
+            let result = add_channel(&mut checker, 1, 11, Channel { outbox, ..Channel::default() });
+            assert_eq!(result.and(checker.check_channels()).is_ok(), is_consistent);
         }
     }
 
