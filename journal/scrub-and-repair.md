@@ -52,7 +52,7 @@ Knowing the frame's shards would need a second copy of that list in the next fra
 The audit then truncated the newest segment of an only replica, which served 582 of 600 acknowledged entries. The code had called this
 inherent. Now a segment's name records its size, and an idle writer starts the next frame without a sync, which shows that the previous one was synced.
 Our first such marker was the salt alone. In a reused file it completed a stale frame, because the checksum does not cover the salt, and two tests
-failed with `segment=44 is missing`. The marker is now a whole invalid header. Damage that erases it together with the last frame is still undetected.
+failed with `segment=44 is missing`. The marker is now a whole invalid header. Damage that erases it together with the last frame needed [a separate file](erased-log-tail.md).
 
 Review found the same revival in a torn write: if a sector ends right after the salt, and the file's earlier use had a frame at that offset, recovery replayed the stale frame and
 discarded synced entries. Version 1 had this too. Adding the salt to the checksum would change the format. But a stale frame names an older first segment than the frame before it, which no current frame does, so recovery ends there.

@@ -24,8 +24,8 @@ Direct I/O gained nothing consistently and needs padding, so the log uses the pa
 - Segments are released oldest first. While garbage exceeds the live bytes by 32 MiB, each frame also copies
   some of the oldest live values, so an idle shard retains no segment.
 
-Damage to the last frame alone could not be told from a torn write, until [a marker followed it](scrub-and-repair.md#damage-that-passed-for-a-torn-write). If the marker is lost too, the node has an older disk, which the
-recovery rule covers; with one replica, that batch is lost. Frames are not padded, so the log assumes, as an
+Damage to the last frame alone could not be told from a torn write, until [a marker followed it](scrub-and-repair.md#damage-that-passed-for-a-torn-write). [A separate file](erased-log-tail.md) covers the loss of that marker.
+Frames are not padded, so the log assumes, as an
 appended log does, that rewriting a sector's unchanged bytes cannot destroy them.
 
 ## Result: much less than the sync's own gain

@@ -17,6 +17,7 @@ use vatwork_storage::{
 use vatwork_types::ShardId;
 
 const SEGMENT_BYTES: u64 = 4096;
+const POSITION_FILE_NAME: &str = "synced-position";
 const SHARDS: [ShardId; 3] = [ShardId(0), ShardId(1), ShardId(u32::MAX)];
 const TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -31,8 +32,10 @@ fn open_log(directory: &Path) -> SegmentedLog {
     SegmentedLog::open(directory, OpenMode::Create, SEGMENT_BYTES).unwrap()
 }
 
+/// Reads only the segments, because a power loss can invalidate the file of the synced position.
 fn read_files(directory: &Path) -> Files {
     let entries = fs::read_dir(directory).unwrap().map(Result::unwrap);
+    let entries = entries.filter(|entry| entry.file_name() != POSITION_FILE_NAME);
     // The allocator of a running log renames and removes the files that it no longer needs.
     entries.filter_map(|entry| Some((entry.file_name(), fs::read(entry.path()).ok()?))).collect()
 }
@@ -241,6 +244,45 @@ fn corruption_of_any_synced_frame_is_reported_as_damage() {
         let mut files = read_files(directory.path());
         files.first_entry().unwrap().get_mut()[offset] ^= 1 << (offset % 8);
         assert!(is_reported_as_damaged(&files), "offset={offset}");
+    }
+}
+
+/// Returns the segments and the position file after each of `batch_count` commits.
+fn record_log_states(batch_count: u64) -> Vec<(Files, Vec<u8>)> {
+    let directory = create_directory();
+    let path = directory.path();
+    Vec::from_iter((1..=batch_count).map(|index| {
+        commit_batches(&open_log(path), [create_append_batch(SHARDS[1], index)]);
+        (read_files(path), fs::read(path.join(POSITION_FILE_NAME)).unwrap())
+    }))
+}
+
+#[test]
+fn log_is_damaged_exactly_if_it_ends_before_its_synced_position() {
+    let states = record_log_states(20);
+    for (segments_index, (segments, _)) in states.iter().enumerate() {
+        for (position_index, (_, position)) in states.iter().enumerate() {
+            let mut files = segments.clone();
+            files.insert(POSITION_FILE_NAME.into(), position.clone());
+            assert_eq!(
+                is_reported_as_damaged(&files),
+                segments_index < position_index,
+                "segments_index={segments_index} position_index={position_index}"
+            );
+        }
+    }
+}
+
+#[test]
+fn corrupt_or_truncated_position_file_is_ignored() {
+    let (mut files, position) = record_log_states(1).remove(0);
+    for offset in 0..position.len() {
+        let mut corrupt_position = position.clone();
+        corrupt_position[offset] ^= 0x80;
+        for contents in [corrupt_position, position[..offset].to_vec()] {
+            files.insert(POSITION_FILE_NAME.into(), contents);
+            assert!(recover_contents(&files).is_some(), "offset={offset}");
+        }
     }
 }
 

@@ -4,6 +4,7 @@
 
 mod frame;
 mod index;
+mod position;
 mod queue;
 mod recovery;
 mod salvage;
@@ -28,6 +29,7 @@ use vatwork_types::ShardId;
 use self::{
     frame::Operation,
     index::{LogIndex, create_damage_error},
+    position::PositionFile,
     queue::{CommitQueue, SyncCallback},
     recovery::recover_log,
     segment::{Segment, SegmentAllocator},
@@ -161,7 +163,14 @@ impl SegmentedLog {
             index: RwLock::new(index),
             statistics: Mutex::default(),
         });
-        let writer = LogWriter::new(shared.clone(), segment_bytes, event_sender, spare_receiver);
+        let position_file = PositionFile::open(directory)?;
+        let writer = LogWriter::new(
+            shared.clone(),
+            position_file,
+            segment_bytes,
+            event_sender,
+            spare_receiver,
+        );
         let threads = vec![
             shared.spawn_thread("log-writer", |_| writer.write_groups()),
             shared.spawn_thread("log-allocator", |directory| allocator.serve_writer(directory)),

@@ -3,8 +3,7 @@
 //! Each sync covers one frame, and the next frame is written only after it. A crash can therefore
 //! tear only the last frame: an invalid frame with the start of another after it is damage.
 //! The writer starts the next frame early, so that this also holds for the last one that was synced.
-//! Damage that erases that start too looks like a torn write. The log is then an older copy of
-//! itself, which replication's recovery rule covers.
+//! Damage that erases that start too is revealed by the [synced position](super::position).
 
 use std::{
     fs,
@@ -16,6 +15,7 @@ use super::{
     classify_read_error,
     frame::{FrameHeader, decode_frame, find_frame_start},
     index::{LogIndex, create_damage_error},
+    position::check_synced_position,
     segment::{Segment, SegmentName, sync_directory},
 };
 use crate::uncached::evict_cached_pages;
@@ -61,6 +61,7 @@ pub(super) fn recover_log(directory: &Path) -> io::Result<(LogIndex, Vec<Segment
         return Err(describe_missing_segment(last_header.first_segment_number));
     }
     check_consecutive_entries(&index)?;
+    check_synced_position(directory, &index)?;
     Ok((index, spares))
 }
 

@@ -19,6 +19,7 @@ use super::{
     index::Location,
     index::LogIndex,
     is_damage,
+    position::{LogPosition, PositionFile},
     segment::{AllocatorEvent, Segment},
 };
 
@@ -38,6 +39,7 @@ pub struct LogStatistics {
 
 pub(super) struct LogWriter {
     shared: Arc<SharedLog>,
+    position_file: PositionFile,
     segment_bytes: u64,
     allocator: Sender<AllocatorEvent>,
     spares: Receiver<Segment>,
@@ -50,6 +52,7 @@ pub(super) struct LogWriter {
 impl LogWriter {
     pub fn new(
         shared: Arc<SharedLog>,
+        position_file: PositionFile,
         segment_bytes: u64,
         allocator: Sender<AllocatorEvent>,
         spares: Receiver<Segment>,
@@ -57,6 +60,7 @@ impl LogWriter {
         let (frame, pending_copies, copied_segment_number) = Default::default();
         Self {
             shared,
+            position_file,
             segment_bytes,
             allocator,
             spares,
@@ -82,11 +86,13 @@ impl LogWriter {
             record_bytes = self.frame.len() - records_offset;
             self.write_frame(first_segment_number)?;
             self.shared.queue.report_durable(group);
+            let position = LogPosition::from_index(&self.shared.index.read());
+            self.position_file.write_position(position)?;
             if self.shared.queue.is_empty() {
                 self.start_next_frame()?;
             }
         }
-        Ok(())
+        self.position_file.sync_position()
     }
 
     /// Writes an invalid header where the next frame will begin, and does not sync. Recovery then knows
