@@ -47,6 +47,6 @@ Three thresholds and the special case are now one rule: **a token prepares a cut
 
 That alone cannot serve ten attempts in three minutes. A token that never resumes may delay 3% of a minute's calls in the test, which is three holds, and a failing backup looks the same as that token.
 The difference is authority. An operator token can suspend every component, so its budget protected nobody, and it was already exempt from the other limits here. It is now exempt from this one.
-The simulator's backups use that token, so only scripted tests cover the debt.
+A [later trace](backup-token-simulation.md) blamed the simulator's operator, not packet loss, for such expired attempts.
 
 The factor fell from 100 to 64, which still allows only three holds in the first minute. The longest wait is then 32 s, and a backup token's ten attempts take under five minutes.

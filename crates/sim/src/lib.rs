@@ -27,4 +27,4 @@ mod simulation;
 mod workload;
 
 pub use coverage::Coverage;
-pub use simulation::{RunReport, run_seed};
+pub use simulation::{RunOptions, RunReport, run_seed};

@@ -13,7 +13,7 @@ use std::{
 use clap::{Parser, ValueEnum};
 use parking_lot::Mutex;
 use vatwork_sim::{
-    Coverage, RunReport,
+    Coverage, RunOptions, RunReport,
     isolation::{Offence, run_offence},
     run_seed,
 };
@@ -42,6 +42,9 @@ struct Options {
     /// Print every fault, request, commit and log event of the first seed.
     #[arg(long)]
     trace: bool,
+    /// Run only the seeds that take a backup, with a backup token instead of the operator's.
+    #[arg(long, conflicts_with = "isolation")]
+    backup_token: bool,
     /// Check isolation instead: run these offences, or all, beside bystanders.
     #[arg(long, value_name = "OFFENCE", num_args = 0.., value_delimiter = ',', conflicts_with_all = ["trace", "max_failures"])]
     isolation: Option<Vec<Offence>>,
@@ -90,11 +93,16 @@ impl Totals {
     }
 }
 
-fn run_seeds(seeds: &Mutex<Range<u64>>, totals: &Mutex<Totals>, max_failures: usize) {
+fn run_seeds(
+    seeds: &Mutex<Range<u64>>,
+    options: RunOptions,
+    totals: &Mutex<Totals>,
+    max_failures: usize,
+) {
     let take_seed =
         || seeds.lock().next().filter(|_| totals.lock().failed_seeds.len() < max_failures);
     while let Some(seed) = take_seed() {
-        match panic::catch_unwind(|| run_seed(seed, false)) {
+        match panic::catch_unwind(|| run_seed(seed, options)) {
             Ok(report) => totals.lock().add_report(&report),
             Err(_) => {
                 println!("seed={seed} failed: {:.MAX_SUMMARY_CHARACTERS$}", PANIC_MESSAGE.take());
@@ -128,7 +136,9 @@ fn run_on_threads(thread_count: usize, run_thread: impl Fn() + Sync) {
 }
 
 fn main() -> ExitCode {
-    let Options { seeds, threads, max_failures, trace, isolation, scale } = Options::parse();
+    let Options { seeds, threads, max_failures, trace, backup_token, isolation, scale } =
+        Options::parse();
+    let options = RunOptions { prints_trace: trace, uses_backup_token: backup_token };
     let thread_count = threads.or(thread::available_parallelism().ok()).map_or(1, NonZero::get);
     if let Some(offences) = isolation {
         let has_passed = run_offences(&offences, seeds, scale.get(), thread_count);
@@ -136,13 +146,13 @@ fn main() -> ExitCode {
     }
     let (start_time, mut totals) = (Instant::now(), Mutex::new(Totals::default()));
     if trace || seeds.end.checked_sub(seeds.start) == Some(1) {
-        totals.get_mut().add_report(&run_seed(seeds.start, trace));
+        totals.get_mut().add_report(&run_seed(seeds.start, options));
     } else {
         panic::set_hook(Box::new(|info| {
             PANIC_MESSAGE.set(info.payload_as_str().unwrap_or_default().replace('\n', " "));
         }));
         let seeds = Mutex::new(seeds);
-        run_on_threads(thread_count, || run_seeds(&seeds, &totals, max_failures.get()));
+        run_on_threads(thread_count, || run_seeds(&seeds, options, &totals, max_failures.get()));
     }
     let totals = totals.get_mut();
     totals.print_summary(start_time.elapsed());

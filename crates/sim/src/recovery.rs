@@ -15,7 +15,7 @@ use crate::{
     cluster::CONDITION_TIMEOUT,
     faults::add_node,
     invariants::{audit_reference_counts, find_leak, list_stored_messages},
-    simulation::Simulation,
+    simulation::{BACKUP_TASK_NAME, Simulation},
 };
 
 /// Longer than a kernel delays a commit, so a cluster that was idle at two consecutive checks, with
@@ -161,7 +161,11 @@ impl Simulation {
             let is_confirmed =
                 std::mem::replace(&mut previous_idle_count, idle_count) == idle_count;
             if wait_reason.is_some() {
-                simulation.resume_components();
+                // Its requests block all tasks, and a cut holds their responses until the backup's
+                // next step. Every such cut would therefore expire.
+                if !simulation.workload.is_task_running(BACKUP_TASK_NAME) {
+                    simulation.resume_components();
+                }
                 simulation.add_missing_node();
             }
             wait_reason.or((!is_confirmed).then(|| "idle for only one check".into()))

@@ -49,6 +49,8 @@ pub struct Scenario {
     pub has_teardown: bool,
     /// When a backup begins. The run then continues from it, on a second cluster.
     pub backup_step: Option<u32>,
+    /// Unlike the operator's token, it is rate-limited.
+    pub uses_backup_token: bool,
     pub rollout_step: Option<u32>,
 
     pub session_count: usize,
@@ -116,6 +118,7 @@ impl Scenario {
             has_early_faults: random.random_bool(0.1),
             has_teardown,
             backup_step,
+            uses_backup_token: false,
             rollout_step,
             session_count: random.random_range(1..=3),
             idle_timeout_s: if has_expiry {

@@ -21,6 +21,7 @@ use crate::{
 
 /// How often the clients resend everything that is unanswered, through another node.
 const CLIENT_TIMEOUT: Duration = Duration::from_secs(2);
+pub(crate) const BACKUP_TASK_NAME: &str = "backup";
 const TAKEOVER_INTERVAL_STEP_COUNT: u32 = 50;
 const TASK_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
@@ -33,9 +34,17 @@ pub struct RunReport {
     pub coverage: Coverage,
 }
 
-/// Runs the simulation that `seed` determines, and panics at the first violation. With
-/// `prints_trace`, every fault, request, commit and log event goes to standard output.
-pub fn run_seed(seed: u64, prints_trace: bool) -> RunReport {
+#[derive(Clone, Copy, Default)]
+pub struct RunOptions {
+    /// Every fault, request, commit and log event goes to standard output.
+    pub prints_trace: bool,
+    /// The first cluster's backup uses a backup token. A seed without a backup is skipped.
+    pub uses_backup_token: bool,
+}
+
+/// Runs the simulation that `seed` determines, and panics at the first violation.
+pub fn run_seed(seed: u64, options: RunOptions) -> RunReport {
+    let RunOptions { prints_trace, uses_backup_token } = options;
     let event_counter = EventCounter::default();
     let printer =
         tracing_subscriber::fmt::layer().without_time().with_ansi(false).with_target(false);
@@ -43,15 +52,19 @@ pub fn run_seed(seed: u64, prints_trace: bool) -> RunReport {
         .with(prints_trace.then_some(printer))
         .with(event_counter.clone())
         .with(if prints_trace { LevelFilter::TRACE } else { LevelFilter::INFO });
-    let mut report = tracing::subscriber::with_default(subscriber, || run_clusters(seed));
+    let mut report =
+        tracing::subscriber::with_default(subscriber, || run_clusters(seed, uses_backup_token));
     report.coverage.add_counts(&event_counter.0.lock());
     report
 }
 
 /// Runs the first cluster, and one more for each backup.
-fn run_clusters(seed: u64) -> RunReport {
+fn run_clusters(seed: u64, uses_backup_token: bool) -> RunReport {
     let mut random = ChaCha8Rng::seed_from_u64(seed);
-    let scenario = Scenario::generate(&mut random);
+    let scenario = Scenario { uses_backup_token, ..Scenario::generate(&mut random) };
+    if uses_backup_token && scenario.backup_step.is_none() {
+        return RunReport::default();
+    }
     let modules = Modules::new(random.random(), scenario.program.clone());
     let mut first =
         Simulation::new(random.random(), scenario, modules.clone(), MonotonicTime::default());
@@ -129,7 +142,7 @@ impl Simulation {
             let has_components =
                 !self.workload.is_restoring && !self.workload.model.components.is_empty();
             if has_components && scenario.backup_step == Some(step) {
-                self.workload.spawn_task("backup", run_backup);
+                self.workload.spawn_task(BACKUP_TASK_NAME, run_backup);
             }
             if has_components && scenario.rollout_step == Some(step) {
                 self.workload.spawn_task("rollout", run_rollout);

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use vatwork_sim::{Coverage, run_seed};
+use vatwork_sim::{Coverage, RunOptions, run_seed};
 
 /// A change that makes the simulation miss one of these has weakened it.
 const REQUIRED_PATHS: &[&str] = &[
@@ -51,7 +51,7 @@ fn check_seeds(seeds: Range<u64>) {
     let mut coverage = Coverage::default();
     for seed in seeds.clone() {
         println!("seed={seed}");
-        coverage.add_counts(&run_seed(seed, false).coverage);
+        coverage.add_counts(&run_seed(seed, RunOptions::default()).coverage);
     }
     let missed: Vec<_> =
         REQUIRED_PATHS.iter().filter(|path| !coverage.0.contains_key(**path)).collect();
@@ -80,11 +80,25 @@ fn remaining_seeds_keep_every_guarantee_and_reach_the_rare_paths() {
     check_seeds(300..600);
 }
 
+#[test]
+fn backups_with_a_backup_token_complete_and_keep_every_guarantee() {
+    let options = RunOptions { uses_backup_token: true, ..RunOptions::default() };
+    let mut coverage = Coverage::default();
+    // Seed 880 made no progress while the operator's requests blocked the backup.
+    for seed in (0..150).chain([880]) {
+        println!("seed={seed}");
+        coverage.add_counts(&run_seed(seed, options).coverage);
+    }
+    for path in ["backup: uses a backup token", "backup: restarted", "restore: completed"] {
+        assert!(coverage.0.contains_key(path), "no seed reached path={path:?}");
+    }
+}
+
 /// Each run has its own thread, because the standard library seeds hash maps per thread.
 #[test]
 fn a_seed_reproduces_every_packet_of_its_run() {
     let run_on_new_thread =
-        |seed| std::thread::spawn(move || run_seed(seed, false)).join().unwrap();
+        |seed| std::thread::spawn(move || run_seed(seed, RunOptions::default())).join().unwrap();
     let reports: Vec<_> = (0..20).map(run_on_new_thread).collect();
     for (seed, report) in (0..).zip(&reports) {
         assert_eq!(run_on_new_thread(seed), *report, "seed={seed}");

@@ -11,19 +11,20 @@ use rand::Rng;
 use vatwork_control::{ClusterOutline, select_late_rows};
 use vatwork_kernel::{CutChecker, CutError, parse_command_write};
 use vatwork_types::{
-    NodeId, ShardId,
+    ClientId, NodeId, ShardId, TokenId,
     backup::{
         BackupRequest::{Cut, ResumedCut},
         BackupResponse, CutId, CutStep, Row, decode_chunk,
     },
+    cluster_map::{Grant, TokenRecord},
     control::ControlRequest,
-    request::Response,
+    request::{Principal, Response},
     state::WriteSet,
 };
 
 use super::{Archive, TransientError, broadcast_step, send_step};
 use crate::{
-    cluster::Delay,
+    cluster::{Delay, OPERATOR},
     workload::{TaskContext, Workload},
 };
 
@@ -39,6 +40,10 @@ pub async fn run_backup(context: &TaskContext) {
         let request = ControlRequest::BindName { name: super::format_name(component), component };
         assert_eq!(context.send_control(request).await, Response::Done);
     }
+    let uses_backup_token =
+        context.access_workload(|workload| workload.scenario.uses_backup_token).await;
+    let principal = if uses_backup_token { create_backup_token(context).await } else { OPERATOR };
+    let context = &context.with_principal(principal);
     loop {
         let result = attempt_backup(context).await;
         if let Ok(archive) = result {
@@ -49,6 +54,16 @@ pub async fn run_backup(context: &TaskContext) {
         tracing::info!("backup: restarted");
         context.sleep_for(RETRY_DELAY).await;
     }
+}
+
+/// Returns the principal that the gateway assigns to the token's backup requests.
+async fn create_backup_token(context: &TaskContext) -> Principal {
+    let token = TokenId(OPERATOR.token.0 + 1);
+    let record = TokenRecord { label: "backup".into(), secret_hash: [1; 32], grant: Grant::Backup };
+    let request = ControlRequest::PutToken { token, record, client: Default::default() };
+    assert_eq!(context.send_control(request).await, Response::Done);
+    tracing::info!("backup: uses a backup token");
+    Principal { token, client: ClientId(token.0), is_operator: true }
 }
 
 async fn attempt_backup(context: &TaskContext) -> Result<Archive, TransientError> {

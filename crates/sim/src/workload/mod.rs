@@ -16,7 +16,7 @@ use vatwork_checker::Actor;
 use vatwork_types::{
     ComponentId, MonotonicTime, NodeId, SessionId, ShardId, TraceId,
     control::ControlRequest,
-    request::{RequestBody, Response, ShardRequest},
+    request::{Principal, RequestBody, Response, ShardRequest},
     session::{Capability, Command, CommandId, SessionOperation},
 };
 
@@ -218,18 +218,19 @@ impl Workload {
         let mut nodes = self.cluster.processes.keys().copied();
         let node =
             nodes.nth(session.unwrap_or(self.last_id) as usize % node_count).unwrap_or(NodeId(1));
-        self.submit_to_node(node, body, session, expectation)
+        self.submit_to_node(node, OPERATOR, body, session, expectation)
     }
 
     fn submit_to_node(
         &mut self,
         node: NodeId,
+        principal: Principal,
         body: RequestBody,
         session: Option<Actor>,
         expectation: Expectation,
     ) -> &mut PendingRequest {
         tracing::trace!(time_us = self.cluster.time.0, %node, session, ?body, "submitting");
-        let request_id = self.cluster.submit_request(node, OPERATOR, body);
+        let request_id = self.cluster.submit_request(node, principal, body);
         let request = PendingRequest {
             expectation,
             session,

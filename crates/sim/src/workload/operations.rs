@@ -16,6 +16,7 @@ use vatwork_types::{
 
 use super::{Expectation, Workload};
 use crate::{
+    cluster::OPERATOR,
     model::{Component, Identity},
     program::{FailureMode, STEP, Step, Task},
     scenario::choose_weighted,
@@ -268,7 +269,7 @@ impl Workload {
         // One of the nodes may be a deposed leader.
         for node in self.cluster.processes.keys().copied().collect::<Vec<_>>() {
             let body = RequestBody::Shard(component.shard, ShardRequest::Inspect(query.clone()));
-            self.submit_to_node(node, body, None, expectation.clone());
+            self.submit_to_node(node, OPERATOR, body, None, expectation.clone());
         }
         Some(())
     }

@@ -13,20 +13,33 @@ use vatwork_native_engine::to_value;
 use vatwork_types::{
     MonotonicTime,
     control::ControlRequest,
-    request::{RequestBody, Response},
+    request::{Principal, RequestBody, Response},
     session::{Capability, SessionOperation},
 };
 
 use super::{Expectation, Workload};
-use crate::{cluster::Delay, model::Identity};
+use crate::{
+    cluster::{Delay, OPERATOR},
+    model::Identity,
+};
 
 const SESSION_RETRY_DELAY: Delay = Delay::from_micros(50_000, 100_000);
 
 type Action = Box<dyn FnOnce(&mut Workload)>;
 
 /// A task's access to the workload, which it cannot borrow across a suspension.
-#[derive(Clone, Default)]
-pub struct TaskContext(Rc<RefCell<Vec<Action>>>);
+#[derive(Clone)]
+pub struct TaskContext {
+    actions: Rc<RefCell<Vec<Action>>>,
+    /// The sender of the requests that need no session.
+    principal: Principal,
+}
+
+impl Default for TaskContext {
+    fn default() -> Self {
+        Self { actions: Rc::default(), principal: OPERATOR }
+    }
+}
 
 #[derive(Default)]
 pub(super) struct Tasks {
@@ -36,20 +49,27 @@ pub(super) struct Tasks {
 }
 
 impl TaskContext {
+    pub fn with_principal(&self, principal: Principal) -> Self {
+        Self { principal, ..self.clone() }
+    }
+
     /// Takes no simulated time.
     pub async fn access_workload<T: 'static>(
         &self,
         action: impl FnOnce(&mut Workload) -> T + 'static,
     ) -> T {
         let (sender, receiver) = oneshot::channel();
-        self.0.borrow_mut().push(Box::new(|workload| _ = sender.send(action(workload))));
+        self.actions.borrow_mut().push(Box::new(|workload| _ = sender.send(action(workload))));
         receiver.await.expect("the workload runs every action")
     }
 
     pub async fn send_request(&self, body: RequestBody) -> Response {
-        let receiver = self.access_workload(|workload| {
+        let principal = self.principal;
+        let receiver = self.access_workload(move |workload| {
             let node = workload.choose_node();
-            workload.submit_to_node(node, body, None, Expectation::Any).observe_response()
+            workload
+                .submit_to_node(node, principal, body, None, Expectation::Any)
+                .observe_response()
         });
         receiver.await.await.expect("a request without a session is not cancelled")
     }
@@ -137,6 +157,10 @@ impl Workload {
         self.tasks.running.push((name, async move { run(&context).await }.boxed_local()));
     }
 
+    pub fn is_task_running(&self, name: &str) -> bool {
+        self.tasks.running.iter().any(|(task_name, _)| *task_name == name)
+    }
+
     pub fn find_running_task(&self) -> Option<&'static str> {
         self.tasks.running.first().map(|(name, _)| *name)
     }
@@ -149,7 +173,7 @@ impl Workload {
         }
         loop {
             self.tasks.running.retain_mut(|(_, task)| task.now_or_never().is_none());
-            let actions = self.tasks.context.0.take();
+            let actions = self.tasks.context.actions.take();
             if actions.is_empty() {
                 break;
             }
