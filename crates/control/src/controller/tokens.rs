@@ -129,8 +129,10 @@ impl Controller {
                                keys: complete it first, or use `--new-client`";
                 Err(RequestError::Conflict { message: message.to_owned() })
             }
-            _ if is_automatic && !earlier_tokens.is_empty() => {
-                self.find_restored_client(&earlier_tokens).filter(can_join).ok_or_else(|| {
+            _ if is_automatic && !earlier_tokens.is_empty() => self
+                .find_restored_client(&histories, &description)
+                .filter(can_join)
+                .ok_or_else(|| {
                     let listed_tokens = earlier_tokens.iter().take(MAX_LISTED_TOKEN_COUNT);
                     let ids = Vec::from_iter(listed_tokens.map(|history| history.token.0));
                     let message = format!(
@@ -139,18 +141,22 @@ impl Controller {
                          `--new-client` to start without them"
                     );
                     RequestError::Conflict { message }
-                })
-            }
+                }),
             ClientChoice::Automatic | ClientChoice::New => Ok(ClientId(token.0)),
         }
     }
 
-    /// The only client of `earlier_tokens` that a restore has left without a token.
-    fn find_restored_client(&self, earlier_tokens: &[&TokenHistory]) -> Option<ClientId> {
-        let has_local_token = earlier_tokens.iter().any(|TokenHistory { token, .. }| {
+    /// The only client whose token with exactly `description` a restore has left without a successor.
+    fn find_restored_client(
+        &self,
+        histories: &[TokenHistory],
+        description: &str,
+    ) -> Option<ClientId> {
+        let earlier_tokens = histories.iter().filter(|history| history.description == description);
+        let has_local_token = earlier_tokens.clone().any(|TokenHistory { token, .. }| {
             self.map.tokens.contains_key(token) || self.map.revoked_tokens.contains(token)
         });
-        let valid_tokens = earlier_tokens.iter().filter(|history| !history.is_revoked);
+        let valid_tokens = earlier_tokens.filter(|history| !history.is_revoked);
         let clients = BTreeSet::from_iter(valid_tokens.map(|history| history.client));
         clients.first().copied().filter(|_| clients.len() == 1 && !has_local_token)
     }
