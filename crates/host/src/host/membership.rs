@@ -70,9 +70,10 @@ impl Host {
                 && map.shards.get(shard).is_some_and(|next| next.replicas != previous.replicas)
         });
         // The control group cannot restart without the addresses of its voters, and a sole voter
-        // on an old disk relies on its peers' maps. Other changes are stored periodically, because
-        // losing them costs only time.
+        // on an old disk relies on its peers' maps. A restarted node checks tokens against its stored
+        // map. Other changes are stored periodically, because losing them costs only time.
         if has_sole_replica_changed
+            || map.tokens != previous_map.tokens
             || map.revoked_tokens != previous_map.revoked_tokens
             || map.nodes != previous_map.nodes
             || map.removed_nodes != previous_map.removed_nodes
