@@ -243,10 +243,13 @@ pub fn run_force_recover(arguments: ForceRecoverArguments) -> Result<()> {
     connection.run_command(async |operator| {
         let NodeStatus { boot_id, replicas, .. } = fetch_node_status(operator, node).await?;
         let replica = replicas.iter().find(|replica| replica.shard == shard);
-        if let Some(leader) = replica.and_then(|replica| replica.leader) {
+        let statuses = operator.survey_cluster(None, NODE_STATUS_TIMEOUT).await?.statuses;
+        let all_replicas = statuses.values().flat_map(|status| &status.replicas).chain(replica);
+        if let Some(leader) =
+            all_replicas.filter(|replica| replica.shard == shard).find_map(|replica| replica.leader)
+        {
             bail!("shard={shard} is unchanged: it has a leader on node={leader}");
         }
-        let statuses = operator.survey_cluster(None, NODE_STATUS_TIMEOUT).await?.statuses;
         if let Some(newer_node) = replica.and_then(|replica| find_newer_replica(&statuses, replica)) {
             bail!("shard={shard} is unchanged: node={newer_node} has a newer log, so recover from that node");
         }
