@@ -8,10 +8,10 @@
 
 **Fix.** A deployment first reserves the name in the control group, with the shard and a random key of its spawn. The shard records the
 component under that key. A deployment that finds a reservation asks that shard to cancel the key. Either the spawn is refused from then
-on, or its component gets the name. The command removes the reservation after it has printed its result.
+on, or its component gets the name. The command [finishes](delayed-reservation.md) the reservation after it has printed its result.
 
 The first version removed it with the binding, and ignored a spawn whose component had terminated. Another model showed that a contract
-which pays and exits then paid twice. A repetition also exited with 0 at first, until the audit's `concurrent-deploys` showed several successes for one name.
+which pays and exits then paid twice. A repetition also exited with 0 at first, until the audit's `concurrent-deploys` showed several successes for one name. Failing instead [broke retry loops](deploy-retry-loop.md).
 
 Reusing the first run's key was rejected without being built: the second run may have another module or shard, and could not know which
 of the two had committed.

@@ -205,11 +205,14 @@ pub enum ControlResponse {
 }
 
 /// Tells the next deployment of a name where to find the spawn of one that has not finished.
+/// It outlives its deployment, so that a delayed request never finds the state that it expects.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NameReservation {
     pub shard: ShardId,
-    /// The key of the spawn.
+    /// Changes with each exchange.
     pub key: String,
+    pub spawn_key: String,
+    pub is_finished: bool,
     /// Equal for deployments that repeat each other.
     pub fingerprint: Option<String>,
 }

@@ -76,16 +76,14 @@ pub fn run(arguments: Arguments) -> Result<()> {
             input::resolve_references(operator, &session, start_arguments).await?;
         let options =
             SpawnOptions { labels, placement: Placement::Shard(shard.0), session: Some(session) };
-        let (outcome, key) = operator
+        let (outcome, reservation) = operator
             .deploy_with_fingerprint(name, module, &EncodedArguments(start_arguments), options, Some(fingerprint))
             .await?;
         let component = match outcome {
             DeploymentOutcome::Created(deployment) => deployment.component,
-            // The other run may still be running, and only one of them may succeed.
             DeploymentOutcome::Repeated(component) => {
-                eprintln!("Another run of this command has deployed {name} as {component}");
-                operator.finish_deployment(name, key).await?;
-                anyhow::bail!("conflict: name={name:?} is already bound to component={component}");
+                eprintln!("Another run of this command has created {component}");
+                component
             }
         };
         upload.output.print_summary(
@@ -95,7 +93,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
                 manifest.name, manifest.version
             ),
         )?;
-        Ok(operator.finish_deployment(name, key).await?)
+        Ok(operator.finish_deployment(name, reservation).await?)
     })
 }
 

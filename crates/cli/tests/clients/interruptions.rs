@@ -4,8 +4,8 @@ use std::{collections::BTreeMap, fs::File};
 
 use vatwork_abi::services::{self, SpawnArguments};
 use vatwork_client::{
-    Capability, NoArguments, Operator, Placement, Reference, ShardId,
-    types::control::{ControlRequest, NameReservation},
+    Capability, NoArguments, Operator, Placement, Reference, ShardId, SpawnOptions,
+    types::control::{ControlRequest, ControlResponse, NameReservation},
 };
 
 use crate::support::{TestCluster, assert_contains};
@@ -39,12 +39,19 @@ fn repeated_upgrade_or_rollback_takes_effect_once_unless_the_first_printed_its_r
     assert_contains(&report, "Upgraded counter to incarnation 6");
 }
 
-/// The first step of a deployment, with `name` as the key of its spawn.
-async fn reserve_name(operator: &Operator, name: &str) {
-    let reservation = NameReservation { shard: ShardId(1), key: name.into(), fingerprint: None };
+/// The first step of a deployment, with `name` as the key of its spawn. Returns whether it was stored.
+async fn reserve_name(operator: &Operator, name: &str) -> bool {
+    let reservation = NameReservation {
+        shard: ShardId(1),
+        key: name.into(),
+        spawn_key: name.into(),
+        is_finished: false,
+        fingerprint: None,
+    };
     let (name, reservation) = (name.to_owned(), Some(reservation));
+    let expected = Some(ControlResponse::Reservation(reservation.clone()));
     let request = ControlRequest::ExchangeReservation { name, expected_key: None, reservation };
-    operator.send_control(request).await.unwrap();
+    operator.send_control(request).await.unwrap() == expected
 }
 
 /// The second step of a deployment. Returns whether it created a component.
@@ -87,6 +94,38 @@ fn repeated_deployment_reports_the_first_component_even_if_that_has_terminated()
     run_without_output(&cluster, command);
     let first_component = cluster.run_json("list")[0]["component"].take();
     cluster.run("terminate counter");
-    cluster.assert_failure(command, first_component.as_str().unwrap());
+    run_without_output(&cluster, command);
+    assert_eq!(cluster.run_json(command)["component"], first_component);
     assert_ne!(cluster.run_json(command)["component"], first_component);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_the_last_of_concurrent_equal_deployments_finishes() {
+    let cluster = TestCluster::start(1);
+    let operator = Operator::new(&cluster.connect().await);
+    let module = cluster.run("upload counter_v1.wasm").parse().unwrap();
+    let start_deployment = async || {
+        let (options, fingerprint) = (SpawnOptions::default(), Some("equal".to_owned()));
+        let deployment = operator.deploy_with_fingerprint(
+            "counter",
+            module,
+            &NoArguments {},
+            options,
+            fingerprint,
+        );
+        deployment.await.unwrap().1
+    };
+    let (first, second) = (start_deployment().await, start_deployment().await);
+    for reservation in [&first, &second, &first] {
+        let result = operator.finish_deployment("counter", reservation.clone()).await;
+        assert_eq!(result.is_ok(), *reservation == second, "result={result:?}");
+    }
+    assert_eq!(cluster.run_json("list").as_array().unwrap().len(), 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn delayed_reservation_is_not_stored_after_its_deployment_has_finished() {
+    let cluster = TestCluster::start(1);
+    cluster.run("deploy counter counter_v1.wasm");
+    assert!(!reserve_name(&Operator::new(&cluster.connect().await), "counter").await);
 }

@@ -2,7 +2,8 @@
 //!
 //! A deployment first reserves the name with the shard and the key of its spawn. One that finds
 //! another's reservation cancels that spawn, or gives the name to the component that it created.
-//! The reservation stays until the caller has the result, because the component may exit by then.
+//! The reservation is unfinished until the caller has the result, because the component may exit
+//! by then. A repetition takes it over, so exactly one of several equal deployments can finish it.
 
 use vatwork_abi::{
     ModuleHash,
@@ -34,9 +35,9 @@ impl Operator {
         arguments: &impl StartArguments,
         options: SpawnOptions,
     ) -> Result<Deployment> {
-        let (outcome, key) =
+        let (outcome, reservation) =
             self.deploy_with_fingerprint(name, module, arguments, options, None).await?;
-        self.finish_deployment(name, key).await?;
+        self.finish_deployment(name, reservation).await?;
         match outcome {
             DeploymentOutcome::Created(deployment) => Ok(deployment),
             DeploymentOutcome::Repeated(_) => unreachable!("a repetition needs a fingerprint"),
@@ -45,7 +46,7 @@ impl Operator {
 
     /// Like [`Self::deploy`], but returns the component of an interrupted deployment that had the
     /// same `fingerprint`, even if it has terminated. The deployment counts as interrupted until
-    /// [`Self::finish_deployment`] gets the returned key.
+    /// [`Self::finish_deployment`] gets the returned reservation.
     pub async fn deploy_with_fingerprint(
         &self,
         name: &str,
@@ -53,72 +54,93 @@ impl Operator {
         arguments: &impl StartArguments,
         options: SpawnOptions,
         fingerprint: Option<String>,
-    ) -> Result<(DeploymentOutcome, String)> {
+    ) -> Result<(DeploymentOutcome, NameReservation)> {
         let shard = match options.placement {
             Placement::Shard(shard) => ShardId(shard),
             Placement::Any => self.client.get_topology().choose_shard()?,
         };
-        let mut reservation = NameReservation { shard, key: String::new(), fingerprint };
-        if let Some((component, key)) = self.reserve_name(name, &mut reservation).await? {
-            return Ok((DeploymentOutcome::Repeated(component), key));
+        let (reservation, component) = self.reserve_name(name, shard, fingerprint).await?;
+        if let Some(component) = component {
+            return Ok((DeploymentOutcome::Repeated(component), reservation));
         }
         let spawn_component = async {
             self.check_name_is_available(name).await?;
             let options = SpawnOptions { placement: Placement::Shard(shard.0), ..options };
-            self.spawn_with_key(module, arguments, options, Some(reservation.key.clone())).await
+            self.spawn_with_key(module, arguments, options, Some(reservation.spawn_key.clone()))
+                .await
         };
         match spawn_component.await {
             Ok(deployment) => {
                 self.bind_deployed_name(name, deployment.component).await?;
-                Ok((DeploymentOutcome::Created(deployment), reservation.key))
+                Ok((DeploymentOutcome::Created(deployment), reservation))
             }
             Err(Error::Service(ServiceError::Cancelled)) => {
                 Err(create_conflict(format!("another deployment of name={name:?} has taken over")))
             }
             Err(error @ (Error::Service(_) | Error::Refused(RequestError::Conflict { .. }))) => {
-                self.finish_deployment(name, reservation.key).await?;
+                self.finish_deployment(name, reservation).await?;
                 Err(error)
             }
             Err(error) => Err(error),
         }
     }
 
-    pub async fn finish_deployment(&self, name: &str, key: String) -> Result<()> {
-        self.exchange_reservation(name, Some(key), None).await.map(drop)
+    /// A `Conflict` if a repetition has taken over `reservation`, and so reports the success.
+    pub async fn finish_deployment(&self, name: &str, reservation: NameReservation) -> Result<()> {
+        let finished = NameReservation { key: generate_key(), is_finished: true, ..reservation };
+        match self.exchange_reservation(name, Some(reservation.key), Some(finished.clone())).await?
+        {
+            Some(current) if current.spawn_key == finished.spawn_key && current != finished => {
+                Err(create_conflict(format!(
+                    "name={name:?} is already bound: a concurrent, equal deployment has taken over"
+                )))
+            }
+            _ => Ok(()),
+        }
     }
 
-    /// Stores `reservation` with a new key, or completes the earlier deployment that it repeats and returns that
-    /// one's component and key.
+    /// Returns the stored reservation, and the component of the earlier deployment that it repeats.
     async fn reserve_name(
         &self,
         name: &str,
-        reservation: &mut NameReservation,
-    ) -> Result<Option<(ComponentId, String)>> {
-        let mut expected_key = None;
+        shard: ShardId,
+        fingerprint: Option<String>,
+    ) -> Result<(NameReservation, Option<ComponentId>)> {
+        // An attempt whose response was lost may have been stored, and its spawn cancelled since.
+        let create_reservation = || NameReservation {
+            shard,
+            key: generate_key(),
+            spawn_key: generate_key(),
+            is_finished: false,
+            fingerprint: fingerprint.clone(),
+        };
+        let (mut expected_key, mut repetition) = (None, None);
         loop {
-            // An attempt whose response was lost may have been stored, and its key cancelled since.
-            reservation.key = generate_key();
+            let (reservation, component) = Option::unzip(repetition.take());
+            let reservation = reservation.unwrap_or_else(create_reservation);
             let exchange =
                 self.exchange_reservation(name, expected_key.take(), Some(reservation.clone()));
             let Some(current) = exchange.await? else { continue };
-            if current.key == reservation.key {
-                return Ok(None);
+            if current == reservation {
+                return Ok((reservation, component));
             }
-            let is_repetition =
-                current.fingerprint.is_some() && current.fingerprint == reservation.fingerprint;
-            if let Some(component) = self.cancel_spawn(current.shard, &current.key).await?
+            expected_key = Some(current.key.clone());
+            let is_repetition = fingerprint.is_some() && current.fingerprint == fingerprint;
+            if current.is_finished {
+                self.check_name_is_available(name).await?;
+            } else if let Some(component) =
+                self.cancel_spawn(current.shard, &current.spawn_key).await?
                 && (is_repetition || self.is_live(component).await?)
             {
                 self.bind_deployed_name(name, component).await?;
-                if is_repetition {
-                    return Ok(Some((component, current.key)));
+                if !is_repetition {
+                    return Err(create_conflict(format!(
+                        "name={name:?} is already bound to component={component}, which an earlier \
+                         deployment created; upgrade or terminate that component"
+                    )));
                 }
-                return Err(create_conflict(format!(
-                    "name={name:?} is already bound to component={component}, which an earlier \
-                     deployment created; upgrade or terminate that component"
-                )));
+                repetition = Some((NameReservation { key: generate_key(), ..current }, component));
             }
-            expected_key = Some(current.key);
         }
     }
 
