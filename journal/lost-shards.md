@@ -110,5 +110,6 @@ Seeds 0 to 3,999 then passed.
 - One-way messages that existed only in the lost commits cannot be listed.
 - A command that is interrupted after deleting the stale rows loses the list of their components. The next attempt says so.
 - A forced shard whose lost commits were seen only by clients, or only by another shard that lost them too, passes the
-  comparison and serves its stale state, as before.
+  comparison and serves its stale state, as before. Every remaining disk is then the same as if those commits had never
+  happened, so a rule that refused it would refuse every forced recovery.
 - The command holds an entry for each reference between shards in memory. It was not run at full scale.
