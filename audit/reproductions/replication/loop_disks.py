@@ -50,6 +50,7 @@ class LoopDiskCluster(Cluster):
             subprocess.run(["mkfs.ext4", "-q", "-m", "0", "-b", "4096", image], check=True)
             self.mount_disk(node)
             shutil.copytree(self.directory / f"original-{node}", self.get_node_directory(node), dirs_exist_ok=True)
+            subprocess.run(["sync", "--file-system", self.get_node_directory(node)], check=True)
             if node == 1 and not self.is_bootstrapped:
                 self.is_bootstrapped = True
                 config_path = self.get_node_directory(node) / "node.toml"
