@@ -228,10 +228,17 @@ impl Layouts {
     }
 
     /// Declares the body that a field of the struct `container` has if it is absent. The declaration
-    /// is the `Scalar` `default CONTAINER FIELD_INDEX HEX`, which is part of no value.
+    /// is the `Scalar` `default CONTAINER FIELD_INDEX HEX`, which is part of no value. `body` is empty if
+    /// the default's function traps outside a delivery.
     pub fn add_default_value(&mut self, container: TypeIndex, field_index: usize, body: &[u8]) {
         let hex = String::from_iter(body.iter().map(|byte| format!("{byte:02x}")));
         self.add_type(Type::Scalar(format!("default {} {field_index} {hex}", container.0)));
+    }
+
+    pub fn has_default_values(&self) -> bool {
+        self.types
+            .iter()
+            .any(|part| matches!(part, Type::Scalar(text) if text.starts_with("default ")))
     }
 
     /// The body that [`Self::add_default_value`] declared for `field`, which is part of `self`.

@@ -24,6 +24,9 @@ use crate::{
     memory_image::MemoryImage,
 };
 
+/// Each costs one more run of `vatwork_describe_defaults`.
+const MAX_TRAPPING_DEFAULT_COUNT: usize = 128;
+
 static LINKER: LazyLock<Linker<GuestContext>> =
     LazyLock::new(|| create_linker(&ENGINE).expect("import names are distinct"));
 
@@ -101,12 +104,16 @@ pub(crate) fn link_module(wasm: &[u8], code_cache: Option<&CodeCache>) -> Result
 }
 
 /// Returns the output, or the message of the trap.
-fn run_export(instance: Box<GuestInstance>, entry_point: EntryPoint) -> Result<Vec<u8>, String> {
+fn run_export(
+    instance: Box<GuestInstance>,
+    entry_point: EntryPoint,
+    syscalls: &mut dyn SyscallHandler,
+) -> Result<Vec<u8>, String> {
     let limits = ExecutionLimits::default();
     let mut execution =
         FiberExecution::new(instance, Rc::default(), entry_point, Vec::new(), limits);
     loop {
-        match execution.resume(&mut NoSyscalls) {
+        match execution.resume(syscalls) {
             ExecutionStatus::Yielded => {}
             ExecutionStatus::Trapped { message } => return Err(message),
             ExecutionStatus::Finished { output, .. } => return Ok(output),
@@ -114,11 +121,31 @@ fn run_export(instance: Box<GuestInstance>, entry_point: EntryPoint) -> Result<V
     }
 }
 
+/// Runs the optional export that evaluates the author's default functions. After a trap in one of
+/// them, it starts again without that one. `None` if the export is missing or traps elsewhere.
+fn describe_defaults(module: &LinkedModule) -> Result<Option<Vec<u8>>> {
+    let mut trapped_indexes = Vec::new();
+    while trapped_indexes.len() <= MAX_TRAPPING_DEFAULT_COUNT {
+        let mut filter = DefaultFilter { trapped_indexes: &trapped_indexes, default_count: 0 };
+        let result =
+            run_export(module.create_instance()?, EntryPoint::DescribeDefaults, &mut filter);
+        match filter.default_count.checked_sub(1) {
+            Some(index) if result.is_err() && !trapped_indexes.contains(&index) => {
+                trapped_indexes.push(index)
+            }
+            _ => return Ok(result.ok()),
+        }
+    }
+    bail!(
+        "the defaults of more than field_count={MAX_TRAPPING_DEFAULT_COUNT} fields trap outside a \
+         delivery: use constant defaults or `Option`"
+    )
+}
+
 fn read_manifest(module: &LinkedModule) -> Result<Manifest> {
-    // This export is optional, and runs the author's default functions, which may trap.
-    let result = match run_export(module.create_instance()?, EntryPoint::DescribeDefaults) {
-        Ok(output) => Ok(output),
-        Err(_) => run_export(module.create_instance()?, EntryPoint::Describe),
+    let result = match describe_defaults(module)? {
+        Some(output) => Ok(output),
+        None => run_export(module.create_instance()?, EntryPoint::Describe, &mut NoSyscalls),
     };
     match result {
         Ok(output) => decode_manifest(&output).map_err(wasmtime::Error::msg),
@@ -128,13 +155,30 @@ fn read_manifest(module: &LinkedModule) -> Result<Manifest> {
 
 /// Stable Rust cannot read `overflow-checks` at compile time, so the SDK exports an overflow.
 fn check_overflow_traps(module: &LinkedModule) -> Result<()> {
-    if run_export(module.create_instance()?, EntryPoint::CheckOverflow).is_ok() {
+    if run_export(module.create_instance()?, EntryPoint::CheckOverflow, &mut NoSyscalls).is_ok() {
         bail!(
             "it was built without overflow checks, so it would commit wrapped integers: use `vatwork \
              build`, or set `overflow-checks = true` in the Cargo profile"
         );
     }
     Ok(())
+}
+
+/// Answers the empty syscall that precedes each default function with whether to run it.
+struct DefaultFilter<'a> {
+    trapped_indexes: &'a [usize],
+    default_count: usize,
+}
+
+impl SyscallHandler for DefaultFilter<'_> {
+    fn handle_syscall(&mut self, request: &[u8], response: &mut Vec<u8>) -> SyscallFlow {
+        if !request.is_empty() {
+            return NoSyscalls.handle_syscall(request, response);
+        }
+        response.push(u8::from(!self.trapped_indexes.contains(&self.default_count)));
+        self.default_count += 1;
+        SyscallFlow::Continue
+    }
 }
 
 struct NoSyscalls;

@@ -313,14 +313,18 @@ impl LayoutCollector {
     }
 
     /// Runs the author's default functions, except those that would create a collection.
-    pub(crate) fn declare_default_values(&mut self) {
+    /// `may_run_default` is called before each, and returns false if that one would trap.
+    pub(crate) fn declare_default_values(&mut self, may_run_default: fn() -> bool) {
         for (container, index, source) in std::mem::take(&mut self.default_sources) {
             let field_type = self.layouts.get_type(container).list_parts()[index];
             let built_type = if source.is_of_container { container } else { field_type };
             let is_collection = |part: &Type| matches!(part, Type::Collection(_));
-            if self.find_stored_type(built_type, &is_collection).is_none()
-                && let Some(value) = (source.encode)()
-            {
+            if self.find_stored_type(built_type, &is_collection).is_some() {
+                continue;
+            }
+            if !may_run_default() {
+                self.layouts.add_default_value(container, index, &[]);
+            } else if let Some(value) = (source.encode)() {
                 self.layouts.add_default_value(container, index, &value.body);
             }
         }

@@ -16,6 +16,13 @@ use super::{
 /// The search for a declaration only tests each type's prefix.
 const TYPES_PER_STEP: usize = 64;
 
+enum DefaultValue {
+    Constant(Item),
+    /// Its function needs a delivery, for example to read the time.
+    Trapped,
+    Undeclared,
+}
+
 pub fn has_default(field: &Field) -> bool {
     matches!(field.default, FieldDefault::TypeDefault | FieldDefault::Custom)
 }
@@ -31,31 +38,77 @@ pub fn is_default_changed(
         return Ok(false);
     }
     let old_value = find_default_value(old, old_field, budget)?;
-    if let Some((old_value, new_value)) = old_value.zip(find_default_value(new, new_field, budget)?)
-    {
-        let values = ValueInterpreter::new(new.get_layouts());
-        let encode = |item| values.encode_canonically(Node::new(new_field.value), item);
-        return Ok(encode(&old_value) != encode(&new_value));
+    match (old_value, find_default_value(new, new_field, budget)?) {
+        (DefaultValue::Constant(mut old_value), DefaultValue::Constant(new_value)) => {
+            let values = ValueInterpreter::new(new.get_layouts());
+            let encode = |item: &Item| values.encode_canonically(Node::new(new_field.value), item);
+            if encode(&old_value) != encode(&new_value) {
+                // The old module's defaults come first, for the fields that it omits if they are empty.
+                for (module, field) in [(old, old_field), (new, new_field)] {
+                    let values = ValueInterpreter::new(module.get_layouts());
+                    fill_absent_fields(
+                        (module, &values),
+                        Node::new(field.value),
+                        &mut old_value,
+                        budget,
+                    )?;
+                }
+            }
+            Ok(encode(&old_value) != encode(&new_value))
+        }
+        (DefaultValue::Constant(_), DefaultValue::Trapped)
+        | (DefaultValue::Trapped, DefaultValue::Constant(_)) => Ok(true),
+        _ => Ok(old_field.default != new_field.default
+            || !have_equal_type_defaults((old, old_field.value), (new, new_field.value), budget)?),
     }
-    Ok(old_field.default != new_field.default
-        || !have_equal_type_defaults((old, old_field.value), (new, new_field.value), budget)?)
 }
 
-/// `None` if `module` does not declare it.
+/// Adds the defaults that `module` declares for the absent fields of `item`, at every depth.
+fn fill_absent_fields<'a>(
+    (module, values): (&ModuleDescription, &ValueInterpreter<'a>),
+    node: Node<'a>,
+    item: &mut Item,
+    budget: &Budget,
+) -> Result<(), TooComplex> {
+    let node = values.resolve_node(node);
+    for part in values.list_parts(node, item) {
+        fill_absent_fields(
+            (module, values),
+            part.node,
+            part.position.select_part_mut(item),
+            budget,
+        )?;
+    }
+    for field in values.list_absent_fields(node, item) {
+        budget.add_text(&field.name)?;
+        if let Item::Map(entries) = item
+            && let DefaultValue::Constant(value) = find_default_value(module, field, budget)?
+        {
+            entries.push((Item::Text(field.name.clone()), value));
+        }
+    }
+    Ok(())
+}
+
 fn find_default_value(
     module: &ModuleDescription,
     field: &Field,
     budget: &Budget,
-) -> Result<Option<Item>, TooComplex> {
+) -> Result<DefaultValue, TooComplex> {
     if let (FieldDefault::TypeDefault, Type::Optional(_)) =
         (field.default, module.get_type(field.value))
     {
-        return Ok(Some(Item::Null));
+        return Ok(DefaultValue::Constant(Item::Null));
     }
     budget.add_steps(module.get_layouts().types.len() / TYPES_PER_STEP)?;
-    let Some(body) = module.get_layouts().find_default_value(field) else { return Ok(None) };
+    let body = match module.get_layouts().find_default_value(field) {
+        None => return Ok(DefaultValue::Undeclared),
+        Some(body) if body.is_empty() => return Ok(DefaultValue::Trapped),
+        Some(body) => body,
+    };
     budget.add_steps(body.len())?;
-    Ok(decode_value(&Value { body, slots: Vec::new() }).ok())
+    Ok(decode_value(&Value { body, slots: Vec::new() })
+        .map_or(DefaultValue::Undeclared, DefaultValue::Constant))
 }
 
 /// Whether derived implementations of `Default` give both types the same value.

@@ -10,7 +10,9 @@ use std::{
 use serde::{Deserialize, Serialize};
 use vatwork_abi::{
     KindSpec, Manifest, ModuleHash, Schema, SchemaOwner,
-    layout::{CollectionType, FieldDefault, Layouts, NamedType, RecordLayout, Type, TypeIndex},
+    layout::{
+        CollectionType, Field, FieldDefault, Layouts, NamedType, RecordLayout, Type, TypeIndex,
+    },
 };
 
 use super::{Budget, TooComplex, inference::infer_layouts, paths::collect_movable_types};
@@ -32,13 +34,30 @@ impl ModuleLayouts {
         Rc::new(Self { layouts, is_declared: true })
     }
 
-    /// The names of the fields that may not read as zero or empty if they are absent.
-    pub fn iter_fields_with_other_defaults(&self) -> impl Iterator<Item = &str> {
-        let fields = self.layouts.types.iter().flat_map(|candidate| match candidate {
+    fn iter_fields(&self) -> impl Iterator<Item = &Field> {
+        self.layouts.types.iter().flat_map(|candidate| match candidate {
             Type::Struct(definition) => &definition.fields[..],
             _ => &[],
-        });
-        let fields = fields.filter(|field| {
+        })
+    }
+
+    /// Whether the module may declare values of defaults that `self` lacks, as release 0.2 stored none.
+    pub fn may_lack_default_values(&self) -> bool {
+        let needs_value = |field: &Field| match field.default {
+            FieldDefault::TypeDefault => !matches!(
+                self.layouts.get_type(field.value),
+                Type::Optional(_) | Type::Collection(_)
+            ),
+            default => default == FieldDefault::Custom,
+        };
+        self.is_declared
+            && !self.layouts.has_default_values()
+            && self.iter_fields().any(needs_value)
+    }
+
+    /// The names of the fields that may not read as zero or empty if they are absent.
+    pub fn iter_fields_with_other_defaults(&self) -> impl Iterator<Item = &str> {
+        let fields = self.iter_fields().filter(|field| {
             matches!(self.layouts.get_type(field.value), Type::Optional(_))
                 || (self.is_declared && field.default == FieldDefault::Custom)
         });

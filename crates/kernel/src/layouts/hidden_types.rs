@@ -4,8 +4,10 @@
 //! A change to one of those cannot be told from a rebuild of the same source. So the upgrade is
 //! refused, unless it changes nothing visible and the requester confirms the rest.
 
+use std::collections::BTreeMap;
+
 use vatwork_abi::{
-    Durability, SchemaOwner,
+    Durability, LocalName, SchemaOwner,
     layout::{CollectionType, Type, TypeIndex},
 };
 
@@ -145,6 +147,19 @@ fn awaits_named_type(
     Ok(false)
 }
 
+/// The key type that the new module has for each collection that a sampled record holds.
+fn collect_key_types(check: &RecordCheck) -> Result<BTreeMap<LocalName, TypeIndex>> {
+    let RecordCheck { new, budget, .. } = *check;
+    let (sample, mut key_types) = ((check.get_sample)(), BTreeMap::new());
+    for (schema, stamp, _) in check.stamps.iter_live_stamps(check.counts) {
+        if let Some(reader) = new.find_reader(&check.schemas[schema.0], stamp.version, budget)? {
+            let stamp = (schema, stamp.number);
+            sample.collect_key_types(stamp, (new, reader.body), &mut key_types, budget)?;
+        }
+    }
+    Ok(key_types)
+}
+
 /// Compares the stored keys with the variants of the new module.
 fn find_unreadable_key(check: &RecordCheck, is_confirmed: bool) -> Result<Option<String>> {
     let RecordCheck { running, new, budget, .. } = *check;
@@ -175,20 +190,28 @@ fn find_unreadable_key(check: &RecordCheck, is_confirmed: bool) -> Result<Option
     }
     let sample = (check.get_sample)();
     let mut is_verified = sample.has_all_keys;
-    for (schema, key) in sample.keys.iter().filter(|(schema, _)| has_enum_keys(*schema)) {
+    let key_types = collect_key_types(check)?;
+    for (schema, collection, key) in
+        sample.keys.iter().filter(|(schema, ..)| has_enum_keys(*schema))
+    {
         let owner = schema.map(|schema| &check.schemas[schema.0]);
-        let (mut unknown_variant, mut has_enum_reader, mut has_other_reader) = (None, false, false);
-        for (_, key_type, is_enum) in handles.iter().filter(|(entry, ..)| entry.as_ref() == owner) {
-            let Some(key_type) = key_type else { continue };
-            match match_key(new, *key_type, key, budget)? {
-                KeyMatch::Readable if *is_enum => has_enum_reader = true,
-                KeyMatch::Readable => has_other_reader = true,
+        // If no sampled record holds the collection, it may be of any type with that entry schema.
+        let candidates = match key_types.get(collection) {
+            Some(key_type) => vec![*key_type],
+            None => (handles.iter().filter(|(entry, ..)| entry.as_ref() == owner))
+                .filter_map(|(_, key_type, _)| *key_type)
+                .collect(),
+        };
+        let (mut unknown_variant, mut has_reader) = (None, false);
+        for key_type in candidates {
+            match match_key(new, key_type, key, budget)? {
+                KeyMatch::Readable => has_reader = true,
                 KeyMatch::UnknownVariant(name) => unknown_variant = Some(name),
                 KeyMatch::OtherType => {}
             }
         }
-        match unknown_variant.filter(|_| !has_enum_reader) {
-            Some(_) if has_other_reader => is_verified = false,
+        match unknown_variant {
+            Some(_) if has_reader => is_verified = false,
             Some(name) => {
                 return Ok(Some(format!(
                     "a collection has a key with the variant {name:?}, which the new module lacks: a \

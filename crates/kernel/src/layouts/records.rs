@@ -10,7 +10,7 @@ use std::{
 use vatwork_abi::{Durability, ModuleHash, SchemaOwner, layout::HandlerInputLayout};
 
 use self::rollbacks::MergedFields;
-pub use self::rollbacks::{describe_misplaceable_field, has_fixed_identity};
+pub use self::rollbacks::describe_misplaceable_field;
 use super::{
     Budget, TooComplex,
     comparison::{Cause, Difference, Effect, MemberId, UnknownFieldPolicy, Usage, compare_types},

@@ -2,7 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use vatwork_abi::{Record, codec::decode_value, layout::TypeIndex};
+use vatwork_abi::{
+    LocalName, Record,
+    codec::{Item, decode_value},
+    layout::TypeIndex,
+};
 
 use super::{
     Budget, TooComplex,
@@ -18,8 +22,8 @@ const RECORD_BYTES_PER_STEP: usize = 4;
 pub struct RecordSample {
     /// By schema and stamp number.
     records: BTreeMap<(SchemaIndex, u32), Vec<Record>>,
-    /// The keys of durable collections, each with its entry schema.
-    pub keys: Vec<(Option<SchemaIndex>, Vec<u8>)>,
+    /// The keys of durable collections, each with its entry schema and its collection.
+    pub keys: Vec<(Option<SchemaIndex>, LocalName, Vec<u8>)>,
     pub has_all_keys: bool,
 }
 
@@ -40,10 +44,31 @@ impl RecordSample {
         let Some(records) = records else { return Ok(None) };
         let (values, mut used) = (ValueInterpreter::new(writer.get_layouts()), BTreeSet::new());
         for record in records {
-            budget.add_steps(record.value.body.len() / RECORD_BYTES_PER_STEP)?;
-            let Ok(mut body) = decode_value(&record.value) else { return Ok(None) };
+            let Some(mut body) = decode_record(record, budget)? else { return Ok(None) };
             values.collect_used_members(Node::new(value_type), select_value(&mut body), &mut used);
         }
         Ok(Some(used))
     }
+
+    /// Adds the collections that the records of a schema and stamp number hold to `key_types`.
+    pub fn collect_key_types(
+        &self,
+        stamp: (SchemaIndex, u32),
+        (reader, value_type): (&ModuleDescription, TypeIndex),
+        key_types: &mut BTreeMap<LocalName, TypeIndex>,
+        budget: &Budget,
+    ) -> Result<(), TooComplex> {
+        let values = ValueInterpreter::new(reader.get_layouts());
+        for record in self.records.get(&stamp).into_iter().flatten() {
+            if let Some(mut body) = decode_record(record, budget)? {
+                values.collect_key_types(Node::new(value_type), select_value(&mut body), key_types);
+            }
+        }
+        Ok(())
+    }
+}
+
+fn decode_record(record: &Record, budget: &Budget) -> Result<Option<Item>, TooComplex> {
+    budget.add_steps(record.value.body.len() / RECORD_BYTES_PER_STEP)?;
+    Ok(decode_value(&record.value).ok())
 }

@@ -298,6 +298,33 @@ impl<'a> ValueInterpreter<'a> {
         }
     }
 
+    /// Adds the collections that `item` holds, each with the type of its keys.
+    pub fn collect_key_types(
+        &self,
+        node: Node<'a>,
+        item: &Item,
+        key_types: &mut BTreeMap<LocalName, TypeIndex>,
+    ) {
+        let node = self.resolve_node(node);
+        if let (Type::Collection(handle), Item::Name(slot)) =
+            (self.layouts.get_type(node.index), item)
+        {
+            key_types.extend(handle.key.map(|key_type| (slot.0, key_type)));
+        }
+        for part in self.list_parts(node, item) {
+            self.collect_key_types(part.node, part.position.select_part(item), key_types);
+        }
+    }
+
+    /// The fields of the resolved type `node` that `item` lacks.
+    pub fn list_absent_fields(&self, node: Node<'a>, item: &Item) -> Vec<&'a Field> {
+        let Type::Struct(definition) = self.layouts.get_type(node.index) else { return Vec::new() };
+        let parts = self.list_parts(node, item);
+        let present = BTreeSet::from_iter(parts.iter().filter_map(|part| part.member_index));
+        let fields = definition.fields.iter().enumerate();
+        fields.filter(|(index, _)| !present.contains(index)).map(|(_, field)| field).collect()
+    }
+
     fn is_default_value(&self, field: &Field, value: &Item) -> bool {
         field.default == FieldDefault::TypeDefault
             && match self.layouts.get_type(field.value) {

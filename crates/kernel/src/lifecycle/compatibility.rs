@@ -12,8 +12,7 @@ use crate::{
         description::ModuleDescription,
         records::{
             RecordCheck, RecordLayouts, compare_records, describe_misplaceable_field,
-            describe_record_difference, has_fixed_identity, list_record_problems,
-            retain_breaks_of_equal_text,
+            describe_record_difference, list_record_problems, retain_breaks_of_equal_text,
         },
     },
 };
@@ -185,7 +184,7 @@ impl Verdict {
         for difference in differences.iter().flatten().filter(|_| can_have_live_records(new, owner))
         {
             if let Effect::PreservedField(_, holder) = difference.effect
-                && !has_fixed_identity(owner, old, holder, budget)?
+                && !check.has_fixed_identity(owner, old, holder)?
             {
                 self.warnings.push(format!(
                     "a rollback needs a rebuild once a record of {owner} uses an added field, because {}",

@@ -72,7 +72,7 @@ pub(super) fn read_record_sample(
                 return;
             };
             reader.byte_count += key.len();
-            reader.sample.keys.push((collection.schema, key));
+            reader.sample.keys.push((collection.schema, name, key));
             if let Some(schema) = collection.schema {
                 reader.add_record(schema, record);
             }

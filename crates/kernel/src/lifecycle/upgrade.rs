@@ -89,6 +89,9 @@ impl Kernel {
         arguments: Value,
         options: &UpgradeOptions,
     ) {
+        if self.load_running_defaults(component).is_pending() {
+            return self.scheduler.block_lane(component, Lane::Admin);
+        }
         let Poll::Ready(module) = self.load_module(hash, component) else {
             return self.scheduler.block_lane(component, Lane::Admin);
         };

@@ -6,6 +6,7 @@ use std::{
     collections::{BTreeSet, btree_map::Entry},
     rc::Rc,
     sync::Arc,
+    task::Poll,
     time::Duration,
 };
 
@@ -93,6 +94,37 @@ fn run_without_syscalls(
 }
 
 impl Kernel {
+    /// Loads the running module if its stored layouts may lack the values of its defaults, and adds
+    /// those. After `Pending`, `component` is woken.
+    pub(super) fn load_running_defaults(&mut self, component: HolderId) -> Poll<()> {
+        match self.store.find_component(component).map(|row| row.module) {
+            Some(hash) if self.may_lack_default_values(hash) => {
+                self.load_module(hash, component).map(|result| {
+                    // A module that has become invalid must remain replaceable.
+                    if let Ok(guest) = result {
+                        self.store_default_values(hash, guest.get_manifest());
+                    }
+                })
+            }
+            _ => Poll::Ready(()),
+        }
+    }
+
+    fn may_lack_default_values(&mut self, hash: ModuleHash) -> bool {
+        self.store.get(LayoutsKey(hash)).is_some_and(|layouts| layouts.may_lack_default_values())
+    }
+
+    /// The types of records and methods keep their indexes, because they precede the values.
+    fn store_default_values(&mut self, hash: ModuleHash, manifest: &Manifest) {
+        if let Some(layouts) = &manifest.layouts
+            && layouts.has_default_values()
+            && self.may_lack_default_values(hash)
+        {
+            *self.store.get_slot(LayoutsKey(hash)) =
+                Some(ModuleLayouts::from_declaration(layouts.clone()));
+        }
+    }
+
     pub(super) fn check_module(
         &mut self,
         component: HolderId,
@@ -101,6 +133,7 @@ impl Kernel {
         options: &UpgradeOptions,
     ) -> Result<AcceptedModule, ServiceError> {
         let manifest = guest.get_manifest().clone();
+        self.store_default_values(hash, &manifest);
         let row = self.store.get_component(component);
         let (incarnation, schemas) = (row.incarnation + 1, extend_schemas(&row.schemas, &manifest));
         let layouts = match self.store.get(LayoutsKey(hash)) {

@@ -119,7 +119,7 @@ impl HandlerEntry {
 impl Component {
     pub fn write_manifest(&self, has_default_values: bool) {
         host::install_panic_hook();
-        let manifest = self.build_description(has_default_values);
+        let manifest = self.build_description(has_default_values.then_some(host::may_run_default));
         host::write_output(&(&manifest, manifest.layouts.as_ref().expect("layouts are declared")));
     }
 
@@ -128,19 +128,23 @@ impl Component {
     }
 
     pub fn describe_module(&self) -> Manifest {
-        self.build_description(true)
+        self.build_description(Some(|| true))
     }
 
     /// The values of defaults come from the author's code, which may trap.
-    fn build_description(&self, has_default_values: bool) -> Manifest {
+    fn build_description(&self, may_run_default: Option<fn() -> bool>) -> Manifest {
         let mut schemas = SchemaCollector::default();
         let mut manifest = self.build_manifest(&mut schemas);
-        manifest.layouts = Some(self.build_layouts(&schemas, has_default_values));
+        manifest.layouts = Some(self.build_layouts(&schemas, may_run_default));
         manifest
     }
 
     /// `schemas` has built the manifest.
-    fn build_layouts(&self, schemas: &SchemaCollector, has_default_values: bool) -> Layouts {
+    fn build_layouts(
+        &self,
+        schemas: &SchemaCollector,
+        may_run_default: Option<fn() -> bool>,
+    ) -> Layouts {
         let (mut collector, mut records, mut methods) =
             (LayoutCollector::default(), Vec::new(), Vec::new());
         for kind in self.kinds {
@@ -166,8 +170,8 @@ impl Component {
             let value = collector.describe_shared_entry(&types);
             records.push(RecordLayout { value, input: None });
         }
-        if has_default_values {
-            collector.declare_default_values();
+        if let Some(may_run_default) = may_run_default {
+            collector.declare_default_values(may_run_default);
         }
         Layouts { records, methods, ..collector.into_layouts() }
     }

@@ -70,6 +70,11 @@ pub(super) fn write_output(output: &impl Serialize) {
     imports::write_output(bytes.as_ptr(), bytes.len());
 }
 
+/// Announces the next default function. The result is false if it trapped in an earlier attempt.
+pub(super) fn may_run_default() -> bool {
+    read_input(imports::syscall(std::ptr::null(), 0))
+}
+
 fn encode_envelope(envelope: &impl Serialize) -> Vec<u8> {
     let mut bytes = Vec::with_capacity(512);
     append_envelope(envelope, &mut bytes);

@@ -7,8 +7,11 @@ use vatwork_abi::{
     limits::MAX_NESTING_DEPTH,
 };
 
-use super::{Cause, Comparison, Effect, Result, Segment, Usage};
-use crate::layouts::{defaults::is_default_changed, members::MemberIndex};
+use super::{Cause, Comparison, Context, Effect, Result, Segment, Usage};
+use crate::layouts::{
+    defaults::{has_default, is_default_changed},
+    members::MemberIndex,
+};
 
 /// No value decodes as two types of different classes.
 #[derive(PartialEq, Eq)]
@@ -38,7 +41,8 @@ impl<'a> Comparison<'a> {
 
     /// Whether a break affects only callers, and can therefore be allowed.
     pub(super) fn is_interface(&self) -> bool {
-        matches!(self.get_context().usage, Usage::Arguments | Usage::Result)
+        let Context { usage, is_in_message, .. } = self.get_context();
+        is_in_message || matches!(usage, Usage::Arguments | Usage::Result)
     }
 
     /// Compares the parts of two containers of different types that can have the same encoding.
@@ -83,12 +87,16 @@ impl<'a> Comparison<'a> {
                 Type::Enum(_) => Segment::Variant(name),
                 _ => Segment::Field(name),
             };
+            // An outcome's unknown field is ignored, so its reader would get the default.
+            let reads_default = self.get_context().usage == Usage::Outcome
+                && matches!(new, Type::Struct(new) if has_default(&new.fields[reader]));
             for alias in aliases {
                 self.budget.add_text(alias)?;
                 let text = format!("loses its alias {alias:?}");
                 match readers.find_reader(alias) {
                     Some(index) if index == reader => {}
                     Some(_) => self.add_reinterpretation(segment, text + " to another member")?,
+                    None if reads_default => self.add_reinterpretation(segment, text)?,
                     None => self.add_break(segment, Cause::Structure, text)?,
                 }
             }
@@ -109,6 +117,7 @@ impl<'a> Comparison<'a> {
             Usage::Result => {
                 Self::new(self.new, self.old, self.budget).refuses_all(new, old, false, 0)
             }
+            Usage::Outcome => self.refuses_all(old, new, false, 0),
             _ => self.refuses_all(old, new, self.new.has_declared_layouts(), 0),
         }
     }

@@ -19,6 +19,9 @@ use super::{Budget, TooComplex, description::ModuleDescription, members::MemberI
 
 type Result<T = ()> = std::result::Result<T, TooComplex>;
 
+pub const UNKNOWN_FIELDS_HINT: &str = "rebuild the module with an UnknownFields member in that struct \
+    (if it is a struct variant, first change it to a newtype variant that holds a struct)";
+
 /// Who writes a value, who reads it, and what the reader may leave out.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Usage {
@@ -52,11 +55,13 @@ struct Context {
     is_distinct: bool,
     /// The value is a collection's entry, of which only the promises and resolvers are compared.
     is_entry: bool,
+    /// The value is that of a promise or a resolver in an argument or a result.
+    is_in_message: bool,
 }
 
 impl Context {
     fn new(usage: Usage) -> Self {
-        Self { usage, is_distinct: false, is_entry: false }
+        Self { usage, is_distinct: false, is_entry: false, is_in_message: false }
     }
 }
 

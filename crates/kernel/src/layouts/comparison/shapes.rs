@@ -87,7 +87,8 @@ impl<'a> Comparison<'a> {
                 let is_written = is_resolver != (context.usage == Usage::Result);
                 let usage = if is_written { Usage::Result } else { Usage::Outcome };
                 let Some((old, new)) = old.zip(*new) else { return Ok(()) };
-                self.queue_visit(Segment::Text("[value]"), old, new, Context::new(usage))
+                let context = Context { is_in_message: self.is_interface(), ..Context::new(usage) };
+                self.queue_visit(Segment::Text("[value]"), old, new, context)
             }
             (Type::Collection(old_handle), Type::Collection(new_handle)) => {
                 self.compare_collections((old, old_handle), (new, new_handle))

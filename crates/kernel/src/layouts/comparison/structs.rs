@@ -3,7 +3,8 @@
 use vatwork_abi::layout::{Field, FieldDefault, StructType, Type, TypeIndex, UnknownFieldHandling};
 
 use super::{
-    Cause, Comparison, Context, Effect, MemberId, Result, Segment, UnknownFieldPolicy, Usage,
+    Cause, Comparison, Context, Effect, MemberId, Result, Segment, UNKNOWN_FIELDS_HINT,
+    UnknownFieldPolicy, Usage,
 };
 use crate::layouts::{defaults::has_default, description::ModuleDescription};
 
@@ -48,7 +49,14 @@ impl<'a> Comparison<'a> {
             && let Some((_, Some(added))) = pairs.iter().find(|(old, _)| old.is_none())
         {
             let text = format!("is replaced by {:?}", new.fields[*added].name);
-            self.add_break(Segment::Field(&old.fields[*removed].name), Cause::Structure, text)?;
+            let segment = Segment::Field(&old.fields[*removed].name);
+            match usage == Usage::Outcome
+                && self.is_interface()
+                && !self.are_disjoint(old_index, new_index)?
+            {
+                true => self.add_reinterpretation(segment, text)?,
+                false => self.add_break(segment, Cause::Structure, text)?,
+            }
         }
         Ok(())
     }
@@ -136,12 +144,13 @@ impl<'a> Comparison<'a> {
             Usage::Record(Preserve) if is_carried => {
                 Ok((Effect::CarriedField(id, new_index), ", and its stored values are carried"))
             }
-            Usage::Record(Preserve) if is_movable() => Err((
-                Cause::Member(id),
-                ", and cannot be preserved, because its struct is stored in a sequence, in a queue \
-                 or, by a module without layouts, at several paths: rebuild the module with an \
-                 UnknownFields member in that struct",
-            )),
+            Usage::Record(Preserve) if is_movable() => {
+                let text = format!(
+                    "is removed, and cannot be preserved, because its struct is stored in a sequence, in \
+                     a queue or, by a module without layouts, at several paths: {UNKNOWN_FIELDS_HINT}"
+                );
+                return self.add_break(Segment::Field(&field.name), Cause::Member(id), text);
+            }
             Usage::Record(Preserve) => {
                 Ok((Effect::PreservedField(id, new_index), ", and its stored values are preserved"))
             }

@@ -8,6 +8,7 @@ use vatwork_abi::{
 };
 use vatwork_sdk::prelude::*;
 
+use super::{Effect, Usage, compare_types};
 use crate::layouts::{
     Budget, TooComplex,
     records::{compare_records, list_record_problems},
@@ -397,4 +398,40 @@ fn malformed_layouts_are_refused_when_the_module_is_loaded() {
         let error = vatwork_types::manifest::decode_manifest(&encode_manifest(&manifest));
         assert_mentioned(&[error.unwrap_err()], expected);
     }
+}
+
+#[test]
+fn promised_argument_that_still_decodes_must_keep_its_meaning() {
+    fn is_reinterpreted<Old: Data, New: Data>() -> bool {
+        let old = describe_module(create_state_manifest::<(Promise<Old>,)>());
+        let new = describe_module(create_state_manifest::<(Promise<New>,)>());
+        let [old, new] =
+            [&*old, &*new].map(|module| (module, module.get_layouts().records[0].value));
+        let differences = compare_types(old, new, Usage::Arguments, &Budget::default()).unwrap();
+        differences.iter().any(|difference| difference.effect == Effect::ReinterpretsMessages)
+    }
+    #[data(version = 2)]
+    struct Defaulted {
+        lot_count: Option<u32>,
+    }
+    #[data(version = 2)]
+    struct Disjoint {
+        lot_count: u32,
+    }
+    #[data]
+    struct Renamed {
+        quantity: u32,
+        comment: Option<String>,
+    }
+    #[data]
+    struct Aliased {
+        quantity: u32,
+        #[serde(alias = "note")]
+        comment: Option<String>,
+    }
+    assert!(is_reinterpreted::<Order, Defaulted>());
+    assert!(is_reinterpreted::<NotedOrder, Renamed>());
+    assert!(is_reinterpreted::<Aliased, Renamed>());
+    assert!(!is_reinterpreted::<NotedOrder, Aliased>());
+    assert!(!is_reinterpreted::<Order, Disjoint>());
 }

@@ -6,8 +6,7 @@ use vatwork_abi::{ModuleHash, SchemaOwner, layout::TypeIndex};
 
 use super::{RecordCheck, RecordVerdict, Result, compare_records};
 use crate::layouts::{
-    Budget,
-    comparison::{Difference, Effect, MemberId},
+    comparison::{Difference, Effect, MemberId, UNKNOWN_FIELDS_HINT},
     description::ModuleDescription,
     kept_fields::{KeptFields, get_field},
     paths::can_hold_reference_encoding,
@@ -22,33 +21,40 @@ pub(super) struct MergedFields {
     pub modules: Vec<ModuleHash>,
 }
 
-/// Whether `holder` is the outermost struct of the root or of a handler's context, and is stored
-/// nowhere else. A module replaces, copies or moves any other value without the kernel's knowledge.
-pub fn has_fixed_identity(
-    owner: &SchemaOwner,
-    module: &ModuleDescription,
-    holder: TypeIndex,
-    budget: &Budget,
-) -> Result<bool> {
-    let is_fixed = match owner {
-        SchemaOwner::Kind(name) => *name == module.manifest.root_kind,
-        SchemaOwner::Handler(_) => true,
-        SchemaOwner::Entry(_) => false,
-    };
-    let Some(schema) = module.find_schema(owner).filter(|_| is_fixed) else { return Ok(false) };
-    let reader = module.find_reader(owner, schema.version, budget)?;
-    Ok(reader.is_some_and(|reader| reader.body == holder) && !module.is_movable(holder, true))
-}
-
 pub fn describe_misplaceable_field(removed: &Difference) -> String {
     format!(
         "field {:?} is removed, and would not follow a value that is replaced, copied or moved: \
-         rebuild the module with an UnknownFields member in that struct",
+         {UNKNOWN_FIELDS_HINT}",
         removed.path
     )
 }
 
 impl RecordCheck<'_> {
+    /// Whether `holder` is the outermost struct of the root or of a handler's context, and is stored
+    /// nowhere else. A module replaces, copies or moves any other value without the kernel's knowledge.
+    pub fn has_fixed_identity(
+        &self,
+        owner: &SchemaOwner,
+        module: &ModuleDescription,
+        holder: TypeIndex,
+    ) -> Result<bool> {
+        let is_fixed = match owner {
+            SchemaOwner::Kind(name) => {
+                *name == module.manifest.root_kind && self.count_live_records(owner) <= 1
+            }
+            SchemaOwner::Handler(_) => true,
+            SchemaOwner::Entry(_) => false,
+        };
+        let Some(schema) = module.find_schema(owner).filter(|_| is_fixed) else { return Ok(false) };
+        let reader = module.find_reader(owner, schema.version, self.budget)?;
+        Ok(reader.is_some_and(|reader| reader.body == holder) && !module.is_movable(holder, true))
+    }
+
+    fn count_live_records(&self, owner: &SchemaOwner) -> u64 {
+        let counts = self.counts.iter().filter(|((schema, _), _)| self.schemas[schema.0] == *owner);
+        counts.map(|(_, count)| count).sum()
+    }
+
     /// A carried field is re-encoded without its type, and so is the whole record of a preserved one.
     pub(super) fn find_ambiguous_encoding(
         &self,
@@ -128,7 +134,7 @@ impl RecordCheck<'_> {
         let mut fields = BTreeSet::new();
         for difference in differences {
             if let Effect::PreservedField(field, holder) = difference.effect
-                && !has_fixed_identity(owner, self.new, holder, self.budget)?
+                && !self.has_fixed_identity(owner, self.new, holder)?
             {
                 fields.insert(field);
             }

@@ -705,6 +705,9 @@ fn records_without_stamps_may_have_any_readable_layout_of_their_version() {
     let Component { schemas, counts, history, .. } = &component;
     component.stamps = infer_stamps(schemas, counts, history, &Budget::default()).unwrap();
     assert_eq!(component.stamps.schemas[0].stamps[0].modules.len(), 2);
+    // Only a root that is the sole record of its kind keeps a field without `UnknownFields`.
+    component.assert_refused(infer_state::<Plain>(), "would not follow a value");
+    component.counts = [((SchemaIndex(0), 1), 1)].into();
     component.upgrade(infer_state::<Plain>());
     assert!(component.stamps.has_unknown_fields);
 }

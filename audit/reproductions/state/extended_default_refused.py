@@ -1,0 +1,18 @@
+"""An upgrade that only adds a `#[serde(default)]` field must be accepted, also inside a defaulted struct.
+
+The added field is an enum. In the control it is an integer.
+"""
+
+from harness import IS_CONTROL, Cluster, build_module, run_reproduction
+
+
+def find_violations():
+    v1 = build_module("extended_default_refused.rs", "v1")
+    v2 = build_module("extended_default_refused.rs", "v2,control" if IS_CONTROL else "v2")
+    with Cluster() as cluster:
+        cluster.deploy("desk", v1)
+        is_accepted = cluster.try_upgrade("desk", v2, "--allow-removed-methods")
+    return [] if is_accepted else ["the upgrade is refused even with --allow-removed-methods"]
+
+
+run_reproduction(find_violations)

@@ -1,0 +1,65 @@
+"""Modules of the current SDK are deployed on nodes of release 0.2, which are then upgraded.
+
+An idle record must keep its default in the next upgrade. The control starts with the current binary.
+With `--wrapping`: a module without overflow checks must still answer, or reject, a call. The control has the checks.
+"""
+
+import os
+import shutil
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+import harness
+from harness import BINARY, IS_CONTROL, Cluster, CommandError, build_module, run_command, run_reproduction
+
+SOURCE_NAME = "clock_default_disables_check.rs"
+
+
+def build_wrapping_module(directory):
+    run_command("new", "component", cwd=directory)
+    project = Path(directory) / "component"
+    shutil.copyfile(harness.SOURCE_DIRECTORY / SOURCE_NAME, project / "src/lib.rs")
+    environment = {**os.environ, "CARGO_PROFILE_RELEASE_OVERFLOW_CHECKS": str(IS_CONTROL).lower()}
+    command = ["cargo", "build", "--release", "--target", "wasm32-unknown-unknown"]
+    subprocess.run(command, cwd=project, env=environment, check=True, capture_output=True)
+    return project / "target/wasm32-unknown-unknown/release/component.wasm"
+
+
+def upgrade_nodes(cluster):
+    run_command("cluster", "down", "--data-dir", cluster.data_directory)
+    harness.BINARY = BINARY
+    run_command("cluster", "up", "--nodes", cluster.node_count, "--data-dir", cluster.data_directory)
+
+
+def find_unanswered_call():
+    with tempfile.TemporaryDirectory() as directory:
+        module = build_wrapping_module(directory)
+        harness.BINARY = os.environ["VATWORK_0_2_BINARY"]
+        with Cluster(1) as cluster:
+            cluster.deploy("ledger", module)
+            upgrade_nodes(cluster)
+            try:
+                cluster.call("ledger", "get_account", "--timeout", 20)
+            except CommandError as error:
+                print(cluster.run("cluster", "status"), cluster.run("inspect", "ledger"))
+                return ["the call has no answer after timeout_s=20"] if "no answer" in str(error) else []
+    return []
+
+
+def find_changed_default():
+    v1, v2, v3 = (build_module(SOURCE_NAME, f"v{number},control") for number in range(1, 4))
+    harness.BINARY = BINARY if IS_CONTROL else os.environ["VATWORK_0_2_BINARY"]
+    with Cluster(1) as cluster:
+        cluster.deploy("ledger", v1)
+        cluster.call("ledger", "open_account")
+        assert cluster.try_upgrade("ledger", v2)
+        upgrade_nodes(cluster)
+        expected = cluster.call("ledger", "get_account")
+        cluster.try_upgrade("ledger", v3)
+        account = cluster.call("ledger", "get_account")
+    return [] if account == expected else [f"account={account}, expected={expected}"]
+
+
+run_reproduction(find_unanswered_call if "--wrapping" in sys.argv else find_changed_default)
