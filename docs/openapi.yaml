@@ -228,7 +228,7 @@ components:
             [failed, trapped, upgraded, abandoned, revoked, resolver_dropped, no_such_method,
              invalid_arguments, terminated, invalid_result, invalid_request, too_large, unauthenticated,
              permission_denied, not_found, unknown_session, no_stored_result, conflict, overloaded,
-             resend_refused, unavailable]
+             key_of_predecessor, resend_refused, unavailable]
         message: { type: string }
         outcome_unknown: { type: boolean, description: Whether the request may have taken effect. Absent in a cause. }
         upgrade:

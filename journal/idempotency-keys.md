@@ -71,4 +71,4 @@ of a saved call was lost, and the name moved before the node's own resend, that 
 A new request is mistaken for a resend once in 16 million, and only if it has the same key and arguments and reaches a node with a stale name.
 If the keyed session ends during a request and the name has moved as well, the node reports an unknown outcome instead of trying the successor.
 
-A caller's own repetition after `deploy` still runs on the successor. Its bytes are those of a new request, and version 1 documented that a key belongs to one component.
+A caller's own repetition after `deploy` has the bytes of a new request, and [is refused](key-after-new-deployment.md).

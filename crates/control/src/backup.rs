@@ -12,7 +12,7 @@ use std::collections::BTreeSet;
 use vatwork_types::{
     ComponentId, ShardId,
     backup::{RestoreProgress, Row},
-    control::NameReservation,
+    control::{NameHistory, NameReservation},
     format::Rows,
     rollout::{Rollout, TargetStatus},
     state::{Write, WriteSet},
@@ -87,6 +87,7 @@ pub fn is_copied_row((key, value): Row<'_>) -> bool {
     let row = (key, value);
     (is_valid::<ComponentId>(Table::Names, row) && str::from_utf8(key).is_ok())
         || is_valid::<NameReservation>(Table::NameReservations, row)
+        || is_valid::<NameHistory>(Table::NameHistories, row)
         || is_valid::<ShardId>(Table::ShardKeys, row)
         || is_valid::<u32>(Table::Generations, row)
         || is_valid::<Rollout>(Table::Rollouts, row)

@@ -9,6 +9,7 @@ mod conversions;
 mod link_health;
 mod map_delta;
 mod map_rows;
+mod name_history;
 mod node_health;
 #[cfg(test)]
 mod pins;

@@ -4,7 +4,7 @@ use vatwork_pins::Pins;
 use vatwork_types::{
     ComponentId, RolloutId, ShardId,
     backup::RestoreProgress,
-    control::{AuditRecord, NameReservation},
+    control::{AuditRecord, NameHistory, NameReservation},
     rollout::{Rollout, TargetStatus},
 };
 
@@ -47,6 +47,7 @@ fn encodings_are_pinned() {
         NameReservations: NameReservation,
         LastSequence: u64,
         SettingSequences: u64,
+        NameHistories: NameHistory,
     }
     pins.add_group_conversions(CONTROL_FORMAT);
     pins.assert_pinned("control");

@@ -8,6 +8,7 @@
 //! | `w`, module hash, index | a chunk of the module, unencoded |
 //! | `n`, name | `ComponentId` |
 //! | `e`, name | `NameReservation` |
+//! | `N`, quoted name | `NameHistory` |
 //! | `s`, key of `AddShard` | `ShardId` |
 //! | `i` | the last added `ShardId` |
 //! | `a`, sequence | `AuditRecord` |
@@ -63,6 +64,7 @@ pub enum Table {
     NameReservations = b'e',
     LastSequence = b'S',
     SettingSequences = b'u',
+    NameHistories = b'N',
 }
 
 impl Table {

@@ -10,6 +10,7 @@ use vatwork_types::{
     ComponentId, SessionId,
     backup::{BackupRequest, CutStep, RestoreStep},
     control::{ActionBatch, ControlRequest},
+    inspect::Query,
     request::{RequestBody, RequestError, ShardRequest},
     session::{Capability, SessionOperation},
 };
@@ -60,7 +61,10 @@ pub(crate) fn admit_request(
     };
     match &body {
         RequestBody::Control(
-            ControlRequest::RecordActions(_) | ControlRequest::RegisterFounder { .. },
+            ControlRequest::RecordActions(_)
+            | ControlRequest::RegisterFounder { .. }
+            | ControlRequest::GetNameHistory { .. }
+            | ControlRequest::RemovePredecessor { .. },
         ) if origin == Origin::Client => {
             let message = "only a node can send this request".into();
             return Err(RequestError::PermissionDenied { message });
@@ -86,7 +90,13 @@ pub(crate) fn admit_request(
             | ShardRequest::OpenSession { .. }
             | ShardRequest::GetGeneration(_),
         ) => {}
-        RequestBody::Control(ControlRequest::ResolveName { name }) => caller.check_name(name)?,
+        RequestBody::Shard(_, ShardRequest::Inspect(Query::KeyStatus { .. }))
+            if origin == Origin::Gateway => {}
+        RequestBody::Control(
+            ControlRequest::ResolveName { name }
+            | ControlRequest::GetNameHistory { name }
+            | ControlRequest::RemovePredecessor { name, .. },
+        ) => caller.check_name(name)?,
         RequestBody::Control(ControlRequest::UnbindName { name, component }) => {
             caller.check_operator()?;
             let (name, component) = (name.clone(), *component);

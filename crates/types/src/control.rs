@@ -1,6 +1,6 @@
 //! Requests to the control group. Repeating one has no further effect.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -28,7 +28,7 @@ pub enum ClientChoice {
 }
 
 /// Each variant names its [`ControlResponse`]; the default is `Response::Done`. All but
-/// `ResolveName` require an operator.
+/// `ResolveName`, `GetNameHistory` and `RemovePredecessor` require an operator.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ControlRequest {
@@ -152,6 +152,15 @@ pub enum ControlRequest {
     RemoveUnjoinedNode {
         node: NodeId,
     },
+    /// Only nodes send this. Returns `NameHistory`.
+    GetNameHistory {
+        name: String,
+    },
+    /// Only nodes send this, once `component` stores no client's idempotency keys.
+    RemovePredecessor {
+        name: String,
+        component: ComponentId,
+    },
 }
 
 /// A part of the cluster map that a later request can change back.
@@ -175,7 +184,11 @@ impl ControlRequest {
     }
 
     pub fn check_permission(&self, principal: Principal) -> Result<(), RequestError> {
-        if principal.is_operator || matches!(self, Self::ResolveName { .. }) {
+        let is_for_any_token = matches!(
+            self,
+            Self::ResolveName { .. } | Self::GetNameHistory { .. } | Self::RemovePredecessor { .. }
+        );
+        if principal.is_operator || is_for_any_token {
             return Ok(());
         }
         let message = format!("token={} is not an operator token", principal.token);
@@ -202,6 +215,16 @@ pub enum ControlResponse {
     },
     Reservation(Option<NameReservation>),
     Sequence(u64),
+    NameHistory(NameHistory),
+}
+
+/// Where the idempotency keys are that were used before a name was last unbound.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NameHistory {
+    /// The components that had the name and may still store keys, newest first.
+    pub predecessors: Vec<ComponentId>,
+    /// The shard of every component that had the name.
+    pub shards: BTreeSet<ShardId>,
 }
 
 /// Tells the next deployment of a name where to find the spawn of one that has not finished.

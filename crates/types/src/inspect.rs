@@ -67,6 +67,12 @@ pub enum Query {
         after: Option<SessionId>,
         limit: u32,
     },
+    /// Whether the caller's session with `session_key` stores the idempotency key `key`. Nodes ask
+    /// this for any token. It neither opens the session nor restarts its idle timeout.
+    KeyStatus {
+        session_key: String,
+        key: Option<String>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -84,6 +90,19 @@ pub enum Report {
     Upgrades(Vec<UpgradeProgress>),
     Trace(TracePage),
     Sessions(Vec<SessionSummary>),
+    KeyStatus(KeyStatus),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum KeyStatus {
+    /// No client has a session with that session key.
+    NoSession,
+    /// The caller has none, but another client may.
+    NoOwnSession,
+    /// The caller's session has admitted no command under the key, or its result has expired.
+    NotStored,
+    Stored,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

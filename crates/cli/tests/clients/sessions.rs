@@ -11,6 +11,8 @@ use crate::{
     support::{TestCluster, assert_contains, wait_until},
 };
 
+const INCREMENT_PATH: &str = "components/counter/call/increment";
+
 /// Adds 1 to `counter` through `node`, under one key, and returns the total of the first delivery.
 #[track_caller]
 fn repeat_keyed_call(cluster: &TestCluster, node: u32) -> Value {
@@ -233,18 +235,25 @@ fn paused_node_sends_nothing_to_the_previous_binding_of_a_name() {
     cluster.run("deploy counter counter_v1.wasm --shard 1");
     let client = HttpClient::new(&cluster, 3);
     for round in 0..3 {
-        assert_eq!(repeat_keyed_call(&cluster, 3), 1);
+        let key = format!("invoice-{round}");
+        let increment =
+            |key: &str| post_with_key(&client, INCREMENT_PATH, key, json!({"amount": 1}));
+        assert_eq!(increment(&key).0, 200);
         cluster.nodes.pause_node(NodeId(3)).unwrap();
         cluster.run("terminate counter");
         cluster.run("deploy counter counter_v1.wasm --shard 1");
         cluster.nodes.resume_node(NodeId(3)).unwrap();
         match round {
-            0 => assert_eq!(
-                client.send_request("GET", "components/counter/results/invoice", &[]).0,
-                404
-            ),
+            0 => {
+                // Only the new component stores this key.
+                assert_eq!(repeat_keyed_call(&cluster, 1), 1);
+                let response =
+                    client.send_request("GET", "components/counter/results/invoice", &[]);
+                assert_eq!(response, (200, r#"{"result":1}"#.into()));
+            }
             1 => {
-                assert_eq!(repeat_keyed_call(&cluster, 3), 1);
+                assert_eq!(increment(&key).1["error"]["kind"], "key_of_predecessor");
+                assert_eq!(increment("new"), (200, json!({"result": 1})));
                 assert_eq!(cluster.run_json(r#"call counter increment {"amount":0}"#), 1);
             }
             _ => {
@@ -298,6 +307,34 @@ fn import_counter(client: &HttpClient, opened: &Value) -> (String, String) {
     let imported = client.post_json(&format!("{session}/import/counter"), json!({}), 200);
     let root = imported["result"]["$ref"].as_str().unwrap();
     (session.clone(), format!("{session}/references/{root}/call/increment"))
+}
+
+#[test]
+fn key_does_not_run_again_after_its_name_is_deployed_again() {
+    let mut cluster = TestCluster::start(1);
+    cluster.run("deploy counter counter_v1.wasm --shard 1");
+    let [client, other_client] =
+        ["web", "other"].map(|label| create_http_client(&mut cluster, label, ""));
+    let increment = |client, key| post_with_key(client, INCREMENT_PATH, key, json!({"amount": 5}));
+    let open_session =
+        || post_with_key(&client, "sessions", "desk", json!({"component": "counter"}));
+    let opened = open_session();
+    assert_eq!(increment(&client, "order"), (200, json!({"result": 5})));
+    for (shard, new_key) in [(1, "first"), (2, "second"), (2, "third")] {
+        cluster.run("terminate counter");
+        cluster.run(&format!("deploy counter counter_v1.wasm --shard {shard}"));
+        // A client that has no keys in a predecessor must not remove it from the name's history.
+        assert_eq!(increment(&other_client, new_key), (200, json!({"result": 5})));
+
+        let (status, body) = increment(&client, "order");
+        assert_eq!((status, &body["error"]["kind"]), (409, &json!("key_of_predecessor")));
+        assert_eq!(body["error"]["outcome_unknown"], true);
+        let response = client.send_request("GET", "components/counter/results/order", &[]);
+        assert_eq!(response, (200, r#"{"result":5}"#.into()));
+        assert_eq!(increment(&client, new_key), (200, json!({"result": 10})));
+        assert_eq!(open_session(), opened);
+    }
+    assert_eq!(increment(&other_client, "order"), (200, json!({"result": 15})));
 }
 
 #[test]

@@ -28,8 +28,13 @@ use vatwork_types::{
 
 use crate::{
     BootstrapConfig, ControlConfig, DEFAULT_REPLICA_COUNT, MAX_SHARD_COUNT, MapDelta,
-    MembershipReport, NodeReport, link_health::LinkHealth, node_health::NodeHealth,
-    placement::DeliveryRates, planner::Planner, schema, token_history,
+    MembershipReport, NodeReport,
+    link_health::LinkHealth,
+    name_history::{load_history, quote_name, remove_predecessor},
+    node_health::NodeHealth,
+    placement::DeliveryRates,
+    planner::Planner,
+    schema, token_history,
 };
 
 /// The least time between planning steps, which limits the rate of new map versions.
@@ -264,6 +269,13 @@ impl Controller {
                 result = Some(self.exchange_reservation(&name, expected_key, reservation)?)
             }
             ControlRequest::ResolveName { name } => result = Some(self.resolve_name(&name)?),
+            ControlRequest::GetNameHistory { name } => {
+                let history = load_history(&self.state, &quote_name(&name));
+                result = Some(ControlResponse::NameHistory(history))
+            }
+            ControlRequest::RemovePredecessor { name, component } => {
+                remove_predecessor(&mut self.state, &quote_name(&name), component)
+            }
             ControlRequest::ListNames { after, limit } => {
                 result = Some(self.list_names(after, limit))
             }

@@ -8,7 +8,10 @@ use vatwork_types::{
 };
 
 use super::{Controller, RequestContext, check_length, get_page_size};
-use crate::schema::Table;
+use crate::{
+    name_history::{add_predecessor, quote_name},
+    schema::Table,
+};
 
 impl Controller {
     pub(super) fn bind_name(
@@ -42,6 +45,7 @@ impl Controller {
     ) -> Result<(), RequestError> {
         if self.get_binding(name)? == Some(component) {
             self.state.delete(&Table::Names.encode_key(name.as_bytes()));
+            add_predecessor(&mut self.state, &quote_name(name), component);
             self.append_audit_record(
                 context,
                 format!("unbind name={name:?} component={component}"),

@@ -5,7 +5,7 @@ mod v1_tokens;
 
 use vatwork_types::format::{Conversion, FormatVersion, GroupFormat};
 
-use crate::{map_delta::MapChange, schema::Table};
+use crate::{map_delta::MapChange, name_history, schema::Table};
 
 pub const CONTROL_FORMAT: GroupFormat =
     GroupFormat { version_key: &[Table::SchemaVersion as u8], conversions: CONVERSIONS };
@@ -17,6 +17,11 @@ const CONVERSIONS: &[Conversion] = &[
         v1_tokens::add_token_history,
     ),
     Conversion::from_values(FormatVersion::V3, Table::MapElements as u8, raise_cluster_version),
+    Conversion::from_rows(
+        FormatVersion::V3,
+        Table::AuditRecords as u8,
+        name_history::convert_audit_record,
+    ),
 ];
 
 /// Versions 2 and 3 have no common build, so a held cluster version rises too.

@@ -1,6 +1,6 @@
 //! Requests to a named component's root, without a session.
 
-use axum::{Json, response::IntoResponse};
+use axum::{Json, http::StatusCode, response::IntoResponse};
 use serde_json::json;
 use tokio::time::Instant;
 use vatwork_abi::Value;
@@ -14,7 +14,7 @@ use vatwork_types::{
 use super::{
     message::{ApiResult, Head, JsonText, build_invocation},
     submitted_command::SubmittedCommand,
-    targets::{KEY_RETENTION, Target},
+    targets::{KEY_RETENTION, Target, import_keyed_root},
 };
 use crate::{http::ApiError, local_client::LocalClient};
 
@@ -45,6 +45,7 @@ pub(super) async fn invoke_method<const IS_ONE_WAY: bool>(
     // The component whose ended session may have saved the command, and the error that says so.
     let mut unknown_outcome = None;
     if let Some(target) = targets.find_cached_target(&name) {
+        invocation.check_key(&name, &target).await?;
         let result = invocation.submit(&target, true, method.clone(), arguments.clone()).await;
         if !result.as_ref().is_err_and(|error| invocation.can_repeat_after(error)) {
             return result?.render_result(client).await;
@@ -62,6 +63,7 @@ pub(super) async fn invoke_method<const IS_ONE_WAY: bool>(
         {
             return Err(error.into());
         }
+        invocation.check_key(&name, &target).await?;
         ApiResult::Ok(invocation.submit(&target, false, method, arguments).await?)
     };
     let submission = submission.await.map_err(|error| match may_be_saved {
@@ -89,6 +91,21 @@ struct Invocation<'a> {
 }
 
 impl Invocation<'_> {
+    /// A repeat of a request to a predecessor has the same bytes as a new request that reuses its
+    /// key. Running it is wrong for the former, and the stored outcome is wrong for the latter.
+    async fn check_key(&self, name: &str, target: &Target) -> ApiResult<()> {
+        let Some(key) = &self.key else { return Ok(()) };
+        let Some(predecessor) = target.find_predecessor(self.client, key).await? else {
+            return Ok(());
+        };
+        let message = format!(
+            "idempotency key={key:?} was used for component={predecessor}, which had name={name:?} \
+             before; GET results/{key} returns that outcome, and a new request needs a new key"
+        );
+        Err(ApiError::new(StatusCode::CONFLICT, "key_of_predecessor", message)
+            .with_unknown_outcome(true))
+    }
+
     /// Returns once the command is saved.
     async fn submit(
         &self,
@@ -128,7 +145,10 @@ pub(super) async fn fetch_result(Head(context, (name, key)): Head<(String, Strin
     context.caller.check_name(&name)?;
     let LocalClient { client, targets, .. } = context.get_local_client().await?;
     let target = targets.get_verified_target(client, &name).await?;
-    let root = target.get_keyed_root(client).await?;
+    let root = match target.find_predecessor(client, &key).await? {
+        Some(predecessor) => &import_keyed_root(client, predecessor).await?,
+        None => target.get_keyed_root(client).await?,
+    };
     let pending = root.get_session().fetch_raw_outcome(CommandId::Key(key));
     SubmittedCommand::new(root, true, pending, None).render_result(client).await
 }

@@ -5,6 +5,7 @@ mod components;
 mod error;
 mod key_deadlines;
 mod message;
+mod predecessors;
 mod sessions;
 mod submitted_command;
 mod targets;

@@ -12,8 +12,9 @@ use vatwork_types::{
     session::{Command, CommandId, RequestOptions, SessionOperation},
 };
 
-use super::message::{
-    ApiResult, Context, Head, JsonText, build_invocation, parse_name, render_outcome,
+use super::{
+    message::{ApiResult, Context, Head, JsonText, build_invocation, parse_name, render_outcome},
+    predecessors::find_session_shard,
 };
 use crate::local_client::LocalClient;
 
@@ -29,14 +30,15 @@ struct SessionParameters {
 pub(super) async fn open_session(Head(context, ()): Head<()>, body: JsonText) -> ApiResult {
     let SessionParameters { component, idle_timeout_s } = body.parse_parameters()?;
     let client = &context.get_local_client().await?.client;
+    let key = match &context.idempotency_key {
+        Some(key) => format!("http session {:?} {key}", component.as_deref().unwrap_or_default()),
+        None => generate_single_use_key(),
+    };
     let shard = match (&component, &context.idempotency_key) {
-        (Some(name), _) => client.resolve_name(name).await?.shard,
+        (Some(name), Some(_)) => find_session_shard(client, name, &key).await?,
+        (Some(name), None) => client.resolve_name(name).await?.shard,
         (None, Some(_)) => FIRST_KERNEL_SHARD,
         (None, None) => context.gateway.get_topology().choose_shard()?,
-    };
-    let key = match &context.idempotency_key {
-        Some(key) => format!("http session {:?} {key}", component.unwrap_or_default()),
-        None => generate_single_use_key(),
     };
     let idle_timeout_s = idle_timeout_s.unwrap_or(DEFAULT_IDLE_TIMEOUT_S);
     let request = ShardRequest::OpenSession {

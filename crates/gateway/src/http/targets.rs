@@ -25,6 +25,8 @@ use vatwork_types::{
     session::{Capability, RequestOptions, SessionOperation},
 };
 
+use super::predecessors::{Predecessors, format_session_key};
+
 /// How long a result is kept under its idempotency key.
 pub(super) const KEY_RETENTION: Duration = Duration::from_secs(24 * 60 * 60);
 const IDLE_EVICTION_INTERVAL: Duration = Duration::from_secs(120);
@@ -51,6 +53,7 @@ pub(super) struct Target {
     _session: Arc<SessionCell>,
     /// The root in the session that all nodes share, which stores results under their keys.
     keyed_root: OnceCell<Reference>,
+    predecessors: Predecessors,
     pub unsaved_bytes: Arc<Semaphore>,
     is_recently_used: AtomicBool,
 }
@@ -103,6 +106,7 @@ impl Targets {
         name: &str,
         component: ComponentId,
     ) -> Result<Arc<Target>> {
+        let predecessors = Predecessors::fetch_list(client, name, component).await?;
         let mut session = self.get_session_cell(component.shard);
         let root = match import_root(client, &session, component).await {
             Err(Error::Refused(RequestError::UnknownSession { .. })) => {
@@ -117,6 +121,7 @@ impl Targets {
             root,
             _session: session,
             keyed_root: OnceCell::new(),
+            predecessors,
             unsaved_bytes: Arc::new(Semaphore::new(MAX_UNSAVED_BYTES)),
             is_recently_used: AtomicBool::new(true),
         });
@@ -182,17 +187,32 @@ impl Target {
     }
 
     pub async fn get_keyed_root(&self, client: &Client) -> Result<&Reference> {
-        let import_root = || {
-            let options = SessionOptions {
-                shard: Some(self.component.shard),
-                key: Some(format!("http {}", self.component)),
-                idle_timeout: KEY_RETENTION,
-                cleanup: Cleanup::Manual,
-                ..Default::default()
-            };
-            let root = Capability::Root(self.component);
-            Box::pin(async move { client.join_session(options).await?.import(root).await })
-        };
-        self.keyed_root.get_or_try_init(import_root).await
+        self.keyed_root
+            .get_or_try_init(|| Box::pin(import_keyed_root(client, self.component)))
+            .await
     }
+
+    /// The earlier component of the name to which this client has sent a request with `key`.
+    pub async fn find_predecessor(
+        &self,
+        client: &Client,
+        key: &str,
+    ) -> Result<Option<ComponentId>> {
+        self.predecessors.find_key_holder(client, self.component, key).await
+    }
+}
+
+/// Imports into the session that all nodes share, which stores results under their keys.
+pub(super) async fn import_keyed_root(
+    client: &Client,
+    component: ComponentId,
+) -> Result<Reference> {
+    let options = SessionOptions {
+        shard: Some(component.shard),
+        key: Some(format_session_key(component)),
+        idle_timeout: KEY_RETENTION,
+        cleanup: Cleanup::Manual,
+        ..Default::default()
+    };
+    client.join_session(options).await?.import(Capability::Root(component)).await
 }

@@ -16,7 +16,7 @@ use vatwork_types::{
         AwaitedPromise, ComponentDetails, ComponentStatus, ComponentSummary, DecidedPromise, Query,
         Report, StorageUsage, TableSizes, TransientHolders, WatcherSummary,
     },
-    request::RequestError,
+    request::{Principal, RequestError},
 };
 
 use crate::{
@@ -42,10 +42,17 @@ impl Kernel {
         self.store.get_cost_ns()
     }
 
-    pub(crate) fn answer_query(&mut self, query: Query) -> Result<Report, RequestError> {
+    pub(crate) fn answer_query(
+        &mut self,
+        principal: Principal,
+        query: Query,
+    ) -> Result<Report, RequestError> {
         Ok(match query {
             Query::Statistics => Report::Statistics(self.get_statistics()),
             Query::Sessions { after, limit } => Report::Sessions(self.list_sessions(after, limit)),
+            Query::KeyStatus { session_key, key } => {
+                Report::KeyStatus(self.get_key_status(principal, &session_key, key))
+            }
             Query::Upgrades => Report::Upgrades(self.list_upgrades()),
             Query::Trace { trace, cursor } => Report::Trace(self.search_trace(trace, cursor)),
             Query::Components { after, limit } => {

@@ -73,7 +73,11 @@ impl Kernel {
         Ok(self.describe_session(session))
     }
 
-    fn find_keyed_session(&mut self, principal: Principal, key: &str) -> Option<HolderId> {
+    pub(super) fn find_keyed_session(
+        &mut self,
+        principal: Principal,
+        key: &str,
+    ) -> Option<HolderId> {
         let store = &mut self.store;
         let stand_in = get_stand_in_token(principal.client);
         (store.get(SessionIndexKey(principal.token, key.to_owned())).copied())

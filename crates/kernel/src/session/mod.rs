@@ -23,6 +23,7 @@ use vatwork_abi::{LocalName, NameKind};
 use vatwork_types::{
     MonotonicTime, SessionId, ShardId,
     hashing::SeededHashMap,
+    inspect::Query,
     request::{Principal, ReplyAddress, RequestError, Response, ShardRequest},
     session::{Capability, CommandId, RequestOptions, SessionOperation},
 };
@@ -89,6 +90,13 @@ fn require_operator(principal: Principal, action: &str) -> Result<(), RequestErr
     }
 }
 
+fn check_query_permission(principal: Principal, query: &Query) -> Result<(), RequestError> {
+    match query {
+        Query::KeyStatus { .. } => Ok(()),
+        _ => require_operator(principal, "inspection"),
+    }
+}
+
 fn create_invalid_error(message: String) -> RequestError {
     RequestError::Invalid { message }
 }
@@ -108,8 +116,8 @@ impl Kernel {
             ShardRequest::GetGeneration(_) => {
                 Ok(Some(Response::Generation(self.names.get_generation())))
             }
-            ShardRequest::Inspect(query) => require_operator(principal, "inspection")
-                .and_then(|()| self.answer_query(query))
+            ShardRequest::Inspect(query) => check_query_permission(principal, &query)
+                .and_then(|()| self.answer_query(principal, query))
                 .map(|report| Some(Response::Report(Box::new(report)))),
         };
         if let Some(overload) = result.as_ref().err().and_then(RequestError::get_overload) {

@@ -1,0 +1,123 @@
+//! Finds the idempotency keys that were used before a name moved to its current component.
+//!
+//! A name moves only after its component has ended, so no further key can run on a predecessor, and
+//! reading its keys needs no lock. See `journal/key-after-new-deployment.md`.
+
+use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+use vatwork_client::{Client, Error, Operator, Result};
+use vatwork_types::{
+    ComponentId, ShardId,
+    control::{ControlRequest, ControlResponse, NameHistory},
+    inspect::{KeyStatus, Query, Report},
+    request::RequestError,
+};
+
+const MAX_CONCURRENT_QUERY_COUNT: usize = 16;
+
+/// The key of the session that stores a client's sessionless keyed requests to `component`.
+pub(super) fn format_session_key(component: ComponentId) -> String {
+    format!("http {component}")
+}
+
+/// The other components that have had a name, and may store keys of this client. Newest first.
+pub(super) struct Predecessors {
+    name: String,
+    components: Mutex<Vec<ComponentId>>,
+}
+
+impl Predecessors {
+    /// `name` must have been bound to `current` before this call.
+    pub async fn fetch_list(client: &Client, name: &str, current: ComponentId) -> Result<Self> {
+        let mut components = fetch_history(client, name).await?.predecessors;
+        components.retain(|component| *component != current);
+        Ok(Self { name: name.to_owned(), components: components.into() })
+    }
+
+    /// The newest predecessor that stores `key`, unless `current` stores it too.
+    pub async fn find_key_holder(
+        &self,
+        client: &Client,
+        current: ComponentId,
+        key: &str,
+    ) -> Result<Option<ComponentId>> {
+        let components = self.components.lock().clone();
+        if components.is_empty() {
+            return Ok(None);
+        }
+        let query_component = |component: ComponentId| {
+            Box::pin(async move {
+                let (session_key, key) = (format_session_key(component), Some(key.to_owned()));
+                let status = query_key(client, component.shard, session_key, key).await?;
+                Result::Ok((component, status))
+            })
+        };
+        let mut statuses =
+            stream::iter(components).map(query_component).buffered(MAX_CONCURRENT_QUERY_COUNT);
+        while let Some((component, status)) = statuses.try_next().await? {
+            if status == KeyStatus::Stored {
+                let (_, current_status) = query_component(current).await?;
+                return Ok((current_status != KeyStatus::Stored).then_some(component));
+            }
+            if status != KeyStatus::NotStored
+                && self.remove_component(component)
+                && status == KeyStatus::NoSession
+            {
+                let request =
+                    ControlRequest::RemovePredecessor { name: self.name.clone(), component };
+                let operator = Operator::new(client);
+                tokio::spawn(async move { operator.send_control(request).await });
+            }
+        }
+        Ok(None)
+    }
+
+    /// Returns `false` if a concurrent request has removed `component`.
+    fn remove_component(&self, component: ComponentId) -> bool {
+        self.components.lock().extract_if(.., |other| *other == component).count() > 0
+    }
+}
+
+/// The shard in which this client has a session with `session_key`, among those of the components
+/// that have had `name`. Without such a session, the shard of the current component.
+pub(super) async fn find_session_shard(
+    client: &Client,
+    name: &str,
+    session_key: &str,
+) -> Result<ShardId> {
+    let current_shard = client.resolve_name(name).await?.shard;
+    let mut other_shards = fetch_history(client, name).await?.shards;
+    other_shards.remove(&current_shard);
+    if !other_shards.is_empty() {
+        for shard in [current_shard].into_iter().chain(other_shards) {
+            if query_key(client, shard, session_key.to_owned(), None).await? == KeyStatus::NotStored
+            {
+                return Ok(shard);
+            }
+        }
+    }
+    Ok(current_shard)
+}
+
+async fn fetch_history(client: &Client, name: &str) -> Result<NameHistory> {
+    let request = ControlRequest::GetNameHistory { name: name.to_owned() };
+    match Operator::new(client).send_control(request).await? {
+        Some(ControlResponse::NameHistory(history)) => Ok(history),
+        response => Err(Error::from_unexpected_response(response)),
+    }
+}
+
+async fn query_key(
+    client: &Client,
+    shard: ShardId,
+    session_key: String,
+    key: Option<String>,
+) -> Result<KeyStatus> {
+    match Operator::new(client).inspect(shard, Query::KeyStatus { session_key, key }).await {
+        Ok(Report::KeyStatus(status)) => Ok(status),
+        Ok(report) => Err(Error::from_unexpected_response(report)),
+        // A name can be bound to an ID whose shard does not exist.
+        Err(Error::Refused(RequestError::NotFound { .. })) => Ok(KeyStatus::NoSession),
+        Err(error) => Err(error),
+    }
+}
