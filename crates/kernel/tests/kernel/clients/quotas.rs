@@ -254,3 +254,52 @@ fn large_messages_count_even_if_their_session_closes_before_they_arrive() {
         assert_eq!(count_sessions(&client), initial_count, "shard={shard}");
     }
 }
+
+#[test]
+fn keyed_call_is_admitted_only_if_its_outcome_can_be_stored() {
+    let config = KernelConfig { client_quota_bytes: QUOTA_BYTES, ..Default::default() };
+    let mut client = Client::with_config(1, config);
+    let (service, component) = spawn_component(&mut client, 1);
+    let mut process = Process::open(&mut client, 1, create_principal(2, "a"), "key", 1);
+    let call = create_large_call(process.import_root(&mut client, component), false);
+    client.call_method::<()>(service.admin, SUSPEND, ());
+    let keys = Vec::from_iter((0..30).map(|index| index.to_string()));
+    let request_ids = Vec::from_iter(
+        keys.iter().map(|key| process.send_command(&mut client, Some(key), call.clone())),
+    );
+    client.run_for(Duration::from_secs(1));
+    client.audit_state();
+    client.call_method::<()>(service.admin, RESUME, ());
+
+    let mut refused_keys = Vec::new();
+    for (key, request_id) in keys.iter().zip(request_ids) {
+        match client.wait_for_response(request_id) {
+            Response::Refused(RequestError::Overloaded { .. }) => refused_keys.push(key),
+            response => {
+                assert!(is_fulfilled(&response), "key={key} response={response:?}");
+                assert_eq!(process.run_command(&mut client, Some(key), call.clone()), response);
+            }
+        }
+    }
+    assert!(refused_keys.len() < keys.len());
+    assert!(is_fulfilled(&process.run_command(&mut client, Some(refused_keys[0]), call)));
+    client.audit_state();
+}
+
+#[test]
+fn discarding_pending_keyed_calls_frees_their_reservations() {
+    let config = KernelConfig { client_quota_bytes: QUOTA_BYTES, ..Default::default() };
+    let mut client = Client::with_config(1, config);
+    let (service, component) = spawn_component(&mut client, 1);
+    client.call_method::<()>(service.admin, SUSPEND, ());
+    for _ in 0..5 {
+        let mut process = Process::open(&mut client, 1, create_principal(2, "a"), "\0key", 1);
+        let call = create_call(process.import_root(&mut client, component), "add", 1);
+        let request_id = process.send_command(&mut client, Some("key"), call);
+        client.run_for(Duration::from_secs(1));
+        assert_eq!(client.responses[&request_id][0], Response::Accepted { promise: None });
+        process.run_operation(&mut client, SessionOperation::Close);
+        client.run_for(Duration::from_secs(1));
+    }
+    client.audit_state();
+}
