@@ -6,8 +6,10 @@ Found by a model acting as tester, on real processes.
 
 **Cause.** The request's handler released them, and a disconnect drops the handler.
 
-**Fix.** A dropped handler leaves the wait and the release to a task. If the node itself dies first, the references stay until a repeat or a fetch of the key, or until the nodes' shared session expires.
+**First fix.** A dropped handler left the wait and the release to a task. The references still leaked if the node died first.
 
-**Cost.** One task for each abandoned keyed request, until its outcome.
+**Fix.** The nodes' shared session does not hold the names in a keyed outcome. Only the stored result counts them, so they expire with the key, and no node sends a release.
 
-**Test.** `connectors/disconnected_keyed_call_leaks`.
+**Cost.** None.
+
+**Tests.** `connectors/disconnected_keyed_call_leaks`, also with `--crash`.

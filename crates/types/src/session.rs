@@ -14,6 +14,19 @@ use crate::{ComponentId, ProcessId, TraceId};
 /// a command keeps no idle session from expiring, and such a session keeps no key after `Close`.
 pub const SINGLE_USE_KEY_PREFIX: &str = "\0";
 
+const SESSIONLESS_KEY_PREFIX: &str = "http ";
+
+/// The key of the session that stores a client's sessionless keyed HTTP requests to `component`. No
+/// caller can use the names in their outcomes, so each name lasts only as long as its results.
+pub fn format_sessionless_key(component: ComponentId) -> String {
+    format!("{SESSIONLESS_KEY_PREFIX}{component}")
+}
+
+pub fn is_sessionless_key(session_key: &str) -> bool {
+    (session_key.strip_prefix(SESSIONLESS_KEY_PREFIX))
+        .is_some_and(|text| text.parse::<ComponentId>().is_ok())
+}
+
 /// How many sequence numbers a takeover skips. No process can hold that many unsaved commands.
 pub const TAKEOVER_SEQUENCE_GAP: u64 = 1 << 32;
 /// A takeover that would skip beyond this sequence number is refused.

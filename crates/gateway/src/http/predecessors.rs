@@ -11,14 +11,10 @@ use vatwork_types::{
     control::{ControlRequest, ControlResponse, NameHistory},
     inspect::{KeyStatus, Query, Report},
     request::RequestError,
+    session::format_sessionless_key,
 };
 
 const MAX_CONCURRENT_QUERY_COUNT: usize = 16;
-
-/// The key of the session that stores a client's sessionless keyed requests to `component`.
-pub(super) fn format_session_key(component: ComponentId) -> String {
-    format!("http {component}")
-}
 
 /// The other components that have had a name, and may store keys of this client. Newest first.
 pub(super) struct Predecessors {
@@ -47,7 +43,7 @@ impl Predecessors {
         }
         let query_component = |component: ComponentId| {
             Box::pin(async move {
-                let (session_key, key) = (format_session_key(component), Some(key.to_owned()));
+                let (session_key, key) = (format_sessionless_key(component), Some(key.to_owned()));
                 let status = query_key(client, component.shard, session_key, key).await?;
                 Result::Ok((component, status))
             })

@@ -2,20 +2,20 @@
 
 use tokio::sync::OwnedSemaphorePermit;
 use vatwork_abi::{LocalName, NameKind, Outcome};
-use vatwork_client::{Client, Pending, Reference, Result, generate_single_use_key};
-use vatwork_types::{TraceId, session::Command};
+use vatwork_client::{Client, Pending, Reference, Result};
+use vatwork_types::TraceId;
 
 use super::message::{ApiResult, render_outcome};
 
 /// Stands for each reference in an outcome, since no session of the caller's holds it.
 const RELEASED_REFERENCE: &str = "released";
 
-/// Dropping it before the outcome leaves the rest to a task.
+/// Dropping it before the command is saved leaves that wait to a task.
 pub(super) struct SubmittedCommand(Option<UnfinishedCommand>);
 
 struct UnfinishedCommand {
     root: Reference,
-    /// Whether `root` is in the session that all nodes share, which frees no name by itself.
+    /// Whether `root` is in the session that all nodes share, which holds no name of an outcome.
     is_keyed: bool,
     pending: Pending<Outcome>,
     /// Held until the command is saved.
@@ -52,14 +52,7 @@ impl SubmittedCommand {
 impl Drop for SubmittedCommand {
     fn drop(&mut self) {
         let Some(mut command) = self.0.take() else { return };
-        tokio::spawn(async move {
-            command.wait_for_ack().await?;
-            if command.is_keyed {
-                let outcome = (&mut command.pending).await?;
-                let _ = command.release_names(outcome).await;
-            }
-            Result::Ok(())
-        });
+        tokio::spawn(async move { command.wait_for_ack().await });
     }
 }
 
@@ -82,10 +75,7 @@ impl UnfinishedCommand {
             Ok(value) => Ok(value.try_map_slots(&mut collect_name)?),
             Err(rejection) => Err(rejection.try_map_slots(&mut collect_name)?),
         };
-        if self.is_keyed && !names.is_empty() {
-            let release = Command::Release { names };
-            drop(session.submit_raw_command(Some(generate_single_use_key()), release));
-        } else if !names.is_empty() {
+        if !self.is_keyed && !names.is_empty() {
             session.release(names).await?;
         }
         Ok(outcome)

@@ -22,10 +22,10 @@ use vatwork_client::{Cleanup, Client, Error, Reference, Result, Session, Session
 use vatwork_types::{
     ComponentId, ShardId,
     request::RequestError,
-    session::{Capability, RequestOptions, SessionOperation},
+    session::{Capability, RequestOptions, SessionOperation, format_sessionless_key},
 };
 
-use super::predecessors::{Predecessors, format_session_key};
+use super::predecessors::Predecessors;
 
 /// How long a result is kept under its idempotency key.
 pub(super) const KEY_RETENTION: Duration = Duration::from_secs(24 * 60 * 60);
@@ -209,7 +209,7 @@ pub(super) async fn import_keyed_root(
 ) -> Result<Reference> {
     let options = SessionOptions {
         shard: Some(component.shard),
-        key: Some(format_session_key(component)),
+        key: Some(format_sessionless_key(component)),
         idle_timeout: KEY_RETENTION,
         cleanup: Cleanup::Manual,
         ..Default::default()

@@ -6,7 +6,7 @@ use vatwork_abi::{LocalName, Outcome, Reason, Rejection};
 use vatwork_types::{
     overload::{Cause, Overload},
     request::{ReplyAddress, RequestError, Response},
-    session::CommandId,
+    session::{CommandId, is_sessionless_key},
 };
 
 use super::create_invalid_error;
@@ -20,7 +20,7 @@ use crate::{
     storage::{
         KeyRange,
         rows::{Alarm, CommandResult, CommandState, Garbage, Subscription},
-        schema::{KeyedUseKey, ResultKey, SessionKey},
+        schema::{ImportNameKey, KeyedUseKey, ResultKey, SessionKey},
     },
     transaction::check_limit,
 };
@@ -90,6 +90,28 @@ impl Kernel {
         name
     }
 
+    /// Whether the names in the result of `id` expire with it, instead of needing a release.
+    fn has_expiring_names(&mut self, session: HolderId, id: &CommandId) -> bool {
+        matches!(id, CommandId::Key(_)) && is_sessionless_key(&self.get_session(session).key)
+    }
+
+    fn count_outcome_slot(
+        &mut self,
+        session: HolderId,
+        id: &CommandId,
+        identity: Identity,
+    ) -> LocalName {
+        if !self.has_expiring_names(session, id) {
+            return self.hold_result_slot(session, identity);
+        }
+        let Some(&name) = self.store.get(ImportNameKey(identity, session)) else {
+            // The count of 1 that a new entry starts with stands for this occurrence.
+            return self.hold_identity(session, identity);
+        };
+        self.adjust_name(session, name, 1);
+        name
+    }
+
     /// The result's row must be absent or taken.
     pub(super) fn store_result(
         &mut self,
@@ -130,7 +152,7 @@ impl Kernel {
             return Err(COPY_REFUSAL);
         }
         // The receiver may be another process, whose names must not expire with the key.
-        if let CommandId::Key(_) = id {
+        if matches!(id, CommandId::Key(_)) && !self.has_expiring_names(session, &id) {
             let result = self.store.get(ResultKey(session, id.clone()));
             let names =
                 Vec::from_iter(result.into_iter().flat_map(CommandResult::iter_names).copied());
@@ -259,13 +281,13 @@ impl Kernel {
         match self.check_outcome_quota(session, id, outcome_bytes, subscription) {
             Ok(()) => {
                 let outcome = self.copy_outcome(subscription.promise);
-                (self.hold_outcome(session, outcome), None)
+                (self.hold_outcome(session, id, outcome), None)
             }
             Err(message) if self.is_call(subscription) => {
                 let causes = vec![create_failure(&message).reason];
                 let rejection = Rejection { causes, ..Reason::ResolverDropped.into() };
                 let response = self.create_unstored_response(subscription.promise);
-                (self.hold_outcome(session, Err(rejection)), response)
+                (self.hold_outcome(session, id, Err(rejection)), response)
             }
             Err(message) => (CommandState::Invalid(message), None),
         }
@@ -285,10 +307,15 @@ impl Kernel {
         Some(self.create_inlined_response(outcome))
     }
 
-    fn hold_outcome(&mut self, session: HolderId, outcome: Outcome<Identity>) -> CommandState {
+    fn hold_outcome(
+        &mut self,
+        session: HolderId,
+        id: &CommandId,
+        outcome: Outcome<Identity>,
+    ) -> CommandState {
         if iter_outcome_bodies(&outcome).next().is_none() {
             return CommandState::Settled(map_outcome(outcome, |slot| {
-                self.hold_result_slot(session, slot)
+                self.count_outcome_slot(session, id, slot)
             }));
         }
         CommandState::SettledWithBodies(map_outcome(outcome, |slot| match slot {
@@ -296,7 +323,7 @@ impl Kernel {
                 self.adjust_body(body, 1);
                 ResultSlot::Body(body)
             }
-            _ => ResultSlot::Name(self.hold_result_slot(session, slot)),
+            _ => ResultSlot::Name(self.count_outcome_slot(session, id, slot)),
         }))
     }
 
