@@ -8,7 +8,7 @@ use crate::{
     names::{has_ended, is_root},
     storage::{
         rows::{Entry, Garbage, RecordRole, Referent, adjust_count},
-        schema::{EntryKey, ImportNameKey, SharedImportKey, UsageKey},
+        schema::{EntryKey, ImportNameKey, RepeatedImportKey, SharedImportKey, UsageKey},
     },
 };
 
@@ -113,6 +113,7 @@ impl Kernel {
         self.store.delete(ImportNameKey(identity, holder));
         if holder.is_session {
             self.store.remove(SharedImportKey(holder, identity));
+            self.store.remove(RepeatedImportKey(holder, identity));
         }
         self.release_identity(&identity);
     }

@@ -183,6 +183,7 @@ impl Kernel {
                 if options.is_target_cached && self.has_ended_owner(identity) {
                     return Err(results::create_stale_target_error());
                 }
+                self.mark_repeated_import(session, identity);
                 let name = self.hold_identity(session, identity);
                 self.mark_shared_name(session, name);
                 Ok(Some(Response::Imported(name)))

@@ -6,7 +6,11 @@
 use vatwork_abi::LocalName;
 use vatwork_types::session::SINGLE_USE_KEY_PREFIX;
 
-use crate::{Kernel, identity::HolderId, storage::schema::SharedImportKey};
+use crate::{
+    Kernel,
+    identity::{HolderId, Identity},
+    storage::schema::{ImportNameKey, RepeatedImportKey, SharedImportKey},
+};
 
 impl Kernel {
     pub(super) fn mark_shared_name(&mut self, session: HolderId, name: LocalName) {
@@ -18,7 +22,18 @@ impl Kernel {
         }
     }
 
-    /// With `keeps_shared_names`, this skips a marked name. Otherwise it removes the mark.
+    /// An import has no order with releases, so a later `Release` may have been sent before this one.
+    /// What can be imported keeps no object alive, so the name can stay until the session is closed.
+    pub(super) fn mark_repeated_import(&mut self, session: HolderId, identity: Identity) {
+        if self.store.get(ImportNameKey(identity, session)).is_some()
+            && self.store.get(RepeatedImportKey(session, identity)).is_none()
+        {
+            self.store.insert(RepeatedImportKey(session, identity), ());
+        }
+    }
+
+    /// With `keeps_shared_names`, this skips a marked name. Otherwise it removes the mark. It always
+    /// skips a repeated import.
     pub(super) fn release_unless_shared(
         &mut self,
         session: HolderId,
@@ -26,6 +41,9 @@ impl Kernel {
         keeps_shared_names: bool,
     ) {
         let Ok(identity) = self.get_held_identity(session, name) else { return };
+        if self.store.get(RepeatedImportKey(session, identity)).is_some() {
+            return;
+        }
         if !keeps_shared_names {
             self.store.remove(SharedImportKey(session, identity));
         } else if self.store.get(SharedImportKey(session, identity)).is_some() {

@@ -201,6 +201,8 @@ define_tables! {
     25 Lazy keyed_uses: KeyedUseKey(session: HolderId, name: LocalName) => u64;
     /// A session's imports that any of its processes may hold. See `RequestOptions::keeps_shared_names`.
     140 Lazy shared_imports: SharedImportKey(session: HolderId, identity: Identity) => ();
+    /// What a session has imported while it held it already. No `Release` removes these.
+    143 Lazy repeated_imports: RepeatedImportKey(session: HolderId, identity: Identity) => ();
 
     /// The messages and subscribers that settled promises have yet to serve, oldest first.
     26 Resident settlements: SettlementKey(index: u64) => DependentGroup;
