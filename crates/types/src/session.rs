@@ -151,8 +151,8 @@ pub enum Command {
     /// Returns `Settled` with a boolean: whether `proof` concerns the owner of `object`.
     CheckProof { proof: LocalName, object: LocalName },
     /// A session holds each name that it receives until it releases it. A name that also occurs
-    /// in a result not yet discarded stays held, and a name that is not held is ignored. At most
-    /// `MAX_SLOT_COUNT` names. Returns `Done`.
+    /// in a result not yet discarded stays held, as does one that was imported while the session had
+    /// it. A name that is not held is ignored. At most `MAX_SLOT_COUNT` names. Returns `Done`.
     Release { names: Vec<LocalName> },
 }
 

@@ -73,6 +73,42 @@ fn keyed_call_gets_its_outcome_after_its_target_is_released_and_imported_again()
 }
 
 #[test]
+fn delayed_release_does_not_remove_a_newer_import() {
+    let mut client = Client::new(1);
+    let (_, component) = spawn_component(&mut client, 1);
+    let mut process = Process::open(&mut client, 1, create_principal(2, "a"), "desk", 1);
+    let names = vec![process.import_root(&mut client, component).0];
+    let delayed_release = process.create_submission(None, Command::Release { names });
+    let call = create_call(process.import_root(&mut client, component), "add", 1);
+    client.restart_leader(1);
+    assert_eq!(process.run_operation(&mut client, delayed_release), Response::Done);
+    assert_eq!(process.run_command(&mut client, Some("invoice"), call), create_total(1));
+
+    process.run_operation(&mut client, SessionOperation::Close);
+    client.run_until_idle();
+    assert_eq!(list_sessions(&mut client)[0].reference_count, 0);
+    client.audit_state();
+}
+
+#[test]
+fn names_in_a_sessionless_outcome_expire_with_its_key() {
+    let mut client = Client::new(1);
+    let (_, component) = spawn_component(&mut client, 1);
+    let session_key = format_sessionless_key(component);
+    let mut process = Process::open(&mut client, 1, create_principal(2, "a"), &session_key, 1);
+    let root = process.import_root(&mut client, component);
+    for _ in 0..2 {
+        let call = create_call(root, "create", ("durable", 3, ()));
+        process.run_command(&mut client, Some("order"), call);
+        assert_eq!(list_sessions(&mut client)[0].reference_count, 4);
+        client.audit_state();
+        client.run_for(Duration::from_secs(7));
+    }
+    assert_eq!(list_sessions(&mut client)[0].reference_count, 1);
+    client.audit_state();
+}
+
+#[test]
 fn control_group_and_dead_letter_row_have_no_root() {
     let mut client = Client::new(2);
     let process = Process::open(&mut client, 1, OPERATOR, "desk", 1);
