@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use vatwork_abi::{codec::Slot, services::*, *};
 use vatwork_kernel::KernelConfig;
-use vatwork_types::{inspect::*, module_chunks::CHUNK_BYTES};
+use vatwork_types::{inspect::*, module_chunks::CHUNK_BYTES, session::*};
 
 use crate::{garbage_collection::release_and_audit, support::*};
 
@@ -81,6 +81,8 @@ fn refused_spawns_and_upgrades_name_the_cause_and_leave_no_rows() {
         .engine
         .register_module(create_service_manifest(1), |_, _| Err(Interrupt::Trap("broken".into())));
     let incompatible = client.engine.register_module(create_manifest(&[], &[], 1), run_service);
+    // Each attempt imports the `Spawner`, and the second import adds a row to the session.
+    client.run_operation(SessionOperation::Import(Capability::Spawner));
     let (unknown, initial) = (ModuleHash([7; 32]), release_and_audit(&mut client, &[]));
 
     let failed = ServiceError::StartFailed { message: "trapped: broken".into() };
