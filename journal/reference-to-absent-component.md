@@ -6,8 +6,8 @@
 
 **Cause.** An import checks only the components of its session's shard.
 
-**Fix.** The command line asks the component's shard first. A program's own `import` of an ID is unchanged, so that it needs no other shard to be available.
+**Fix.** The node that accepts an import asks the component's shard first. The first fix did so only in the command line, to spare programs the dependence on that shard, which left them with the fault.
 
-**Test.** The reproduction `connectors/reference_to_absent_component`.
+**Tests.** `absent_component_of_another_shard_cannot_be_imported`, and the reproduction `connectors/reference_to_absent_component`.
 
-**Cost.** One query for each such ID.
+**Cost.** One query for each import by ID from another shard, which waits while that shard is unavailable.

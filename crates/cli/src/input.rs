@@ -81,11 +81,9 @@ async fn resolve_reference(
 ) -> Result<Reference> {
     let capability = match (text.split_once(':'), text.parse()) {
         (_, Ok(local_name)) => return Ok(session.restore_reference(local_name)),
-        (Some(("root", component)), _) => return import_root(operator, session, component).await,
+        (Some(("root", component)), _) => return import_root(session, component).await,
         (Some(("admin", component)), _) => {
-            let component = resolve_component(operator, component).await?;
-            check_existence(operator, session, component).await?;
-            Capability::Admin(component)
+            Capability::Admin(resolve_component(operator, component).await?)
         }
         _ if text == "spawner" => Capability::Spawner,
         _ => bail!(
@@ -97,30 +95,11 @@ async fn resolve_reference(
 }
 
 /// A client token can import a root by name only.
-pub async fn import_root(
-    operator: &Operator,
-    session: &Session,
-    name_or_id: &str,
-) -> Result<Reference> {
+pub async fn import_root(session: &Session, name_or_id: &str) -> Result<Reference> {
     Ok(match name_or_id.parse() {
-        Ok(component) => {
-            check_existence(operator, session, component).await?;
-            session.import(Capability::Root(component)).await?
-        }
+        Ok(component) => session.import(Capability::Root(component)).await?,
         Err(_) => session.import_name(name_or_id).await?,
     })
-}
-
-/// A mistyped ID could designate a later component. An import checks only the session's own shard.
-async fn check_existence(
-    operator: &Operator,
-    session: &Session,
-    component: ComponentId,
-) -> Result<()> {
-    if component.shard != session.get_id().shard {
-        operator.get_component(component).await?;
-    }
-    Ok(())
 }
 
 /// Identifies a command by its `parameters`, so that a repetition can recognize its effect.

@@ -7,7 +7,7 @@ use std::time::UNIX_EPOCH;
 use vatwork_api::ClientRequest;
 use vatwork_client::{Client, Operator};
 use vatwork_types::{
-    ComponentId, SessionId,
+    ComponentId, SessionId, ShardId,
     backup::{BackupRequest, CutStep, RestoreStep},
     control::{ActionBatch, ControlRequest},
     inspect::Query,
@@ -28,8 +28,10 @@ pub(crate) enum Preparation {
         session: SessionId,
         name: String,
     },
-    RecordAction {
-        action: String,
+    CheckAndRecord {
+        /// It must exist, or the import would designate the component that later gets its ID.
+        imported_component: Option<ComponentId>,
+        action: Option<String>,
         body: Box<RequestBody>,
     },
     /// Nodes cache names, and rely on a name moving only after its component has ended.
@@ -104,9 +106,16 @@ pub(crate) fn admit_request(
         }
         _ => caller.check_operator()?,
     }
-    Ok(match describe_audited_action(&body) {
-        Some(action) => Admission::Prepare(Preparation::RecordAction { action, body: body.into() }),
-        None => Admission::Forward(body),
+    // The session's shard checks its own components.
+    let imported_component =
+        body.get_imported_component().filter(|component| component.shard != body.get_shard());
+    Ok(match (imported_component, describe_audited_action(&body)) {
+        (None, None) => Admission::Forward(body),
+        (_, action) => Admission::Prepare(Preparation::CheckAndRecord {
+            imported_component,
+            action,
+            body: body.into(),
+        }),
     })
 }
 
@@ -161,7 +170,12 @@ pub(crate) async fn prepare_request(
             let request = ShardRequest::Session { session, options: Default::default(), operation };
             Ok(RequestBody::Shard(session.shard, request))
         }
-        Preparation::RecordAction { action, body } => {
+        Preparation::CheckAndRecord { imported_component, action, body } => {
+            // The control group answers no query, and the kernel refuses its shard ID.
+            if let Some(component) = imported_component.filter(|id| id.shard != ShardId::CONTROL) {
+                Operator::new(client).get_component(component).await?;
+            }
+            let Some(action) = action else { return Ok(*body) };
             let unix_time_us = UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
             let batch = ActionBatch::from_repeatable_action(action, unix_time_us);
             Operator::new(client).send_control(ControlRequest::RecordActions(batch)).await?;

@@ -56,14 +56,12 @@ impl RequestBody {
         }
     }
 
-    /// The shard of the component that this request imports. Messages to it would wait for ever if
-    /// that shard did not exist.
-    pub fn get_imported_shard(&self) -> Option<ShardId> {
+    /// The component that this request imports. Messages to it would wait for ever if its shard did
+    /// not exist.
+    pub fn get_imported_component(&self) -> Option<ComponentId> {
         let Self::Shard(_, ShardRequest::Session { operation, .. }) = self else { return None };
         match operation {
-            SessionOperation::Import(Capability::Root(id) | Capability::Admin(id)) => {
-                Some(id.shard)
-            }
+            SessionOperation::Import(Capability::Root(id) | Capability::Admin(id)) => Some(*id),
             _ => None,
         }
     }

@@ -164,7 +164,7 @@ impl Arguments {
         };
         match self.target.parse() {
             Ok(local_name) => Ok(session.restore_reference(local_name)),
-            Err(_) => input::import_root(operator, &session, &self.target).await,
+            Err(_) => input::import_root(&session, &self.target).await,
         }
     }
 

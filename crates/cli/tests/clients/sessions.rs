@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde_json::{Value, json};
 use vatwork_client::{Cleanup, CommandId, Error, Operator, RequestError, SessionOptions};
-use vatwork_types::{NodeId, control::ControlRequest};
+use vatwork_types::{ComponentId, NodeId, ShardId, control::ControlRequest, session::Capability};
 
 use crate::{
     http::HttpClient,
@@ -275,6 +275,22 @@ async fn name_of_a_live_component_cannot_be_unbound() {
     assert!(matches!(result, Err(Error::Refused(RequestError::Conflict { .. }))), "{result:?}");
     operator.terminate(component, "test").await.unwrap();
     operator.send_control(request).await.unwrap();
+}
+
+#[tokio::test]
+async fn absent_component_of_another_shard_cannot_be_imported() {
+    let cluster = TestCluster::start(1);
+    cluster.run("deploy counter counter_v1.wasm --shard 2");
+    let client = cluster.connect().await;
+    let options = SessionOptions { shard: Some(ShardId(1)), ..Default::default() };
+    let session = client.open_session(options).await.unwrap();
+    let existing = client.resolve_name("counter").await.unwrap();
+    let absent = ComponentId { counter: existing.counter + 1000, ..existing };
+    for create_capability in [Capability::Root, Capability::Admin] {
+        session.import(create_capability(existing)).await.unwrap();
+        let result = session.import(create_capability(absent)).await;
+        assert!(matches!(result, Err(Error::Refused(RequestError::NotFound { .. }))), "{result:?}");
+    }
 }
 
 #[tokio::test]

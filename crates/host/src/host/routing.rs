@@ -32,11 +32,14 @@ impl Host {
             return self.send_response(now, reply_to, Response::Refused(error));
         }
         let map = self.map_cache.get_map();
-        let unknown_shard = [Some(request.body.get_shard()), request.body.get_imported_shard()]
-            .into_iter()
-            .flatten()
-            .find(|shard| !map.shards.contains_key(shard))
-            .filter(|_| !matches!(request.body, RequestBody::Control(_)));
+        let unknown_shard = [
+            Some(request.body.get_shard()),
+            request.body.get_imported_component().map(|id| id.shard),
+        ]
+        .into_iter()
+        .flatten()
+        .find(|shard| !map.shards.contains_key(shard))
+        .filter(|_| !matches!(request.body, RequestBody::Control(_)));
         match request.body {
             RequestBody::Control(ControlRequest::GetClusterMap) => {
                 let response = ControlResponse::ClusterMap(Box::new((**map).clone()));
