@@ -60,7 +60,8 @@ pub(super) async fn open_session(Head(context, ()): Head<()>, body: JsonText) ->
 }
 
 pub(super) async fn close_session(Head(context, session): Head<SessionId>) -> ApiResult {
-    let request = ClientRequest::from_operation(session, SessionOperation::Close);
+    let options = RequestOptions { reads_ended_keys: true, ..RequestOptions::default() };
+    let request = ClientRequest::with_options(session, options, SessionOperation::Close);
     perform_request(&context, request, None).await
 }
 

@@ -23,8 +23,8 @@ pub struct ClosingSession {
 }
 
 impl Kernel {
-    pub(super) fn close_keeping_keys(&mut self, session: HolderId) {
-        if self.get_session(session).key.starts_with(SINGLE_USE_KEY_PREFIX) {
+    pub(super) fn close_keeping_keys(&mut self, session: HolderId, reads_ended_keys: bool) {
+        if !reads_ended_keys && self.get_session(session).key.starts_with(SINGLE_USE_KEY_PREFIX) {
             return self.close_session(session);
         }
         let row = ClosingSession {

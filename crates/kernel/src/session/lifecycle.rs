@@ -23,8 +23,8 @@ use crate::{
         KeyRange,
         rows::{Alarm, CommandResult, CommandState, Session, SessionDetails, Usage},
         schema::{
-            ClientSessionKey, ClosingSessionKey, ResultKey, SessionAliasKey, SessionDetailsKey,
-            SessionIndexKey, SessionKey, UsageKey,
+            ClientSessionKey, ClosingSessionKey, EndedAliasesKey, ResultKey, SessionAliasKey,
+            SessionDetailsKey, SessionIndexKey, SessionKey, UsageKey,
         },
     },
     transaction::check_limit,
@@ -32,6 +32,7 @@ use crate::{
 
 /// The least idle timeout while a request waits for a result. Clients repeat it every 5 minutes.
 const WAITING_TIMEOUT: Duration = Duration::from_secs(600);
+const MAX_ENDED_ALIAS_COUNT: usize = 256;
 const KEY_PAGE_ROW_COUNT: usize = 64;
 const PAGE_INTERVAL: Duration = Duration::from_millis(1);
 const CLOSING_REFUSAL: RequestError = RequestError::from_overload(Cause::SessionStorage, 20);
@@ -117,7 +118,7 @@ impl Kernel {
             let previous_id = std::mem::replace(&mut details.id, id);
             (details.has_ended, details.owner) = (false, process);
             details.tokens.clear();
-            self.delete_alias(session, previous_id);
+            self.add_ended_alias(session, previous_id);
         } else if process == ProcessId::default()
             && self.get_session_details(session).owner != process
         {
@@ -162,7 +163,7 @@ impl Kernel {
         self.add_to_account(session, SessionDetails { indexed_token: Some(token), ..details });
     }
 
-    /// Finds a session, ended or not, by its first or its current ID.
+    /// Finds a session, ended or not, by its first, its current or a recent ID.
     pub(super) fn find_session(&mut self, id: SessionId) -> Option<HolderId> {
         if id.shard != self.shard {
             return None;
@@ -361,7 +362,10 @@ impl Kernel {
             self.store.delete(SessionIndexKey(token, row.key.clone()));
         }
         if let Some(SessionDetails { id, client, .. }) = details {
-            self.delete_alias(session, id);
+            let ended_ids = self.store.remove(EndedAliasesKey(session)).unwrap_or_default();
+            for alias in ended_ids.into_iter().chain([id]).filter(|alias| *alias != session) {
+                self.store.delete(SessionAliasKey(alias));
+            }
             let index_key = ClientSessionKey(client, row.key);
             if self.store.get(index_key.clone()) == Some(&session) {
                 self.store.delete(index_key);
@@ -372,9 +376,16 @@ impl Kernel {
         self.charge_session_messages(session, queued_bytes as i64);
     }
 
-    fn delete_alias(&mut self, session: HolderId, id: HolderId) {
-        if id != session {
-            self.store.delete(SessionAliasKey(id));
+    /// An HTTP caller can still ask for a stored key under `id`.
+    fn add_ended_alias(&mut self, session: HolderId, id: HolderId) {
+        if id == session {
+            return;
+        }
+        let ended_ids = self.store.get_slot(EndedAliasesKey(session)).get_or_insert_default();
+        ended_ids.push(id);
+        if ended_ids.len() > MAX_ENDED_ALIAS_COUNT {
+            let oldest_id = ended_ids.remove(0);
+            self.store.delete(SessionAliasKey(oldest_id));
         }
     }
 

@@ -213,7 +213,7 @@ impl Kernel {
             }
             SessionOperation::KeepAlive => Ok(Some(self.describe_session(session))),
             SessionOperation::Close => {
-                self.close_keeping_keys(session);
+                self.close_keeping_keys(session, options.reads_ended_keys);
                 Ok(Some(Response::Done))
             }
         }

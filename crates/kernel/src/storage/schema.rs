@@ -231,6 +231,8 @@ define_tables! {
     37 Lazy client_sessions: ClientSessionKey(client: ClientId, key: String) => HolderId;
     /// Finds a session that had ended by the ID under which it was opened again.
     38 Lazy session_aliases: SessionAliasKey(id: HolderId) => HolderId;
+    /// A session's ended IDs that have a row in `session_aliases`, oldest first.
+    144 Lazy ended_aliases: EndedAliasesKey(session: HolderId) => Vec<HolderId>;
     /// Of the 64 sequence numbers from `64 * index`, those that are admitted ahead of the session's
     /// `next_sequence`. Lower bits have no meaning.
     66 Lazy sequence_bits: SequenceBitsKey(session: HolderId, index: u64) => u64;
