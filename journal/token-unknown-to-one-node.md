@@ -8,6 +8,9 @@ Found by a model acting as tester, on real processes.
 
 **Fix.** The client tries every node, and a connected one fails only once those that answer have refused it for 2 s. A node that is [cut off](cut-off-node-holds-http.md) answers an unknown token with `unavailable`.
 
-**Cost.** A connected Python client reports a revocation 2 s later.
+**Second find.** Another tester, also a model, stopped every node but the one that lacked the token. That node needed 20 s to decide that it was cut off, so the Rust and Python clients still failed after 2 s.
+A refusal now makes the node check within 1 s, and one check that finds it in a minority is enough. The Rust client forgets a node's refusals once that node answers `unavailable`.
 
-**Test.** `clients/token_unknown_to_lagging_node`.
+**Cost.** A node in a minority answers a wrong or revoked token with `unavailable` too. A connected Python client reports a revocation 2 s later.
+
+**Tests.** `connectors/valid_token_refused_by_stale_node`, `clients/token_unknown_to_lagging_node`.

@@ -34,6 +34,8 @@ pub(crate) struct GatewayState {
     pub budgets: MemoryBudgets,
     pub tables: Mutex<Tables>,
     pub isolation: watch::Sender<Isolation>,
+    /// Brings the next check of `isolation` forward.
+    pub token_refusals: tokio::sync::Notify,
 }
 
 #[derive(Default)]
@@ -52,9 +54,9 @@ impl Gateway {
         // A response addressed to this node's previous process must match no connection.
         let tables =
             Tables { last_connection_id: rand::random_range(0..1 << 62), ..Tables::default() };
-        let (budgets, isolation) = Default::default();
+        let (budgets, isolation, token_refusals) = Default::default();
         let tables = Mutex::new(tables);
-        Self(Arc::new(GatewayState { node, backend, budgets, tables, isolation }))
+        Self(Arc::new(GatewayState { node, backend, budgets, tables, isolation, token_refusals }))
     }
 
     /// Queues each response on its connection, if that is still open.
@@ -113,9 +115,12 @@ impl Gateway {
             return Err(Status::unavailable(format!("node={} is starting", self.0.node)));
         }
         // The token may be newer than the map of a node that is cut off.
-        tables.callers.authenticate(headers).map_err(|status| match self.describe_isolation() {
-            Some(message) => Status::unavailable(format!("cannot verify the token: {message}")),
-            None => status,
+        tables.callers.authenticate(headers).map_err(|status| {
+            self.0.token_refusals.notify_one();
+            match self.describe_isolation() {
+                Some(message) => Status::unavailable(format!("cannot verify the token: {message}")),
+                None => status,
+            }
         })
     }
 

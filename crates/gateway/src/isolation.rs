@@ -10,7 +10,7 @@ use axum::{
     middleware::Next,
     response::{IntoResponse, Response},
 };
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use vatwork_types::status::NodeStatus;
 
 use crate::{Gateway, http::ApiError};
@@ -27,7 +27,9 @@ const PARTIAL_ISOLATION_TIMEOUT: Duration = Duration::from_secs(15);
 pub(crate) enum Isolation {
     #[default]
     None,
-    /// The node and the peers that it reaches are a minority, which can still serve some shard.
+    /// The node and the peers that it reaches were a minority at the last check.
+    Suspected,
+    /// They have been for [`MIN_FAILED_CHECK_COUNT`] checks, and can still serve some shard.
     Partial,
     /// As `Partial`, and none of its replicas knows a leader.
     Total,
@@ -42,7 +44,12 @@ impl Gateway {
     pub(crate) async fn watch_isolation(&self) -> ! {
         let (mut minority_count, mut leaderless_count) = (0, 0);
         loop {
-            sleep(if minority_count == 0 { IDLE_CHECK_INTERVAL } else { CHECK_INTERVAL }).await;
+            sleep(CHECK_INTERVAL).await;
+            if minority_count == 0 {
+                // A client fails permanently after 2 s of refusals.
+                let refusal = self.0.token_refusals.notified();
+                let _ = timeout(IDLE_CHECK_INTERVAL - CHECK_INTERVAL, refusal).await;
+            }
             let status = self.0.backend.get_node_status().await;
             let has_leader = status.replicas.iter().any(|replica| replica.leader.is_some());
             minority_count = if is_in_minority(&status) { minority_count + 1 } else { 0 };
@@ -51,6 +58,7 @@ impl Gateway {
             let isolation = match (minority_count, leaderless_count) {
                 (_, MIN_FAILED_CHECK_COUNT..) => Isolation::Total,
                 (MIN_FAILED_CHECK_COUNT.., _) => Isolation::Partial,
+                (1.., _) => Isolation::Suspected,
                 _ => Isolation::None,
             };
             self.0
@@ -73,9 +81,9 @@ impl Gateway {
         }
     }
 
-    /// `None` unless the isolation is total.
+    /// `None` unless the node was in a minority at the last check.
     pub(crate) fn describe_isolation(&self) -> Option<String> {
-        (*self.0.isolation.borrow() == Isolation::Total).then(|| self.format_isolation_message())
+        (*self.0.isolation.borrow() != Isolation::None).then(|| self.format_isolation_message())
     }
 
     fn format_isolation_message(&self) -> String {
@@ -89,7 +97,7 @@ pub(crate) async fn refuse_while_cut_off(
     request: Request,
     next: Next,
 ) -> Response {
-    let is_started = gateway.describe_isolation().is_none();
+    let is_started = *gateway.0.isolation.borrow() != Isolation::Total;
     if is_started {
         tokio::select! {
             biased;

@@ -112,7 +112,8 @@ pub(crate) struct Dispatcher {
     connections: Connections,
     next_tick_at: Instant,
     /// When a node first refused the client, if no frame has arrived since.
-    refused_since: Option<Instant>,
+    /// Since when each node has refused every connection. Any node's frame clears it.
+    refusal_times: BTreeMap<NodeId, Instant>,
     /// Failed commands leave gaps in their sessions' sequences, so failure is permanent.
     fatal_error: Option<Error>,
     statistics: ClientStatistics,
@@ -128,7 +129,7 @@ impl Dispatcher {
             routes: Routes::new(topology),
             connections: Connections::default(),
             next_tick_at: now,
-            refused_since: None,
+            refusal_times: BTreeMap::new(),
             fatal_error: None,
             statistics: ClientStatistics::default(),
         }
@@ -179,7 +180,7 @@ impl Dispatcher {
     }
 
     pub fn handle_frame(&mut self, now: Instant, node: NodeId, frame: ServerFrame) {
-        self.refused_since = None;
+        self.refusal_times.clear();
         self.connections.handle_frame(now, node, &frame);
         for (request_id, response) in frame.responses {
             let attempt = AttemptId(request_id);
@@ -230,9 +231,12 @@ impl Dispatcher {
         if self.connections.iter_connected_nodes().next().is_none() {
             self.connections.actions.push(Action::RefreshTopology);
         }
-        if !matches!(error, Error::Unreachable(_))
-            && now >= *self.refused_since.get_or_insert(now) + REFUSAL_TIMEOUT
-        {
+        if matches!(error, Error::Unreachable(_)) {
+            self.refusal_times.remove(&node);
+            return;
+        }
+        self.refusal_times.entry(node).or_insert(now);
+        if self.refusal_times.values().any(|start_time| now >= *start_time + REFUSAL_TIMEOUT) {
             mem::take(&mut self.queues).into_values().for_each(|queue| queue.fail_requests(&error));
             self.queue_keys.clear();
             self.statistics.unacknowledged_bytes = 0;
