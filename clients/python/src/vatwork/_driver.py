@@ -1,5 +1,6 @@
 """The thread that runs a client's dispatcher over a stream to any reachable node."""
 
+import contextlib
 import math
 import os
 import random
@@ -21,6 +22,7 @@ RECONNECT_DELAY_S = 0.1
 MAINTENANCE_INTERVAL_S = 0.25
 # How long every reachable node may refuse the token. A new token takes a moment to reach them.
 REFUSAL_TIMEOUT_S = 2.0
+CLOSING_TIMEOUT_S = 2.0
 
 Event = Submission | tuple[Stream, ServerFrame | VatworkError] | None
 
@@ -32,6 +34,8 @@ class Driver:
         self.timeout_s = timeout_s
         self.maintenance_tasks: set[Callable[[float], None]] = set()
         """Called periodically on the driver's thread, with the monotonic time."""
+        self.closing_tasks: set[Callable[[], Steps[None]]] = set()
+        """Cleanup that `close` attempts for up to `CLOSING_TIMEOUT_S` in total."""
         self._config = config
         self._process_id = os.getpid()
         self._addresses = deque(random.sample(config.endpoints, len(config.endpoints)))
@@ -75,6 +79,10 @@ class Driver:
         return cast(Result, PendingOperation(steps, self.timeout_s).wait_for_result())
 
     def close(self) -> None:
+        deadline = time.monotonic() + CLOSING_TIMEOUT_S
+        for task in self.closing_tasks.copy():
+            with contextlib.suppress(VatworkError):
+                PendingOperation(task(), max(0, deadline - time.monotonic())).wait_for_result()
         self._is_closing.set()
         self._events.put(None)
         self._thread.join()

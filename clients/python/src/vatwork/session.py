@@ -56,6 +56,7 @@ class Session:
         self._group_sequences: dict[int, int] = {}
         # The commands whose result has arrived and is not known to be discarded.
         self._answered_sequences: set[int] = set()
+        self._unanswered_sequences: set[int] = set()
         self._key_deadline = opened.key_deadline
         # An existing session keeps its own timeout, which nodes before release 0.3 do not report.
         idle_timeout_s = opened.idle_timeout_s or idle_timeout_s
@@ -108,6 +109,24 @@ class Session:
     def _leave_keyed_session(self) -> Steps[None]:
         """No later process would discard the results of this one's numbered commands."""
         yield from self._leave_session(SessionRequest(keep_alive=Empty()))
+        if not self._unanswered_sequences:
+            yield from self._discard_own_results()
+            return
+        # A discard would take the results from the calls that are still in progress.
+        self._driver.maintenance_tasks.add(self._run_final_maintenance)
+        self._driver.closing_tasks.add(self._discard_own_results)
+
+    def _run_final_maintenance(self, now: float) -> None:
+        if self._unanswered_sequences or self._answered_sequences:
+            self._run_maintenance(now)
+        else:
+            self._stop_maintenance()
+
+    def _stop_maintenance(self) -> None:
+        self._driver.maintenance_tasks -= {self._run_maintenance, self._run_final_maintenance}
+        self._driver.closing_tasks.discard(self._discard_own_results)
+
+    def _discard_own_results(self) -> Steps[None]:
         if self._next_sequence > self._first_sequence:
             request = SessionRequest(process=self._process, predecessor=0)
             request.discard_results.ranges.add(start=self._first_sequence, end=self._next_sequence)
@@ -115,7 +134,7 @@ class Session:
 
     def _leave_session(self, request: SessionRequest) -> Steps[None]:
         """Stops the keep-alives, and sends `request` once every submitted call is saved."""
-        self._driver.maintenance_tasks.discard(self._run_maintenance)
+        self._stop_maintenance()
         submission = self._create_submission(request)
         submission.lane = SpecialLane.AFTER_ACKS
         # In these cases the session has ended, will expire or is another process's.
@@ -179,6 +198,7 @@ class Session:
     def _number_command(self, operation: SessionRequest, lane: LaneKey) -> None:
         operation.submit.id.sequence = sequence = self._next_sequence
         self._next_sequence += 1
+        self._unanswered_sequences.add(sequence)
         if lane is SpecialLane.SESSION:
             self._session_sequence, self._group_sequences = sequence, {}
         elif isinstance(lane, int):
@@ -205,12 +225,16 @@ class Session:
         operation.process = self._process if self._has_numbered_commands else 0
         if idempotency_key is None:
             submission.on_enqueue = lambda: self._number_command(operation, lane)
-            submission.on_answer = lambda: self._answered_sequences.add(command_id.sequence)
+            submission.on_answer = lambda: self._record_answer(command_id.sequence)
         else:
             command_id.key, operation.key_deadline = idempotency_key, self._key_deadline
         self._driver.submit_request(submission)
         decode_response = functools.partial(_codec.decode_outcome, self)
         return Pending(submission, decode_response, self._driver.timeout_s)
+
+    def _record_answer(self, sequence: int) -> None:
+        self._answered_sequences.add(sequence)
+        self._unanswered_sequences.discard(sequence)
 
     def _create_discards(self) -> list[Submission]:
         sequences = sorted(self._answered_sequences.copy())
@@ -237,7 +261,7 @@ class Session:
             if last_maintenance.outcome is None:
                 return
             if isinstance(last_maintenance.outcome, Exception):
-                self._driver.maintenance_tasks.discard(self._run_maintenance)
+                self._stop_maintenance()
                 return
             new_deadline = last_maintenance.outcome.session_opened.key_deadline
             self._key_deadline = max(self._key_deadline, new_deadline)
