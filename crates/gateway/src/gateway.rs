@@ -5,7 +5,7 @@ use std::sync::Arc;
 use axum::http::HeaderMap;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 use tonic::Status;
 use vatwork_api::{ShardRoute, Topology};
 use vatwork_types::{
@@ -35,7 +35,7 @@ pub(crate) struct GatewayState {
     pub tables: Mutex<Tables>,
     pub isolation: watch::Sender<Isolation>,
     /// Brings the next check of `isolation` forward.
-    pub token_refusals: tokio::sync::Notify,
+    pub token_refusals: Notify,
 }
 
 #[derive(Default)]
@@ -117,7 +117,7 @@ impl Gateway {
         // The token may be newer than the map of a node that is cut off.
         tables.callers.authenticate(headers).map_err(|status| {
             self.0.token_refusals.notify_one();
-            match self.describe_isolation() {
+            match self.describe_suspected_isolation() {
                 Some(message) => Status::unavailable(format!("cannot verify the token: {message}")),
                 None => status,
             }

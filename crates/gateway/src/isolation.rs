@@ -81,8 +81,13 @@ impl Gateway {
         }
     }
 
-    /// `None` unless the node was in a minority at the last check.
+    /// `None` unless the isolation is total.
     pub(crate) fn describe_isolation(&self) -> Option<String> {
+        (*self.0.isolation.borrow() == Isolation::Total).then(|| self.format_isolation_message())
+    }
+
+    /// `None` unless the node was in a minority at the last check.
+    pub(crate) fn describe_suspected_isolation(&self) -> Option<String> {
         (*self.0.isolation.borrow() != Isolation::None).then(|| self.format_isolation_message())
     }
 
@@ -97,7 +102,7 @@ pub(crate) async fn refuse_while_cut_off(
     request: Request,
     next: Next,
 ) -> Response {
-    let is_started = *gateway.0.isolation.borrow() != Isolation::Total;
+    let is_started = gateway.describe_isolation().is_none();
     if is_started {
         tokio::select! {
             biased;

@@ -111,7 +111,6 @@ pub(crate) struct Dispatcher {
     routes: Routes,
     connections: Connections,
     next_tick_at: Instant,
-    /// When a node first refused the client, if no frame has arrived since.
     /// Since when each node has refused every connection. Any node's frame clears it.
     refusal_times: BTreeMap<NodeId, Instant>,
     /// Failed commands leave gaps in their sessions' sequences, so failure is permanent.
