@@ -10,7 +10,7 @@ use anyhow::{Context, Result, bail, ensure};
 use futures::future::try_join_all;
 use vatwork_abi::{LocalName, Manifest, Value, limits::MAX_MODULE_BYTES};
 use vatwork_api::json::{MAX_JSON_BYTES, parse_json};
-use vatwork_client::{ComponentId, Operator, Reference, Session};
+use vatwork_client::{Operator, Reference, Session};
 use vatwork_types::session::Capability;
 
 use crate::connection::resolve_component;
