@@ -40,11 +40,17 @@ async fn run_load(client: Client, prefix: &str) -> Result<()> {
     let method = "record_and_defer_durably";
     for round in 0.. {
         let tags = (0..5).map(|index| format!("{prefix}#{}", round * 5 + index));
-        let calls = Vec::from_iter(tags.map(|tag| (bank.call::<Value>(method, &json!({"tag": tag})), tag)));
+        let calls =
+            Vec::from_iter(tags.map(|tag| (bank.call::<Value>(method, &json!({"tag": tag})), tag)));
         // Every process repeats the keys of its predecessors.
         let key = format!("rust-key-{round}");
         let arguments = session.encode_value(&json!({"tag": key}))?;
-        let call = Command::Call { target: bank.get_name(), method: method.into(), arguments, names_promise: false };
+        let call = Command::Call {
+            target: bank.get_name(),
+            method: method.into(),
+            arguments,
+            names_promise: false,
+        };
         let outcome = session.submit_raw_command(Some(key.clone()), call).await;
         let result = outcome.and_then(|outcome| session.decode_value::<Value>(&outcome.unwrap()));
         print_attempt(&key, false, &result);
@@ -72,7 +78,11 @@ async fn call_periodically(client: Client, call_count: u32) -> Result<()> {
 
 /// The owner releases a name and receives it again. Another user then receives it, and the owner drops it.
 async fn drop_after_release(client: Client, is_control: bool) -> Result<()> {
-    let options = SessionOptions { key: Some("desk".into()), idle_timeout: Duration::from_secs(10), ..Default::default() };
+    let options = SessionOptions {
+        key: Some("desk".into()),
+        idle_timeout: Duration::from_secs(10),
+        ..Default::default()
+    };
     let owner = client.open_session(options.clone()).await?;
     let bank = owner.import_name("bank").await?;
     let name = bank.call::<Reference>("get_account", &json!({})).await?.get_name();
@@ -98,7 +108,8 @@ async fn drop_after_release(client: Client, is_control: bool) -> Result<()> {
 async fn watch_promise(client: Client, watch_count: u32) -> Result<()> {
     let options = SessionOptions { shard: Some(ShardId(1)), ..Default::default() };
     let bank = client.open_session(options).await?.import_name("bank").await?;
-    let promise = bank.call_pipelined::<Value>("defer_result", &json!({"id": 1})).get_promise().await?;
+    let promise =
+        bank.call_pipelined::<Value>("defer_result", &json!({"id": 1})).get_promise().await?;
     let mut watches = Vec::from_iter((0..watch_count).map(|_| promise.watch::<String>()));
     watches[watch_count.min(415_000) as usize - 1].wait_for_ack().await?;
     println!("{{}}");

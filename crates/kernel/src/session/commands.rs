@@ -11,7 +11,7 @@ use vatwork_abi::{
 };
 use vatwork_types::{
     TraceId,
-    overload::Cause,
+    overload::{Cause, Overload},
     request::{Principal, ReplyAddress, RequestError},
     session::{Command, CommandId, RequestOptions},
 };
@@ -206,7 +206,7 @@ impl Kernel {
         &mut self,
         session: HolderId,
         id: &CommandId,
-        action: Action,
+        mut action: Action,
     ) -> Result<Action, RequestError> {
         let is_keyed = matches!(id, CommandId::Key(_));
         if action.is_exempt_from_quota() {
@@ -214,7 +214,17 @@ impl Kernel {
         }
         let can_wait = matches!(action, Action::Call { .. } | Action::Watch(_));
         if can_wait && self.is_reply_budget_exhausted(session) {
-            return Err(STORAGE_REFUSAL);
+            // A numbered call that waited would delay the later messages to its target.
+            if is_keyed
+                || matches!(action, Action::Watch(_))
+                || !self.get_session(session).sheds_load
+            {
+                return Err(STORAGE_REFUSAL);
+            }
+            self.statistics.count_refusal(Cause::SessionStorage);
+            action = Action::Refuse(CommandState::Overloaded(Overload::from_cause(
+                Cause::SessionStorage,
+            )));
         }
         let needs_reservation = is_keyed && matches!(action, Action::Call { .. });
         match self.judge_command(session, id) {
