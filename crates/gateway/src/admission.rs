@@ -10,7 +10,7 @@ use vatwork_types::{
     ComponentId, SessionId, ShardId,
     backup::{BackupRequest, CutStep, RestoreStep},
     control::{ActionBatch, ControlRequest},
-    inspect::Query,
+    inspect::{Query, Report},
     request::{RequestBody, RequestError, ShardRequest},
     session::{Capability, SessionOperation},
 };
@@ -173,7 +173,15 @@ pub(crate) async fn prepare_request(
         Preparation::CheckAndRecord { imported_component, action, body } => {
             // The control group answers no query, and the kernel refuses its shard ID.
             if let Some(component) = imported_component.filter(|id| id.shard != ShardId::CONTROL) {
-                Operator::new(client).get_component(component).await?;
+                let query = Query::IsAllocated { component };
+                let report = Operator::new(client).inspect(component.shard, query).await?;
+                if report != Report::IsAllocated(true) {
+                    let message = format!(
+                        "component={component} does not exist in shard={}",
+                        component.shard
+                    );
+                    return Err(RequestError::NotFound { message }.into());
+                }
             }
             let Some(action) = action else { return Ok(*body) };
             let unix_time_us = UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;

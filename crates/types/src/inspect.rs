@@ -73,6 +73,10 @@ pub enum Query {
         session_key: String,
         key: Option<String>,
     },
+    /// Whether `component` exists or is lost, so that no later component can get its ID.
+    IsAllocated {
+        component: ComponentId,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -91,6 +95,7 @@ pub enum Report {
     Trace(TracePage),
     Sessions(Vec<SessionSummary>),
     KeyStatus(KeyStatus),
+    IsAllocated(bool),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -53,6 +53,9 @@ impl Kernel {
             Query::KeyStatus { session_key, key } => {
                 Report::KeyStatus(self.get_key_status(principal, &session_key, key))
             }
+            Query::IsAllocated { component } => Report::IsAllocated(
+                self.require_component(component).is_ok() || self.is_lost_component(component),
+            ),
             Query::Upgrades => Report::Upgrades(self.list_upgrades()),
             Query::Trace { trace, cursor } => Report::Trace(self.search_trace(trace, cursor)),
             Query::Components { after, limit } => {
