@@ -19,7 +19,7 @@ A predecessor has ended, so no key can run on it after that answer. It leaves th
 failed after a restore. A keyed `POST /sessions` looks for its session in every shard that the name has been in.
 
 **Tests.** `key_does_not_run_again_after_its_name_is_deployed_again`, `known/repeated_key_runs_again`, `connectors/delayed_key_runs_on_successor`.
-`paused_node_sends_nothing_to_the_previous_binding_of_a_name` asserted the second run. It now asserts the refusal, and that a new key reaches the new component.
+`paused_node_sends_nothing_to_the_previous_binding_of_a_name` and the workload `connectors/random_client_history` asserted the second run. They now assert the refusal, and that a new key reaches the new component.
 
 **Cost.** A caller that reused keys for a new component needs new ones. While a client has keys in a predecessor, each of its keyed requests takes one more round trip, and waits if that shard is unavailable.
 A node makes one more request to the control group when it caches a name.

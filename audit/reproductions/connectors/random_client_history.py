@@ -292,15 +292,20 @@ class Workload:
 
     async def run_deployments(self, generator: random.Random) -> None:
         """Moves one name between components. Each of them terminates in a keyed call, which is repeated."""
-        path = "components/contract/call"
+        path, previous = "components/contract/call", None
         while self.is_running():
-            await deploy_fixture(self.cluster, "contract", shard=generator.choice([1, 2]))
+            component = await deploy_fixture(self.cluster, "contract", shard=generator.choice([1, 2]))
+            if previous:
+                response = await self.send_until_answered(f"{path}/record", {"tag": "x"}, key=f"{previous}-0")
+                held = response[0] == 409 and response[1]["error"]["kind"] == "key_of_predecessor"
+                self.history.assertions.append(("refusal of a predecessor's key", "http", held, str(response)))
+            previous = component
             for index in range(3):
-                response = await self.send_until_answered(f"{path}/record", {"tag": "x"}, key=f"key-{index}")
+                response = await self.send_until_answered(f"{path}/record", {"tag": "x"}, key=f"{component}-{index}")
                 held = convert_response(*response) == Outcome("result", (index, 1, None))
                 self.history.assertions.append(("delivery to the name's new component", "http", held, str(response)))
             for _ in range(3):
-                response = await self.send_until_answered(f"{path}/record_and_exit", {"tag": "x"}, key="exit")
+                response = await self.send_until_answered(f"{path}/record_and_exit", {"tag": "x"}, key=component)
                 held = convert_response(*response) == Outcome("result", (3, 1, None))
                 self.history.assertions.append(("stored outcome after termination", "http", held, str(response)))
             response = await self.send_until_answered(f"{path}/record", {"tag": "x"})
