@@ -15,6 +15,7 @@ use crate::{
     identity::{HolderId, Identity, Message, PromiseId, iter_outcome_slots},
     lifecycle::rejections::RejectionPage,
     promises::{
+        confirmations::Confirmation,
         cycles::{Probe, WaitEdge},
         value_cycles::CycleSearch,
     },
@@ -56,8 +57,9 @@ pub enum Item {
     Decider(HolderId),
     /// Later items that wait in a flow queue of the sender.
     Backlog(BacklogReport),
-    /// Answers a `Subscribe` to a promise that is unsettled.
-    Subscribed(PromiseId),
+    /// The state of an unsettled promise of the receiver that depends on one of the sender. It also answers
+    /// a `Subscribe`.
+    Confirmation(PromiseId, Confirmation),
 }
 
 impl Item {
@@ -78,7 +80,7 @@ impl Item {
                 | Self::CycleSearch(_)
                 | Self::ReleaseBody(_)
                 | Self::Decider(_)
-                | Self::Subscribed(_)
+                | Self::Confirmation(_, Confirmation::Confirmed)
         )
     }
 

@@ -148,7 +148,7 @@ impl Kernel {
             }
             Item::Rejections(page) => self.apply_rejection_page(*page),
             Item::Subscribe(promise) => self.handle_subscribe(peer, promise),
-            Item::Subscribed(promise) => self.pending_watches.confirm_subscription(promise),
+            Item::Confirmation(promise, state) => self.set_confirmation(promise, state),
             Item::Decrement(identity) => {
                 self.adjust_exported_count(&identity, -1);
                 self.release_identity(&identity);

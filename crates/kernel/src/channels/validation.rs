@@ -83,7 +83,7 @@ impl Kernel {
             | Item::ReleaseBody(_)
             | Item::Decider(_)
             | Item::Backlog(_)
-            | Item::Subscribed(_) => Ok(()),
+            | Item::Confirmation(..) => Ok(()),
             Item::Wait(promise, _) | Item::Probe(promise, _) => self.validate_resolvable(*promise),
         }
     }

@@ -36,7 +36,7 @@ pub struct Backoff {
     /// When the summed delays of each caller and callee end.
     ends: FxHashMap<(HolderId, Option<ComponentId>), MonotonicTime>,
     pruner: Pruner,
-    /// The delayed watchers that also hold a result.
+    /// The keys of the table `delayed_results`.
     pub delayed_results: BTreeSet<(HolderId, LocalName)>,
 }
 

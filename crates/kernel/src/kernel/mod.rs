@@ -33,8 +33,8 @@ use crate::{
     },
     names::NameAllocator,
     promises::{
-        forwarding::Forwarding, pending_watches::PendingWatches, propagation::Propagations,
-        settlements::Settlements, upgrade_markers::UpgradeMarkers,
+        confirmations::SubscriberScans, forwarding::Forwarding, pending_watches::PendingWatches,
+        propagation::Propagations, settlements::Settlements, upgrade_markers::UpgradeMarkers,
     },
     quota::disk_limits::DiskLimits,
     scheduler::{GarbageQueue, Scheduler, Task, TaskKind, WorkClass},
@@ -82,6 +82,7 @@ pub struct Kernel {
     pub(crate) scheduler: Scheduler,
     pub(crate) sessions: Sessions,
     pub(crate) settlements: Settlements,
+    pub(crate) subscriber_scans: SubscriberScans,
     pub(crate) sweeper: Sweeper,
     pub(crate) trees: Trees,
     pub(crate) upgrade_markers: UpgradeMarkers,
@@ -166,6 +167,7 @@ impl Kernel {
             scheduler: Scheduler::default(),
             sessions: Sessions::default(),
             settlements: Settlements::default(),
+            subscriber_scans: SubscriberScans::default(),
             sweeper: Sweeper::default(),
             trees: Trees::default(),
             upgrade_markers: UpgradeMarkers::default(),
@@ -193,6 +195,8 @@ impl Kernel {
         self.load_lanes();
         self.load_channels();
         self.load_propagations();
+        self.load_confirmations();
+        self.load_delayed_results();
         self.load_settlements();
         self.update_alarm_task();
         self.load_sweeps();

@@ -61,6 +61,7 @@ impl Kernel {
             }
             TaskKind::SessionReview => self.run_session_review_step(),
             TaskKind::Settlements => self.run_settlement_step(task.owner),
+            TaskKind::SubscriberScans => self.run_subscriber_scan_step(),
             TaskKind::Sweep => self.run_sweep_step(task),
             TaskKind::TreeScan => self.run_tree_scan_step(),
         }

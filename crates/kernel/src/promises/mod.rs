@@ -4,6 +4,7 @@
 //! which subscribes once, when something there first waits for it. A settled promise forwards the
 //! messages that were sent to it before it notifies any subscriber.
 
+pub mod confirmations;
 pub mod cycles;
 pub mod forwarding;
 pub mod pending_watches;
@@ -29,7 +30,7 @@ use crate::{
     references::{bodies::iter_outcome_bodies, is_counted},
     storage::{
         rows::{Garbage, Promise, Status, Subscriber, Subscription, adjust_count, push_index},
-        schema::{PromiseKey, SubscriberKey},
+        schema::{ConfirmationKey, PromiseKey, SubscriberKey},
     },
 };
 
@@ -84,6 +85,7 @@ impl Kernel {
 
     fn free_promise(&mut self, promise: PromiseId) {
         let row = self.store.remove(PromiseKey(promise)).expect("freed promise has a row");
+        self.store.remove(ConfirmationKey(promise));
         if let Some(parent) = row.parent {
             self.send_item(parent, Item::Decrement(Identity::Promise(promise)));
         }
@@ -134,6 +136,7 @@ impl Kernel {
             && !has_large_response
             && !matches!(row.first_subscriber, Some(Subscriber::Follower(_)))
             && !self.is_final_attempt(promise);
+        self.store.remove(ConfirmationKey(promise));
         if let Some(charge) = charge {
             self.add_charge(charge);
         }
@@ -146,7 +149,6 @@ impl Kernel {
             self.notify_subscriber(promise, subscriber);
         }
         if was_subscribed {
-            self.pending_watches.record_settlement(promise);
             self.adjust_promise(promise, -1);
         }
     }
@@ -180,7 +182,9 @@ impl Kernel {
             _ => self.store.insert(SubscriberKey(promise, index), subscriber),
         }
         self.request_outcome(promise, is_follower);
-        Subscription { promise, index }
+        let subscription = Subscription { promise, index };
+        self.initialize_subscriber(subscription, subscriber);
+        subscription
     }
 
     /// Ends `subscription`, whether or not it has been notified.
@@ -190,6 +194,7 @@ impl Kernel {
         let row = self.get_promise_mut(promise);
         if index == 0 {
             row.first_subscriber = None;
+            self.confirm_retried_call(promise);
         } else if row.subscribers.contains(&index) {
             self.store.delete(SubscriberKey(promise, index));
         }
@@ -204,16 +209,13 @@ impl Kernel {
             self.queue_late_dependent(promise, may_settle_promises);
         } else if is_proxy && !std::mem::replace(&mut row.is_subscribed, true) {
             row.reference_count += 1;
-            self.pending_watches.record_subscription(promise);
+            self.await_confirmation(promise);
             self.send_item(promise.shard, Item::Subscribe(promise));
         }
     }
 
     pub(crate) fn handle_subscribe(&mut self, source: ShardId, promise: PromiseId) {
         self.add_subscriber(promise, Subscriber::Shard(source));
-        if !promise.is_monitor && self.store.get_promise(promise).outcome.is_none() {
-            self.send_item(source, Item::Subscribed(promise));
-        }
     }
 
     /// Returns the outcome of a settled promise, without counts of its own.

@@ -11,7 +11,7 @@ use crate::{
     identity::{HolderId, PromiseId, Resolver, ResolverRole, iter_outcome_slots},
     storage::{
         rows::Referent,
-        schema::{EntryKey, PromiseKey, WatcherKey},
+        schema::{EntryKey, PromiseKey, UnconfirmedAttemptKey, WatcherKey},
     },
     transaction::get_schema_name,
 };
@@ -39,6 +39,15 @@ impl Kernel {
     ) -> Option<Attempt> {
         let attempt = self.find_attempt(component, name)?;
         find_upgraded_component(self.store.get_promise(attempt.result)).is_none().then_some(attempt)
+    }
+
+    /// The promise that the author holds, if the watcher `name` belongs to a retried call.
+    pub(super) fn find_retried_promise(
+        &mut self,
+        component: HolderId,
+        name: LocalName,
+    ) -> Option<PromiseId> {
+        Some(self.find_attempt(component, name)?.resolver.promise)
     }
 
     fn find_attempt(&mut self, component: HolderId, name: LocalName) -> Option<Attempt> {
@@ -74,6 +83,8 @@ impl Kernel {
             row.callee = callee;
         }
         self.update_resolver(component, resolver_name, None);
+        // The watches of `promise` stay pending until they are served.
+        self.store.remove(UnconfirmedAttemptKey(result));
         self.remove_watcher(component, name);
         self.settle_promise(promise, outcome);
     }

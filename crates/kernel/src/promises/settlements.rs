@@ -110,6 +110,7 @@ impl Kernel {
             }
             self.settlements.next_index = index;
             self.register_group(HolderId::KERNEL, group, true);
+            self.inherit_unserved_watches(group.promise);
         }
         self.settlements.seal_origins();
     }

@@ -10,7 +10,7 @@ use crate::{
     identity::{HolderId, Identity, PromiseId, RetryChain, iter_outcome_slots},
     storage::{
         rows::{Event, Lane, Promise, SchemaIndex, Subscriber, Subscription, Watcher},
-        schema::WatcherKey,
+        schema::{DelayedResultKey, WatcherKey},
     },
 };
 
@@ -71,10 +71,6 @@ impl Kernel {
         let subscribe =
             |promise| self.add_subscriber(promise, Subscriber::Watcher(component, name));
         let subscriptions: Vec<_> = promises.into_iter().map(subscribe).collect();
-        for subscription in &subscriptions {
-            let is_settled = self.store.get_promise(subscription.promise).outcome.is_some();
-            self.pending_watches.add_watch(component, *subscription, is_settled);
-        }
         let unsettled_count = subscriptions.len();
         let watcher =
             Watcher { handler, context, subscriptions, unsettled_count, alarm_time_us, trace };
@@ -97,7 +93,7 @@ impl Kernel {
         if let Some(unix_us) = watcher.alarm_time_us {
             self.cancel_timer(component, (unix_us, name));
             self.pending_watches.remove_proof(component, name);
-            self.backoff.delayed_results.remove(&(component, name));
+            self.remove_delayed_result(component, name);
         }
         for subscription in watcher.subscriptions {
             self.remove_subscription(subscription);
@@ -115,19 +111,35 @@ impl Kernel {
         if let Some(attempt) = self.find_final_attempt(component, name) {
             return self.finish_retried_call(component, name, attempt);
         }
+        if let [Subscription { promise, index: 0 }] = subscriptions[..] {
+            self.confirm_retried_call(promise);
+        }
         let summary = self.summarize_outcomes(&subscriptions);
         let chain = summary.longest_chain;
         match chain.and_then(|(retry, promise)| self.reserve_backoff(component, promise, retry)) {
             Some(delay) => {
-                self.backoff
-                    .delayed_results
-                    .extend(summary.has_result.then_some((component, name)));
+                if summary.has_result {
+                    self.backoff.delayed_results.insert((component, name));
+                    self.store.insert(DelayedResultKey(component, name), ());
+                }
                 self.delay_notification(component, name, delay);
             }
             None => {
                 let is_background = summary.has_upgrade_rejection && !summary.has_result;
                 self.queue_notification(component, name, summary, is_background);
             }
+        }
+    }
+
+    pub(crate) fn load_delayed_results(&mut self) {
+        for DelayedResultKey(component, name) in self.store.load_table() {
+            self.backoff.delayed_results.insert((component, name));
+        }
+    }
+
+    fn remove_delayed_result(&mut self, component: HolderId, name: LocalName) {
+        if self.backoff.delayed_results.remove(&(component, name)) {
+            self.store.delete(DelayedResultKey(component, name));
         }
     }
 
@@ -158,7 +170,7 @@ impl Kernel {
             self.push_event(component, Lane::Timers, event);
         } else {
             let summary = self.summarize_outcomes(&subscriptions);
-            self.backoff.delayed_results.remove(&(component, name));
+            self.remove_delayed_result(component, name);
             let is_background = !summary.has_result;
             self.queue_notification(component, name, summary, is_background);
         }

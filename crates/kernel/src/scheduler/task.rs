@@ -45,6 +45,8 @@ pub enum TaskKind {
     RestoreHookScan,
     SessionReview,
     Settlements,
+    /// Tells subscribers whether their promises are confirmed.
+    SubscriberScans,
     Sweep,
     TreeScan,
 }

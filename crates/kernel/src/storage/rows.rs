@@ -244,7 +244,7 @@ impl Promise {
     }
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum Subscriber {
     Watcher(HolderId, LocalName),
     Command(HolderId, CommandId),

@@ -30,6 +30,7 @@ use crate::{
     channels::{flows::Destination, frame::Item},
     identity::{HolderId, Identity, Message, ObjectId, PromiseId, Sender},
     layouts::{description::ModuleLayouts, stamps::Stamps},
+    promises::confirmations::Confirmation,
     references::bodies::{BodyId, StoredBody},
 };
 
@@ -167,6 +168,12 @@ define_tables! {
     15 Lazy pipelined_messages: PipelinedKey(promise: PromiseId, index: u64) => Box<Message>;
     /// One past the index of each sender's last message to a promise. Absent for a short queue.
     100 Lazy pipelined_senders: PipelinedSendersKey(promise: PromiseId) => SenderEnds;
+    /// The unconfirmed promises, and the confirmed ones whose subscribers have yet to learn that.
+    105 Resident confirmations: ConfirmationKey(promise: PromiseId) => Confirmation;
+    /// For each unconfirmed attempt of a retried call, the promise that its author holds.
+    106 Resident unconfirmed_attempts: UnconfirmedAttemptKey(attempt: PromiseId) => PromiseId;
+    /// The joins that hold a result and are delayed by back-off.
+    107 Resident delayed_results: DelayedResultKey(component: HolderId, name: LocalName) => ();
     /// Continuations: watches, joins and timers.
     16 Lazy watchers: WatcherKey(component: HolderId, name: LocalName) => Watcher;
     /// The deadlines of components, in service time: timers, and the ends of back-offs.

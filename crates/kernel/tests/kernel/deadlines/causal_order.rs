@@ -250,6 +250,72 @@ fn proof_follows_a_result_whose_watch_is_delayed_by_a_failed_link() {
     scenario.client.audit_state();
 }
 
+/// The first follower, or else the escrow, subscribes while it cannot reach the promise's shard.
+#[test]
+fn proof_follows_a_result_through_a_delayed_subscription_and_failovers() {
+    for seed in list_seeds() {
+        let (mut scenario, mut random) =
+            (Scenario::with_shards(6), ChaCha8Rng::seed_from_u64(seed));
+        let [caller, decider] = [2, 3].map(|shard| scenario.spawn_peer(shard));
+        let mut promise = scenario.call_with_retry(caller.root, decider.root);
+        let mut subscribers = vec![scenario.spawn_peer(4)];
+        subscribers.extend((0..seed % 4).map(|_| scenario.spawn_peer(random.random_range(4..=6))));
+        scenario.escrow = subscribers.pop().unwrap();
+        let bystander = scenario.spawn_peer(random.random_range(4..=6)).root;
+        scenario.client.run_until_idle();
+        scenario.client.broken_links.insert((4, 2));
+        for follower in subscribers {
+            let next_promise = match random.random_bool(0.5) {
+                true => scenario.call_with_retry(bystander, follower.root),
+                false => scenario.create_promise(follower.root),
+            };
+            scenario.client.run_for(Duration::from_secs(1));
+            scenario.call(follower.root, "follow", std::mem::replace(&mut promise, next_promise));
+        }
+        scenario.call(bystander, "watch", (promise, 0..random.random_range(0..200)));
+        scenario.watch_result_and_proof(promise, decider);
+        scenario.resolve_and_terminate(decider);
+        for _ in 0..3 {
+            scenario.client.run_for(ROUND_TIME * (1 << random.random_range(0..10)));
+            scenario.client.restart_leader(random.random_range(4..=6));
+        }
+        scenario.client.run_for(Duration::from_secs(3));
+        scenario.client.broken_links.clear();
+        assert_eq!(scenario.read_labels(), [RESULT, PROOF], "seed={seed}");
+        scenario.client.audit_state();
+    }
+}
+
+#[test]
+fn proof_waits_for_a_delayed_follower_only_until_its_subscription_is_answered() {
+    for (is_resolved, has_failover) in [(true, false), (true, true), (false, false), (false, true)]
+    {
+        let mut scenario = Scenario::with_shards(5);
+        let [hub, decider, relay, escrow, other] =
+            [2, 3, 4, 5, 3].map(|shard| scenario.spawn_peer(shard));
+        scenario.escrow = escrow;
+        let followed_promise = scenario.call_with_retry(hub.root, decider.root);
+        let promise = scenario.call_with_retry(other.root, relay.root);
+        let terminated = if is_resolved { decider } else { scenario.spawn_peer(3) };
+        scenario.watch_result_and_proof(promise, terminated);
+        scenario.client.run_until_idle();
+        scenario.client.broken_links.insert((4, 2));
+        scenario.call(relay.root, "follow", followed_promise);
+        if is_resolved {
+            scenario.call(decider.root, "resolve", ());
+        }
+        scenario.call(terminated.admin, TERMINATE, TerminateArguments { reason: "test".into() });
+        if has_failover {
+            (3..=5).for_each(|shard| scenario.client.restart_leader(shard));
+        }
+        scenario.client.run_for(Duration::from_secs(3));
+        scenario.client.broken_links.clear();
+        let expected_labels = if is_resolved { vec![RESULT, PROOF] } else { vec![PROOF] };
+        assert_eq!(scenario.read_labels(), expected_labels, "has_failover={has_failover}");
+        scenario.client.audit_state();
+    }
+}
+
 #[test]
 fn proof_follows_a_result_if_both_are_watched_after_the_termination() {
     for [caller_shard, decider_shard] in [[1, 1], [2, 1], [1, 2], [2, 2]] {
@@ -276,7 +342,7 @@ fn proof_follows_a_result_if_both_are_watched_after_the_termination() {
 
 #[test]
 fn join_with_a_result_backs_off_until_a_proof_or_a_timer_arrives() {
-    for has_timer in [false, true] {
+    for (has_timer, has_failover) in [(false, false), (false, true), (true, false), (true, true)] {
         let mut scenario = Scenario::new();
         let [payer, terminated] = [1; 2].map(|shard| scenario.spawn_peer(shard));
         let manifest = create_manifest(&METHODS, &["record", "retry", RETRY_HANDLER], 1);
@@ -310,6 +376,9 @@ fn join_with_a_result_backs_off_until_a_proof_or_a_timer_arrives() {
         scenario.call(root, "watch", (monitor, PROOF..PROOF + 1));
         scenario.call(root, "retry", payer.root);
         scenario.client.run_for(Duration::from_millis(3600));
+        if has_failover {
+            scenario.client.restart_leader(1);
+        }
         let attempt_count = read_log(&mut scenario.client, root).len();
         assert!(attempt_count < 20, "attempt_count={attempt_count}");
         match has_timer {
