@@ -6,6 +6,6 @@ Channels now name each outcome's decider, and every frame lists the deciders who
 
 A model that tested this fix showed that a watch was still overtaken if it reached the promise's shard after the settlement. A shard now answers each subscription, and a proof's notification waits for its component's earlier watches that have no answer or are not served yet. That costs one item for each subscription, and a proof waits while the shard of such a watch is unreachable.
 
-By reading, the order can still fail if the late subscription is a follower's, if the receiver's shard changes its leader meanwhile, or if the proof comes in a message. A follower in a third shard is unknown to both the proof's shard and its receiver, so only a wait for every shard could cover it.
+A late subscription of a follower, and a leader change during the wait, are [a separate bug](delayed-follower.md).
 
 Tests: `proof_follows_a_result_through_random_followers_fan_outs_and_faults`, `proof_follows_a_result_whose_watch_is_delayed_by_a_failed_link`, `proof_follows_a_result_if_both_are_watched_after_the_termination`.

@@ -6,10 +6,16 @@ Found by a model acting as tester, with two triggers.
 
 A model that tested this found that a stream starved due timers, because each page of 16 waited for a new backlog. All timers that are due at once now share one wait: see `known/stream_starves_timers`.
 
-A report still takes a commit and a frame, so on an overloaded machine the scripts can lose that race, and they stay expected failures. Three further cases remain, by reading and without a test. A new leader of the timer's shard knows only the reports that reach it. Pure backlogs of retries are not reported, because each report would end their deferral. Outcomes for proxies have no known target.
+**Behind a late report, a leader change or a short outage: fixed for timers of 10 ms or more.** A report takes a commit and a frame, and a new leader knew no earlier report. A due timer now polls every shard. Each answers with the end of its channel, and repeats its reports for a new leader. The timer waits up to 3 s for the channels to arrive up to those ends.
 
-**Behind a failed link: open.** For a short outage, a due timer could wait a few seconds for an answer from every shard, direct or relayed. That was not tried. For a longer one no fix is possible. Take two runs. In one, shard 1 confirms a payment while its link to shard 2 is down. In the other, there is no payment and shard 1 never returns. Shard 2 sees the same in both. It must fire the timer in the second, since an unreachable party is what a timeout is for, so it fires it in the first.
+The cost: two frames for each shard and poll. All due timers of a shard share a poll, and each shard beyond 17 adds 1 ms between polls. Any unavailable shard delays a timer by 3 s, unless a poll in the last 3 s already lacked its answer. A busy shard delays it too: in the simulator's `broadcast` offence, a polled timer took 82 ms, against an isolation bound of 69 ms.
+
+The first attempt polled for every timer. That slowed chains of 1 ms timers, and failed that bound and two kernel tests. So shorter timers do not poll, and `known/payment_waits_for_unrelated_backlog`, whose deadline is 1 ms, can still lose its race.
+
+By reading, and without a test, three backlogs are not reported. A report of pure retries would end their deferral. Outcomes for proxies have no known target. Nor do the waiters that a settled promise has yet to serve.
+
+**Behind a long outage: open.** No fix is possible. Take two runs. In one, shard 1 confirms a payment while its link to shard 2 is down. In the other, there is no payment and shard 1 never returns. Shard 2 sees the same in both. It must fire the timer in the second, since an unreachable party is what a timeout is for, so it fires it in the first.
 
 So only the confirmation can wait, and it then confirms the commit of shard 2 instead of shard 1. That confirmation exists: the result of a call, or the return of `send`. Making every acknowledgement wait would let one unavailable shard block a session's calls to all others, and would not cover a component that confirms its own send.
 
-Tests: `timer_follows_messages_that_wait_in_the_flow_queue_of_another_shard`, `timer_does_not_wait_for_the_flow_queue_of_an_unreachable_shard`, and the expected failure `known/timeout_overtakes_payment --partition`.
+Tests: `timer_follows_messages_that_wait_in_the_flow_queue_of_another_shard`, `timer_does_not_wait_for_the_flow_queue_of_an_unreachable_shard`, `timer_follows_a_message_that_a_short_outage_delays`, `timer_follows_a_burst_whose_reports_reached_a_previous_leader`, `known/timeout_overtakes_payment --partition`, and the expected failure with `--long`.

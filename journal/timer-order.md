@@ -54,7 +54,7 @@ every timer 1,000 s late. Ending the back-off at each timer would let a periodic
 
 | Option for a message that only its sender's shard has saved | Verdict |
 |---|---|
-| A timer first asks every shard to flush its channel | One unavailable shard would stop all timers, and an unreachable party is what timeouts are for. |
+| A timer first asks every shard to flush its channel | One unavailable shard would stop all timers, and an unreachable party is what timeouts are for. A [bounded poll](timeout-before-payment.md) was added later. |
 | Withhold every acknowledgement until the target's shard has the message | A session's window would fill behind one unavailable shard and block its calls to the others. |
 | Acknowledge as before, and complete a `send` on a receipt from the target's shard | Built, with the receipts of [sequential requests](sequential-requests.md). |
 

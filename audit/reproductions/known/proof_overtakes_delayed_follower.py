@@ -2,8 +2,10 @@
 
 A relay answers the escrow's call with a hub's promise while the link between the relay's and the hub's shards is down.
 The contract then resolves that promise and exits. The control lets the relay answer before the link fails.
+With `--isolated`, the relay's shard cannot reach the escrow's either.
 """
 
+import sys
 import time
 
 from support import IS_CONTROL, Cluster, build_module, refer_to, run_reproduction, wait_until
@@ -19,8 +21,15 @@ def reproduce() -> tuple[bool, str]:
     leaders = [shard["leader"] for shard in cluster.list_shards()]
     assert len(set(leaders[1:])) == 4, leaders
     failed_directions = [(leaders[1], leaders[4]), (leaders[4], leaders[1])]
-    cluster.block_directions([] if IS_CONTROL else failed_directions)
-    cluster.call_method("escrow", "request_result", source=refer_to("relay"), is_retried=False)
+    if "--isolated" in sys.argv:
+        failed_directions += [(leaders[3], leaders[4]), (leaders[4], leaders[3])]
+        cluster.call_method("escrow", "request_answer", source=refer_to("relay"), is_retried=False)
+        time.sleep(0.5)
+        cluster.block_directions([] if IS_CONTROL else failed_directions)
+        assert cluster.send_http(leaders[4], "/v1/components/relay/call/follow_result", {})[0] == 200
+    else:
+        cluster.block_directions([] if IS_CONTROL else failed_directions)
+        cluster.call_method("escrow", "request_result", source=refer_to("relay"), is_retried=False)
     assert cluster.send_http(leaders[2], "/v1/components/escrow/call/watch_result", {})[0] == 200
     time.sleep(0.5)
     cluster.block_directions(failed_directions)

@@ -1,7 +1,8 @@
 """A payment is confirmed to its client before a deadline. It must run before the timeout.
 
 The trigger is a burst of 21 MB ahead of it in its flow, on a healthy cluster. With `--partition` it is a client's
-acknowledged call from a session in another shard, while the link between the two leaders fails for 2 s.
+acknowledged call from a session in another shard, while the link between the two leaders fails for 2 s, or with
+`--long` for 8 s.
 """
 
 import sys
@@ -31,7 +32,7 @@ def reproduce():
             payer.call("send_payment", escrow=escrow, backlog_count=0 if IS_CONTROL else 7000)
         margin_s = deadline - time.time()
         if has_partition:
-            time.sleep(2)
+            time.sleep(8 if "--long" in sys.argv else 2)
             cluster.block_directions([])
             cluster.wait_until_healthy(30)
         elif not IS_CONTROL:
@@ -42,7 +43,7 @@ def reproduce():
         if margin_s > 0.05:
             timely_count += 1
             late_margins_ms += [round(margin_s * 1000)] if events[0] == "timeout" else []
-    assert timely_count, "no payment was confirmed before its deadline"
+    assert timely_count, "missed trigger: no payment was confirmed before its deadline"
     return late_margins_ms, (
         f"{len(late_margins_ms)} of {timely_count} timely payments ran after the timeout; confirmed {late_margins_ms} ms before it was due"
     )

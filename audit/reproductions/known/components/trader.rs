@@ -117,6 +117,11 @@ impl Trader {
         self.result_resolver.take().unwrap().resolve(1);
     }
 
+    /// Makes the deferred answer follow the stored promise.
+    pub fn follow_result(&mut self) {
+        self.result_resolver.take().unwrap().follow(self.result.unwrap());
+    }
+
     pub fn resolve_and_exit(&mut self) {
         self.resolve_result();
         exit("completed");

@@ -79,6 +79,10 @@ impl BacklogReports {
         self.reported_flows.extend(self.changed_flows.get(&flow));
     }
 
+    pub(super) fn repeat_reports(&mut self, peer: ShardId) {
+        self.changed_flows.extend(self.reported_flows.iter().filter(|flow| flow.peer == peer));
+    }
+
     /// Every report so far has an arrival number below this.
     pub fn get_arrival_end(&self) -> u64 {
         self.arrival_count

@@ -9,6 +9,7 @@ use vatwork_abi::{Outcome, Value};
 use super::{
     backlog_reports::BacklogReport,
     credit::{QueueSize, Sink},
+    polls::PollId,
 };
 use crate::{
     flow_control::downstream::{Level, LevelKey},
@@ -170,11 +171,15 @@ pub struct Signals {
     pub trees: Vec<TreeSignal>,
     /// Copies of [`Item::Backlog`], each with the sequence number of its segment.
     pub early_reports: Vec<(u64, BacklogReport)>,
+    pub poll_query: Option<PollId>,
+    /// A `poll_query` of the receiver, and one past the sequence number of the sender's last segment.
+    pub poll_answer: Option<(PollId, u64)>,
 }
 
 impl Frame<Bytes> {
     pub fn expects_reply(&self) -> bool {
         !self.segments.is_empty()
+            || self.signals.poll_query.is_some()
             || self
                 .signals
                 .trees

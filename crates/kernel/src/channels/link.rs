@@ -307,6 +307,11 @@ impl Link {
     /// For a frame, which acknowledges what was received.
     pub fn take_signals(&mut self) -> Signals {
         self.unacknowledged_bytes = 0;
+        self.has_foreground_work |=
+            self.signals.poll_query.is_some() || self.signals.poll_answer.is_some();
+        if let Some((_, channel_end)) = &mut self.signals.poll_answer {
+            *channel_end = self.outbox.end;
+        }
         std::mem::take(&mut self.signals)
     }
 }

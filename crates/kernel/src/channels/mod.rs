@@ -12,6 +12,7 @@ pub mod deferral;
 pub mod flows;
 pub mod frame;
 mod link;
+mod polls;
 mod receiver;
 mod validation;
 mod window;
@@ -61,6 +62,7 @@ pub struct Channels {
     credits: Credits,
     backlogs: Backlogs,
     pub reports: BacklogReports,
+    polls: polls::Polls,
     /// Peers that have a backlog, and room for it.
     ready_peers: VecDeque<ShardId>,
     producer: HolderId,
@@ -81,6 +83,7 @@ impl Channels {
             credits: Credits::default(),
             backlogs: Backlogs::default(),
             reports: BacklogReports::default(),
+            polls: Default::default(),
             ready_peers: VecDeque::new(),
             producer: HolderId::KERNEL,
             transfer_timeouts: TransferTimeouts::default(),

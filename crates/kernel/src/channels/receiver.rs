@@ -61,6 +61,10 @@ impl Kernel {
         for (sequence, report) in frame.signals.early_reports {
             self.receive_early_report(peer, sequence, report);
         }
+        if let Some(id) = frame.signals.poll_query {
+            self.receive_poll_query(peer, id);
+        }
+        self.advance_poll(peer, frame.signals.poll_answer);
         if frame.signals.needs_prompt_ack {
             self.acknowledge_promptly(peer);
         }
@@ -76,7 +80,7 @@ impl Kernel {
         self.channels.schedule_lazy_frame(peer, self.now.monotonic);
     }
 
-    fn get_expected_sequence(&mut self, peer: ShardId) -> u64 {
+    pub(super) fn get_expected_sequence(&mut self, peer: ShardId) -> u64 {
         self.get_channel_mut(peer).next_inbound_sequence + self.deferred.get_segment_count(peer)
     }
 

@@ -53,6 +53,7 @@ impl Kernel {
             TaskKind::Garbage => self.run_garbage_step(),
             TaskKind::HeldTimers => self.run_held_timer_step(task.owner),
             TaskKind::Modules => self.run_module_step(),
+            TaskKind::Polls => self.run_poll_step(),
             TaskKind::PropagationQueries => self.run_propagation_query_step(),
             TaskKind::Requests => self.run_request_step(task.owner),
             TaskKind::RestoreHookScan => {

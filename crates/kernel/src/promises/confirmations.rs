@@ -215,7 +215,7 @@ impl Kernel {
     fn read_subscriber_page(&mut self, scan: &mut SubscriberScan) -> Vec<(u64, Subscriber)> {
         if !std::mem::replace(&mut scan.is_started, true) {
             let row = self.store.get(PromiseKey(scan.promise));
-            return Vec::from_iter(row.and_then(|row| Some((0, row.first_subscriber?))));
+            return Vec::from_iter(row.and_then(|row| Some((0, row.first_subscriber.clone()?))));
         }
         let page =
             self.store.scan_bounded_page::<SubscriberKey>(&mut scan.remaining, PAGE_ROW_COUNT);

@@ -178,8 +178,8 @@ impl Kernel {
         let row = self.get_promise_mut(promise);
         let index = push_index(&mut row.subscribers);
         match index {
-            0 => row.first_subscriber = Some(subscriber),
-            _ => self.store.insert(SubscriberKey(promise, index), subscriber),
+            0 => row.first_subscriber = Some(subscriber.clone()),
+            _ => self.store.insert(SubscriberKey(promise, index), subscriber.clone()),
         }
         self.request_outcome(promise, is_follower);
         let subscription = Subscription { promise, index };

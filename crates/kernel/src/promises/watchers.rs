@@ -9,10 +9,13 @@ use crate::{
     Kernel,
     identity::{HolderId, Identity, PromiseId, RetryChain, iter_outcome_slots},
     storage::{
-        rows::{Event, Lane, Promise, SchemaIndex, Subscriber, Subscription, Watcher},
+        rows::{Alarm, Event, Lane, Promise, SchemaIndex, Subscriber, Subscription, Watcher},
         schema::{DelayedResultKey, WatcherKey},
     },
 };
+
+/// A shorter timer does not poll the other shards, which could take longer than its delay.
+const MIN_POLLED_DELAY: Duration = Duration::from_millis(10);
 
 /// What a new watcher waits for.
 pub enum Trigger {
@@ -66,7 +69,13 @@ impl Kernel {
     ) {
         let (promises, alarm_time_us) = match trigger {
             Trigger::Promises(promises) => (promises, None),
-            Trigger::Delay(delay) => (Vec::new(), Some(self.set_timer(component, name, delay))),
+            Trigger::Delay(delay) => {
+                let alarm = match delay < MIN_POLLED_DELAY {
+                    true => Alarm::NotifyWatcherWithoutPoll,
+                    false => Alarm::NotifyWatcher,
+                };
+                (Vec::new(), Some(self.set_timer(component, name, delay, alarm)))
+            }
         };
         let subscribe =
             |promise| self.add_subscriber(promise, Subscriber::Watcher(component, name));
@@ -155,7 +164,7 @@ impl Kernel {
     }
 
     fn delay_notification(&mut self, component: HolderId, name: LocalName, delay: Duration) {
-        let time_us = self.set_timer(component, name, delay);
+        let time_us = self.set_timer(component, name, delay, Alarm::NotifyWatcherWithoutPoll);
         self.get_watcher_mut(component, name).alarm_time_us = Some(time_us);
     }
 

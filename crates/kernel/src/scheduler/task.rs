@@ -38,6 +38,8 @@ pub enum TaskKind {
     /// Due timers that may have to follow a settlement or a deferred segment.
     HeldTimers,
     Modules,
+    /// Asks peers what they have sent, on behalf of due timers.
+    Polls,
     /// Asks peers whether they are still passing on outcomes.
     PropagationQueries,
     /// Clients' requests that wait for the owner's turn.

@@ -244,7 +244,7 @@ impl Promise {
     }
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Subscriber {
     Watcher(HolderId, LocalName),
     Command(HolderId, CommandId),
@@ -307,9 +307,11 @@ pub type AlarmHandle = (u64, LocalName);
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Alarm {
+    /// After a poll of the other shards.
     NotifyWatcher,
     CheckIdleSession,
     ExpireResult(CommandId),
+    NotifyWatcherWithoutPoll,
 }
 
 /// A FIFO queue within a component's inbox.

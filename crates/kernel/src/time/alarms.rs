@@ -153,7 +153,7 @@ impl Kernel {
         match self.store.remove(create_key(id)) {
             Some(Alarm::CheckIdleSession) => self.check_idle_session(holder),
             Some(Alarm::ExpireResult(command)) => self.discard_result(holder, command),
-            Some(Alarm::NotifyWatcher) | None => {}
+            Some(Alarm::NotifyWatcher | Alarm::NotifyWatcherWithoutPoll) | None => {}
         }
         true
     }

@@ -64,7 +64,8 @@ pub struct SettlementBarrier {
     held_timers: FxHashMap<HolderId, VecDeque<HeldTimer>>,
     /// For a component with due timers: the ends of its latest held timer, and the service time before which
     /// they cover every timer. Otherwise each page of timers would wait for all that has arrived meanwhile.
-    snapshots: FxHashMap<HolderId, (HeldTimer, u64)>,
+    /// The flag in the key is set for the timers whose ends must be taken after a poll.
+    snapshots: FxHashMap<(HolderId, bool), (HeldTimer, u64)>,
     /// The origin that the first held timer of a component waits for.
     waiting_components: BTreeSet<(u64, HolderId)>,
 }
@@ -141,8 +142,9 @@ impl Kernel {
     }
 
     fn hold_due_timers(&mut self, component: HolderId) {
-        for alarm in self.read_due_timers(component) {
-            let snapshot = self.alarms.settlement_barrier.snapshots.get(&component);
+        for (alarm, is_polled) in self.read_due_timers(component) {
+            let key = (component, is_polled);
+            let snapshot = self.alarms.settlement_barrier.snapshots.get(&key);
             let timer = match snapshot.filter(|(_, end_us)| alarm.0 < *end_us) {
                 Some((timer, _)) => HeldTimer { alarm, ..*timer },
                 None => {
@@ -152,8 +154,10 @@ impl Kernel {
                         arrival_end: self.deferred.get_arrival_end(),
                         report_end: self.channels.reports.get_arrival_end(),
                     };
-                    let end_us = self.get_due_end_us().min(self.get_service_time_us());
-                    self.alarms.settlement_barrier.snapshots.insert(component, (timer, end_us));
+                    let polled_end_us = if is_polled { self.get_polled_end_us() } else { u64::MAX };
+                    let end_us =
+                        self.get_due_end_us().min(self.get_service_time_us()).min(polled_end_us);
+                    self.alarms.settlement_barrier.snapshots.insert(key, (timer, end_us));
                     timer
                 }
             };
@@ -166,7 +170,9 @@ impl Kernel {
     fn finish_held_timers(&mut self, component: HolderId) -> TaskState {
         let has_due_timers = self.review_timer_cursor(component);
         if !has_due_timers {
-            self.alarms.settlement_barrier.snapshots.remove(&component);
+            for is_polled in [false, true] {
+                self.alarms.settlement_barrier.snapshots.remove(&(component, is_polled));
+            }
         }
         TaskState::from_readiness(has_due_timers)
     }

@@ -21,7 +21,7 @@ const PAGE_ROW_COUNT: usize = 16;
 /// After a component's first timer is cancelled, its next one is looked up within this time.
 const CANCELLATION_REVIEW_DELAY_US: u64 = 100_000;
 
-/// No timer of the component precedes either field, except those that are held.
+/// No timer of the component precedes either field, except those that are held or wait for a poll.
 struct Cursor {
     encoded_key: Vec<u8>,
     time_us: u64,
@@ -76,11 +76,12 @@ impl Kernel {
         component: HolderId,
         name: LocalName,
         delay: Duration,
+        alarm: Alarm,
     ) -> u64 {
         let time_us = self.get_service_time_us().saturating_add(delay.as_micros() as u64);
         let key = TimerKey(component, time_us, name);
         self.alarms.timers.rewind_cursor(component, time_us, key.to_bytes());
-        self.store.insert(key, Alarm::NotifyWatcher);
+        self.store.insert(key, alarm);
         self.wake_alarm_task_at(time_us);
         time_us
     }
@@ -94,6 +95,15 @@ impl Kernel {
             self.wake_alarm_task_at(review_us);
         }
         self.store.delete(key);
+    }
+
+    /// The poll that a timer of `component` at `time_us` has waited for is over.
+    pub(crate) fn resume_polled_timers(&mut self, component: HolderId, time_us: u64) {
+        let timers = &mut self.alarms.timers;
+        if let Some(cursor) = timers.cursors.get(&component) {
+            timers.rewind_cursor(component, time_us, cursor.encoded_key.clone());
+            self.update_alarm_task();
+        }
     }
 
     /// Does nothing if the timer was cancelled while it was held.
@@ -138,21 +148,33 @@ impl Kernel {
         is_due
     }
 
-    /// Returns the next due timers of `component`, which must have a cursor and no held timer.
-    pub(super) fn read_due_timers(&mut self, component: HolderId) -> Vec<AlarmHandle> {
+    /// Returns the next due timers of `component`, which must have a cursor and no held timer. Each comes with
+    /// whether it has waited for a poll.
+    pub(super) fn read_due_timers(&mut self, component: HolderId) -> Vec<(AlarmHandle, bool)> {
         let cursor = self.alarms.timers.take_cursor(component).expect("component has a cursor");
         let mut range =
             KeyRange { start: cursor.encoded_key, ..KeyRange::from_prefix::<TimerKey>(component) };
         let mut page = self.store.scan_bounded_page::<TimerKey>(&mut range, PAGE_ROW_COUNT);
         let due_end_us = self.get_due_end_us();
-        let due_count = page.partition_point(|(TimerKey(_, time_us, _), _)| *time_us < due_end_us);
+        let polled_end_us = self.get_polled_end_us();
+        let needs_poll = |alarm: &Alarm| matches!(alarm, Alarm::NotifyWatcher);
+        let is_ready = |(TimerKey(_, time_us, _), alarm): &&(TimerKey, Alarm)| {
+            *time_us < due_end_us && (*time_us < polled_end_us || !needs_poll(alarm))
+        };
+        let due_count = page.iter().take_while(is_ready).count();
         let next_cursor = match page.get(due_count) {
             Some((key @ TimerKey(_, time_us, _), _)) => {
-                Some(Cursor { encoded_key: key.to_bytes(), time_us: *time_us })
+                let time_us = match *time_us < due_end_us {
+                    true => self.request_poll(component, *time_us),
+                    false => *time_us,
+                };
+                Some(Cursor { encoded_key: key.to_bytes(), time_us })
             }
             None => (!range.is_empty()).then_some(Cursor { encoded_key: range.start, ..cursor }),
         };
         self.alarms.timers.cursors.extend(next_cursor.map(|cursor| (component, cursor)));
-        page.drain(..due_count).map(|(TimerKey(_, time_us, name), _)| (time_us, name)).collect()
+        page.drain(..due_count)
+            .map(|(TimerKey(_, time_us, name), alarm)| ((time_us, name), needs_poll(&alarm)))
+            .collect()
     }
 }

@@ -197,6 +197,56 @@ fn timer_follows_messages_that_wait_in_the_flow_queue_of_another_shard() {
 }
 
 #[test]
+fn timer_follows_a_burst_whose_reports_reached_a_previous_leader() {
+    let mut scenario = send_burst_before_deadline(12_000);
+    scenario.client.run_for(Duration::from_millis(15));
+    scenario.client.broken_links.insert((1, 2));
+    scenario.client.restart_leader(2);
+    scenario.client.run_for(Duration::from_millis(200));
+    scenario.client.broken_links.clear();
+    assert_eq!(scenario.read_labels().last(), Some(&TIMER));
+}
+
+#[test]
+fn timer_follows_a_message_that_a_short_outage_delays() {
+    for restarted_shard in [None, Some(2), Some(3)] {
+        let mut scenario = Scenario::with_shards(3);
+        let payer = scenario.spawn_peer(2).root;
+        scenario.escrow = scenario.spawn_peer(3);
+        scenario.set_timer(Duration::from_millis(100));
+        scenario.client.broken_links.extend([(2, 3), (3, 2)]);
+        scenario.call(payer, "send", (scenario.escrow.root, RESULT..RESULT + 1));
+        restarted_shard.into_iter().for_each(|shard| scenario.client.restart_leader(shard));
+        scenario.client.run_for(Duration::from_secs(2));
+        scenario.client.broken_links.clear();
+        scenario.assert_timer_follows(1);
+    }
+}
+
+#[test]
+fn unreachable_shard_delays_only_the_first_of_frequent_timers() {
+    let mut scenario = Scenario::new();
+    scenario.client.broken_links.insert((2, 1));
+    for (notification_count, wait_ms) in [(1, 3100), (2, 100), (3, 100)] {
+        scenario.set_timer(Duration::ZERO);
+        scenario.client.run_for(Duration::from_millis(wait_ms));
+        assert_eq!(scenario.client.get_statistics(1).notification_count, notification_count);
+    }
+}
+
+#[test]
+fn unreachable_shard_and_short_leaderships_do_not_starve_a_timer() {
+    let mut scenario = Scenario::new();
+    scenario.client.broken_links.insert((2, 1));
+    scenario.set_timer(Duration::ZERO);
+    for _ in 0..5 {
+        scenario.client.restart_leader(1);
+        scenario.client.run_for(Duration::from_millis(1500));
+    }
+    assert_eq!(read_log(&mut scenario.client, scenario.escrow.root), [TIMER.to_string()]);
+}
+
+#[test]
 fn timer_does_not_wait_for_the_flow_queue_of_an_unreachable_shard() {
     let mut scenario = send_burst_before_deadline(12_000);
     scenario.client.run_for(2 * ROUND_TIME);
