@@ -8,4 +8,4 @@ A join that holds a result is now queued like a result, and its back-off ends wh
 
 The first fix gave these joins no back-off. A model that tested it showed a loop of 100,000 attempts in 5 s.
 
-Tests: `proof_follows_a_join_that_holds_a_result_and_an_upgrade_rejection`, `join_with_a_result_backs_off_until_a_proof_or_a_timer_arrives`, `known/new_leader_delays_joined_result`.
+Tests: `proof_follows_a_join_that_holds_a_result_and_an_upgrade_rejection`, `join_with_a_result_backs_off_until_a_proof_or_a_timer_arrives`, `known/new_leader_delays_joined_result`, `known/timeout_overtakes_join_after_failover`.

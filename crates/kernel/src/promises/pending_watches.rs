@@ -89,6 +89,12 @@ impl PendingWatches {
         Some(delay)
     }
 
+    /// Makes the next [`Self::hold_proof`] for the watcher `name` return `None`.
+    pub fn exempt_proof(&mut self, component: HolderId, name: LocalName) {
+        let proof = HeldProof { number_end: 0, waited_duration: Duration::ZERO };
+        self.held_proofs.insert((component, name), proof);
+    }
+
     pub fn remove_proof(&mut self, component: HolderId, name: LocalName) {
         self.held_proofs.remove(&(component, name));
     }

@@ -126,13 +126,7 @@ impl Kernel {
         let summary = self.summarize_outcomes(&subscriptions);
         let chain = summary.longest_chain;
         match chain.and_then(|(retry, promise)| self.reserve_backoff(component, promise, retry)) {
-            Some(delay) => {
-                if summary.has_result {
-                    self.backoff.delayed_results.insert((component, name));
-                    self.store.insert(DelayedResultKey(component, name), ());
-                }
-                self.delay_notification(component, name, delay);
-            }
+            Some(delay) => self.delay_notification(component, name, delay, summary.has_result),
             None => {
                 let is_background = summary.has_upgrade_rejection && !summary.has_result;
                 self.queue_notification(component, name, summary, is_background);
@@ -152,18 +146,30 @@ impl Kernel {
         }
     }
 
-    /// Ends the back-off of the component's joins that hold a result. A proof or a timer is about to arrive.
+    /// Ends the delay of the component's watchers that hold a result. A proof or a timer is about to arrive.
     pub(crate) fn release_delayed_results(&mut self, component: HolderId) {
         let first = (component, LocalName { kind: NameKind::Object, epoch: 0, counter: 0 });
         let keys = self.backoff.delayed_results.range(first..);
         for (_, name) in Vec::from_iter(keys.copied().take_while(|key| key.0 == component)) {
             let time_us = self.get_watcher_mut(component, name).alarm_time_us;
             self.cancel_timer(component, (time_us.expect("delayed watcher has a timer"), name));
+            self.pending_watches.exempt_proof(component, name);
             self.handle_watcher_alarm(component, name);
+            self.pending_watches.remove_proof(component, name);
         }
     }
 
-    fn delay_notification(&mut self, component: HolderId, name: LocalName, delay: Duration) {
+    fn delay_notification(
+        &mut self,
+        component: HolderId,
+        name: LocalName,
+        delay: Duration,
+        has_result: bool,
+    ) {
+        if has_result {
+            self.backoff.delayed_results.insert((component, name));
+            self.store.insert(DelayedResultKey(component, name), ());
+        }
         let time_us = self.set_timer(component, name, delay, Alarm::NotifyWatcherWithoutPoll);
         self.get_watcher_mut(component, name).alarm_time_us = Some(time_us);
     }
@@ -196,10 +202,12 @@ impl Kernel {
         OutcomeSummary { proofs, has_result, .. }: OutcomeSummary,
         is_background: bool,
     ) {
+        if !proofs.is_empty()
+            && let Some(delay) = self.pending_watches.hold_proof(component, watcher)
+        {
+            return self.delay_notification(component, watcher, delay, has_result);
+        }
         if !proofs.is_empty() && !has_result {
-            if let Some(delay) = self.pending_watches.hold_proof(component, watcher) {
-                return self.delay_notification(component, watcher, delay);
-            }
             self.release_delayed_results(component);
         }
         // A proof stays in order with the terminated component's last results.

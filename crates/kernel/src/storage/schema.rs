@@ -172,7 +172,7 @@ define_tables! {
     105 Resident confirmations: ConfirmationKey(promise: PromiseId) => Confirmation;
     /// For each unconfirmed attempt of a retried call, the promise that its author holds.
     106 Resident unconfirmed_attempts: UnconfirmedAttemptKey(attempt: PromiseId) => PromiseId;
-    /// The joins that hold a result and are delayed by back-off.
+    /// The watchers that hold a result, and are delayed by back-off or by a proof in their outcomes.
     107 Resident delayed_results: DelayedResultKey(component: HolderId, name: LocalName) => ();
     /// Continuations: watches, joins and timers.
     16 Lazy watchers: WatcherKey(component: HolderId, name: LocalName) => Watcher;

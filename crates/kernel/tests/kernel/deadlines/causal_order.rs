@@ -367,6 +367,33 @@ fn proof_waits_for_a_delayed_follower_only_until_its_subscription_is_answered() 
 }
 
 #[test]
+fn proof_in_a_result_follows_a_delayed_watch_but_precedes_a_timer() {
+    for has_timer in [false, true] {
+        let mut scenario = Scenario::with_shards(4);
+        let [caller, decider, relay, escrow] = [2, 3, 3, 4].map(|shard| scenario.spawn_peer(shard));
+        scenario.escrow = escrow;
+        let promise = scenario.call_with_retry(caller.root, decider.root);
+        let (relayed_proof, monitor) =
+            (scenario.create_promise(relay.root), scenario.create_monitor(decider));
+        scenario.call(relay.root, "follow", monitor);
+        scenario.client.run_until_idle();
+        scenario.client.broken_links.insert((4, 2));
+        scenario.call(escrow.root, "watch_each", vec![(promise, RESULT), (relayed_proof, PROOF)]);
+        scenario.resolve_and_terminate(decider);
+        scenario.client.run_for(Duration::from_secs(1));
+        if has_timer {
+            scenario.set_timer(Duration::ZERO);
+        }
+        scenario.client.run_for(Duration::from_secs(1));
+        scenario.client.broken_links.clear();
+        let expected_labels =
+            if has_timer { vec![PROOF, TIMER, RESULT] } else { vec![RESULT, PROOF] };
+        assert_eq!(scenario.read_labels(), expected_labels);
+        scenario.client.audit_state();
+    }
+}
+
+#[test]
 fn proof_follows_a_result_if_both_are_watched_after_the_termination() {
     for [caller_shard, decider_shard] in [[1, 1], [2, 1], [1, 2], [2, 2]] {
         let mut scenario = Scenario::new();
