@@ -26,7 +26,7 @@ def reproduce() -> tuple[bool, str]:
         cluster.call_method("escrow", "request_answer", source=refer_to("relay"), is_retried=False)
         time.sleep(0.5)
         cluster.block_directions([] if IS_CONTROL else failed_directions)
-        assert cluster.send_http(leaders[4], "/v1/components/relay/call/follow_result", {})[0] == 200
+        assert cluster.send_http(leaders[2], "/v1/components/relay/call/follow_result", {})[0] == 200
     else:
         cluster.block_directions([] if IS_CONTROL else failed_directions)
         cluster.call_method("escrow", "request_result", source=refer_to("relay"), is_retried=False)

@@ -73,7 +73,8 @@ def create_graph(generator):
 
 def reaches_cycle(vertices, index):
     for _ in vertices:
-        if (index := vertices[index]["awaited"]) is None:
+        index = vertices[index]["awaited"]
+        if index is None:
             return False
     return True
 

@@ -1,8 +1,8 @@
 """A payment is confirmed to its client before a deadline. It must run before the timeout.
 
 The trigger is a burst of 21 MB ahead of it in its flow, on a healthy cluster. With `--partition` it is a client's
-acknowledged call from a session in another shard, while the link between the two leaders fails for 2 s, or with
-`--long` for 8 s.
+acknowledged call from a session in another shard, while the link between the two leaders fails for 2 s. With
+`--long` it fails for 8 s, and neither shard has another replica.
 """
 
 import sys
@@ -13,7 +13,8 @@ from support import IS_CONTROL, Cluster, build_module, run_reproduction, wait_un
 
 def reproduce():
     module, has_partition = build_module("party"), "--partition" in sys.argv
-    cluster = Cluster(shard_count=2, has_proxy=has_partition)
+    is_long = "--long" in sys.argv
+    cluster = Cluster(shard_count=2, replica_count=1 if is_long else 3, has_proxy=has_partition)
     session = cluster.connect_client(cluster.get_shard_status(1)["leader"]).open_session(shard=1)
     late_margins_ms, timely_count = [], 0
     lead_s = 0.3 if has_partition else 0.6
@@ -32,7 +33,7 @@ def reproduce():
             payer.call("send_payment", escrow=escrow, backlog_count=0 if IS_CONTROL else 7000)
         margin_s = deadline - time.time()
         if has_partition:
-            time.sleep(8 if "--long" in sys.argv else 2)
+            time.sleep(8 if is_long else 2)
             cluster.block_directions([])
             cluster.wait_until_healthy(30)
         elif not IS_CONTROL:
