@@ -199,7 +199,7 @@ fn timer_follows_messages_that_wait_in_the_flow_queue_of_another_shard() {
 #[test]
 fn timer_follows_a_burst_whose_reports_reached_a_previous_leader() {
     let mut scenario = send_burst_before_deadline(12_000);
-    scenario.client.run_for(Duration::from_millis(15));
+    scenario.client.run_for(2 * ROUND_TIME);
     scenario.client.broken_links.insert((1, 2));
     scenario.client.restart_leader(2);
     scenario.client.run_for(Duration::from_millis(200));
