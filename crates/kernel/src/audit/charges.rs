@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use vatwork_types::{ShardId, session::CommandId, state::StateReader};
+use vatwork_types::{ShardId, state::StateReader};
 
 use super::recount::{Readers, visit_rows};
 use crate::{
@@ -21,7 +21,6 @@ pub fn find_charge_mismatches(readers: &Readers) -> Vec<String> {
         let parameter = format!("charge in shard={shard}");
         mismatches.extend(describe_differences(&parameter, compare_charges(*shard, *reader)));
         mismatches.extend(compare_session_sums(*shard, *reader));
-        mismatches.extend(compare_reservations(*shard, *reader));
     }
     mismatches
 }
@@ -104,30 +103,6 @@ fn compare_session_sums(shard: ShardId, reader: &dyn StateReader) -> Vec<String>
     visit_rows(reader, |ClientAccountKey(client), row| stored_accounts.extend([(client, row)]));
     if stored_accounts != accounts {
         mismatches.push(format!("shard={shard} has accounts={stored_accounts:?}, but its sessions add up to {accounts:?}"));
-    }
-    mismatches
-}
-
-/// Each reservation belongs to a pending command, and each client's count is that of its reservations.
-fn compare_reservations(shard: ShardId, reader: &dyn StateReader) -> Vec<String> {
-    let (mut mismatches, mut counts, mut stored_counts) =
-        (Vec::new(), BTreeMap::<_, u64>::new(), BTreeMap::new());
-    visit_rows(reader, |OutcomeReservationKey(holder, key), client| {
-        *counts.entry(client).or_default() += 1;
-        let result = reader.get(&ResultKey(holder, CommandId::Key(key.clone())).to_bytes());
-        let state = result.map(|row| decode::<CommandResult>(&row).state);
-        if !matches!(state, Some(CommandState::Pending(_))) {
-            let session = holder.to_session(shard);
-            mismatches.push(format!("session={session} has a stale reservation for key={key:?}"));
-        }
-    });
-    visit_rows(reader, |ReservationCountKey(client), count| {
-        stored_counts.extend([(client, count)])
-    });
-    if stored_counts != counts {
-        mismatches.push(format!(
-            "shard={shard} has reservation_counts={stored_counts:?}, expected {counts:?}"
-        ));
     }
     mismatches
 }

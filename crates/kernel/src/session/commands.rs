@@ -226,11 +226,7 @@ impl Kernel {
                 Cause::SessionStorage,
             )));
         }
-        let needs_reservation = is_keyed && matches!(action, Action::Call { .. });
         match self.judge_command(session, id) {
-            QuotaVerdict::Admit if needs_reservation && !self.can_reserve_outcome(session) => {
-                Err(STORAGE_REFUSAL)
-            }
             QuotaVerdict::Admit => Ok(action),
             QuotaVerdict::Wait => Err(STORAGE_REFUSAL),
             QuotaVerdict::Refuse(message) if is_keyed => Err(create_invalid_error(message)),
@@ -417,9 +413,6 @@ impl Kernel {
                     RetryChain::default(),
                 );
                 result.state = CommandState::Pending(self.add_subscriber(promise, subscriber));
-                if let CommandId::Key(key) = id {
-                    self.reserve_outcome(session, key);
-                }
                 if names_promise {
                     // The name can keep the outcome after the result is discarded.
                     self.store.get_mut(PromiseKey(promise)).expect("it was just created").creator =

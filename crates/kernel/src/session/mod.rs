@@ -9,7 +9,6 @@ mod listing;
 pub mod order;
 mod quota;
 mod reply_budget;
-mod reservations;
 mod results;
 mod sequences;
 mod sharing;

@@ -101,21 +101,11 @@ impl Kernel {
         }
     }
 
-    /// Whether the outcomes of the client's pending keyed calls, at their largest, fit below the
-    /// limit for outcomes. Otherwise a further keyed call has to wait.
-    pub(super) fn can_reserve_outcome(&mut self, session: HolderId) -> bool {
-        let client = self.get_session_details(session).client;
-        let total_bytes = self.get_account(client).byte_count + self.get_reserved_bytes(client);
-        total_bytes / OUTCOME_LIMIT_FACTOR <= self.get_client_quota()
-    }
-
     /// Whether a pending command can store an outcome of `outcome_bytes`. A watch can be repeated
-    /// later, but a call has had its effect, so its outcome is kept for longer. A keyed call has
-    /// reserved the room.
+    /// later, but a call has had its effect, so its outcome is kept for longer.
     pub(super) fn check_outcome_quota(
         &mut self,
         session: HolderId,
-        id: &CommandId,
         outcome_bytes: u64,
         subscription: Subscription,
     ) -> Result<(), String> {
@@ -124,7 +114,6 @@ impl Kernel {
         }
         let usage = self.update_account(session);
         match self.is_call(subscription) {
-            true if matches!(id, CommandId::Key(_)) => Ok(()),
             true if usage.client_total / OUTCOME_LIMIT_FACTOR <= self.get_client_quota() => Ok(()),
             _ => self.check_client_quota(usage.client_total).and(self.check_session_quota(session)),
         }

@@ -238,9 +238,6 @@ impl Kernel {
             unreachable!("only a pending command is subscribed");
         };
         self.charge_result(session, &id, &result, -1);
-        if let CommandId::Key(key) = &id {
-            self.remove_reservation(session, key);
-        }
         let (state, unstored_response) = self.translate_outcome(session, &id, subscription);
         self.adjust_promise(promise, -1);
         if let Some(pending) = self.take_pending_reply(session, &id) {
@@ -267,9 +264,8 @@ impl Kernel {
         self.store_result(session, id, CommandResult { state, ..result });
     }
 
-    /// Copies a settled promise's outcome into the session. A watch above a quota is invalid. A
-    /// numbered call far above one stores an unknown outcome, and also returns the real one for
-    /// waiting requests.
+    /// Copies a settled promise's outcome into the session. A watch above a quota is invalid. A call
+    /// far above one stores an unknown outcome, and also returns the real one for waiting requests.
     fn translate_outcome(
         &mut self,
         session: HolderId,
@@ -278,7 +274,7 @@ impl Kernel {
     ) -> (CommandState, Option<Response>) {
         let outcome = self.store.get_promise(subscription.promise).outcome.as_ref();
         let outcome_bytes = outcome.map_or(0, get_outcome_bytes) as u64;
-        match self.check_outcome_quota(session, id, outcome_bytes, subscription) {
+        match self.check_outcome_quota(session, outcome_bytes, subscription) {
             Ok(()) => {
                 let outcome = self.copy_outcome(subscription.promise);
                 (self.hold_outcome(session, id, outcome), None)
@@ -388,9 +384,6 @@ impl Kernel {
         }
         if let CommandState::Pending(subscription) = result.state {
             self.remove_subscription(subscription);
-            if let CommandId::Key(key) = &id {
-                self.remove_reservation(session, key);
-            }
             if let Some(pending) = self.take_pending_reply(session, &id) {
                 self.answer_pending_reply(pending, Response::Refused(RequestError::NoStoredResult));
             }

@@ -248,11 +248,6 @@ define_tables! {
         => crate::session::closing::ClosingSession;
     /// The sums over each client's sessions.
     39 Lazy client_accounts: ClientAccountKey(client: ClientId) => ClientAccount;
-    /// The client of each pending call that has an idempotency key.
-    141 Lazy outcome_reservations: OutcomeReservationKey(session: HolderId, key: String)
-        => ClientId;
-    /// The number of each client's rows in `outcome_reservations`. Never 0.
-    142 Lazy reservation_counts: ReservationCountKey(client: ClientId) => u64;
 
     /// For each component that has a restore hook, the generation that it knows of.
     40 Lazy restore_hooks: RestoreHookKey(component: HolderId) => u32;
