@@ -57,8 +57,8 @@ pub struct RequestOptions {
     /// have moved, so a new message is refused as `NotFound`. Only the gateway sets this.
     pub is_target_cached: bool,
     /// If the session has ended, a key that it still stores is answered all the same. An HTTP caller
-    /// may have no session key with which to continue it, so `Close` keeps the keys of any session.
-    /// Only the gateway sets this.
+    /// may have no session key with which to continue it. `Close` also frees the results of
+    /// single-use keys. Only the gateway sets this.
     pub reads_ended_keys: bool,
     /// In a session that its key can open again, a `Release` skips the names that an import or a
     /// keyed command's result has returned, since other processes may hold those.

@@ -18,17 +18,21 @@ const PAGE_ROW_COUNT: usize = 256;
 /// results come first.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ClosingSession {
-    numbered_results: KeyRange,
+    results: KeyRange,
     entries: KeyRange,
 }
 
 impl Kernel {
-    pub(super) fn close_keeping_keys(&mut self, session: HolderId, reads_ended_keys: bool) {
-        if !reads_ended_keys && self.get_session(session).key.starts_with(SINGLE_USE_KEY_PREFIX) {
+    /// An HTTP call without a key has a single-use key, which only a scan of all keys finds.
+    pub(super) fn close_keeping_keys(&mut self, session: HolderId, is_http: bool) {
+        if self.get_session(session).key.starts_with(SINGLE_USE_KEY_PREFIX) {
             return self.close_session(session);
         }
         let row = ClosingSession {
-            numbered_results: KeyRange::from_prefix::<ResultKey>((session, false)),
+            results: match is_http {
+                true => KeyRange::from_prefix::<ResultKey>(session),
+                false => KeyRange::from_prefix::<ResultKey>((session, false)),
+            },
             entries: KeyRange::from_prefix::<EntryKey>(session),
         };
         self.store.insert(ClosingSessionKey(session), row);
@@ -38,12 +42,13 @@ impl Kernel {
     /// Releases a page of what a closed session holds. Returns whether more remains.
     pub(super) fn release_closed_rows(&mut self, session: HolderId) -> bool {
         let Some(mut row) = self.store.remove(ClosingSessionKey(session)) else { return false };
-        let results = self.store.scan_bounded_page(&mut row.numbered_results, PAGE_ROW_COUNT);
+        let results = self.store.scan_bounded_page(&mut row.results, PAGE_ROW_COUNT);
         for (ResultKey(_, id), _) in results {
-            debug_assert!(matches!(id, CommandId::Sequence(_)));
-            self.discard_result(session, id);
+            if !matches!(&id, CommandId::Key(key) if !key.starts_with(SINGLE_USE_KEY_PREFIX)) {
+                self.discard_result(session, id);
+            }
         }
-        if row.numbered_results.is_empty() {
+        if row.results.is_empty() {
             for (EntryKey(_, name), _) in self.store.scan_page(&mut row.entries, PAGE_ROW_COUNT) {
                 self.release_name(session, name);
             }
