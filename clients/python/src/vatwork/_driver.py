@@ -17,6 +17,7 @@ from vatwork.config import ClientConfig
 from vatwork.errors import ClientClosedError, UnauthenticatedError, UnreachableError, VatworkError
 from vatwork.pending import PendingOperation, Result, Steps
 from vatwork.v1.gateway_pb2 import Response, ServerFrame, Topology
+from vatwork.v1.session_pb2 import AllocatedId
 
 RECONNECT_DELAY_S = 0.1
 MAINTENANCE_INTERVAL_S = 0.25
@@ -34,8 +35,8 @@ class Driver:
         self.timeout_s = timeout_s
         self.maintenance_tasks: set[Callable[[float], None]] = set()
         """Called periodically on the driver's thread, with the monotonic time."""
-        self.closing_tasks: set[Callable[[], Steps[None]]] = set()
-        """Cleanup that `close` attempts for up to `CLOSING_TIMEOUT_S` in total."""
+        self.closing_tasks: dict[Callable[[], Steps[None]], AllocatedId] = {}
+        """Each runs before its session is taken over, or in `close` within `CLOSING_TIMEOUT_S`."""
         self._config = config
         self._process_id = os.getpid()
         self._addresses = deque(random.sample(config.endpoints, len(config.endpoints)))

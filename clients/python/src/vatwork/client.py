@@ -123,6 +123,10 @@ class Client:
             process=process,
         )
         opened = yield from self._request_session(Request(open_session=operation), shard)
+        # The takeover would fence the discards that an earlier `with` block has deferred.
+        for task, session_id in self._driver.closing_tasks.copy().items():
+            if takes_over and session_id == opened.session:
+                yield from task()
         if (
             takes_over
             and not opened.owner

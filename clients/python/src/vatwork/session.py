@@ -114,7 +114,9 @@ class Session:
             return
         # A discard would take the results from the calls that are still in progress.
         self._driver.maintenance_tasks.add(self._run_final_maintenance)
-        self._driver.closing_tasks.add(self._discard_own_results)
+        self._driver.closing_tasks[self._discard_own_results] = self._id
+        for discard in self._create_discards():
+            yield from self._perform_cleanup(discard)
 
     def _run_final_maintenance(self, now: float) -> None:
         if self._unanswered_sequences or self._answered_sequences:
@@ -124,7 +126,7 @@ class Session:
 
     def _stop_maintenance(self) -> None:
         self._driver.maintenance_tasks -= {self._run_maintenance, self._run_final_maintenance}
-        self._driver.closing_tasks.discard(self._discard_own_results)
+        self._driver.closing_tasks.pop(self._discard_own_results, None)
 
     def _discard_own_results(self) -> Steps[None]:
         if self._next_sequence > self._first_sequence:
@@ -137,6 +139,9 @@ class Session:
         self._stop_maintenance()
         submission = self._create_submission(request)
         submission.lane = SpecialLane.AFTER_ACKS
+        yield from self._perform_cleanup(submission)
+
+    def _perform_cleanup(self, submission: Submission) -> Steps[None]:
         # In these cases the session has ended, will expire or is another process's.
         with contextlib.suppress(
             UnknownSessionError, SessionFencedError, ClientClosedError, UnauthenticatedError
