@@ -11,8 +11,8 @@ Found by a model acting as tester, on real processes.
 becomes the session's key, so a repeat returns or continues the session. The clients refuse an empty idempotency key.
 
 A later tester, also a model, found two gaps. `DELETE` still deleted the keys of a session without a session key, and a session's second ID was forgotten when it got a third.
-`DELETE` now keeps the keys, and a session keeps its last 256 ended IDs.
+A session now keeps its last 256 ended IDs. The first gap is open: its fix was [undone](closed-sessions-at-limit.md).
 
-**Cost.** A closed session counts toward its client's limit until its keys expire. Sessions that have a key and no `component` are all in shard 1.
+**Cost.** A closed session that has a key counts toward its client's limit until its keys expire. Sessions that have a key and no `component` are all in shard 1.
 
-**Tests.** `connectors/ended_http_session_refuses_key`, `ended_http_session_answers_only_its_stored_keys`, `key_of_an_http_session_opens_it_once_and_continues_it`, `test_missing_idempotency_key_is_refused`.
+**Tests.** `connectors/ended_http_session_refuses_key --rotate-twice`, `ended_http_session_answers_only_its_stored_keys`, `key_of_an_http_session_opens_it_once_and_continues_it`, `test_missing_idempotency_key_is_refused`.

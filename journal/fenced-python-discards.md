@@ -1,0 +1,13 @@
+# The next open of a key fenced Python's deferred discards
+
+**Found by** a model acting as tester, on real processes.
+
+**Symptom.** Each `with` block of a keyed session ended with one command pending. Even the results that had been read stayed, and the quota filled.
+
+**Cause.** Since `fa81e63f` such a block [deferred every discard](python-keyed-session-exit.md), and the next takeover fenced them.
+
+**Fix.** The block discards the answered results as it ends. The client discards the others before it takes over the same session.
+
+**Test.** `connectors/python_pending_results_leak`, also with `--monitor`.
+
+**Cost.** A call that is still pending at that takeover fails with an unknown outcome. If another client takes over, the results of pending calls stay until the session ends, as those of any fenced process do.
