@@ -128,6 +128,10 @@ impl Kernel {
         match chain.and_then(|(retry, promise)| self.reserve_backoff(component, promise, retry)) {
             Some(delay) => self.delay_notification(component, name, delay, summary.has_result),
             None => {
+                // A delayed result may come from the component that this result's proof names.
+                if summary.has_result && !summary.proofs.is_empty() {
+                    self.release_delayed_results(component);
+                }
                 let is_background = summary.has_upgrade_rejection && !summary.has_result;
                 self.queue_notification(component, name, summary, is_background);
             }

@@ -394,6 +394,33 @@ fn proof_in_a_result_follows_a_delayed_watch_but_precedes_a_timer() {
 }
 
 #[test]
+fn proof_in_a_result_follows_an_earlier_result_that_contains_a_proof() {
+    for interval_ms in [100, 400, 700, 1000] {
+        let mut scenario = Scenario::with_shards(4);
+        let [caller, source, contract, agent, notifier, escrow] =
+            [2, 2, 3, 3, 3, 4].map(|shard| scenario.spawn_peer(shard));
+        scenario.escrow = escrow;
+        for (relay, monitored, label) in [(agent, contract, RESULT), (notifier, agent, PROOF)] {
+            let (promise, monitor) =
+                (scenario.create_promise(relay.root), scenario.create_monitor(monitored));
+            scenario.call(relay.root, "follow", monitor);
+            scenario.call(escrow.root, "watch_each", vec![(promise, label)]);
+        }
+        let unrelated_promise = scenario.call_with_retry(caller.root, source.root);
+        scenario.client.run_until_idle();
+        scenario.client.broken_links.insert((4, 2));
+        scenario.call(escrow.root, "watch_each", vec![(unrelated_promise, 0)]);
+        for component in [contract, agent] {
+            scenario.call(component.admin, TERMINATE, TerminateArguments { reason: "test".into() });
+            scenario.client.run_for(Duration::from_millis(interval_ms));
+        }
+        scenario.client.broken_links.clear();
+        assert_eq!(scenario.read_labels(), [RESULT, PROOF], "interval_ms={interval_ms}");
+        scenario.client.audit_state();
+    }
+}
+
+#[test]
 fn proof_follows_a_result_if_both_are_watched_after_the_termination() {
     for [caller_shard, decider_shard] in [[1, 1], [2, 1], [1, 2], [2, 2]] {
         let mut scenario = Scenario::new();
