@@ -2,6 +2,7 @@
 
 An idle record must keep its default in the next upgrade. The control starts with the current binary.
 With `--wrapping`: a module without overflow checks must still answer, or reject, a call. The control has the checks.
+With `--wrapping-default`: an idle record must keep its default when such a module is replaced. The control is the same.
 """
 
 import os
@@ -62,4 +63,24 @@ def find_changed_default():
     return [] if account == expected else [f"account={account}, expected={expected}"]
 
 
-run_reproduction(find_unanswered_call if "--wrapping" in sys.argv else find_changed_default)
+def find_changed_default_of_wrapping_module():
+    v1, v3 = (build_module(SOURCE_NAME, feature) for feature in ("v1", "v3"))
+    with tempfile.TemporaryDirectory() as directory:
+        v2 = build_wrapping_module(directory)
+        harness.BINARY = os.environ["VATWORK_0_2_BINARY"]
+        with Cluster(1) as cluster:
+            cluster.deploy("ledger", v1)
+            cluster.call("ledger", "open_account")
+            assert cluster.try_upgrade("ledger", v2)
+            expected = cluster.call("ledger", "get_account")
+            upgrade_nodes(cluster)
+            if not cluster.try_upgrade("ledger", v3):
+                return []
+            account = cluster.call("ledger", "get_account")
+    return [] if account == expected else [f"account={account}, expected={expected}"]
+
+
+if "--wrapping-default" in sys.argv:
+    run_reproduction(find_changed_default_of_wrapping_module)
+else:
+    run_reproduction(find_unanswered_call if "--wrapping" in sys.argv else find_changed_default)

@@ -1,0 +1,9 @@
+# A promise argument lost a field that moved to a nested struct
+
+**Found by** a model acting as tester, on real processes without faults.
+
+**Symptom.** A queued call had a `Promise<Order>`. An upgrade without flags moved `limit` to `Order.options`, and 700 read as `None`.
+
+**Cause.** `compare_structs` detects a [replaced field](promised-arguments.md) only within one struct, and an outcome ignores unknown fields.
+
+**Open.** The reproduction `state/promise_argument_moved_field` is an expected failure.

@@ -1,0 +1,10 @@
+# A rename inside a defaulted struct changed an idle record
+
+**Found by** a model acting as tester, on real processes without faults.
+
+**Symptom.** A record lacked the `#[serde(default)]` struct `limits`. An upgrade renamed its field and changed the default, and 1000 read as 5000.
+It was refused before e3df40ac.
+
+**Cause.** `is_default_changed` [fills](extended-defaults.md) the new name with the new default, and the canonical encoding drops the old name.
+
+**Open.** The reproduction `state/renamed_field_in_default` is an expected failure.
