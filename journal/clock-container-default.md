@@ -7,4 +7,5 @@ It was accepted before e3df40ac.
 
 **Cause.** Each field's default runs the whole `Default`, so all are marked as [trapping](trapping-defaults.md), and a change from a constant to that mark counts as a change.
 
-**Open.** The reproduction `state/clock_container_default_refused` is an expected failure.
+**Open.** The other fields' new defaults cannot be computed outside a delivery, and accepting them unchecked could change a queued call. The refusal names the
+safe way: a default function on the added field. The reproduction `state/clock_container_default_refused` is an expected failure.

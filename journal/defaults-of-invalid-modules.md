@@ -6,4 +6,6 @@
 
 **Cause.** `load_running_defaults` ignores the error of [loading that module](modules-deployed-under-0-2.md), so its defaults remain undeclared.
 
-**Open.** The reproduction `state/module_deployed_under_release_0_2 --wrapping-default` is an expected failure.
+**Fix.** The engine returns the manifest of a module that only lacks overflow checks, and the kernel stores its default values. The module still never runs a delivery.
+
+**Test.** The reproduction `state/module_deployed_under_release_0_2 --wrapping-default`.

@@ -7,4 +7,6 @@ It was accepted before e3df40ac.
 
 **Cause.** [`collect_key_types`](shared-key-variants.md) charges a step for 4 bytes of every sampled record, even if its type holds no collection.
 
-**Open.** The reproduction `known/large_records_block_rebuild` is an expected failure.
+**Fix.** That pass is not charged. It decodes each record once, and the sample has its own size limit.
+
+**Test.** The reproduction `known/large_records_block_rebuild`.

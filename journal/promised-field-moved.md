@@ -6,4 +6,7 @@
 
 **Cause.** `compare_structs` detects a [replaced field](promised-arguments.md) only within one struct, and an outcome ignores unknown fields.
 
-**Open.** The reproduction `state/promise_argument_moved_field` is an expected failure.
+**Fix.** The check refuses an upgrade in which one struct of a promised value loses a field, and another gains one with that name or alias. A field that
+both moves and gets a new name cannot be told from an unrelated removal and addition, which stay accepted.
+
+**Test.** The reproduction `state/promise_argument_moved_field`.

@@ -7,4 +7,8 @@ It was refused before e3df40ac.
 
 **Cause.** `is_default_changed` [fills](extended-defaults.md) the new name with the new default, and the canonical encoding drops the old name.
 
-**Open.** The reproduction `state/renamed_field_in_default` is an expected failure.
+**Fix.** The new defaults are not filled in if the old value has a field that the new type lacks.
+
+**Test.** The reproduction `state/renamed_field_in_default`.
+
+**Cost.** An upgrade that both removes a field from such a struct and adds one with a default that is not empty needs `migrate` first.

@@ -7,4 +7,6 @@ It was permitted before e3df40ac.
 
 **Cause.** `compare_input_aliases` and `are_disjoint` assume that [every outcome ignores unknown fields](promised-arguments.md).
 
-**Open.** The reproduction `state/strict_promise_argument_refused` is an expected failure.
+**Fix.** Both, and the rule for a replaced field, treat a struct that denies unknown fields like an argument.
+
+**Test.** The reproduction `state/strict_promise_argument_refused`.

@@ -42,7 +42,9 @@ impl Engine for WasmtimeEngine {
         match self.cache.get_entry(module) {
             None => ModuleStatus::Unknown,
             Some(CacheEntry::Compiling) => ModuleStatus::Compiling,
-            Some(CacheEntry::Invalid(error)) => ModuleStatus::Invalid { message: error.message },
+            Some(CacheEntry::Invalid(error)) => {
+                ModuleStatus::Invalid { message: error.message, manifest: error.manifest }
+            }
             Some(CacheEntry::Ready(compiled)) => {
                 ModuleStatus::Ready(Rc::new(PooledModule { compiled, pool: self.pool.clone() }))
             }

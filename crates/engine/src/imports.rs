@@ -13,7 +13,7 @@ use wasmtime::{Caller, Linker, Memory, ResourceLimiter, Result, bail, format_err
 use crate::instrument::write_barrier::mark_cards;
 
 /// Large enough for the largest body with its slots and names.
-const MAX_ENVELOPE_BYTES: usize = 2 * MAX_BODY_BYTES;
+pub(crate) const MAX_ENVELOPE_BYTES: usize = 2 * MAX_BODY_BYTES;
 const MAX_TABLE_ELEMENTS: usize = 100_000;
 
 scoped_thread_local! {
@@ -106,9 +106,14 @@ async fn perform_syscall(
     Ok(u32::try_from(context.input.len())?)
 }
 
+/// Begins the message of the trap for an envelope above `MAX_ENVELOPE_BYTES`.
+pub(crate) const OVERSIZED_ENVELOPE_PREFIX: &str = "envelope length=";
+
 fn check_envelope_length(length: u32) -> Result<usize> {
     if length as usize > MAX_ENVELOPE_BYTES {
-        bail!("envelope length={length} exceeds the limit of {MAX_ENVELOPE_BYTES} bytes");
+        bail!(
+            "{OVERSIZED_ENVELOPE_PREFIX}{length} exceeds the limit of {MAX_ENVELOPE_BYTES} bytes"
+        );
     }
     Ok(length as usize)
 }

@@ -17,7 +17,7 @@ use wasmtime::{InstancePre, Linker, Result, bail};
 
 use crate::{
     execution::{FiberExecution, poll_once},
-    imports::{GuestContext, create_linker},
+    imports::{GuestContext, OVERSIZED_ENVELOPE_PREFIX, create_linker},
     instance::{EntryPoint, GuestInstance},
     instrument::instrument_module,
     machine_code::{ENGINE, cache::CodeCache, compile_uncached},
@@ -35,6 +35,8 @@ static LINKER: LazyLock<Linker<GuestContext>> =
 #[error("invalid module: {message}")]
 pub struct InvalidModule {
     pub message: String,
+    /// Present if the module only lacks overflow checks.
+    pub manifest: Option<Arc<Manifest>>,
 }
 
 /// Machine code with its imports resolved.
@@ -77,10 +79,13 @@ pub(crate) fn compile_module(
     wasm: &[u8],
     code_cache: Option<&CodeCache>,
 ) -> Result<CompiledModule, InvalidModule> {
-    link_module(wasm, code_cache)
-        .and_then(|linked| check_overflow_traps(&linked).map(|()| linked))
-        .and_then(|linked| Ok(CompiledModule { manifest: read_manifest(&linked)?.into(), linked }))
-        .map_err(|error| InvalidModule { message: format!("{error:#}") })
+    let create_error = |error, manifest| InvalidModule { message: format!("{error:#}"), manifest };
+    let linked = link_module(wasm, code_cache).map_err(|error| create_error(error, None))?;
+    match (check_overflow_traps(&linked), read_manifest(&linked).map(Arc::new)) {
+        (Ok(()), Ok(manifest)) => Ok(CompiledModule { linked, manifest }),
+        (Ok(()), Err(error)) => Err(create_error(error, None)),
+        (Err(error), manifest) => Err(create_error(error, manifest.ok())),
+    }
 }
 
 pub(crate) fn link_module(wasm: &[u8], code_cache: Option<&CodeCache>) -> Result<LinkedModule> {
@@ -129,6 +134,13 @@ fn describe_defaults(module: &LinkedModule) -> Result<Option<Vec<u8>>> {
         let mut filter = DefaultFilter { trapped_indexes: &trapped_indexes, default_count: 0 };
         let result =
             run_export(module.create_instance()?, EntryPoint::DescribeDefaults, &mut filter);
+        if let Err(message) = &result
+            && message.contains(OVERSIZED_ENVELOPE_PREFIX)
+        {
+            bail!(
+                "its manifest is too large with its default values, so use smaller ones: {message}"
+            );
+        }
         match filter.default_count.checked_sub(1) {
             Some(index) if result.is_err() && !trapped_indexes.contains(&index) => {
                 trapped_indexes.push(index)

@@ -172,7 +172,11 @@ impl CacheEntry {
             Self::Ready(module) if Arc::strong_count(module) == 1 => {
                 Some(module.linked.get_resident_bytes())
             }
-            Self::Invalid(error) => Some(REFUSAL_BYTES + error.message.len()),
+            Self::Invalid(error) => {
+                let manifest_bytes =
+                    error.manifest.as_ref().map_or(0, |_| crate::imports::MAX_ENVELOPE_BYTES);
+                Some(REFUSAL_BYTES + error.message.len() + manifest_bytes)
+            }
             Self::Ready(_) | Self::Compiling => None,
         }
     }

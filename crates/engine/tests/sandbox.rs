@@ -54,7 +54,7 @@ fn load_module(definitions: &str, deliver_body: &str) -> Rc<dyn GuestModule> {
         match engine.get_module_status(hash) {
             ModuleStatus::Ready(module) => return module,
             ModuleStatus::Compiling => std::thread::sleep(std::time::Duration::from_millis(1)),
-            ModuleStatus::Invalid { message } => panic!("{message}"),
+            ModuleStatus::Invalid { message, .. } => panic!("{message}"),
             ModuleStatus::Unknown => panic!("the prepared module was evicted"),
         }
     }

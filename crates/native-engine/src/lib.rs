@@ -233,9 +233,10 @@ impl Engine for NativeEngine {
             None => ModuleStatus::Unknown,
             Some(0) => match self.registered.borrow().get(&module) {
                 Some((_, registered)) => ModuleStatus::Ready(Rc::new(registered.clone())),
-                None => {
-                    ModuleStatus::Invalid { message: format!("module={module} has no program") }
-                }
+                None => ModuleStatus::Invalid {
+                    message: format!("module={module} has no program"),
+                    manifest: None,
+                },
             },
             Some(poll_count) => {
                 *poll_count -= 1;

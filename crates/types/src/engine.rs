@@ -29,6 +29,8 @@ pub enum ModuleStatus {
     /// The bytes are not a component. The result is the same on every node.
     Invalid {
         message: String,
+        /// Present if the module describes itself, but must not run.
+        manifest: Option<Arc<Manifest>>,
     },
 }
 

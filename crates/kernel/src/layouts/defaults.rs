@@ -10,6 +10,7 @@ use super::{
     Budget, TooComplex,
     description::ModuleDescription,
     members::MemberIndex,
+    sample::RECORD_BYTES_PER_STEP,
     values::{Node, ValueInterpreter},
 };
 
@@ -46,6 +47,10 @@ pub fn is_default_changed(
                 // The old module's defaults come first, for the fields that it omits if they are empty.
                 for (module, field) in [(old, old_field), (new, new_field)] {
                     let values = ValueInterpreter::new(module.get_layouts());
+                    // An absent field may be the replacement of an unknown one.
+                    if has_unknown_fields(&values, Node::new(field.value), &old_value) {
+                        break;
+                    }
                     fill_absent_fields(
                         (module, &values),
                         Node::new(field.value),
@@ -61,6 +66,23 @@ pub fn is_default_changed(
         _ => Ok(old_field.default != new_field.default
             || !have_equal_type_defaults((old, old_field.value), (new, new_field.value), budget)?),
     }
+}
+
+/// Whether the function of the default of `field` traps outside a delivery.
+pub fn has_trapping_default(
+    module: &ModuleDescription,
+    field: &Field,
+    budget: &Budget,
+) -> Result<bool, TooComplex> {
+    Ok(matches!(find_default_value(module, field, budget)?, DefaultValue::Trapped))
+}
+
+/// Whether `item` has a field that the type `node` does not declare, at any depth.
+fn has_unknown_fields<'a>(values: &ValueInterpreter<'a>, node: Node<'a>, item: &Item) -> bool {
+    let node = values.resolve_node(node);
+    !values.list_unknown_fields(node, item).is_empty()
+        || (values.list_parts(node, item).into_iter())
+            .any(|part| has_unknown_fields(values, part.node, part.position.select_part(item)))
 }
 
 /// Adds the defaults that `module` declares for the absent fields of `item`, at every depth.
@@ -106,7 +128,7 @@ fn find_default_value(
         Some(body) if body.is_empty() => return Ok(DefaultValue::Trapped),
         Some(body) => body,
     };
-    budget.add_steps(body.len())?;
+    budget.add_steps(1 + body.len() / RECORD_BYTES_PER_STEP)?;
     Ok(decode_value(&Value { body, slots: Vec::new() })
         .map_or(DefaultValue::Undeclared, DefaultValue::Constant))
 }

@@ -154,7 +154,7 @@ fn collect_key_types(check: &RecordCheck) -> Result<BTreeMap<LocalName, TypeInde
     for (schema, stamp, _) in check.stamps.iter_live_stamps(check.counts) {
         if let Some(reader) = new.find_reader(&check.schemas[schema.0], stamp.version, budget)? {
             let stamp = (schema, stamp.number);
-            sample.collect_key_types(stamp, (new, reader.body), &mut key_types, budget)?;
+            sample.collect_key_types(stamp, (new, reader.body), &mut key_types);
         }
     }
     Ok(key_types)

@@ -2,11 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use vatwork_abi::{
-    LocalName, Record,
-    codec::{Item, decode_value},
-    layout::TypeIndex,
-};
+use vatwork_abi::{LocalName, Record, codec::decode_value, layout::TypeIndex};
 
 use super::{
     Budget, TooComplex,
@@ -16,7 +12,7 @@ use super::{
 };
 use crate::storage::rows::SchemaIndex;
 
-const RECORD_BYTES_PER_STEP: usize = 4;
+pub(super) const RECORD_BYTES_PER_STEP: usize = 4;
 
 #[derive(Default)]
 pub struct RecordSample {
@@ -44,31 +40,26 @@ impl RecordSample {
         let Some(records) = records else { return Ok(None) };
         let (values, mut used) = (ValueInterpreter::new(writer.get_layouts()), BTreeSet::new());
         for record in records {
-            let Some(mut body) = decode_record(record, budget)? else { return Ok(None) };
+            budget.add_steps(record.value.body.len() / RECORD_BYTES_PER_STEP)?;
+            let Ok(mut body) = decode_value(&record.value) else { return Ok(None) };
             values.collect_used_members(Node::new(value_type), select_value(&mut body), &mut used);
         }
         Ok(Some(used))
     }
 
     /// Adds the collections that the records of a schema and stamp number hold to `key_types`.
+    /// It needs no budget, because it runs once for each stamp and the sample's size is bounded.
     pub fn collect_key_types(
         &self,
         stamp: (SchemaIndex, u32),
         (reader, value_type): (&ModuleDescription, TypeIndex),
         key_types: &mut BTreeMap<LocalName, TypeIndex>,
-        budget: &Budget,
-    ) -> Result<(), TooComplex> {
+    ) {
         let values = ValueInterpreter::new(reader.get_layouts());
         for record in self.records.get(&stamp).into_iter().flatten() {
-            if let Some(mut body) = decode_record(record, budget)? {
+            if let Ok(mut body) = decode_value(&record.value) {
                 values.collect_key_types(Node::new(value_type), select_value(&mut body), key_types);
             }
         }
-        Ok(())
     }
-}
-
-fn decode_record(record: &Record, budget: &Budget) -> Result<Option<Item>, TooComplex> {
-    budget.add_steps(record.value.body.len() / RECORD_BYTES_PER_STEP)?;
-    Ok(decode_value(&record.value).ok())
 }

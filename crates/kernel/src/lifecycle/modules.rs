@@ -98,7 +98,11 @@ impl Kernel {
     fn poll_compilation(&mut self, hash: ModuleHash, wasm: Bytes) {
         match self.engine.get_module_status(hash) {
             ModuleStatus::Ready(module) => return self.store_module(hash, wasm, module),
-            ModuleStatus::Invalid { message } => {
+            ModuleStatus::Invalid { message, manifest } => {
+                // Release 0.2 may have deployed it, and its replacement is compared with its defaults.
+                if let Some(manifest) = manifest {
+                    self.store_default_values(hash, &manifest);
+                }
                 let message = truncate_text(message);
                 return self.fail_module(hash, ServiceError::InvalidModule { message });
             }

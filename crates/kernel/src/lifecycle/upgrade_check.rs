@@ -115,7 +115,7 @@ impl Kernel {
     }
 
     /// The types of records and methods keep their indexes, because they precede the values.
-    fn store_default_values(&mut self, hash: ModuleHash, manifest: &Manifest) {
+    pub(super) fn store_default_values(&mut self, hash: ModuleHash, manifest: &Manifest) {
         if let Some(layouts) = &manifest.layouts
             && layouts.has_default_values()
             && self.may_lack_default_values(hash)

@@ -3,13 +3,13 @@
 //! not decode with another meaning for a caller that expects the old type.
 
 use vatwork_abi::{
-    layout::{Field, FieldDefault, Type, TypeIndex},
+    layout::{Field, FieldDefault, Type, TypeIndex, UnknownFieldHandling},
     limits::MAX_NESTING_DEPTH,
 };
 
 use super::{Cause, Comparison, Context, Effect, Result, Segment, Usage};
 use crate::layouts::{
-    defaults::{has_default, is_default_changed},
+    defaults::{has_default, has_trapping_default, is_default_changed},
     members::MemberIndex,
 };
 
@@ -87,9 +87,10 @@ impl<'a> Comparison<'a> {
                 Type::Enum(_) => Segment::Variant(name),
                 _ => Segment::Field(name),
             };
-            // An outcome's unknown field is ignored, so its reader would get the default.
+            // An outcome's unknown field is ignored unless denied, so its reader would get the default.
             let reads_default = self.get_context().usage == Usage::Outcome
-                && matches!(new, Type::Struct(new) if has_default(&new.fields[reader]));
+                && matches!(new, Type::Struct(new) if has_default(&new.fields[reader])
+                    && new.unknown_fields != UnknownFieldHandling::Deny);
             for alias in aliases {
                 self.budget.add_text(alias)?;
                 let text = format!("loses its alias {alias:?}");
@@ -106,7 +107,15 @@ impl<'a> Comparison<'a> {
 
     pub(super) fn compare_input_defaults(&mut self, old: &'a Field, new: &'a Field) -> Result {
         if self.is_input() && is_default_changed((self.old, old), (self.new, new), self.budget)? {
-            self.add_reinterpretation(Segment::Field(&old.name), "changes its default".into())?;
+            let text = match has_trapping_default(self.new, new, self.budget)? {
+                true => {
+                    "changes its default to one that traps outside a delivery (if only an added field \
+                     needs the time or a syscall, use #[serde(default = \"function\")] on that field, \
+                     and keep the struct's Default constant)"
+                }
+                false => "changes its default",
+            };
+            self.add_reinterpretation(Segment::Field(&old.name), text.into())?;
         }
         Ok(())
     }
@@ -141,6 +150,7 @@ impl<'a> Comparison<'a> {
             (Type::Struct(old), Type::Struct(new)) => {
                 let readers = MemberIndex::from_type(new_type, self.budget)?;
                 let is_required = |field: &Field| field.default == FieldDefault::Required;
+                let is_strict = is_strict || new.unknown_fields == UnknownFieldHandling::Deny;
                 let mut is_sent = vec![false; new.fields.len()];
                 for field in &old.fields {
                     self.budget.add_steps(1 + field.aliases.len())?;

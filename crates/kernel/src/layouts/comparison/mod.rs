@@ -13,7 +13,7 @@ mod versions;
 
 pub use difference::{Cause, Difference, Effect, MemberId};
 use rustc_hash::FxHashSet;
-use vatwork_abi::layout::{Type, TypeIndex};
+use vatwork_abi::layout::{Field, Type, TypeIndex};
 
 use super::{Budget, TooComplex, description::ModuleDescription, members::MemberIndex};
 
@@ -105,6 +105,10 @@ struct Comparison<'a> {
     visit_index: usize,
     visited_pairs: FxHashSet<(TypeIndex, TypeIndex, Context)>,
     differences: Vec<Difference>,
+    /// The fields that the new types of promised values ignore, each with the index of its visit.
+    ignored_fields: Vec<(usize, &'a Field)>,
+    /// The fields with a default that those types gain.
+    added_fields: Vec<&'a Field>,
     ignores_versions: bool,
 }
 
@@ -119,6 +123,8 @@ impl<'a> Comparison<'a> {
             visit_index,
             visited_pairs,
             differences,
+            ignored_fields: Vec::new(),
+            added_fields: Vec::new(),
             ignores_versions: false,
         }
     }
@@ -129,6 +135,7 @@ impl<'a> Comparison<'a> {
             self.visit_pair(old, new, context)?;
             self.visit_index += 1;
         }
+        self.add_moved_fields()?;
         Ok(self.differences)
     }
 
