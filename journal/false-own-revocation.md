@@ -1,0 +1,7 @@
+# `token revoke` reported a revocation that never committed
+
+- **Found by:** a model acting as a tester, on real processes.
+- **How it showed:** The command revoked its own token, lost the majority after reading the map, and reached a node that had been cut off since before the token was created. It exited with 0, and the token stayed valid.
+- **Cause:** [An earlier fix](own-token-revocation.md) takes `Unauthenticated` as confirmation, but a node also returns that for an unknown token.
+- **Fix:** None yet.
+- **Test:** `replication/own_revocation_reports_false_success`, which is expected to fail.
