@@ -29,7 +29,7 @@ use vatwork_host::Stores;
 use vatwork_storage::{
     BufferedState, LogStore, StateStore,
     rocks::{OpenError, OpenMode, RocksState, StateOptions},
-    segmented_log::{DEFAULT_SEGMENT_BYTES, SegmentedLog},
+    segmented_log::{DEFAULT_SEGMENT_BYTES, SegmentedLog, delete_synced_position},
 };
 use vatwork_types::{NodeId, ShardId, format::FormatVersion};
 
@@ -129,6 +129,9 @@ impl Store {
             expected.cluster_id,
         );
         if header.format_version < FORMAT_VERSION {
+            // Earlier releases do not update this file, so it can only be from an undone upgrade.
+            delete_synced_position(&directory.join("log"))
+                .with_context(|| format!("cannot delete the synced position in {directory:?}"))?;
             header.format_version = FORMAT_VERSION;
             write_header(directory, &header)
                 .with_context(|| format!("cannot write {HEADER_FILE_NAME} in {directory:?}"))?;

@@ -35,7 +35,10 @@ use self::{
     segment::{Segment, SegmentAllocator},
     writer::LogWriter,
 };
-pub use self::{salvage::LogSalvage, scrub::LogScrubber, writer::LogStatistics};
+pub use self::{
+    position::delete_synced_position, salvage::LogSalvage, scrub::LogScrubber,
+    writer::LogStatistics,
+};
 use crate::{
     LogEntry, LogRecord, LogSequence, LogStore, StoredReplica,
     rocks::{

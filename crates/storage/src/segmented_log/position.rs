@@ -78,3 +78,11 @@ pub(super) fn check_synced_position(directory: &Path, index: &LogIndex) -> io::R
         _ => Ok(()),
     }
 }
+
+/// Durably deletes the position of the log in `directory`, which must be closed.
+pub fn delete_synced_position(directory: &Path) -> io::Result<()> {
+    match fs::remove_file(directory.join(FILE_NAME)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        result => result.and_then(|()| File::open(directory)?.sync_all()),
+    }
+}
