@@ -3,5 +3,6 @@
 - **Found by:** a model acting as a tester, on real processes.
 - **How it showed:** The command revoked its own token, lost the majority after reading the map, and reached a node that had been cut off since before the token was created. It exited with 0, and the token stayed valid.
 - **Cause:** [An earlier fix](own-token-revocation.md) takes `Unauthenticated` as confirmation, but a node also returns that for an unknown token.
-- **Fix:** None yet.
-- **Test:** `replication/own_revocation_reports_false_success`, which is expected to fail.
+- **Fix:** A node whose map has the revocation says so when it ends the token's streams. The Rust client keeps that error across reconnections, and the command accepts only that or `TokenRevoked`.
+- **Test:** `replication/own_revocation_reports_false_success`.
+- **Cost:** If every stream breaks before it reports the revocation, the command fails although the token is revoked.

@@ -14,6 +14,9 @@ pub struct NewToken {
     pub record: TokenRecord,
 }
 
+/// Ends a stream only if the node's map has the revocation of its token.
+pub const REVOKED_TOKEN_MESSAGE: &str = "the token has been revoked";
+
 /// Identifiers stay below 2^53, so that every JSON parser reads them exactly.
 const TOKEN_ID_LIMIT: u64 = 1 << 53;
 

@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, watch};
 use tonic::Status;
-use vatwork_api::{ShardRoute, Topology};
+use vatwork_api::{ShardRoute, Topology, token::REVOKED_TOKEN_MESSAGE};
 use vatwork_types::{
     NodeId, ShardId, TokenId,
     cluster_map::ClusterMap,
@@ -97,7 +97,9 @@ impl Gateway {
         let mut tables = self.0.tables.lock();
         tables.callers.update_tokens(&map);
         for outbox in tables.outboxes.values_mut() {
-            if !is_valid_token(&map, outbox.token) {
+            if map.revoked_tokens.contains(&outbox.token) {
+                outbox.close(Status::unauthenticated(REVOKED_TOKEN_MESSAGE));
+            } else if !is_valid_token(&map, outbox.token) {
                 outbox.close(describe_invalid_token());
             }
         }

@@ -5,7 +5,7 @@ use std::{path::PathBuf, time::Duration};
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, stream};
 use serde_json::json;
-use vatwork_api::token::hash_token;
+use vatwork_api::token::{REVOKED_TOKEN_MESSAGE, hash_token};
 use vatwork_client::{Client, ClientConfig, Error, Operator};
 use vatwork_node::{NodeConfig, NodeSettings, load_recovery_token};
 use vatwork_types::{TokenId, cluster_map::Grant, control::ClientChoice, request::RequestError};
@@ -125,6 +125,14 @@ pub fn run(command: Command) -> Result<()> {
     }
 }
 
+/// Other refusals can come from a node whose map is older than the token.
+fn confirms_revocation(error: &Error) -> bool {
+    match error {
+        Error::Unauthenticated(message) => message == REVOKED_TOKEN_MESSAGE,
+        error => matches!(error, Error::Refused(RequestError::TokenRevoked { .. })),
+    }
+}
+
 fn revoke_token(
     id: TokenId,
     CommonArguments { output, connection }: CommonArguments,
@@ -136,10 +144,8 @@ fn revoke_token(
             let is_own_token =
                 record.is_some_and(|record| record.secret_hash == hash_token(&config.token));
             match operator.revoke_token(id).await {
-                // The revocation ends the stream before its response, and the token was valid above.
-                Err(
-                    Error::Unauthenticated(_) | Error::Refused(RequestError::TokenRevoked { .. }),
-                ) if is_own_token => Ok(true),
+                // The revocation ends the stream before its response.
+                Err(error) if is_own_token && confirms_revocation(&error) => Ok(true),
                 result => result.map(|()| is_own_token),
             }
         };

@@ -16,7 +16,9 @@ use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
 
 use rustc_hash::FxHashMap;
 use tokio::time::Instant;
-use vatwork_api::{ClientFrame, ClientRequest, RouteUpdate, ServerFrame, Topology};
+use vatwork_api::{
+    ClientFrame, ClientRequest, RouteUpdate, ServerFrame, Topology, token::REVOKED_TOKEN_MESSAGE,
+};
 use vatwork_types::{
     NodeId, SessionId, ShardId,
     overload::Overload,
@@ -115,6 +117,8 @@ pub(crate) struct Dispatcher {
     refusal_times: BTreeMap<NodeId, Instant>,
     /// Failed commands leave gaps in their sessions' sequences, so failure is permanent.
     fatal_error: Option<Error>,
+    /// Only an open stream reports a revocation. A reconnection finds the token unknown.
+    revocation_error: Option<Error>,
     statistics: ClientStatistics,
 }
 
@@ -130,6 +134,7 @@ impl Dispatcher {
             next_tick_at: now,
             refusal_times: BTreeMap::new(),
             fatal_error: None,
+            revocation_error: None,
             statistics: ClientStatistics::default(),
         }
     }
@@ -234,8 +239,12 @@ impl Dispatcher {
             self.refusal_times.remove(&node);
             return;
         }
+        if matches!(&error, Error::Unauthenticated(message) if message == REVOKED_TOKEN_MESSAGE) {
+            self.revocation_error = Some(error.clone());
+        }
         self.refusal_times.entry(node).or_insert(now);
         if self.refusal_times.values().any(|start_time| now >= *start_time + REFUSAL_TIMEOUT) {
+            let error = self.revocation_error.clone().unwrap_or(error);
             mem::take(&mut self.queues).into_values().for_each(|queue| queue.fail_requests(&error));
             self.queue_keys.clear();
             self.statistics.unacknowledged_bytes = 0;
