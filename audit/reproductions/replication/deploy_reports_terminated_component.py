@@ -1,7 +1,7 @@
 """After `terminate`, a `deploy` that exits with 0 has created a component.
 
-The first run binds the name but cannot print its result. Its repetition fails and names the component, as the manual
-says. The operator uses that component, terminates it, and deploys the name again. In the control the first run prints.
+The first run binds the name but cannot print its result. Its repetition names the component.
+The operator uses that component, terminates it, and deploys the name again. In the control the first run prints.
 """
 
 import asyncio

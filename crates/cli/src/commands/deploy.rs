@@ -5,8 +5,8 @@ use std::{collections::BTreeMap, path::PathBuf};
 use anyhow::{Result, ensure};
 use serde_json::json;
 use vatwork_abi::services::Placement;
-use vatwork_client::{DeploymentOutcome, EncodedArguments, Operator, SpawnOptions};
-use vatwork_types::{ComponentId, ShardId};
+use vatwork_client::{DeploymentOutcome, EncodedArguments, Error, Operator, SpawnOptions};
+use vatwork_types::{ComponentId, ShardId, hash_module, request::RequestError};
 
 use crate::{connection::ConnectionOptions, input, output::OutputOptions};
 
@@ -65,20 +65,29 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let labels = collect_labels(labels)?;
     let (wasm, manifest) = input::read_module(&upload.module)?;
     let start_arguments = input::read_arguments(&arguments.arguments)?;
-    upload.connection.run_command(async |operator| {
-        operator.check_name_is_available(name).await?;
-        let module = operator.upload_module(wasm).await?;
-        let placement = (arguments.shard, arguments.dedicated);
-        let fingerprint = input::compute_fingerprint(&(module, &start_arguments, &labels, placement));
+    let (module, placement) = (hash_module(&wasm), (arguments.shard, arguments.dedicated));
+    let fingerprint = input::compute_fingerprint(&(module, &start_arguments, &labels, placement));
+    let start_deployment = async |operator: &Operator| -> Result<_> {
+        // A repetition continues, so that it finishes the reservation.
+        if let Err(error) = operator.check_name_is_available(name).await
+            && !operator.is_deployment_unfinished(name, &fingerprint).await?
+        {
+            return Err(error.into());
+        }
+        operator.upload_module(wasm).await?;
         let shard = arguments.select_shard(operator).await?;
         let session = operator.get_pool().get_session(shard).await?;
         let start_arguments =
-            input::resolve_references(operator, &session, start_arguments).await?;
+            EncodedArguments(input::resolve_references(operator, &session, start_arguments).await?);
         let options =
             SpawnOptions { labels, placement: Placement::Shard(shard.0), session: Some(session) };
-        let (outcome, reservation) = operator
-            .deploy_with_fingerprint(name, module, &EncodedArguments(start_arguments), options, Some(fingerprint))
-            .await?;
+        Ok(operator
+            .deploy_with_fingerprint(name, module, &start_arguments, options, Some(fingerprint))
+            .await?)
+    };
+    let connection = &upload.connection;
+    connection.run_without_timeout(async |operator| {
+        let (outcome, reservation) = connection.apply_timeout(start_deployment(operator)).await?;
         let component = match outcome {
             DeploymentOutcome::Created(deployment) => deployment.component,
             DeploymentOutcome::Repeated(component) => {
@@ -93,8 +102,22 @@ pub fn run(arguments: Arguments) -> Result<()> {
                 manifest.name, manifest.version
             ),
         )?;
-        Ok(operator.finish_deployment(name, reservation).await?)
+        match connection.apply_timeout(operator.finish_deployment(name, reservation)).await {
+            // The request may still commit, and a retry would then be a new deployment.
+            Err(error) if !is_conflict(&error) => {
+                eprintln!(
+                    "warning: the deployment is complete, but the next run of this command may \
+                     count as its repetition: {error}"
+                );
+                Ok(())
+            }
+            result => result,
+        }
     })
+}
+
+fn is_conflict(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(Error::Refused(RequestError::Conflict { .. })))
 }
 
 impl Arguments {

@@ -99,6 +99,19 @@ fn repeated_deployment_reports_the_first_component_even_if_that_has_terminated()
     assert_ne!(cluster.run_json(command)["component"], first_component);
 }
 
+#[test]
+fn repeated_deployment_finishes_the_reservation_of_a_bound_name() {
+    let cluster = TestCluster::start(1);
+    let command = "deploy counter counter_v1.wasm --dedicated";
+    run_without_output(&cluster, command);
+    let first_component = cluster.run_json("list")[0]["component"].take();
+    cluster.assert_failure("deploy counter counter_v2.wasm", "already bound");
+    assert_eq!(cluster.run_json(command)["component"], first_component);
+    cluster.assert_failure(command, "already bound");
+    cluster.run("terminate counter");
+    assert_ne!(cluster.run_json(command)["component"], first_component);
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn only_the_last_of_concurrent_equal_deployments_finishes() {
     let cluster = TestCluster::start(1);

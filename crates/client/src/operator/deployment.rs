@@ -99,6 +99,13 @@ impl Operator {
         }
     }
 
+    /// Whether a deployment of `name` with `fingerprint` would repeat an unfinished one.
+    pub async fn is_deployment_unfinished(&self, name: &str, fingerprint: &str) -> Result<bool> {
+        Ok(self.exchange_reservation(name, None, None).await?.is_some_and(|current| {
+            !current.is_finished && current.fingerprint.as_deref() == Some(fingerprint)
+        }))
+    }
+
     /// Returns the stored reservation, and the component of the earlier deployment that it repeats.
     async fn reserve_name(
         &self,
