@@ -6,8 +6,11 @@
 
 **Cause.** The [check for misplaced fields](misplaced-fields.md) exempted the root's kind, and not only the root.
 
-**Fix.** The exemption applies only while the root is the one live record of its kind.
+**Fix.** The exemption covers the root's record alone. Other objects of its kind must not use the field, like any other struct.
 
-**Test.** The reproduction `state/root_kind_rollback`.
+**Failed attempt.** Exempting the root only while it was the one live record of its kind refused the safe rollback of the audit's `added-fields`,
+whose other objects leave the field empty.
 
-**Cost.** With other objects of that kind, the rollback needs `UnknownFields` even if only the root uses the field.
+**Test.** The reproduction `state/root_kind_rollback`, and that audit scenario.
+
+**Cost.** The rollback needs `UnknownFields` if another object of that kind uses the field, or lies beyond the sampled records.

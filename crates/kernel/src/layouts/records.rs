@@ -310,24 +310,40 @@ impl RecordCheck<'_> {
                 || (differences.iter()).any(|difference| {
                     matches!(difference.effect, Effect::Breaks(Cause::Member(_)))
                 });
-            let used_members = match writer.find_record(owner) {
+            let collect_used_members = |skips_root| match writer.find_record(owner) {
                 Some((_, layout)) if needs_records && writer.has_declared_layouts() => {
                     let records = ((schema, stamp.number), count);
                     (self.get_sample)().collect_used_members(
                         records,
                         (writer, layout.value),
+                        skips_root,
                         self.budget,
-                    )?
+                    )
                 }
-                _ => None,
+                _ => Ok(None),
             };
-            let is_used = |member| used_members.as_ref().is_none_or(|used| used.contains(&member));
+            let used_members = collect_used_members(false)?;
+            // The root keeps the fields of its own struct, so only the other objects must not use them.
+            let is_root_kind = *owner == SchemaOwner::Kind(self.new.manifest.root_kind.clone());
+            let non_root_members = if is_root_kind && !misplaceable.is_empty() {
+                collect_used_members(true)?
+            } else {
+                None
+            };
+            let is_used = |member, used: &Option<BTreeSet<_>>| {
+                used.as_ref().is_none_or(|used| used.contains(&member))
+            };
             for difference in &differences {
                 let cause = describe_record_difference(difference);
                 match difference.effect {
-                    Effect::Breaks(Cause::Member(member)) if !is_used(member) => {}
-                    Effect::PreservedField(field, _) if misplaceable.contains(&field) => {
-                        causes.extend(is_used(field).then(|| describe_misplaceable_field(difference)))
+                    Effect::Breaks(Cause::Member(member)) if !is_used(member, &used_members) => {}
+                    Effect::PreservedField(field, holder) if misplaceable.contains(&field) => {
+                        let skips_root =
+                            is_root_kind && self.is_only_outermost(owner, self.new, holder)?;
+                        let used = if skips_root { &non_root_members } else { &used_members };
+                        if is_used(field, used) {
+                            causes.push(describe_misplaceable_field(difference));
+                        }
                     }
                     Effect::Breaks(_) | Effect::ReinterpretsMessages => causes.push(cause),
                     Effect::BreaksCallers if !self.allows_broken_callers => {

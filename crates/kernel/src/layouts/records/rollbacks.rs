@@ -45,7 +45,17 @@ impl RecordCheck<'_> {
             SchemaOwner::Handler(_) => true,
             SchemaOwner::Entry(_) => false,
         };
-        let Some(schema) = module.find_schema(owner).filter(|_| is_fixed) else { return Ok(false) };
+        Ok(is_fixed && self.is_only_outermost(owner, module, holder)?)
+    }
+
+    /// Whether `holder` is the outermost struct of the records of `owner`, and is stored nowhere else.
+    pub(super) fn is_only_outermost(
+        &self,
+        owner: &SchemaOwner,
+        module: &ModuleDescription,
+        holder: TypeIndex,
+    ) -> Result<bool> {
+        let Some(schema) = module.find_schema(owner) else { return Ok(false) };
         let reader = module.find_reader(owner, schema.version, self.budget)?;
         Ok(reader.is_some_and(|reader| reader.body == holder) && !module.is_movable(holder, true))
     }
