@@ -325,7 +325,7 @@ impl LayoutCollector {
             if !may_run_default() {
                 self.layouts.add_default_value(container, index, &[]);
             } else if let Some(value) = (source.encode)() {
-                self.layouts.add_default_value(container, index, &digest_large_default(value.body));
+                self.layouts.add_default_value(container, index, &value.body);
             }
         }
     }
@@ -378,17 +378,4 @@ impl LayoutCollector {
         }
         None
     }
-}
-
-/// Replaces a large `body` with the text of its FNV-1a hash, so that the manifest fits in an envelope.
-fn digest_large_default(body: Vec<u8>) -> Vec<u8> {
-    const MAX_DEFAULT_BYTES: usize = 64 << 10;
-    if body.len() <= MAX_DEFAULT_BYTES {
-        return body;
-    }
-    let hash = body.iter().fold(0xcbf2_9ce4_8422_2325_u64, |hash, byte| {
-        (hash ^ u64::from(*byte)).wrapping_mul(0x100_0000_01b3)
-    });
-    let digest = format!("length={} hash={hash}", body.len());
-    vatwork_abi::codec::encode_value(&digest).map_or(body, |value| value.body)
 }
