@@ -101,6 +101,8 @@ def main() -> None:
     parser.add_argument("--control", action="store_true", help="leave each trigger out, and require a pass")
     parser.add_argument("--jobs", type=int, default=max(1, len(os.sched_getaffinity(0)) // CORES_PER_SCRIPT))
     options = parser.parse_args()
+    # A shell's background job ignores SIGINT, and its children inherit that unless it has a handler.
+    signal.signal(signal.SIGINT, signal.default_int_handler)
     manifest = read_manifest()
     for prefix in options.prefixes:
         if not any(entry.name.startswith(prefix) for entry in manifest):
