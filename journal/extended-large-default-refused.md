@@ -6,4 +6,6 @@
 
 **Cause.** The SDK declares only the hash of such a default, so the check cannot add the new field to the old value.
 
-**Open.** The reproduction `state/extended_large_default_refused` is an expected failure.
+**Fix.** The [hash](large-defaults.md) was removed.
+
+**Test.** The reproduction `state/extended_large_default_refused`.

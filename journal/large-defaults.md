@@ -7,8 +7,11 @@
 **Cause.** The hexadecimal values exceed `MAX_ENVELOPE_BYTES`, so `write_output` traps. That is [outside any default](trapping-defaults.md), and `describe_defaults`
 silently discards every value.
 
-**Fix.** The SDK declares the hash of a default above 64 KiB. A module whose output is still too large is refused.
+**Fix.** A module whose output is too large is refused, so no value changes.
 
-**Test.** The reproduction `state/large_defaults_disable_check`.
+**Failed attempt.** The SDK declared the hash of a default above 64 KiB. That [refused safe upgrades](extended-large-default-refused.md) of far smaller modules,
+and its code [failed a latency test](slow-link-test-and-module-size.md), so it was removed.
 
-**Cost.** Any change to the encoding of a hashed default counts as a change. The smaller defaults must total under about 1 MiB.
+**Test.** The reproduction `state/large_defaults_disable_check`. It requires the module to be accepted, so it is an expected failure.
+
+**Cost.** A module's defaults must total under about 1 MiB.
