@@ -250,10 +250,8 @@ pub struct Message {
     pub retry: RetryChain,
     /// How many target promises have forwarded this message. Redelivery to an `Admin` sets it too.
     pub forward_count: u8,
-    /// For a queued message that carries a proof: the end of its target's notification lane on
-    /// arrival. Those notifications may report the terminated component's last results.
-    ///
-    /// Until its arrival, a session's message keeps its token here: see [`Self::set_token`].
+    /// The token of a session's message: see [`Self::set_token`]. In a queued message that carries a proof,
+    /// format versions 1 and 2 stored an index of the notification lane instead, which is not read.
     pub preceding_notification_end: u64,
 }
 

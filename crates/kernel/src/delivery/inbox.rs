@@ -19,7 +19,7 @@ use crate::{
 fn classify_lane(lane: Lane, bounds: &LaneBounds) -> Option<LaneClass> {
     (!bounds.events.is_empty()).then_some(match lane {
         Lane::Admin => LaneClass::Admin,
-        Lane::Notifications | Lane::Timers => LaneClass::Notifications,
+        Lane::Notifications | Lane::HeldResults | Lane::Timers => LaneClass::Notifications,
         Lane::Messages(_) if bounds.events.start < bounds.foreground_end => LaneClass::Messages,
         Lane::Messages(_) | Lane::Rejections | Lane::Migrations => LaneClass::Background,
     })
@@ -73,6 +73,7 @@ impl Kernel {
                 (None, classify_lane(lane, bounds)),
                 length,
             );
+            self.inherit_proof_order(component, lane);
         }
         let timer_lanes = keys.into_iter().filter(|LaneKey(_, lane)| *lane == Lane::Timers);
         self.load_timer_order(timer_lanes.map(|LaneKey(component, _)| component));
@@ -95,6 +96,7 @@ impl Kernel {
         self.admission.update_lane(component, (old_count, new_count), self.now.monotonic);
         let lane_length = index + 1 - bounds.events.start;
         self.order_pushed_event(component, lane, index);
+        self.add_to_proof_order(component, (lane, index), &event);
         if is_retry {
             self.adjust_queued_retries(component, 1);
         }
@@ -131,6 +133,7 @@ impl Kernel {
             self.store.delete(LaneKey(component, lane));
         }
         self.order_popped_event(component, lane, index);
+        self.remove_from_proof_order(component, (lane, index), new_class.is_none());
         let event = self.store.remove(EventKey(component, lane, index)).expect("lane is dense");
         if let Event::Message(message) = &event {
             self.remove_charge(get_message_charge(message));
@@ -155,47 +158,5 @@ impl Kernel {
             Event::Notification { watcher, .. } => self.remove_watcher(component, watcher),
             Event::Migration(_) => {}
         }
-    }
-
-    /// Returns the lane to serve instead of `lane`, so that a termination proof never overtakes the
-    /// terminated component's messages and results, nor a timer any earlier event.
-    pub(crate) fn select_causal_lane(&mut self, component: HolderId, mut lane: Lane) -> Lane {
-        let (mut visited, mut notification_waiter) = (Vec::new(), None);
-        while let Some(preceding_lane) = self.find_preceding_lane(component, lane) {
-            if preceding_lane == Lane::Notifications {
-                notification_waiter = Some(lane);
-            }
-            if visited.contains(&preceding_lane) {
-                // Indexes restart in an emptied lane, so a wait for notifications can be spurious.
-                return notification_waiter.unwrap_or(lane);
-            }
-            visited.push(std::mem::replace(&mut lane, preceding_lane));
-        }
-        lane
-    }
-
-    /// Finds a lane whose head must be delivered before the head of `lane`.
-    pub(crate) fn find_preceding_lane(&mut self, component: HolderId, lane: Lane) -> Option<Lane> {
-        // An event that has trapped had its turn already, and stays the next one.
-        if self.store.get_component(component).trapped_lane == Some(lane) {
-            return None;
-        }
-        if lane == Lane::Timers {
-            return self.find_lane_before_timer(component);
-        }
-        let (proofs, notification_end) = match self.store.peek_event(component, lane) {
-            Event::Message(message) => {
-                (message.iter_proofs().collect(), message.preceding_notification_end)
-            }
-            Event::Notification { proofs, .. } => (proofs.clone(), 0),
-            Event::Migration(_) => return None,
-        };
-        if proofs.is_empty() {
-            return None;
-        }
-        let senders = proofs.into_iter().map(|sender| (Lane::Messages(sender.into()), u64::MAX));
-        senders.chain([(Lane::Notifications, notification_end)]).find_map(|(lane, end)| {
-            (self.store.get(LaneKey(component, lane))?.events.start < end).then_some(lane)
-        })
     }
 }

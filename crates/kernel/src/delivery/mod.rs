@@ -3,6 +3,7 @@
 pub mod dead_letters;
 pub mod executions;
 mod inbox;
+pub mod proof_order;
 pub mod routing;
 
 use std::{rc::Rc, task::Poll};
@@ -97,9 +98,10 @@ impl Kernel {
                 if self.is_restore_hook_due(component) {
                     return self.start_restore_hook(component, lane, &module, version);
                 }
-                let lane = self.select_causal_lane(component, lane);
-                if !self.hold_dependent_lane(component, selected_lane, lane) {
-                    self.deliver_event(component, lane, &module, version);
+                match self.select_causal_lane(component, lane) {
+                    Err(number_end) => self.await_watches(component, selected_lane, number_end),
+                    Ok(lane) if self.hold_dependent_lane(component, selected_lane, lane) => {}
+                    Ok(lane) => self.deliver_event(component, lane, &module, version),
                 }
             }
         }

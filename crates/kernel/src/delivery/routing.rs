@@ -7,10 +7,7 @@ use crate::{
     Kernel,
     channels::frame::Item,
     identity::{HolderId, Identity, Message},
-    storage::{
-        rows::{Event, Lane},
-        schema::LaneKey,
-    },
+    storage::rows::{Event, Lane},
 };
 
 /// Encodes data that holds no name.
@@ -86,8 +83,6 @@ impl Kernel {
         }
         if message.iter_proofs().next().is_some() {
             self.release_delayed_results(component.into());
-            let notifications = self.store.get(LaneKey(component.into(), Lane::Notifications));
-            message.preceding_notification_end = notifications.map_or(0, |lane| lane.events.end);
         }
         let lane = match message.target {
             Identity::Admin(_) => Lane::Admin,

@@ -21,7 +21,7 @@ use vatwork_types::{
 use crate::{
     KernelConfig,
     channels::{Channels, deferral::DeferredSegments},
-    delivery::executions::Executions,
+    delivery::{executions::Executions, proof_order::ProofOrder},
     flow_control::{
         admission::Admission, backoff::Backoff, downstream::Downstream, ingress::Ingress,
     },
@@ -77,6 +77,7 @@ pub struct Kernel {
     pub(crate) ingress: Ingress,
     pub(crate) modules: Modules,
     pub(crate) pending_watches: PendingWatches,
+    pub(crate) proof_order: ProofOrder,
     pub(crate) propagations: Propagations,
     pub(crate) restore_hook_scan: RestoreHookScan,
     pub(crate) scheduler: Scheduler,
@@ -162,6 +163,7 @@ impl Kernel {
             ingress: Ingress::default(),
             modules: Modules::default(),
             pending_watches: PendingWatches::default(),
+            proof_order: ProofOrder::default(),
             propagations: Propagations::default(),
             restore_hook_scan: RestoreHookScan::default(),
             scheduler: Scheduler::default(),

@@ -102,7 +102,7 @@ impl Kernel {
         }
         *self.store.get_slot(ConfirmationKey(promise)) = Some(confirmation);
         if confirmation == Confirmation::Confirmed {
-            self.pending_watches.remove_watches(promise);
+            self.end_pending_watches(promise);
             self.confirm_retried_call(promise);
         }
         self.queue_subscriber_scan(promise, confirmation != Confirmation::Confirmed);
@@ -199,7 +199,7 @@ impl Kernel {
             self.subscriber_scans.queue.push_front(scan);
             return TaskState::Ready;
         }
-        self.pending_watches.end_scan(first_number);
+        self.end_watch_scan(first_number);
         if self.subscriber_scans.last_numbers[&promise] == first_number {
             self.subscriber_scans.last_numbers.remove(&promise);
             // A replacement of lost shards settles promises without a kernel, and keeps this row.

@@ -189,7 +189,7 @@ impl Kernel {
 
     /// Ends `subscription`, whether or not it has been notified.
     pub(crate) fn remove_subscription(&mut self, subscription: Subscription) {
-        self.pending_watches.remove_watch(subscription);
+        self.end_pending_watch(subscription);
         let Subscription { promise, index } = subscription;
         let row = self.get_promise_mut(promise);
         if index == 0 {

@@ -343,7 +343,7 @@ impl Kernel {
             0 => row.first_subscriber.take(),
             _ => self.store.remove(SubscriberKey(promise, index)),
         };
-        self.pending_watches.remove_watch(Subscription { promise, index });
+        self.end_pending_watch(Subscription { promise, index });
         if subscriber.is_some() || index + 1 == end {
             return subscriber;
         }

@@ -37,6 +37,8 @@ struct OutcomeSummary {
     proofs: Vec<ComponentId>,
     has_upgrade_rejection: bool,
     has_result: bool,
+    /// An error that a component may have returned.
+    has_failure: bool,
     /// The longest chain of rejections, and the promise that it ends with.
     longest_chain: Option<(RetryChain, PromiseId)>,
 }
@@ -157,9 +159,7 @@ impl Kernel {
         for (_, name) in Vec::from_iter(keys.copied().take_while(|key| key.0 == component)) {
             let time_us = self.get_watcher_mut(component, name).alarm_time_us;
             self.cancel_timer(component, (time_us.expect("delayed watcher has a timer"), name));
-            self.pending_watches.exempt_proof(component, name);
             self.handle_watcher_alarm(component, name);
-            self.pending_watches.remove_proof(component, name);
         }
     }
 
@@ -203,20 +203,24 @@ impl Kernel {
         &mut self,
         component: HolderId,
         watcher: LocalName,
-        OutcomeSummary { proofs, has_result, .. }: OutcomeSummary,
+        OutcomeSummary { proofs, has_result, has_failure, .. }: OutcomeSummary,
         is_background: bool,
     ) {
-        if !proofs.is_empty()
-            && let Some(delay) = self.pending_watches.hold_proof(component, watcher)
-        {
-            return self.delay_notification(component, watcher, delay, has_result);
+        if proofs.is_empty() {
+            let lane = if is_background { Lane::Rejections } else { Lane::Notifications };
+            return self.push_event(component, lane, Event::Notification { watcher, proofs });
         }
-        if !proofs.is_empty() && !has_result {
+        // Nothing has to follow a proof that no component has sent, so it waits outside the inbox.
+        let is_relayed = has_result || has_failure;
+        if !is_relayed && let Some(delay) = self.pending_watches.hold_proof(component, watcher) {
+            return self.delay_notification(component, watcher, delay, false);
+        }
+        if !has_result {
             self.release_delayed_results(component);
         }
-        // A proof stays in order with the terminated component's last results.
-        let is_background = is_background && proofs.is_empty();
-        let lane = if is_background { Lane::Rejections } else { Lane::Notifications };
+        let is_held = (is_relayed && self.find_pending_watch_end(component).is_some())
+            || self.store.get_lane_length(component, Lane::HeldResults) > 0;
+        let lane = if is_held { Lane::HeldResults } else { Lane::Notifications };
         self.push_event(component, lane, Event::Notification { watcher, proofs });
     }
 
@@ -233,6 +237,10 @@ impl Kernel {
             );
             summary.has_result |=
                 !subscription.promise.is_monitor && matches!(promise.outcome, Some(Ok(_)));
+            summary.has_failure |= matches!(
+                promise.outcome,
+                Some(Err(Rejection { reason: Reason::Failed { .. }, .. }))
+            );
             let chain = (extend_retry_chain(promise), subscription.promise);
             summary.longest_chain = summary.longest_chain.max(Some(chain));
         }

@@ -326,12 +326,17 @@ pub enum Lane {
     Messages(Sender),
     /// Notifications of due timers. Each follows the events that the inbox had before it.
     Timers,
+    /// Notifications with a proof that [wait for watches](crate::delivery::proof_order), or follow such a one.
+    HeldResults,
 }
 
 impl Lane {
     /// Whether a due timer follows the earlier events of this lane.
     pub fn precedes_timers(self) -> bool {
-        matches!(self, Self::Messages(_) | Self::Notifications | Self::Rejections)
+        matches!(
+            self,
+            Self::Messages(_) | Self::Notifications | Self::HeldResults | Self::Rejections
+        )
     }
 }
 
@@ -351,6 +356,17 @@ pub enum Event {
         proofs: Vec<ComponentId>,
     },
     Migration(Box<Migration>),
+}
+
+impl Event {
+    /// The terminated components whose proofs the event contains.
+    pub fn list_proofs(&self) -> Vec<ComponentId> {
+        match self {
+            Self::Message(message) => message.iter_proofs().collect(),
+            Self::Notification { proofs, .. } => proofs.clone(),
+            Self::Migration(_) => Vec::new(),
+        }
+    }
 }
 
 /// The progress of one `Admin.migrate` request.

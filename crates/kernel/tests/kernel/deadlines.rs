@@ -22,7 +22,7 @@ use crate::{
 type Label = u64;
 
 const TIMER: Label = u64::MAX;
-const METHODS: [&str; 14] = [
+const METHODS: [&str; 16] = [
     "record",
     "set_timer",
     "send",
@@ -37,6 +37,8 @@ const METHODS: [&str; 14] = [
     "pipeline",
     "join",
     "watch_each",
+    "send_proof",
+    "record_proof",
 ];
 
 fn record_label(guest: &mut Guest, label: Label) -> GuestResult<()> {
@@ -99,6 +101,17 @@ fn run_method(
 ) -> GuestResult<Value> {
     match method {
         "record" => record_label(guest, from_value(&arguments))?,
+        "record_proof" => record_label(guest, from_value::<(Label, Slot)>(&arguments).0)?,
+        "send_proof" => {
+            let (Slot(target), label, proof): (Slot, Label, Slot) = from_value(&arguments);
+            let (method, arguments) = ("record_proof".into(), to_value((label, proof)));
+            guest.run_syscall(Syscall::Send {
+                target,
+                method,
+                arguments,
+                reply: ReplyMode::OneWay,
+            })?;
+        }
         "set_timer" => {
             let (label, delay_us): (Label, u64) = from_value(&arguments);
             let (handler, context) = ("record".into(), to_record(label));

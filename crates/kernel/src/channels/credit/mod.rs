@@ -144,12 +144,12 @@ impl Meter<'_> {
                 self.estimate_size(messages.end - messages.start, message_bytes)
             }
             Sink::Notifications => {
-                let [notifications, timers] = [Lane::Notifications, Lane::Timers].map(|lane| {
+                let sizes = [Lane::Notifications, Lane::HeldResults, Lane::Timers].map(|lane| {
                     let length = self.store.get_lane_length(self.sender.holder, lane);
                     let wait_chain = self.get_wait_chain(self.sender.holder, lane);
                     QueueSize { wait_chain, ..QueueSize::new(length, length * NOTIFICATION_BYTES) }
                 });
-                notifications + timers
+                sizes.into_iter().fold(QueueSize::EMPTY, Add::add)
             }
             Sink::Forwarded | Sink::Starts => QueueSize::EMPTY,
         }
@@ -289,7 +289,7 @@ impl Kernel {
                     );
                 }
             }
-            (_, Lane::Notifications | Lane::Timers)
+            (_, Lane::Notifications | Lane::HeldResults | Lane::Timers)
                 if lane_length * NOTIFICATION_BYTES > credit_bytes =>
             {
                 self.open_balance(component, Sink::Notifications, NOTIFICATION_BYTES);

@@ -79,7 +79,8 @@ impl Kernel {
                 && self.scheduler.can_begin_event(component)
                 // If it yielded without a free slot, it would block the lane that has to use this one.
                 && !self.executions.has_reserved_slot(component)
-                && self.store.get(LaneKey(component, lane)).is_none())
+                && self.store.get(LaneKey(component, lane)).is_none()
+                && self.store.get(LaneKey(component, Lane::HeldResults)).is_none())
     }
 
     /// Takes the head of `lane` if it is in the bypass.

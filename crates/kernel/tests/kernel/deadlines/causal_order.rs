@@ -4,6 +4,8 @@ use super::*;
 
 const RESULT: Label = 1;
 const PROOF: Label = 2;
+/// The shortest delay of a timer that polls.
+const POLLED_DELAY: Duration = Duration::from_millis(10);
 
 impl Scenario {
     fn create_monitor(&mut self, component: Spawned) -> Slot {
@@ -19,6 +21,14 @@ impl Scenario {
     fn resolve_and_terminate(&mut self, decider: Spawned) {
         self.call(decider.root, "resolve", ());
         self.call(decider.admin, TERMINATE, TerminateArguments { reason: "test".into() });
+    }
+
+    fn wait_for_proof(&mut self, component: Spawned) -> Slot {
+        let promise = self.create_monitor(component).0;
+        match self.client.run_command(Command::Watch { promise }) {
+            Response::Settled(Ok(proof)) => Slot(proof.slots[0]),
+            response => panic!("expected a proof, but got response={response:?}"),
+        }
     }
 
     fn call_with_retry(&mut self, caller: Slot, callee: Slot) -> Slot {
@@ -154,16 +164,12 @@ fn trapped_message_with_a_proof_precedes_a_later_result() {
         let promise = scenario.create_promise(decider.root);
         scenario.call(root, "watch", (promise, label..label + 1));
     }
-    let promise = scenario.create_monitor(terminated).0;
     scenario.call(terminated.admin, TERMINATE, TerminateArguments { reason: "test".into() });
-    let Response::Settled(Ok(proof)) = scenario.client.run_command(Command::Watch { promise })
-    else {
-        panic!("expected a proof");
-    };
+    let proof = scenario.wait_for_proof(terminated);
     scenario.call(admin, SUSPEND, ());
     scenario.call(earlier.root, "resolve", ());
     scenario.client.run_until_idle();
-    scenario.client.submit_command(create_call(root, "record", Slot(proof.slots[0])));
+    scenario.client.submit_command(create_call(root, "record", proof));
     scenario.client.run_until_idle();
     scenario.call(admin, RESUME, ());
     scenario.client.run_until_idle();
@@ -367,7 +373,7 @@ fn proof_waits_for_a_delayed_follower_only_until_its_subscription_is_answered() 
 }
 
 #[test]
-fn proof_in_a_result_follows_a_delayed_watch_but_precedes_a_timer() {
+fn proof_in_a_result_follows_a_delayed_watch_and_precedes_a_timer() {
     for has_timer in [false, true] {
         let mut scenario = Scenario::with_shards(4);
         let [caller, decider, relay, escrow] = [2, 3, 3, 4].map(|shard| scenario.spawn_peer(shard));
@@ -387,10 +393,75 @@ fn proof_in_a_result_follows_a_delayed_watch_but_precedes_a_timer() {
         scenario.client.run_for(Duration::from_secs(1));
         scenario.client.broken_links.clear();
         let expected_labels =
-            if has_timer { vec![PROOF, TIMER, RESULT] } else { vec![RESULT, PROOF] };
+            if has_timer { vec![RESULT, PROOF, TIMER] } else { vec![RESULT, PROOF] };
         assert_eq!(scenario.read_labels(), expected_labels);
         scenario.client.audit_state();
     }
+}
+
+/// The relay passes on the proof, sends a message and terminates, while the escrow's watch is delayed.
+#[test]
+fn relayed_proof_follows_a_delayed_watch_and_precedes_later_events() {
+    const MESSAGE: Label = 3;
+    const RELAY_PROOF: Label = 4;
+    const CLIENT_CALL: Label = 5;
+    for [is_message, has_failover, has_timer] in
+        (0..8).map(|flags| [1, 2, 4].map(|flag| flags & flag != 0))
+    {
+        let mut scenario = Scenario::with_shards(4);
+        let [caller, decider, relay, escrow] = [2, 3, 3, 4].map(|shard| scenario.spawn_peer(shard));
+        scenario.escrow = escrow;
+        let promise = scenario.call_with_retry(caller.root, decider.root);
+        let mut watches = vec![(promise, RESULT), (scenario.create_monitor(relay), RELAY_PROOF)];
+        watches.extend((!is_message).then(|| (scenario.create_promise(relay.root), PROOF)));
+        scenario.client.run_until_idle();
+        scenario.client.broken_links.insert((4, 2));
+        scenario.call(escrow.root, "watch_each", watches);
+        scenario.resolve_and_terminate(decider);
+        let proof = scenario.wait_for_proof(decider);
+        match is_message {
+            true => scenario.call(relay.root, "send_proof", (escrow.root, PROOF, proof)),
+            false => scenario.call(relay.root, "resolve", proof),
+        }
+        scenario.client.run_for(Duration::from_millis(100));
+        scenario.call(relay.root, "send", (escrow.root, MESSAGE..MESSAGE + 1));
+        match has_timer {
+            true => scenario.set_timer(POLLED_DELAY),
+            false => {
+                scenario.call(relay.admin, TERMINATE, TerminateArguments { reason: "test".into() })
+            }
+        }
+        scenario.client.run_for(Duration::from_secs(4));
+        if has_failover {
+            scenario.client.restart_leader(4);
+        }
+        scenario.call(escrow.root, "record", CLIENT_CALL);
+        scenario.client.run_for(Duration::from_secs(1));
+        scenario.client.broken_links.clear();
+        assert_eq!(
+            scenario.read_labels(),
+            [CLIENT_CALL, RESULT, PROOF, MESSAGE, if has_timer { TIMER } else { RELAY_PROOF }],
+            "is_message={is_message} has_failover={has_failover}"
+        );
+        scenario.client.audit_state();
+    }
+}
+
+#[test]
+fn call_that_waits_for_a_delayed_watch_is_rejected_once_its_target_terminates() {
+    let mut scenario = Scenario::with_shards(3);
+    let [decider, terminated, escrow] = [2, 1, 3].map(|shard| scenario.spawn_peer(shard));
+    let promise = scenario.create_promise(decider.root);
+    scenario.call(terminated.admin, TERMINATE, TerminateArguments { reason: "test".into() });
+    let proof = scenario.wait_for_proof(terminated);
+    scenario.client.broken_links.insert((3, 2));
+    scenario.call(escrow.root, "watch_each", vec![(promise, RESULT)]);
+    scenario.client.submit_command(create_call(escrow.root, "record_proof", (PROOF, proof)));
+    scenario.client.run_for(Duration::from_secs(1));
+    assert_eq!(scenario.client.get_statistics(3).queued_event_count, 1);
+    scenario.call(escrow.admin, TERMINATE, TerminateArguments { reason: "test".into() });
+    scenario.client.run_for(Duration::from_secs(1));
+    assert_eq!(scenario.client.get_statistics(3).queued_event_count, 0);
 }
 
 #[test]

@@ -1,0 +1,185 @@
+//! Keeps a queued event that contains a termination proof behind the results that it must follow.
+//!
+//! Such an event first waits for the watches that were [pending](crate::promises::pending_watches) on its
+//! arrival, and then for the notifications that are queued by then. It stays in its lane meanwhile, so
+//! whatever must follow it waits too. No delivery is needed to end a pending watch, so this cannot deadlock.
+//!
+//! [`Lane::Notifications`] never waits for a watch, because the awaited results join it. A result that has to
+//! wait joins [`Lane::HeldResults`]. This state is volatile: under a new leader each event waits again.
+
+use std::collections::BTreeMap;
+
+use rustc_hash::FxHashMap;
+
+use crate::{
+    Kernel,
+    identity::HolderId,
+    storage::{
+        rows::{Event, Lane},
+        schema::LaneKey,
+    },
+};
+
+const RESULT_LANES: [Lane; 2] = [Lane::Notifications, Lane::HeldResults];
+
+/// The lane and the index of an event.
+type EventPosition = (Lane, u64);
+
+#[derive(Default)]
+pub struct ProofOrder {
+    /// An event with a proof waits for the pending watches before this number. `None` once they have ended.
+    watch_ends: FxHashMap<(HolderId, EventPosition), Option<u64>>,
+    /// For each non-empty element of `RESULT_LANES`, the events that follow it up to the given index.
+    result_ends: FxHashMap<(HolderId, Lane), BTreeMap<EventPosition, u64>>,
+}
+
+/// Whether the sender of `lane` can be the decider of a result.
+fn is_component_lane(lane: Lane) -> bool {
+    matches!(lane, Lane::Messages(sender) if !sender.holder.is_session)
+}
+
+impl Kernel {
+    /// The previous leader may have queued the head of `lane` after a held result.
+    pub(super) fn inherit_proof_order(&mut self, component: HolderId, lane: Lane) {
+        if is_component_lane(lane)
+            && let Some(position) = self.find_head_position(component, lane)
+        {
+            self.follow_result_lane(component, position, Lane::HeldResults);
+        }
+    }
+
+    pub(super) fn add_to_proof_order(
+        &mut self,
+        component: HolderId,
+        position @ (lane, _): EventPosition,
+        event: &Event,
+    ) {
+        if lane != Lane::Notifications && !event.list_proofs().is_empty() {
+            let watch_end = self.find_pending_watch_end(component);
+            self.set_watch_end(component, position, watch_end);
+        } else if is_component_lane(lane) {
+            self.follow_result_lane(component, position, Lane::HeldResults);
+        }
+    }
+
+    pub(super) fn remove_from_proof_order(
+        &mut self,
+        component: HolderId,
+        position @ (lane, _): EventPosition,
+        is_lane_empty: bool,
+    ) {
+        let ProofOrder { watch_ends, result_ends } = &mut self.proof_order;
+        watch_ends.remove(&(component, position));
+        for result_lane in RESULT_LANES {
+            if let Some(ends) = result_ends.get_mut(&(component, result_lane)) {
+                ends.remove(&position);
+            }
+        }
+        // Indexes restart in an emptied lane.
+        if is_lane_empty {
+            result_ends.remove(&(component, lane));
+        }
+    }
+
+    fn set_watch_end(&mut self, component: HolderId, position: EventPosition, end: Option<u64>) {
+        self.proof_order.watch_ends.insert((component, position), end);
+        if end.is_none() {
+            for lane in RESULT_LANES.into_iter().filter(|lane| *lane != position.0) {
+                self.follow_result_lane(component, position, lane);
+            }
+        }
+    }
+
+    /// Makes the event at `position` follow those that `lane` has now.
+    fn follow_result_lane(&mut self, component: HolderId, position: EventPosition, lane: Lane) {
+        if let Some(bounds) = self.store.get(LaneKey(component, lane)) {
+            let ends = self.proof_order.result_ends.entry((component, lane)).or_default();
+            ends.insert(position, bounds.events.end);
+        }
+    }
+
+    /// Returns `None` for an event that bypasses the inbox.
+    fn find_head_position(&mut self, component: HolderId, lane: Lane) -> Option<EventPosition> {
+        Some((lane, self.store.get(LaneKey(component, lane))?.events.start))
+    }
+
+    /// If the head of `lane`, which has a proof, still waits for watches, returns the end of their numbers.
+    fn review_watch_end(&mut self, component: HolderId, lane: Lane) -> Option<u64> {
+        let position = self.find_head_position(component, lane)?;
+        let end = match self.proof_order.watch_ends.get(&(component, position)) {
+            Some(end) => {
+                Some((*end)?).filter(|end| self.pending_watches.has_watch(component, *end))
+            }
+            None => self.find_pending_watch_end(component),
+        };
+        if end.is_none() {
+            self.release_delayed_results(component);
+        }
+        self.set_watch_end(component, position, end);
+        end
+    }
+
+    /// Returns the lane to serve instead of `lane`, so that a termination proof never overtakes the
+    /// terminated component's messages and results, nor a timer any earlier event. The error is the end of the
+    /// numbers of the pending watches that have to precede both.
+    pub(super) fn select_causal_lane(
+        &mut self,
+        component: HolderId,
+        mut lane: Lane,
+    ) -> Result<Lane, u64> {
+        let (mut visited, mut result_waiter) = (Vec::new(), None);
+        loop {
+            let preceding_lane = match self.find_prerequisite(component, lane) {
+                None => return Ok(lane),
+                Some(Prerequisite::Watches { number_end }) => return Err(number_end),
+                Some(Prerequisite::Lane(lane)) => lane,
+            };
+            if matches!(lane, Lane::Messages(_)) && RESULT_LANES.contains(&preceding_lane) {
+                result_waiter = Some(lane);
+            }
+            if visited.contains(&preceding_lane) {
+                // A message also waits for notifications that arrived after it, such as its sender's proof.
+                return Ok(result_waiter.unwrap_or(lane));
+            }
+            visited.push(std::mem::replace(&mut lane, preceding_lane));
+        }
+    }
+
+    /// Finds something that must precede the head of `lane`.
+    pub(crate) fn find_prerequisite(
+        &mut self,
+        component: HolderId,
+        lane: Lane,
+    ) -> Option<Prerequisite> {
+        // An event that has trapped had its turn already, and stays the next one.
+        if self.store.get_component(component).trapped_lane == Some(lane) {
+            return None;
+        }
+        if lane == Lane::Timers {
+            return self.find_lane_before_timer(component).map(Prerequisite::Lane);
+        }
+        let proofs = self.store.peek_event(component, lane).list_proofs();
+        if !proofs.is_empty()
+            && lane != Lane::Notifications
+            && let Some(number_end) = self.review_watch_end(component, lane)
+        {
+            return Some(Prerequisite::Watches { number_end });
+        }
+        let position = self.find_head_position(component, lane)?;
+        let senders = proofs.into_iter().map(|sender| (Lane::Messages(sender.into()), u64::MAX));
+        let results = RESULT_LANES.into_iter().filter_map(|lane| {
+            Some((lane, *self.proof_order.result_ends.get(&(component, lane))?.get(&position)?))
+        });
+        senders.chain(results).find_map(|(lane, end)| {
+            let start = self.store.get(LaneKey(component, lane))?.events.start;
+            (start < end).then_some(Prerequisite::Lane(lane))
+        })
+    }
+}
+
+pub enum Prerequisite {
+    /// The head of this lane.
+    Lane(Lane),
+    /// The pending watches before `number_end`.
+    Watches { number_end: u64 },
+}
