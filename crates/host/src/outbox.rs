@@ -125,12 +125,16 @@ impl Outbox {
         self.backlogs.entry(stream).or_default().messages.push_back(message);
     }
 
-    /// `sequence` is the highest that the peer has received.
-    pub fn handle_acknowledgement(&mut self, now: MonotonicTime, sequence: u64) {
+    /// `sequence` is the highest that the peer has received. `transit_us` is the
+    /// [transit time](crate::round_trips) of the packet that says so.
+    pub fn handle_acknowledgement(&mut self, now: MonotonicTime, sequence: u64, transit_us: u32) {
         // A higher one refers to an earlier process of this node.
-        if sequence <= self.sent_sequence && self.window.handle_acknowledgement(now, sequence) {
+        if sequence <= self.sent_sequence
+            && self.window.handle_acknowledgement(now, sequence, transit_us)
+        {
             self.stalled_tick_count = 0;
         }
+        self.window.decay_limit(now);
     }
 
     pub fn handle_tick(&mut self) {
@@ -159,6 +163,7 @@ impl Outbox {
         formats: &BuildFormats,
         emit_packet: &mut impl FnMut(Bytes),
     ) {
+        self.window.decay_limit(now);
         let header = Header { class: self.get_class().unwrap_or_default(), ..header };
         let mut sealer = Sealer { now, header, formats, emit_packet };
         let mut packets = mem::take(&mut self.packets);

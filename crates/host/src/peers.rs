@@ -219,6 +219,7 @@ impl Peers {
         peer.received_sequence = peer.received_sequence.max(header.sequence);
         peer.disk_space = header.disk_space;
         peer.round_trips.handle_timestamps(now, header.timestamps);
+        let transit_us = peer.round_trips.get_inbound_transit_us();
         peer.requested_intervals = header.batching_intervals;
         peer.is_reply_pending = false;
         peer.silent_tick_count = 0;
@@ -230,7 +231,7 @@ impl Peers {
         }
         self.packet_budget.count_packet(now, header.class);
         self.update_outbox(node, |outbox| {
-            outbox.handle_acknowledgement(now, header.acknowledged_sequence)
+            outbox.handle_acknowledgement(now, header.acknowledged_sequence, transit_us)
         });
         if has_restarted {
             self.events.push_back((node, PeerEvent::Restarted));

@@ -43,6 +43,11 @@ impl RoundTripMeter {
         self.minimums[0] = Some(self.minimums[0].map_or(sample, |minimum| minimum.min(sample)));
     }
 
+    /// Of the latest packet from the peer.
+    pub fn get_inbound_transit_us(&self) -> u32 {
+        self.inbound_transit_us
+    }
+
     pub fn handle_tick(&mut self) {
         self.minimums = [None, self.minimums[0]];
     }

@@ -81,7 +81,7 @@ impl Link {
                     self.frames.push((source.0, payload.len()));
                 }
             }
-            self.outbox.handle_acknowledgement(self.now, header.sequence);
+            self.outbox.handle_acknowledgement(self.now, header.sequence, 0);
         }
     }
 

@@ -14,7 +14,25 @@ use crate::{client::Counter, setup::start_cluster};
 
 #[test]
 fn calls_do_not_wait_behind_the_large_entries_of_another_group_on_slow_links() {
+    check_call_latency_on_slow_links(None);
+}
+
+/// An upload on fast links enlarges their send windows, by an amount that depends on its size.
+#[test]
+fn calls_do_not_wait_on_slow_links_after_an_upload_of_any_size_on_fast_links() {
+    for module_kib in [1, 70, 100, 130, 160, 161, 200, 300, 500, 1024, 4096] {
+        check_call_latency_on_slow_links(Some(module_kib << 10));
+    }
+}
+
+fn check_call_latency_on_slow_links(earlier_module_bytes: Option<usize>) {
     let mut cluster = start_cluster(3);
+    if let Some(byte_count) = earlier_module_bytes {
+        for id in 1..=3 {
+            let request = ControlRequest::PutModule { wasm: vec![0; byte_count].into() };
+            cluster.execute_control(NodeId(id), request).unwrap();
+        }
+    }
     let mut counters =
         [1, 2, 3].map(|id| Counter::deploy(&mut cluster, NodeId(id), ShardId(id), ShardId(id)));
     // 100 Mbit/s, so each module takes a third of a second on each link.
@@ -36,7 +54,10 @@ fn calls_do_not_wait_behind_the_large_entries_of_another_group_on_slow_links() {
     }
     let latencies = counters.iter_mut().flat_map(|counter| counter.verify_increments(&mut cluster));
     let max_latency = latencies.max().unwrap();
-    assert!(max_latency <= Duration::from_millis(70), "max_latency={max_latency:?}");
+    assert!(
+        max_latency <= Duration::from_millis(70),
+        "max_latency={max_latency:?}, earlier_module_bytes={earlier_module_bytes:?}"
+    );
 }
 
 #[test]
