@@ -88,6 +88,8 @@ pub struct Host {
     response_relays: BTreeMap<NodeId, (NodeId, bool)>,
     /// Peers whose inputs for a shard were dropped in this turn.
     misrouted_inputs: BTreeSet<(NodeId, ShardId)>,
+    /// The shards whose captures clients have read from each peer, which no route records.
+    cut_holders: BTreeMap<NodeId, BTreeSet<ShardId>>,
     gossip_neighbours: BTreeSet<NodeId>,
     fork_guard: fork::ForkGuard,
     founding: founding::Founding,
@@ -151,6 +153,7 @@ impl Host {
             replica_leaders: BTreeMap::new(),
             response_relays: BTreeMap::new(),
             misrouted_inputs: BTreeSet::new(),
+            cut_holders: BTreeMap::new(),
             gossip_neighbours: BTreeSet::new(),
             map_request_deadline: now.monotonic,
             is_report_due: false,
@@ -337,7 +340,10 @@ impl Host {
                 self.handle_leader_answer(from, shard, leader, term)
             }
             PeerMessage::NotLeader { shard } => self.routes.handle_not_leader(shard, from),
-            PeerMessage::PacketsLost => self.routes.reset_peer_routes(from),
+            PeerMessage::PacketsLost => {
+                self.routes.reset_peer_routes(from);
+                self.reset_cut_routes(from);
+            }
             PeerMessage::MapRequest { version } => {
                 if let Some(update) = self.map_cache.create_update(version) {
                     self.peers.send_message(from, &update);
@@ -360,6 +366,12 @@ impl Host {
 
     fn handle_peer_events(&mut self, now: Now) {
         while let Some((peer, event)) = self.peers.poll_event() {
+            if let PeerEvent::LivenessChanged(Liveness::Down)
+            | PeerEvent::Restarted
+            | PeerEvent::PacketsLost = event
+            {
+                self.reset_cut_routes(peer);
+            }
             match event {
                 PeerEvent::LivenessChanged(liveness) => {
                     tracing::debug!(%peer, ?liveness, "peer liveness changed");

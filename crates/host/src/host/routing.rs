@@ -65,7 +65,13 @@ impl Host {
         }
     }
 
-    /// A loss causes no route reset, so the client resends after its timeout.
+    /// Makes clients resend the requests that `holder` may have lost.
+    pub(super) fn reset_cut_routes(&mut self, holder: NodeId) {
+        for shard in self.cut_holders.remove(&holder).unwrap_or_default() {
+            self.routes.reset_route(shard);
+        }
+    }
+
     fn route_to_cut_holder(&mut self, now: Now, shard: ShardId, holder: NodeId, request: Request) {
         if holder == self.config.node {
             return self.deliver_input(now, shard, LeaderInput::Request(request));
@@ -74,6 +80,7 @@ impl Host {
         if map.nodes.contains_key(&holder) && !map.down_nodes.contains(&holder) {
             self.peers.expect_reply(holder);
             if !self.peers.is_down(holder) {
+                self.cut_holders.entry(holder).or_default().insert(shard);
                 return self.peers.send_message(holder, &PeerMessage::NodeRequest(request));
             }
         }

@@ -92,6 +92,8 @@ fn resumed_cut_outlasts_the_leadership_and_the_replica_but_not_the_process() {
     assert!(read_chunks(&mut cluster, CutId(2)) == expected);
 
     cluster.crash_node(NodeId(1));
+    let response = read_chunks(&mut cluster, CutId(2)).remove(0);
+    assert!(matches!(response, Response::Refused(RequestError::NotFound { .. })), "{response:?}");
     cluster.wait_until(|cluster| cluster.get_map().down_nodes.contains(&NodeId(1)));
     let response = read_chunks(&mut cluster, CutId(2)).remove(7);
     assert!(matches!(response, Response::Refused(RequestError::NotFound { .. })), "{response:?}");
