@@ -138,7 +138,8 @@ fn run_on_threads(thread_count: usize, run_thread: impl Fn() + Sync) {
 fn main() -> ExitCode {
     let Options { seeds, threads, max_failures, trace, backup_token, isolation, scale } =
         Options::parse();
-    let options = RunOptions { prints_trace: trace, uses_backup_token: backup_token };
+    let options =
+        RunOptions { prints_trace: trace, uses_backup_token: backup_token, ..Default::default() };
     let thread_count = threads.or(thread::available_parallelism().ok()).map_or(1, NonZero::get);
     if let Some(offences) = isolation {
         let has_passed = run_offences(&offences, seeds, scale.get(), thread_count);

@@ -40,11 +40,14 @@ pub struct RunOptions {
     pub prints_trace: bool,
     /// The first cluster's backup uses a backup token. A seed without a backup is skipped.
     pub uses_backup_token: bool,
+    /// The cluster has enough nodes and shards that some survive a data loss, and can have seen the
+    /// lost commits. A seed without a data loss is skipped.
+    pub has_partial_data_loss: bool,
 }
 
 /// Runs the simulation that `seed` determines, and panics at the first violation.
 pub fn run_seed(seed: u64, options: RunOptions) -> RunReport {
-    let RunOptions { prints_trace, uses_backup_token } = options;
+    let prints_trace = options.prints_trace;
     let event_counter = EventCounter::default();
     let printer =
         tracing_subscriber::fmt::layer().without_time().with_ansi(false).with_target(false);
@@ -52,18 +55,24 @@ pub fn run_seed(seed: u64, options: RunOptions) -> RunReport {
         .with(prints_trace.then_some(printer))
         .with(event_counter.clone())
         .with(if prints_trace { LevelFilter::TRACE } else { LevelFilter::INFO });
-    let mut report =
-        tracing::subscriber::with_default(subscriber, || run_clusters(seed, uses_backup_token));
+    let mut report = tracing::subscriber::with_default(subscriber, || run_clusters(seed, options));
     report.coverage.add_counts(&event_counter.0.lock());
     report
 }
 
 /// Runs the first cluster, and one more for each backup.
-fn run_clusters(seed: u64, uses_backup_token: bool) -> RunReport {
+fn run_clusters(seed: u64, options: RunOptions) -> RunReport {
+    let RunOptions { uses_backup_token, has_partial_data_loss, .. } = options;
     let mut random = ChaCha8Rng::seed_from_u64(seed);
-    let scenario = Scenario { uses_backup_token, ..Scenario::generate(&mut random) };
+    let mut scenario = Scenario { uses_backup_token, ..Scenario::generate(&mut random) };
     if uses_backup_token && scenario.backup_step.is_none() {
         return RunReport::default();
+    }
+    if has_partial_data_loss {
+        if !scenario.has_data_loss {
+            return RunReport::default();
+        }
+        (scenario.node_count, scenario.replica_count, scenario.shard_count) = (6, 3, 4);
     }
     let modules = Modules::new(random.random(), scenario.program.clone());
     let mut first =

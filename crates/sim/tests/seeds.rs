@@ -36,7 +36,6 @@ const REQUIRED_PATHS: &[&str] = &[
     "outcome: upgraded",
     "overload refusal",
     "relay is silent; sending frames directly",
-    "replacing lost shards",
     "restore: added a shard",
     "restore: completed",
     "restore: interrupted",
@@ -78,6 +77,17 @@ fn further_seeds_keep_every_guarantee_and_reach_the_rare_paths() {
 #[test]
 fn remaining_seeds_keep_every_guarantee_and_reach_the_rare_paths() {
     check_seeds(300..600);
+}
+
+/// Ordinary seeds replace a shard too rarely for each range to require it.
+#[test]
+fn seeds_with_a_partial_data_loss_replace_shards_and_keep_every_guarantee() {
+    let options = RunOptions { has_partial_data_loss: true, ..RunOptions::default() };
+    let replacing_seeds = Vec::from_iter((0..600).filter(|&seed| {
+        println!("seed={seed}");
+        run_seed(seed, options).coverage.0.contains_key("replacing lost shards")
+    }));
+    assert!(replacing_seeds.len() >= 10, "replacing_seeds={replacing_seeds:?}");
 }
 
 #[test]
