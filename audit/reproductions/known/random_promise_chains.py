@@ -6,15 +6,13 @@ Each escrow must see every numbered message in order, and the payment and the re
 import itertools
 import json
 import random
-import signal
 import sys
-import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 from support import IS_CONTROL, Cluster, build_module, refer_to, run_reproduction, wait_until
 
-SHARD_COUNT, TRADE_COUNT, ROUND_COUNT = 4, 8, 8
+SHARD_COUNT, TRADE_COUNT, ROUND_COUNT = 4, 8, 12
 
 
 def reproduce():
@@ -53,22 +51,23 @@ def reproduce():
         arguments = {"escrow": refer_to(escrow), "direct_count": direct_count, "exits": True}
         return cluster.run_command("call", contract, "finish_trade", json.dumps(arguments))
 
-    def inject_fault():
+    def inject_fault(is_pause):
         time.sleep(0.1 + random.random() * 0.5)
         nodes = random.sample(cluster.nodes, random.choice([1, 1, 3]))
         for node in nodes:
-            cluster.stop_node(node, signal.SIGKILL)
+            (cluster.pause_node if is_pause else cluster.stop_node)(node)
+        time.sleep(random.uniform(0.5, 4) if is_pause else 0)
         for node in nodes:
-            cluster.start_node(node)
+            (cluster.resume_node if is_pause else cluster.start_node)(node)
 
-    with ThreadPoolExecutor(TRADE_COUNT) as pool:
+    with ThreadPoolExecutor(TRADE_COUNT + 1) as pool:
         for round_index in range(ROUND_COUNT):
             trades = list(pool.map(prepare_trade, range(round_index * TRADE_COUNT, (round_index + 1) * TRADE_COUNT)))
             time.sleep(1)
-            fault = threading.Thread(target=(lambda: None) if IS_CONTROL else inject_fault)
-            fault.start()
+            fault = None if IS_CONTROL else pool.submit(inject_fault, is_pause=round_index % 3 == 2)
             list(pool.map(finish_trade, trades))
-            fault.join()
+            if fault:
+                fault.result()
             assert cluster.wait_until_healthy(60)
             for _, escrow, item_count, direct_count, steps in trades:
                 wait_until(lambda: len(call(escrow, "get_events")) >= 3, 20)
@@ -80,7 +79,8 @@ def reproduce():
             print(f"{round_index=} {violations=}")
     recount = cluster.run_command("recount")
     print(recount)
-    return violations, f"{len(violations)} violations in {ROUND_COUNT * TRADE_COUNT} trades"
+    summary = f"{len(violations)} violations in {ROUND_COUNT * TRADE_COUNT} trades; {recount.exit_code=}"
+    return violations or recount.exit_code, summary
 
 
 run_reproduction(reproduce)
