@@ -29,4 +29,5 @@ Such a module ignores `limt` inside an argument. The decoder is compiled into th
 - The manifest of 0.1 does not list aliases, so a field that the inferred layout lacks may be one that the module reads.
 - Under 0.1, a caller could send a later version's optional field to a callee that had not been upgraded. Refusing it would turn saved one-way messages into dead letters.
 
-Either would break programs that are correct for 0.1. Rebuilding the unchanged source fixes it. `known/misspelt_nested_field` remains an expected failure.
+Either would break programs that are correct for 0.1. A second model checked this, and found it a choice, not an impossibility: refusing only a client's call, before it is saved,
+would create no dead letter, but would still refuse an alias. Rebuilding the unchanged source fixes it. `known/misspelt_nested_field` remains an expected failure.

@@ -26,6 +26,6 @@ parameter. Collections of collections of promises share an entry schema too, so 
 the values are now compared where both are known.
 
 **Tests.** `lifecycle/compatibility/tests/messages.rs`, and the reproductions `state/dropped_alias_in_messages`, `state/shared_promise_schema`, `state/queued_argument_step`,
-`state/nested_promise_schema`, `state/required_argument_step`, `state/pending_result_step` and `state/container_default_refused`.
+`state/shared_promise_schema --nested`, `state/required_argument_step`, `state/pending_result_step` and `state/container_default_refused`.
 
 **Cost.** A step on a parameter or result type that keeps its encoding now needs a new parameter or method name. Dropping a parameter's alias needs `--allow-removed-methods`.

@@ -15,4 +15,6 @@ The argument needs a proof that somebody has seen. In the reproduction nobody mo
 
 No option would make the two legs atomic, because the promise can also be rejected. The cancelled leg is kept, as a rejection or a dead letter.
 
+A second model checked the argument. It holds only while the decider has not resolved the promise, so it does not cover [a resolution that the contract's shard has yet to learn](leg-to-resolved-promise.md).
+
 Test: the expected failure `known/termination_cancels_one_leg`.

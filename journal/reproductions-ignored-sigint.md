@@ -8,4 +8,4 @@
 
 **Cause.** The whole suite ran as a shell's background job, which ignores SIGINT, and each child inherited that.
 
-**Fix.** The runner installs a handler for SIGINT, so its children start with the default action.
+**Fix.** The runner installs a handler for SIGINT, so its children start with the default action. A second model reviewed the change: it alters no script, timeout or verdict.

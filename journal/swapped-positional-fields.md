@@ -13,4 +13,6 @@ Refusing to compile such types breaks programs that follow the manual, and leave
 
 **Avoid it** with named fields, or a newtype for each element. A swap of either is visible: the first changes nothing, and the second is refused.
 
+A second model checked the argument, and saw a real node refuse swapped newtypes. The argument does not cover two type aliases, whose names the macro could compare.
+
 **Test.** `known/unchecked_upgrade --swap` remains an expected failure.

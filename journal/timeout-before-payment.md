@@ -14,7 +14,7 @@ The first attempt polled for every timer. That slowed chains of 1 ms timers, and
 
 By reading, and without a test, three backlogs are not reported. A report of pure retries would end their deferral. Outcomes for proxies have no known target. Nor do the waiters that a settled promise has yet to serve.
 
-**Behind a long outage: open.** No fix is possible. Take two runs. In one, shard 1 confirms a payment while its link to shard 2 is down. In the other, there is no payment and shard 1 never returns. Shard 2 sees the same in both. It must fire the timer in the second, since an unreachable party is what a timeout is for, so it fires it in the first.
+**Behind a long outage: open.** No fix is possible. Take two runs. In one, shard 1 confirms a payment while its link to shard 2 is down. In the other, there is no payment and shard 1 never returns. Shard 2 sees the same in both. It must fire the timer in the second, since an unreachable party is what a timeout is for, so it fires it in the first. A second model checked this. It holds for an outage longer than the timer's wait, whatever that wait is, and for none of the other triggers.
 
 So only the confirmation can wait, and it then confirms the commit of shard 2 instead of shard 1. That confirmation exists: the result of a call, or the return of `send`. Making every acknowledgement wait would let one unavailable shard block a session's calls to all others, and would not cover a component that confirms its own send.
 

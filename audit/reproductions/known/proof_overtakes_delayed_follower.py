@@ -8,7 +8,7 @@ With `--isolated`, the relay's shard cannot reach the escrow's either.
 import sys
 import time
 
-from support import IS_CONTROL, Cluster, build_module, refer_to, run_reproduction, wait_until
+from support import IS_CONTROL, Cluster, build_module, refer_to, run_reproduction
 
 
 def reproduce() -> tuple[bool, str]:
@@ -35,10 +35,7 @@ def reproduce() -> tuple[bool, str]:
     cluster.block_directions(failed_directions)
     assert cluster.send_http(leaders[2], "/v1/components/contract/call/resolve_and_exit", {})[0] == 200
     time.sleep(2)
-    cluster.block_directions([])
-    cluster.wait_until_healthy(30)
-    assert wait_until(lambda: len(cluster.call_method("escrow", "get_events")) == 2, 30)
-    events = cluster.call_method("escrow", "get_events")
+    events = cluster.reconnect_and_get_events("escrow", 2)
     return events != ["result", "proof"], f"{events=}"
 
 

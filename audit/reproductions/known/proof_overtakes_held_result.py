@@ -8,7 +8,7 @@ With `--message`, each agent sends a message after its answer instead of exiting
 import sys
 import time
 
-from support import IS_CONTROL, Cluster, build_module, refer_to, run_reproduction, wait_until
+from support import IS_CONTROL, Cluster, build_module, refer_to, run_reproduction
 
 AGENT_COUNT = 4
 
@@ -45,10 +45,7 @@ def reproduce() -> tuple[bool, str]:
             cluster.call_method(f"agent{index}", "send_payment", escrow=refer_to("escrow"), padding_bytes=0)
         else:
             call_method(f"agent{index}", "exit_component")
-    cluster.block_directions([])
-    cluster.wait_until_healthy(30)
-    assert wait_until(lambda: len(cluster.call_method("escrow", "get_events")) == 2 * AGENT_COUNT, 30)
-    events = cluster.call_method("escrow", "get_events")
+    events = cluster.reconnect_and_get_events("escrow", 2 * AGENT_COUNT)
     if "--message" in sys.argv:
         # No prefix of `events` may have more payments than results.
         return any(2 * events[:end].count("payment") > end for end in range(len(events))), f"{events=}"

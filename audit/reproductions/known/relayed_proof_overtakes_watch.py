@@ -8,7 +8,7 @@ With --no-fault the link stays up.
 import sys
 import time
 
-from support import IS_CONTROL, Cluster, build_module, refer_to, run_reproduction, wait_until
+from support import IS_CONTROL, Cluster, build_module, refer_to, run_reproduction
 
 
 def reproduce() -> tuple[bool, str]:
@@ -31,10 +31,7 @@ def reproduce() -> tuple[bool, str]:
     assert cluster.send_http(leaders[2], "/v1/components/escrow/call/watch_result", {})[0] == 200
     assert cluster.send_http(leaders[2], "/v1/components/contract/call/resolve_and_exit", {})[0] == 200
     time.sleep(2)
-    cluster.block_directions([])
-    cluster.wait_until_healthy(30)
-    assert wait_until(lambda: len(cluster.call_method("escrow", "get_events")) == 2, 30)
-    events = cluster.call_method("escrow", "get_events")
+    events = cluster.reconnect_and_get_events("escrow", 2)
     return events != ["result", "proof"], f"{events=}"
 
 

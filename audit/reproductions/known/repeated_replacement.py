@@ -1,10 +1,12 @@
 """`replace-shards` for two shards is interrupted. Repeating it must finish or be refused, and not time out.
 
 The survivor of the first shard pauses while the command loads the second. The control does not pause it.
+With `--components`, one of the runs must list a lost component of the second shard.
 """
 
 import os
 import re
+import sys
 import time
 from pathlib import Path
 
@@ -22,7 +24,7 @@ def reproduce():
         cluster.deploy_component(f"party{shard['shard']}", module, shard["shard"])
     sender = f"party{intact['shard']}"
     # Queued messages become dead letters, which make the second shard's load take longer.
-    cluster.deploy_component("suspended", module, lost_ids[1])
+    lost_component = cluster.deploy_component("suspended", module, lost_ids[1])["component"]
     cluster.query_json("suspend", "suspended")
     for _index in range(40):
         assert (
@@ -54,9 +56,9 @@ def reproduce():
     if not IS_CONTROL:
         assert wait_until(lambda: measure_log_writes() > initial_bytes + 3_000_000, 60, 0.001)
         cluster.pause_node(survivors[0])
-    print(process.communicate()[0][-600:])
+    print(output := process.communicate()[0])
     if IS_CONTROL:
-        return process.returncode != 0, f"exit_code={process.returncode}"
+        return process.returncode != 0 or lost_component not in output, f"exit_code={process.returncode}"
     assert process.returncode != 0, "the command finished before the pause"
     cluster.stop_node(survivors[0])
     cluster.start_node(survivors[0])
@@ -70,6 +72,9 @@ def reproduce():
     remaining = cluster.run_command(*command[:3], *command[4:]) if result.exit_code != 0 else result
     is_serving = wait_until(lambda: all(shard["health"] != "unavailable" for shard in cluster.list_shards()), 30, 1)
     cluster.print_status()
+    if "--components" in sys.argv:
+        output += result.stdout + remaining.stdout
+        return lost_component not in output, f"{lost_component=} {output=}"
     return has_timeout or not is_serving, (
         f"the same command: {result.stderr!r}; naming only the unfinished shard: exit_code={remaining.exit_code} "
         f"{remaining.stderr!r}; is_serving={is_serving}"

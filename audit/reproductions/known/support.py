@@ -158,6 +158,13 @@ class Cluster:
         pairs = [(inside, outside) for inside in side for outside in self.nodes if outside not in side]
         self.block_directions(pairs + [pair[::-1] for pair in pairs])
 
+    def reconnect_and_get_events(self, component, event_count):
+        """Restores every link, and returns the events of `component` once it has `event_count`."""
+        self.block_directions([])
+        self.wait_until_healthy(30)
+        assert wait_until(lambda: len(self.call_method(component, "get_events")) == event_count, 30)
+        return self.call_method(component, "get_events")
+
     def print_status(self):
         result = self.run_command("cluster", "status", "--timeout", 5)
         print(result.stdout, result.stderr)

@@ -2,24 +2,7 @@
 //! They are in a map of maps. The `control` feature removes the unrelated, always empty `confirmations`.
 use vatwork_sdk::prelude::*;
 
-#[cfg(feature = "v1")]
-#[data]
-pub struct Amount(u64);
-
-#[cfg(feature = "v2")]
-#[data]
-pub struct AmountV1(u64);
-
-#[cfg(feature = "v2")]
-#[data(version = 2, previous = AmountV1)]
-pub struct Amount(u64);
-
-#[cfg(feature = "v2")]
-impl From<AmountV1> for Amount {
-    fn from(units: AmountV1) -> Self {
-        Self(units.0 * 100)
-    }
-}
+include!("amount.rs");
 
 impl Amount {
     fn to_cents(&self) -> u64 {

@@ -1,14 +1,18 @@
 """An upgrade must be refused while a stored `Promise<T>` cannot read the old type.
 
 The trigger is a second collection of promises with another value type. The control leaves it out.
+With `--nested`, both collections are maps of maps.
 """
+
+import sys
 
 from harness import IS_CONTROL, Cluster, build_module, run_reproduction
 
 
 def find_violations():
     suffix = ",control" if IS_CONTROL else ""
-    v1, v2 = (build_module("shared_promise_schema.rs", feature + suffix) for feature in ("v1", "v2"))
+    source_name = "nested_promise_schema.rs" if "--nested" in sys.argv else "shared_promise_schema.rs"
+    v1, v2 = (build_module(source_name, feature + suffix) for feature in ("v1", "v2"))
     with Cluster() as cluster:
         cluster.deploy("bank", v1)
         cluster.deploy("broker", v1)
