@@ -22,7 +22,9 @@ def run_reproduction(scenario: Callable[[], Awaitable[str]], timeout_s: float = 
     """Exits with 0 if `scenario` returns, 1 if it raises `PromiseViolation`, and 2 otherwise."""
 
     async def run_with_timeout() -> str:
-        asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, asyncio.current_task().cancel)
+        task = asyncio.current_task()
+        assert task
+        asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, task.cancel)
         return await asyncio.wait_for(scenario(), timeout_s)
 
     try:
