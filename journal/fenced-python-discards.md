@@ -6,8 +6,8 @@
 
 **Cause.** Since `fa81e63f` such a block [deferred every discard](python-keyed-session-exit.md), and the next takeover fenced them.
 
-**Fix.** The block discards the answered results as it ends. The client discards the others before it takes over the same session.
+**Fix.** The block discards the answered results as it ends. The client discards the others [when they arrive](python-reopen-discards-pending-result.md).
 
 **Test.** `connectors/python_pending_results_leak`, also with `--monitor`.
 
-**Cost.** A call that is still pending at that takeover fails with an unknown outcome. If another client takes over, the results of pending calls stay until the session ends, as those of any fenced process do.
+**Cost.** If another client takes over, the results of pending calls stay until the session ends, as those of any fenced process do.

@@ -4,6 +4,11 @@
 
 **Symptom.** A Python `Client` opens a keyed session again while a call of its earlier `with` block is in progress. The call runs, but raises `NotFoundError`, with an unknown outcome.
 
-**Cause.** `_open_session` runs `_discard_own_results`, whose range includes unanswered sequences.
+**Cause.** To [free their results](fenced-python-discards.md) before the takeover, `_open_session` discarded a range that included unanswered commands.
 
-**Open.** The reproduction `connectors/python_reopen_discards_pending_result` is an expected failure.
+**Fix.** An open discards nothing. The earlier block discards each result once it has arrived, under the process ID of the session's new owner.
+Only removing the discard would have left each such result until the session ended.
+
+**Tests.** `connectors/python_reopen_discards_pending_result`, `connectors/python_pending_results_leak --answer`.
+
+**Cost.** A command that is never answered takes 256 bytes of quota until the client closes.

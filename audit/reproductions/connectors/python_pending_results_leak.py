@@ -1,11 +1,12 @@
 """Runs of a program that leave a keyed session's `with` block during a call must not fill the client's quota.
 
 Each run reads two reports, and starts a call that is answered later. All runs share one `Client`. With `--monitor`
-the pending command is a monitor. The control starts neither.
+the pending command is a monitor. With `--answer` the next run answers the call with a report. The control starts neither.
 """
 
 import asyncio
 import sys
+import time
 
 from support import IS_CONTROL, run_scenario, start_cluster
 from vatwork import Client, errors
@@ -20,6 +21,9 @@ def run_application(config) -> list[str]:
             try:
                 with client.open_session(key="desk", idle_timeout_s=86_400) as session:
                     bank = session.import_name("bank")
+                    if "--answer" in sys.argv and index > 0 and not IS_CONTROL:
+                        assert bank.call("finish_result", id=index - 1, byte_count=len(REPORT))
+                        time.sleep(0.1)
                     if "--monitor" in sys.argv and not IS_CONTROL:
                         bank.monitor()
                     elif not IS_CONTROL:

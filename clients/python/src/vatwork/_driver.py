@@ -35,8 +35,10 @@ class Driver:
         self.timeout_s = timeout_s
         self.maintenance_tasks: set[Callable[[float], None]] = set()
         """Called periodically on the driver's thread, with the monotonic time."""
-        self.closing_tasks: dict[Callable[[], Steps[None]], AllocatedId] = {}
-        """Each runs before its session is taken over, or in `close` within `CLOSING_TIMEOUT_S`."""
+        self.closing_tasks: set[Callable[[], Steps[None]]] = set()
+        """Cleanup that `close` attempts for up to `CLOSING_TIMEOUT_S` in total."""
+        self.takeover_listeners: set[Callable[[AllocatedId, int], None]] = set()
+        """Called with the ID of each session that this client takes over, and its new owner."""
         self._config = config
         self._process_id = os.getpid()
         self._addresses = deque(random.sample(config.endpoints, len(config.endpoints)))

@@ -123,10 +123,6 @@ class Client:
             process=process,
         )
         opened = yield from self._request_session(Request(open_session=operation), shard)
-        # The takeover would fence the discards that an earlier `with` block has deferred.
-        for task, session_id in self._driver.closing_tasks.copy().items():
-            if takes_over and session_id == opened.session:
-                yield from task()
         if (
             takes_over
             and not opened.owner
@@ -141,6 +137,9 @@ class Client:
             take_over = TakeOver(previous_owner=opened.owner, skips_sequences=True)
             request = SessionRequest(session=opened.session, process=process, take_over=take_over)
             opened = yield from self._request_session(Request(session=request), shard)
+        if takes_over:
+            for listener in self._driver.takeover_listeners.copy():
+                listener(opened.session, process)
         windows = Windows(self._budget, sheds_load)
         return Session(self._driver, opened, process, idle_timeout_s, windows, key is not None)
 

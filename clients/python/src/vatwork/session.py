@@ -21,7 +21,7 @@ from vatwork.errors import (
 from vatwork.pending import Pending, Steps
 from vatwork.reference import Reference
 from vatwork.v1.gateway_pb2 import Request, SessionOpened
-from vatwork.v1.session_pb2 import DiscardResults, Release, SessionRequest, Submit
+from vatwork.v1.session_pb2 import AllocatedId, DiscardResults, Release, SessionRequest, Submit
 from vatwork.v1.value_pb2 import Empty, LocalName
 
 KEEP_ALIVES_PER_IDLE_TIMEOUT = 5
@@ -47,7 +47,7 @@ class Session:
         self._windows = windows
         self._trace_generator = random.Random()
         self._id = opened.session
-        self._process = process
+        self._process = self._discard_process = process
         self._has_numbered_commands = False
         # Only the driver's thread numbers commands.
         self._first_sequence = self._next_sequence = opened.next_sequence
@@ -114,7 +114,8 @@ class Session:
             return
         # A discard would take the results from the calls that are still in progress.
         self._driver.maintenance_tasks.add(self._run_final_maintenance)
-        self._driver.closing_tasks[self._discard_own_results] = self._id
+        self._driver.closing_tasks.add(self._discard_own_results)
+        self._driver.takeover_listeners.add(self._record_takeover)
         for discard in self._create_discards():
             yield from self._perform_cleanup(discard)
 
@@ -126,11 +127,17 @@ class Session:
 
     def _stop_maintenance(self) -> None:
         self._driver.maintenance_tasks -= {self._run_maintenance, self._run_final_maintenance}
-        self._driver.closing_tasks.pop(self._discard_own_results, None)
+        self._driver.closing_tasks.discard(self._discard_own_results)
+        self._driver.takeover_listeners.discard(self._record_takeover)
+
+    def _record_takeover(self, session_id: AllocatedId, process: int) -> None:
+        """Sends the deferred discards as the new owner, `process`, so that they are not fenced."""
+        if session_id == self._id:
+            self._discard_process, self._last_maintenance = process, None
 
     def _discard_own_results(self) -> Steps[None]:
         if self._next_sequence > self._first_sequence:
-            request = SessionRequest(process=self._process, predecessor=0)
+            request = SessionRequest(process=self._discard_process, predecessor=0)
             request.discard_results.ranges.add(start=self._first_sequence, end=self._next_sequence)
             yield from self._leave_session(request)
 
@@ -255,7 +262,7 @@ class Session:
                 discard.ranges.add(start=sequence)
             discard.ranges[-1].end = sequence + 1
         submission = self._create_submission(
-            SessionRequest(discard_results=discard, process=self._process, predecessor=0)
+            SessionRequest(discard_results=discard, process=self._discard_process, predecessor=0)
         )
         submission.on_answer = lambda: self._answered_sequences.difference_update(sequences)
         return submission
