@@ -6,12 +6,18 @@
 next request arrived first. No fault is needed. A watch does not help if the promise resolved to another promise, unless that one is watched too.
 
 **Cause.** A proxy subscribes only when something first waits for it, so it has no outcome at the first send, however long ago the promise resolved.
-`create_send` asks only the proxy (`is_resolved_to_object`), and answers at once. The message then waits one round trip for each promise of the chain.
+`create_send` asked only the proxy, and answered at once. The message then waits one round trip for each promise of the chain.
 The [earlier fix](send-to-resolved-promise.md) covers only outcomes that the session's shard already has. The manual was narrowed to match it,
 which hid the bug. It has its earlier statement again.
 
-**Open, and not tried.** Proposed fix: give such a send a receipt too, and answer it early only once the promise that holds the message is
-confirmed as unsettled (`promises/confirmations.rs`), or is rejected. The first send would cost those round trips, and wait while the promise's shard is unavailable.
-A proxy that was confirmed before, and whose resolution is in transit, would need a new confirmation for each send.
+**Fix.** Every send to a promise that is sequential or sets `needs_receipt` carries a receipt. Wherever the message comes to wait, the shard of that promise's record gets a
+`ReceiptQuery`, and fulfils the receipt only if the promise is unsettled. Otherwise the outcome forwards the message, and its arrival does. The query is a channel item, so it survives a failover.
 
-**Test.** `connectors/send_to_unwatched_promise_order`, also with `--watch-first`. Both are expected to fail.
+**Rejected, not built.** Waiting for the proxy's confirmation. That is sent once, so it says nothing about a later send.
+
+**The same mistake elsewhere.** The replacement of a lost shard took a send that had a receipt, or was sequential, for a call, and recorded no dead letter. The developer, a model, found that by reading.
+
+**Tests.** `send_to_an_unwatched_promise_waits_for_its_target_only_if_it_has_one`, `send_with_a_receipt_to_a_lost_shard_becomes_a_dead_letter`,
+and `connectors/send_to_unwatched_promise_order`, also with `--watch-first`.
+
+**Cost.** A new channel item in format version 3. A send to another shard's promise whose outcome has not arrived takes a round trip for each promise of the chain, and waits while that shard is unavailable.

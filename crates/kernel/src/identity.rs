@@ -296,6 +296,19 @@ impl Message {
         if self.iter_proofs().next().is_some() { TokenId::NODE } else { self.get_token() }
     }
 
+    /// The `reply` of a one-way message whose sender awaits its arrival.
+    pub fn get_receipt(&self) -> Option<Resolver> {
+        self.reply.filter(|reply| {
+            matches!(reply.role, ResolverRole::Receipt | ResolverRole::PlainReceipt)
+        })
+    }
+
+    /// A session's one-way message can have a `reply` until it reaches its inbox.
+    pub fn is_one_way(&self) -> bool {
+        self.get_receipt().is_some()
+            || self.reply.is_none_or(|reply| reply.role == ResolverRole::SequentialSend)
+    }
+
     /// The reply, and the resolvers among the arguments.
     pub fn iter_resolvers(&self) -> impl Iterator<Item = Resolver> {
         self.arguments.slots.iter().filter_map(Identity::as_resolver).chain(self.reply)

@@ -61,6 +61,11 @@ pub enum Item {
     /// The state of an unsettled promise of the receiver that depends on one of the sender. It also answers
     /// a `Subscribe`.
     Confirmation(PromiseId, Confirmation),
+    /// Requests a `Settle` of the sender's `receipt` if the receiver's `target` is unsettled.
+    ReceiptQuery {
+        target: PromiseId,
+        receipt: PromiseId,
+    },
 }
 
 impl Item {

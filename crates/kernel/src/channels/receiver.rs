@@ -153,6 +153,7 @@ impl Kernel {
             Item::Rejections(page) => self.apply_rejection_page(*page),
             Item::Subscribe(promise) => self.handle_subscribe(peer, promise),
             Item::Confirmation(promise, state) => self.set_confirmation(promise, state),
+            Item::ReceiptQuery { target, receipt } => self.answer_receipt_query(target, receipt),
             Item::Decrement(identity) => {
                 self.adjust_exported_count(&identity, -1);
                 self.release_identity(&identity);

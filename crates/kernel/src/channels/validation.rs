@@ -68,6 +68,12 @@ impl Kernel {
                 self.validate_shard(promise.shard)?;
                 self.validate_identity(Identity::Promise(*promise))
             }
+            Item::ReceiptQuery { target, receipt } => {
+                self.validate_shard(target.shard)?;
+                require_condition(receipt.shard == peer && !receipt.is_monitor, || {
+                    format!("promise={receipt} is not a receipt of shard={peer}")
+                })
+            }
             Item::Decrement(identity) => {
                 self.validate_identity(*identity)?;
                 require_condition(self.has_exported_count(identity), || {
@@ -205,7 +211,7 @@ impl Kernel {
             let text = format!("shard={} refused an invalid message", self.shard);
             self.resolve_promise(resolver, Err(create_failure(&text)));
         }
-        if message.reply.is_none() {
+        if message.is_one_way() {
             let event = Event::Message(message.remove_references(self.shard));
             self.record_dead_letter(HolderId::KERNEL, event, &create_failure(cause).reason);
         }

@@ -39,7 +39,14 @@ impl Kernel {
     pub(crate) fn route_message(&mut self, mut message: Box<Message>) {
         self.inline_service_arguments(&mut message);
         let shard = match message.target {
-            Identity::Promise(promise) => return self.pipeline_message(promise, message),
+            Identity::Promise(promise) => {
+                let receipt = message.get_receipt();
+                self.pipeline_message(promise, message);
+                if let Some(receipt) = receipt {
+                    self.answer_receipt_query(promise, receipt.promise);
+                }
+                return;
+            }
             Identity::Spawner if message.method == vatwork_abi::services::CANCEL_SPAWN => {
                 return self.answer_spawn_cancellation(message);
             }

@@ -74,7 +74,7 @@ impl Losses {
 
     /// A call needs no dead letter, because its promise is rejected.
     fn add_message(&mut self, message: Message, last_state: &str) {
-        if message.reply.is_some() {
+        if !message.is_one_way() {
             return;
         }
         let target = match (message.target.get_component(), message.target.as_promise()) {

@@ -191,7 +191,7 @@ impl Survey {
         reader: &dyn StateReader,
     ) {
         let (Item::Message(mut message) | Item::Spawn(mut message, _)) = item else { return };
-        if message.reply.is_none() {
+        if message.is_one_way() {
             inline_body(&mut message.arguments, |key| read_row(reader, key));
         }
         self.orphaned_promises.extend(message.iter_resolvers().map(|resolver| resolver.promise));

@@ -27,7 +27,6 @@ use crate::{
     identity::{
         HolderId, Identity, Message, PromiseId, Resolver, ResolverRole, RetryChain, Sender,
     },
-    promises::MAX_FORWARD_COUNT,
     storage::{
         rows::{CommandResult, CommandState, Session, Subscriber},
         schema::{PromiseKey, ResultKey},
@@ -334,9 +333,9 @@ impl Kernel {
 
     fn create_send(&mut self, mut message: Box<Message>, options: RequestOptions) -> Action {
         let RequestOptions { is_sequential, needs_receipt, .. } = options;
-        // A fulfilled promise can lead to another shard, or have earlier messages to forward first.
+        // A promise can lead to another shard, or have earlier messages to forward first.
         let has_transit = match message.target {
-            Identity::Promise(promise) => self.is_resolved_to_object(promise),
+            Identity::Promise(_) => true,
             target => target.get_component().is_some_and(|owner| owner.shard != self.shard),
         };
         if has_transit && (is_sequential || needs_receipt) {
@@ -349,18 +348,6 @@ impl Kernel {
             self.attach_reply(&mut message, ResolverRole::SequentialSend);
         }
         Action::Send(message)
-    }
-
-    /// Whether this shard knows that a message to `promise` waits for no further resolution.
-    fn is_resolved_to_object(&mut self, mut promise: PromiseId) -> bool {
-        for _ in 0..=MAX_FORWARD_COUNT {
-            let Some(Ok(value)) = &self.store.get_promise(promise).outcome else { return false };
-            match value.as_slot() {
-                Some(&Identity::Promise(next)) => promise = next,
-                target => return target.is_some(),
-            }
-        }
-        false
     }
 
     fn validate_message(

@@ -9,10 +9,11 @@ use vatwork_types::ShardId;
 
 use crate::{
     Kernel,
-    identity::{HolderId, Message, ResolverRole, Sender},
+    channels::frame::Item,
+    identity::{HolderId, Message, PromiseId, ResolverRole, Sender},
     storage::{
         rows::{Event, Lane},
-        schema::{EventKey, LaneKey},
+        schema::{EventKey, LaneKey, PromiseKey},
     },
 };
 
@@ -44,6 +45,22 @@ impl Kernel {
         let Some(bounds) = self.store.get(LaneKey(component, lane)) else { return false };
         let key = EventKey(component, lane, bounds.events.end - 1);
         matches!(self.store.get(key), Some(Event::Message(message)) if message.reply.is_none())
+    }
+
+    /// Fulfils the `receipt` of a message that waits for `target` if that is unsettled, because it
+    /// may never settle. Only its record can tell: a proxy may lack an outcome of any age. Otherwise
+    /// the outcome forwards the message, which keeps its receipt in both cases.
+    pub(crate) fn answer_receipt_query(&mut self, target: PromiseId, receipt: PromiseId) {
+        if self.store.get(PromiseKey(target)).is_none_or(|row| row.outcome.is_some()) {
+            return;
+        }
+        if target.shard != self.shard {
+            self.send_item(target.shard, Item::ReceiptQuery { target, receipt });
+        } else if receipt.shard != self.shard {
+            self.send_item(receipt.shard, Item::Settle(receipt, Ok(Value::null())));
+        } else {
+            self.settle_promise(receipt, Ok(Value::null()));
+        }
     }
 
     /// Makes a sequential message an ordinary one, and answers its sender if that awaits a receipt.

@@ -12,7 +12,7 @@ use crate::support::*;
 
 const LOST_SHARD: u32 = 3;
 
-fn lose_shard(client: &mut Client) {
+pub fn lose_shard(client: &mut Client) {
     client.run_until_idle();
     client.force_recovery(LOST_SHARD, Default::default());
     client.run_until(|cluster| !cluster.list_lost_shards().is_empty());
@@ -27,7 +27,7 @@ pub fn replace_shard(client: &mut Client) {
     client.audit_state();
 }
 
-fn list_lost_messages(client: &mut Client) -> Vec<DeadLetter> {
+pub fn list_lost_messages(client: &mut Client) -> Vec<DeadLetter> {
     let holder = ComponentId { shard: ShardId(LOST_SHARD), epoch: Epoch(0), counter: 0 };
     let import = SessionOperation::Import(Capability::Admin(holder));
     let Response::Imported(admin) = client.run_operation(import) else { panic!("no Admin") };

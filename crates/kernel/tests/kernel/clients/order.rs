@@ -4,8 +4,10 @@ use std::time::Duration;
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use vatwork_abi::{Completion, Event, Resolution, Syscall, Value};
 
 use super::*;
+use crate::lost_shards::{list_lost_messages, lose_shard, replace_shard};
 
 fn open_sequential_session(
     client: &mut Client,
@@ -162,4 +164,73 @@ fn send_to_a_resolved_promise_is_answered_once_its_target_has_it() {
     }
     client.run_until_idle();
     client.audit_state();
+}
+
+/// `create_chain` returns the first of a chain of promises. The last is fulfilled with its argument,
+/// or stays unsettled.
+fn run_chain_builder(guest: &mut Guest, event: Event) -> GuestResult {
+    let Event::Message { arguments, .. } = event else {
+        return guest.write_root(()).map(|_| Completion::Return(Value::null()));
+    };
+    let (length, mut target): (u32, Option<Slot>) = from_value(&arguments);
+    for _ in 0..length {
+        let (promise, resolver) = create_promise(guest)?;
+        match target.replace(Slot(promise)) {
+            Some(value) => {
+                let resolution = Resolution::Fulfill(to_value(value));
+                guest.run_syscall(Syscall::Resolve { resolver, resolution })?;
+            }
+            None => guest.write_root(Slot(resolver))?,
+        }
+    }
+    Ok(Completion::Return(to_value([target])))
+}
+
+fn create_chain(client: &mut Client, shard: u32, length: u32, target: Option<Slot>) -> Slot {
+    let manifest = create_manifest(&["create_chain"], &[], 1);
+    let module = client.engine.register_module(manifest, run_chain_builder);
+    let builder = from_value::<Spawned>(&client.try_spawn(shard, module, ()).unwrap()).root;
+    client.call_method::<[Slot; 1]>(builder, "create_chain", (length, target))[0]
+}
+
+fn create_send_with_receipt(client: &Client, key: u64, target: Slot) -> ShardRequest {
+    let (id, command) = (CommandId::Key(key.to_string()), create_send(target, "add", 1));
+    ShardRequest::Session {
+        session: client.session,
+        options: RequestOptions { needs_receipt: true, ..Default::default() },
+        operation: SessionOperation::Submit { id, trace: TraceId(0), command },
+    }
+}
+
+#[test]
+fn send_to_an_unwatched_promise_waits_for_its_target_only_if_it_has_one() {
+    for (shard, length, is_resolved) in (1..=3).flat_map(|shard| {
+        [(shard, 1, false), (shard, 1, true), (shard, 8, false), (shard, 8, true)]
+    }) {
+        let mut client = Client::new(3);
+        let root = client.spawn_service(2).root;
+        let promise = create_chain(&mut client, shard, length, is_resolved.then_some(root));
+        for count in 1..=3 {
+            let request = create_send_with_receipt(&client, count, promise);
+            client.send_request(1, OPERATOR, request.clone());
+            client.run_round();
+            [1, shard].into_iter().for_each(|shard| client.restart_leader(shard));
+            assert_eq!(client.run_request(1, request), Response::Settled(Ok(Value::null())));
+            let expected = if is_resolved { count } else { 0 };
+            assert_eq!(client.call_method::<u64>(root, "add", 0), expected);
+        }
+        client.run_until_idle();
+        client.audit_state();
+    }
+}
+
+#[test]
+fn send_with_a_receipt_to_a_lost_shard_becomes_a_dead_letter() {
+    let mut client = Client::new(3);
+    let root = client.spawn_service(3).root;
+    lose_shard(&mut client);
+    let request = create_send_with_receipt(&client, 1, root);
+    client.send_request(1, OPERATOR, request);
+    replace_shard(&mut client);
+    assert_eq!(list_lost_messages(&mut client).len(), 1);
 }
