@@ -6,4 +6,11 @@
 
 **Cause.** `deploy` reports success although its reservation is unfinished, so the next run counts as a repetition.
 
-**Open.** The reproduction `replication/deploy_repeats_successful_run` is an expected failure.
+Failing instead [deployed twice](deploy-timeout-while-finishing.md). Whichever request is the last, one stored state follows both a failed and a successful run.
+
+**Fix.** That state is now explicit. After printing, `deploy` marks its reservation as reported, and fails unless that is confirmed. Only then does it finish it.
+An equal run that finds a reported reservation repeats it while the component is live. After a termination it is refused, and told that another label creates a new component.
+
+**Tests.** `reported_deployment_is_repeated_only_while_its_component_is_live`, and `replication/deploy_repeats_successful_run`, also with `--last-request`.
+
+**Cost.** One more commit of the control group, and one more field in format version 3. A run that times out just after printing can fail. If its component terminates before the repetition, a retry loop needs an operator.

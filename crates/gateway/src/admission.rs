@@ -15,7 +15,7 @@ use vatwork_types::{
     session::{Capability, SessionOperation},
 };
 
-use crate::authentication::Caller;
+use crate::{authentication::Caller, http::may_store_keys};
 
 pub(crate) enum Admission {
     Forward(RequestBody),
@@ -99,7 +99,9 @@ pub(crate) fn admit_request(
             | ControlRequest::GetNameHistory { name }
             | ControlRequest::RemovePredecessor { name, .. },
         ) => caller.check_name(name)?,
-        RequestBody::Control(ControlRequest::UnbindName { name, component }) => {
+        RequestBody::Control(ControlRequest::UnbindName { name, component })
+            if origin == Origin::Client =>
+        {
             caller.check_operator()?;
             let (name, component) = (name.clone(), *component);
             return Ok(Admission::Prepare(Preparation::UnbindName { name, component }));
@@ -156,13 +158,20 @@ pub(crate) async fn prepare_request(
 ) -> vatwork_client::Result<RequestBody> {
     match preparation {
         Preparation::UnbindName { name, component } => {
-            if Operator::new(client).is_live(component).await? {
+            let operator = Operator::new(client);
+            if operator.is_live(component).await? {
                 let message = format!(
                     "name={name:?} cannot be unbound until component={component} has terminated"
                 );
                 return Err(RequestError::Conflict { message }.into());
             }
-            Ok(RequestBody::Control(ControlRequest::UnbindName { name, component }))
+            let unbind = ControlRequest::UnbindName { name: name.clone(), component };
+            if may_store_keys(client, component).await? {
+                return Ok(RequestBody::Control(unbind));
+            }
+            // Otherwise the name's first keyed request would need the shard of `component`.
+            operator.send_control(unbind).await?;
+            Ok(RequestBody::Control(ControlRequest::RemovePredecessor { name, component }))
         }
         Preparation::ResolveName { session, name } => {
             let operation =

@@ -235,6 +235,8 @@ pub struct NameReservation {
     /// Changes with each exchange.
     pub key: String,
     pub spawn_key: String,
+    /// The caller has the result, and may have reported success without finishing.
+    pub is_reported: bool,
     pub is_finished: bool,
     /// Equal for deployments that repeat each other.
     pub fingerprint: Option<String>,

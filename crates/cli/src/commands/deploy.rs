@@ -102,6 +102,8 @@ pub fn run(arguments: Arguments) -> Result<()> {
                 manifest.name, manifest.version
             ),
         )?;
+        let reservation =
+            connection.apply_timeout(operator.mark_deployment_reported(name, reservation)).await?;
         match connection.apply_timeout(operator.finish_deployment(name, reservation)).await {
             // The request may still commit, and a retry would then be a new deployment.
             Err(error) if !is_conflict(&error) => {

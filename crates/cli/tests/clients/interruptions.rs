@@ -45,6 +45,7 @@ async fn reserve_name(operator: &Operator, name: &str) -> bool {
         shard: ShardId(1),
         key: name.into(),
         spawn_key: name.into(),
+        is_reported: false,
         is_finished: false,
         fingerprint: None,
     };
@@ -141,4 +142,28 @@ async fn delayed_reservation_is_not_stored_after_its_deployment_has_finished() {
     let cluster = TestCluster::start(1);
     cluster.run("deploy counter counter_v1.wasm");
     assert!(!reserve_name(&Operator::new(&cluster.connect().await), "counter").await);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn reported_deployment_is_repeated_only_while_its_component_is_live() {
+    let cluster = TestCluster::start(1);
+    let operator = Operator::new(&cluster.connect().await);
+    let module = cluster.run("upload counter_v1.wasm").parse().unwrap();
+    let start_deployment = async |fingerprint: &str| {
+        let (options, fingerprint) = (SpawnOptions::default(), Some(fingerprint.to_owned()));
+        operator
+            .deploy_with_fingerprint("counter", module, &NoArguments {}, options, fingerprint)
+            .await
+    };
+    for _ in 0..2 {
+        let (_, reservation) = start_deployment("equal").await.unwrap();
+        operator.mark_deployment_reported("counter", reservation).await.unwrap();
+    }
+    cluster.run("terminate counter");
+    for _ in 0..2 {
+        let error = start_deployment("equal").await.err().expect("the deployment is refused");
+        assert_contains(&error.to_string(), "add or change a label");
+    }
+    start_deployment("other").await.unwrap();
+    assert_eq!(cluster.run_json("list").as_array().unwrap().len(), 1);
 }

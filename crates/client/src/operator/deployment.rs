@@ -4,6 +4,8 @@
 //! another's reservation cancels that spawn, or gives the name to the component that it created.
 //! The reservation is unfinished until the caller has the result, because the component may exit
 //! by then. A repetition takes it over, so exactly one of several equal deployments can finish it.
+//! A caller that may give up on finishing first marks it as reported. After a termination, an equal
+//! deployment is then refused, because it can be a repetition or a new one.
 
 use vatwork_abi::{
     ModuleHash,
@@ -85,17 +87,37 @@ impl Operator {
         }
     }
 
+    /// Once this succeeds, the caller may report success even if [`Self::finish_deployment`] gets no
+    /// answer. Fails like that method, and returns the reservation to pass to it.
+    pub async fn mark_deployment_reported(
+        &self,
+        name: &str,
+        reservation: NameReservation,
+    ) -> Result<NameReservation> {
+        self.update_reservation(name, NameReservation { is_reported: true, ..reservation }).await
+    }
+
     /// A `Conflict` if a repetition has taken over `reservation`, and so reports the success.
     pub async fn finish_deployment(&self, name: &str, reservation: NameReservation) -> Result<()> {
-        let finished = NameReservation { key: generate_key(), is_finished: true, ..reservation };
-        match self.exchange_reservation(name, Some(reservation.key), Some(finished.clone())).await?
-        {
-            Some(current) if current.spawn_key == finished.spawn_key && current != finished => {
+        self.update_reservation(name, NameReservation { is_finished: true, ..reservation })
+            .await
+            .map(drop)
+    }
+
+    /// Replaces the reservation that has the key of `updated`, under a new key.
+    async fn update_reservation(
+        &self,
+        name: &str,
+        mut updated: NameReservation,
+    ) -> Result<NameReservation> {
+        let expected_key = std::mem::replace(&mut updated.key, generate_key());
+        match self.exchange_reservation(name, Some(expected_key), Some(updated.clone())).await? {
+            Some(current) if current.spawn_key == updated.spawn_key && current != updated => {
                 Err(create_conflict(format!(
                     "name={name:?} is already bound: a concurrent, equal deployment has taken over"
                 )))
             }
-            _ => Ok(()),
+            _ => Ok(updated),
         }
     }
 
@@ -118,6 +140,7 @@ impl Operator {
             shard,
             key: generate_key(),
             spawn_key: generate_key(),
+            is_reported: false,
             is_finished: false,
             fingerprint: fingerprint.clone(),
         };
@@ -139,6 +162,13 @@ impl Operator {
                 self.cancel_spawn(current.shard, &current.spawn_key).await?
                 && (is_repetition || self.is_live(component).await?)
             {
+                if current.is_reported && is_repetition && !self.is_live(component).await? {
+                    return Err(create_conflict(format!(
+                        "an equal deployment of name={name:?} was interrupted after it had reported \
+                         component={component}, which has terminated since; that deployment needs \
+                         no repetition; to create another component, add or change a label"
+                    )));
+                }
                 self.bind_deployed_name(name, component).await?;
                 if !is_repetition {
                     return Err(create_conflict(format!(

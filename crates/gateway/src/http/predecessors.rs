@@ -95,6 +95,13 @@ pub(super) async fn find_session_shard(
     Ok(current_shard)
 }
 
+/// `false` only if no client has keys for `component`.
+pub(crate) async fn may_store_keys(client: &Client, component: ComponentId) -> Result<bool> {
+    let status =
+        query_key(client, component.shard, format_sessionless_key(component), None).await?;
+    Ok(status != KeyStatus::NoSession)
+}
+
 async fn fetch_history(client: &Client, name: &str) -> Result<NameHistory> {
     let request = ControlRequest::GetNameHistory { name: name.to_owned() };
     match Operator::new(client).send_control(request).await? {
