@@ -12,6 +12,8 @@ Writing the map with an indefinite length would have kept it sendable, but exist
 
 Tests: `map_with_the_encoding_of_a_reference_is_not_sent` in `crates/abi/tests/codec.rs`, and `clients/map_with_none_key_becomes_reference`. Cost: one comparison for each encoded map key.
 
+A later tester, also a model, found the same in the arguments of HTTP, the command line and Python. Their encoders now refuse such a map too (`connectors/argument_map_becomes_reference`).
+
 ## Tagged enums
 
 `["Buy", {"quantity": 1, "limt": 5}]` was accepted for an enum with `#[serde(tag)]`, as an order without a limit: serde's buffer reads a struct from an array, and the

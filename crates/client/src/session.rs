@@ -24,7 +24,10 @@ use vatwork_api::ClientRequest;
 use vatwork_types::{
     ProcessId, SessionId, ShardId,
     request::{RequestError, Response},
-    session::{Capability, Command, CommandId, RequestOptions, SessionOperation},
+    session::{
+        Capability, Command, CommandId, RequestOptions, SessionOperation,
+        compute_keep_alive_interval,
+    },
 };
 
 use crate::{
@@ -40,7 +43,6 @@ use crate::{
     window::{Permit, Windows},
 };
 
-const KEEP_ALIVES_PER_IDLE_TIMEOUT: u32 = 5;
 /// For a session whose node does not report its idle timeout.
 const DEFAULT_KEEP_ALIVE_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -159,7 +161,7 @@ impl Session {
     ) -> Self {
         let keep_alive_interval = match idle_timeout_s {
             0 => DEFAULT_KEEP_ALIVE_INTERVAL,
-            _ => Duration::from_secs(idle_timeout_s.into()) / KEEP_ALIVES_PER_IDLE_TIMEOUT,
+            _ => compute_keep_alive_interval(idle_timeout_s),
         };
         let (drop_sender, drop_receiver) = oneshot::channel();
         let state = Arc::new(SessionState {
@@ -351,8 +353,13 @@ impl Session {
         self.submit_command(key, Ok(command), pending::decode_raw_outcome)
     }
 
-    /// Like [`Self::submit_raw_command`]. The session supplies `options.process` and
-    /// `options.key_deadline`.
+    /// The newest [`RequestOptions::key_deadline`].
+    pub fn get_key_deadline(&self) -> u64 {
+        self.0.key_deadline.load(Relaxed)
+    }
+
+    /// Like [`Self::submit_raw_command`]. The session supplies `options.process`, and
+    /// `options.key_deadline` if that is 0.
     pub fn submit_raw_command_with(
         &self,
         options: RequestOptions,
@@ -389,8 +396,12 @@ impl Session {
         let trace = crate::generate_trace();
         if let Some(key) = key {
             let (id, reply) = (CommandId::Key(key), Reply::new(None));
+            let key_deadline = match options.key_deadline {
+                0 => self.get_key_deadline(),
+                deadline => deadline,
+            };
             self.enqueue_operation(
-                RequestOptions { key_deadline: self.0.key_deadline.load(Relaxed), ..options },
+                RequestOptions { key_deadline, ..options },
                 SessionOperation::Submit { id, trace, command },
                 &reply,
                 permit,

@@ -82,7 +82,8 @@ impl RequestBody {
 pub enum ShardRequest {
     /// Opens a session, or returns the one that this client opened with the same `key`.
     /// With `sheds_load`, a numbered message to an overloaded target gets `LoadShed` instead of
-    /// `Overloaded`, and so delays no later command. A live session keeps its settings.
+    /// `Overloaded`, and so delays no later command. A live session keeps its `sheds_load`, and
+    /// `idle_timeout_s` only rises.
     /// `process` owns a new session, and must send `TakeOver` to own an existing one.
     OpenSession { key: String, idle_timeout_s: u32, sheds_load: bool, process: ProcessId },
     /// Only the client that opened `session` can use it.

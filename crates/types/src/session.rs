@@ -3,7 +3,7 @@
 //! A session lives in one shard and has its own reference table. A call to a component of that
 //! shard takes one commit; a call to another shard travels over a channel and takes three.
 
-use std::{num::NonZeroU32, ops::Range};
+use std::{num::NonZeroU32, ops::Range, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use vatwork_abi::{LocalName, Value};
@@ -32,6 +32,8 @@ pub const TAKEOVER_SEQUENCE_GAP: u64 = 1 << 32;
 /// A takeover that would skip beyond this sequence number is refused.
 pub const MAX_TAKEOVER_SEQUENCE: u64 = 1 << 60;
 
+const KEEP_ALIVES_PER_IDLE_TIMEOUT: u32 = 5;
+const MAX_KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(120);
 /// The bits of a name's counter below its order group.
 pub const ORDER_GROUP_SHIFT: u32 = 44;
 
@@ -51,7 +53,7 @@ pub struct RequestOptions {
     /// was sent, whichever sessions sent them. It has no order with unanswered ones.
     pub is_sequential: bool,
     /// A `Send` to another shard returns `Accepted`, then `Settled` once that shard has saved it.
-    /// `is_sequential` implies this.
+    /// One to a promise also settles if that is unsettled. `is_sequential` implies this.
     pub needs_receipt: bool,
     /// The target is the cached binding of a name. If it has terminated or is lost, the name may
     /// have moved, so a new message is refused as `NotFound`. Only the gateway sets this.
@@ -68,8 +70,18 @@ pub struct RequestOptions {
     pub predecessor: Option<u64>,
     /// From this service time on, a keyed command without a stored result is refused as
     /// `NoStoredResult`, because an earlier attempt's result may have expired. Every attempt of one
-    /// submission has the same value, from a `SessionOpened` that preceded the first. 0 is no limit.
+    /// submission has the same value, from a `SessionOpened` that preceded the first. The command
+    /// is also refused if its key has expired since that `SessionOpened`. 0 is no limit.
     pub key_deadline: u64,
+    /// A `Fetch` discards the result instead, and returns `Done`. A resend would run again, so the
+    /// command must be a watch or a monitor. Only the gateway sets this.
+    pub cancels_watch: bool,
+}
+
+/// How often to renew a session and its `key_deadline`. An expired key cannot be reused until then.
+pub fn compute_keep_alive_interval(idle_timeout_s: u32) -> Duration {
+    (Duration::from_secs(idle_timeout_s.into()) / KEEP_ALIVES_PER_IDLE_TIMEOUT)
+        .min(MAX_KEEP_ALIVE_INTERVAL)
 }
 
 /// Each variant names its `Response`. Every operation restarts the idle timeout.

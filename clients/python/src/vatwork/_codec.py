@@ -24,6 +24,7 @@ if TYPE_CHECKING:
 MAX_BODY_BYTES = 1 << 20
 MAX_SLOT_COUNT = 4096
 MAX_IDENTIFIER_BYTES = 128
+REFERENCE_PREFIX = b"\xa1\xf6"
 
 
 def refuse_type(_encoder: cbor2.CBOREncoder, item: object) -> NoReturn:
@@ -76,6 +77,33 @@ def check_identifier(parameter: str, text: object) -> None:
     check_limit(f"{parameter}_bytes", len(text.encode()), MAX_IDENTIFIER_BYTES)
 
 
+def find_slot_index(entries: Mapping[Any, Any], slot_count: int) -> int | None:
+    index = entries.get(None)
+    return index if len(entries) == 1 and type(index) is int and 0 <= index < slot_count else None
+
+
+def check_reference_count(body: bytes, slot_count: int) -> None:
+    """Refuses a `body` in which a dictionary has the encoding of one of its references."""
+    if body.count(REFERENCE_PREFIX) <= slot_count:
+        return
+    reference_count = 0
+
+    def count_reference(entries: Mapping[Any, Any], _is_immutable: bool) -> object:
+        nonlocal reference_count
+        reference_count += find_slot_index(entries, slot_count) is not None
+        return entries
+
+    try:
+        cbor2.loads(body, object_hook=count_reference)
+    except cbor2.CBORError as error:
+        raise errors.EncodeError(f"cannot encode the arguments: {error}") from error
+    if reference_count > slot_count:
+        raise errors.EncodeError(
+            f"a dictionary {{None: index}} with an index below {slot_count=} would be read as a "
+            "reference"
+        )
+
+
 def encode_value(session: Session, value: object, output: Value) -> int:
     """Fills in the empty `output`, and returns the size of its body."""
     slots: list[LocalName] = []
@@ -98,16 +126,15 @@ def encode_value(session: Session, value: object, output: Value) -> int:
     check_limit("slot_count", len(slots), MAX_SLOT_COUNT)
     output.body = body
     if slots:
+        check_reference_count(body, len(slots))
         output.slots.extend(slots)
     return len(body)
 
 
 def decode_value(session: Session, value: Value) -> Any:
     def decode_map(entries: Mapping[Any, Any], _is_immutable: bool) -> object:
-        index = entries.get(None)
-        if len(entries) == 1 and type(index) is int and 0 <= index < len(value.slots):
-            return Reference._from_name(session, value.slots[index])
-        return entries
+        index = find_slot_index(entries, len(value.slots))
+        return entries if index is None else Reference._from_name(session, value.slots[index])
 
     try:
         return cbor2.loads(value.body, object_hook=decode_map)

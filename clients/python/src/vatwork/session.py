@@ -25,6 +25,7 @@ from vatwork.v1.session_pb2 import AllocatedId, DiscardResults, Release, Session
 from vatwork.v1.value_pb2 import Empty, LocalName
 
 KEEP_ALIVES_PER_IDLE_TIMEOUT = 5
+MAX_KEEP_ALIVE_INTERVAL_S = 120
 MAX_DISCARD_COUNT = 1 << 14
 # The bits of a name's counter below its order group. See docs/grpc.md.
 ORDER_GROUP_SHIFT = 44
@@ -60,7 +61,9 @@ class Session:
         self._key_deadline = opened.key_deadline
         # An existing session keeps its own timeout, which nodes before release 0.3 do not report.
         idle_timeout_s = opened.idle_timeout_s or idle_timeout_s
-        self._keep_alive_interval_s = idle_timeout_s / KEEP_ALIVES_PER_IDLE_TIMEOUT
+        self._keep_alive_interval_s = min(
+            idle_timeout_s / KEEP_ALIVES_PER_IDLE_TIMEOUT, MAX_KEEP_ALIVE_INTERVAL_S
+        )
         self._keep_alive_time = time.monotonic() + self._keep_alive_interval_s
         self._last_maintenance: Submission | None = None
         driver.maintenance_tasks.add(self._run_maintenance)

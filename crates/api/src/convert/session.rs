@@ -85,6 +85,7 @@ impl TryFrom<proto::SessionRequest> for ClientRequest {
             needs_receipt: request.needs_receipt,
             is_target_cached: false,
             reads_ended_keys: false,
+            cancels_watch: false,
             predecessor: request.predecessor,
             key_deadline: request.key_deadline,
             keeps_shared_names: request.keeps_shared_names,

@@ -29,8 +29,14 @@ pub fn parse_json(json: &[u8]) -> Result<Value<String>> {
     let document =
         JsonValue::parse(json, false).map_err(|error| InvalidJson(error.description(json)))?;
     let body = BufWriter::new(Vec::with_capacity(json.len()));
-    let mut encoder = Encoder { body, slots: Vec::new() };
+    let mut encoder = Encoder { body, slots: Vec::new(), min_ambiguous_index: usize::MAX };
     encoder.write_value(&document, 0)?;
+    if encoder.min_ambiguous_index < encoder.slots.len() {
+        return Err(InvalidJson(format!(
+            "{MAP_MARKER}: [[null, {}]] would be read as one of the value's references",
+            encoder.min_ambiguous_index
+        )));
+    }
     let value = Value { body: encoder.body.into_inner(), slots: encoder.slots };
     check_limit("body_bytes", value.body.len(), MAX_BODY_BYTES)?;
     check_limit("slot_count", value.slots.len(), MAX_SLOT_COUNT)?;
@@ -51,6 +57,8 @@ const INFALLIBLE_WRITE: &str = "writing to memory does not fail";
 struct Encoder {
     body: BufWriter,
     slots: Vec<String>,
+    /// The least integer in a map that has the encoding of a reference.
+    min_ambiguous_index: usize,
 }
 
 impl Encoder {
@@ -165,6 +173,11 @@ impl Encoder {
             let [key, value] = pair else {
                 return Err(InvalidJson(format!("{MAP_MARKER}: expected [key, value] pairs")));
             };
+            if let ([_], JsonValue::Null, JsonValue::Int(integer)) = (pairs, key, value)
+                && let Ok(slot_index) = usize::try_from(*integer)
+            {
+                self.min_ambiguous_index = self.min_ambiguous_index.min(slot_index);
+            }
             let locate_error = |error| prepend_path(error, format_args!("[{index}]"));
             let start = self.body.buffer().len();
             self.write_value(key, depth + 1).map_err(locate_error)?;

@@ -12,6 +12,7 @@ use vatwork_types::{
 };
 
 use super::{
+    key_deadlines::backdate_deadline,
     message::{ApiResult, Head, JsonText, build_invocation},
     submitted_command::SubmittedCommand,
     targets::{KEY_RETENTION, Target, import_keyed_root},
@@ -121,8 +122,14 @@ impl Invocation<'_> {
         let permit =
             target.unsaved_bytes.clone().try_acquire_many_owned(self.size).or(Err(TARGET_FULL))?;
         let command = build_invocation(self.is_one_way, root.get_name(), method, arguments);
-        let options =
-            RequestOptions { is_sequential: true, is_target_cached, ..RequestOptions::default() };
+        let key_deadline =
+            backdate_deadline(root.get_session().get_key_deadline(), self.start_time);
+        let options = RequestOptions {
+            is_sequential: true,
+            is_target_cached,
+            key_deadline,
+            ..RequestOptions::default()
+        };
         let pending =
             root.get_session().submit_raw_command_with(options, self.key.clone(), command);
         let mut command = SubmittedCommand::new(root, self.key.is_some(), pending, Some(permit));

@@ -1,16 +1,27 @@
 //! The deadlines that keep a late resend in a caller's session from running again.
 
-use std::{collections::HashMap, time::Duration};
+use std::collections::HashMap;
 
 use parking_lot::Mutex;
 use tokio::time::Instant;
 use vatwork_api::ClientRequest;
 use vatwork_client::{Client, Error, Result};
-use vatwork_types::{SessionId, request::Response, session::SessionOperation};
+use vatwork_types::{
+    SessionId,
+    request::Response,
+    session::{SessionOperation, compute_keep_alive_interval},
+};
 
 const MAX_SESSION_COUNT: usize = 4096;
-/// A deadline is used for this fraction of its session's idle timeout. The rest is left for resends.
-const REFRESH_DIVISOR: u32 = 5;
+
+/// Makes `key_deadline` no later than one that was issued at `start_time`, when its request arrived.
+/// The key may have expired while the node waited for the deadline.
+pub(super) fn backdate_deadline(key_deadline: u64, start_time: Instant) -> u64 {
+    match key_deadline {
+        0 => 0,
+        _ => key_deadline.saturating_sub(start_time.elapsed().as_micros() as u64).max(1),
+    }
+}
 
 /// Each session's newest `key_deadline`, and when to replace it.
 #[derive(Default)]
@@ -27,7 +38,7 @@ impl KeyDeadlines {
         let request = ClientRequest::from_operation(session, SessionOperation::KeepAlive);
         match client.send_request(request).await? {
             Response::SessionOpened { idle_timeout_s, key_deadline, .. } => {
-                let refresh_at = now + Duration::from_secs(idle_timeout_s.into()) / REFRESH_DIVISOR;
+                let refresh_at = now + compute_keep_alive_interval(idle_timeout_s);
                 let mut deadlines = self.0.lock();
                 if deadlines.len() >= MAX_SESSION_COUNT {
                     deadlines.clear();

@@ -1,11 +1,17 @@
 //! Requests within a caller's session. Every command has a key, so any node can serve any request.
 
+use std::time::Duration;
+
 use axum::{Json, response::IntoResponse};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
+use tokio::{
+    sync::oneshot,
+    time::{Instant, sleep},
+};
 use vatwork_abi::Value;
 use vatwork_api::ClientRequest;
-use vatwork_client::{Error, FIRST_KERNEL_SHARD, generate_single_use_key, generate_trace};
+use vatwork_client::{Client, Error, FIRST_KERNEL_SHARD, generate_single_use_key, generate_trace};
 use vatwork_types::{
     SessionId, TraceId,
     request::{RequestBody, RequestError, Response, ShardRequest},
@@ -13,12 +19,14 @@ use vatwork_types::{
 };
 
 use super::{
+    key_deadlines::backdate_deadline,
     message::{ApiResult, Context, Head, JsonText, build_invocation, parse_name, render_outcome},
     predecessors::find_session_shard,
 };
 use crate::local_client::LocalClient;
 
 const DEFAULT_IDLE_TIMEOUT_S: u32 = 3600;
+const CANCELLATION_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Serialize, Deserialize)]
 struct SessionParameters {
@@ -114,15 +122,17 @@ pub(super) async fn release_reference(
 }
 
 async fn submit_command(mut context: Context, session: SessionId, command: Command) -> ApiResult {
-    let reads_ended_keys = context.idempotency_key.is_some();
+    let (start_time, reads_ended_keys) = (Instant::now(), context.idempotency_key.is_some());
+    let is_cancellable = context.idempotency_key.is_none()
+        && matches!(command, Command::Watch { .. } | Command::Monitor { .. });
     let id = CommandId::Key(context.idempotency_key.take().unwrap_or_else(generate_single_use_key));
     let trace = generate_trace();
-    let operation = SessionOperation::Submit { id, trace, command };
+    let operation = SessionOperation::Submit { id: id.clone(), trace, command };
     let LocalClient { client, key_deadlines, .. } = context.get_local_client().await?;
     let key_deadline = match key_deadlines.get_deadline(client, session).await {
         // The ID is refused for ever, so the command cannot run late.
         Err(Error::Refused(RequestError::UnknownSession { .. })) if reads_ended_keys => 0,
-        result => result?,
+        result => backdate_deadline(result?, start_time),
     };
     let options = RequestOptions {
         is_sequential: true,
@@ -130,8 +140,41 @@ async fn submit_command(mut context: Context, session: SessionId, command: Comma
         reads_ended_keys,
         ..RequestOptions::default()
     };
-    perform_request(&context, ClientRequest::with_options(session, options, operation), Some(trace))
-        .await
+    let request = ClientRequest::with_options(session, options, operation);
+    let response = match is_cancellable {
+        true => perform_watch(client.clone(), request, session, id).await?,
+        false => client.try_send_request(request).await?,
+    };
+    render_response(client, Some(session), response, Some(trace)).await
+}
+
+/// Cancels the watch `id` if this future is dropped, because nobody else can fetch its outcome.
+async fn perform_watch(
+    client: Client,
+    request: ClientRequest,
+    session: SessionId,
+    id: CommandId,
+) -> Result<Response, Error> {
+    let (mut sender, receiver) = oneshot::channel();
+    tokio::spawn(async move {
+        // A cancellation can overtake the request or one of its resends.
+        let cancel_repeatedly = async {
+            sender.closed().await;
+            let options = RequestOptions { cancels_watch: true, ..RequestOptions::default() };
+            loop {
+                let operation = SessionOperation::Fetch(id.clone());
+                let cancellation = ClientRequest::with_options(session, options, operation);
+                client.send_request(cancellation).await?;
+                sleep(CANCELLATION_INTERVAL).await;
+            }
+        };
+        let result = tokio::select! {
+            result = client.try_send_request(request) => result,
+            result = cancel_repeatedly => result,
+        };
+        let _ = sender.send(result);
+    });
+    receiver.await.unwrap_or(Err(Error::Closed))
 }
 
 async fn perform_request(
@@ -140,7 +183,16 @@ async fn perform_request(
     trace: Option<TraceId>,
 ) -> ApiResult {
     let (client, session) = (&context.get_local_client().await?.client, request.get_session());
-    let outcome = match client.try_send_request(request).await? {
+    render_response(client, session, client.try_send_request(request).await?, trace).await
+}
+
+async fn render_response(
+    client: &Client,
+    session: Option<SessionId>,
+    response: Response,
+    trace: Option<TraceId>,
+) -> ApiResult {
+    let outcome = match response {
         Response::Settled(outcome) => outcome,
         Response::Imported(name) => Ok(Value::from_slot(name)),
         Response::Done => Ok(Value::null()),

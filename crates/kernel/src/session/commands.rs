@@ -112,8 +112,8 @@ impl Kernel {
         if self.is_resend(reply_to, session, &id, options.predecessor, fingerprint)? {
             return self.repeat_result(reply_to, session, id);
         }
-        if matches!(id, CommandId::Key(_))
-            && (1..=self.get_service_time_us()).contains(&options.key_deadline)
+        if let CommandId::Key(key) = &id
+            && self.may_have_expired(session, key, options.key_deadline)
         {
             return Err(RequestError::NoStoredResult);
         }

@@ -11,7 +11,7 @@ use vatwork_types::{
     ClientId, ProcessId, SessionId,
     overload::Cause,
     request::{Principal, RequestError, Response},
-    session::{CommandId, SINGLE_USE_KEY_PREFIX},
+    session::{CommandId, SINGLE_USE_KEY_PREFIX, is_sessionless_key},
 };
 
 use super::{RequestContext, create_invalid_error};
@@ -23,8 +23,8 @@ use crate::{
         KeyRange,
         rows::{Alarm, CommandResult, CommandState, Session, SessionDetails, Usage},
         schema::{
-            ClientSessionKey, ClosingSessionKey, EndedAliasesKey, ResultKey, SessionAliasKey,
-            SessionDetailsKey, SessionIndexKey, SessionKey, UsageKey,
+            ClientSessionKey, ClosingSessionKey, EndedAliasesKey, ExpiredKey, ResultKey,
+            SessionAliasKey, SessionDetailsKey, SessionIndexKey, SessionKey, UsageKey,
         },
     },
     transaction::check_limit,
@@ -61,7 +61,7 @@ impl Kernel {
         if session.is_some_and(|session| self.release_closed_rows(session)) {
             return Err(CLOSING_REFUSAL);
         }
-        if let Some(session) = session.filter(|&session| !self.is_session_live(session)) {
+        if let Some(session) = session {
             self.adopt_settings(session, &settings)?;
         }
         let session =
@@ -86,18 +86,26 @@ impl Kernel {
             .or_else(|| store.get(SessionIndexKey(stand_in, key.to_owned())).copied())
     }
 
-    /// An ended session takes the settings of its next opener, but no key gets a shorter retention.
+    /// Every opener gets at least the retention that it requests. An ended session also takes its
+    /// `sheds_load`.
     fn adopt_settings(
         &mut self,
         session: HolderId,
         settings: &SessionSettings,
     ) -> Result<(), RequestError> {
+        let is_live = self.is_session_live(session);
+        // A node's open only joins such a session.
+        if is_live && is_sessionless_key(&settings.key) {
+            return Ok(());
+        }
         if settings.idle_timeout_s > self.get_session(session).idle_timeout_s {
             check_limit("idle_timeout_s", settings.idle_timeout_s, self.config.max_idle_timeout_s)
                 .map_err(create_invalid_error)?;
             self.get_session_mut(session).idle_timeout_s = settings.idle_timeout_s;
         }
-        self.get_session_mut(session).sheds_load = settings.sheds_load;
+        if !is_live {
+            self.get_session_mut(session).sheds_load = settings.sheds_load;
+        }
         Ok(())
     }
 
@@ -354,6 +362,7 @@ impl Kernel {
         let row = self.store.remove(SessionKey(session)).expect("session is open");
         self.cancel_alarm(session, row.alarm);
         self.store.remove(ClosingSessionKey(session));
+        self.remove_expired_keys(session, KeyRange::from_prefix::<ExpiredKey>(session));
         let details = self.store.get_mut(SessionDetailsKey(session)).map(|details| {
             details.has_ended = true;
             details.clone()

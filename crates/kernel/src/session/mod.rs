@@ -3,6 +3,7 @@
 mod admin_records;
 pub mod closing;
 mod commands;
+mod expired_keys;
 mod fencing;
 mod lifecycle;
 mod listing;
@@ -199,6 +200,10 @@ impl Kernel {
             }
             SessionOperation::Submit { id, trace, command } => {
                 self.submit_command(context, session, options, id, trace, command).map(|()| None)
+            }
+            SessionOperation::Fetch(id) if options.cancels_watch => {
+                self.discard_result(session, id);
+                Ok(Some(Response::Done))
             }
             SessionOperation::Fetch(id) => self.repeat_result(reply_to, session, id).map(|()| None),
             SessionOperation::DiscardResults(ranges) => {

@@ -312,6 +312,8 @@ pub enum Alarm {
     CheckIdleSession,
     ExpireResult(CommandId),
     NotifyWatcherWithoutPoll,
+    RemoveExpiredKey(String),
+    RemoveExpiredKeys(Box<KeyRange>),
 }
 
 /// A FIFO queue within a component's inbox.

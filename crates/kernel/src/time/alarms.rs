@@ -152,7 +152,9 @@ impl Kernel {
         index.loaded.remove(&id);
         match self.store.remove(create_key(id)) {
             Some(Alarm::CheckIdleSession) => self.check_idle_session(holder),
-            Some(Alarm::ExpireResult(command)) => self.discard_result(holder, command),
+            Some(Alarm::ExpireResult(command)) => self.expire_result(holder, command),
+            Some(Alarm::RemoveExpiredKey(key)) => self.remove_expired_key(holder, key),
+            Some(Alarm::RemoveExpiredKeys(range)) => self.remove_expired_keys(holder, *range),
             Some(Alarm::NotifyWatcher | Alarm::NotifyWatcherWithoutPoll) | None => {}
         }
         true

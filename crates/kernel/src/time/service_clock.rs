@@ -56,7 +56,8 @@ impl Kernel {
     /// fired, it has passed under every leader.
     pub(crate) fn issue_deadline(&mut self, delay: Duration) -> u64 {
         let delay_us = delay.as_micros() as u64;
-        if self.get_service_time_us() > self.clock.stored_us + delay_us / DEADLINE_LAG_DIVISOR {
+        let max_lag_us = (delay_us / DEADLINE_LAG_DIVISOR).min(MAX_CHECKPOINT_INTERVAL_US);
+        if self.get_service_time_us() > self.clock.stored_us + max_lag_us {
             self.store_service_time();
         }
         (self.clock.stored_us + delay_us).saturating_sub(RESOLUTION_US)

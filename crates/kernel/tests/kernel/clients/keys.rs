@@ -231,6 +231,42 @@ fn resend_with_a_key_deadline_never_runs_again() {
 }
 
 #[test]
+fn expired_key_runs_again_only_with_a_deadline_from_after_its_expiry() {
+    let mut client = Client::new(1);
+    let (_, component) = spawn_component(&mut client, 1);
+    let mut process = Process::open(&mut client, 1, create_principal(2, "a"), "key", 0);
+    let call = create_call(process.import_root(&mut client, component), "add", 1);
+    let renew_deadline = |client: &mut Client, process: &mut Process| {
+        let response = process.run_operation(client, SessionOperation::KeepAlive);
+        let Response::SessionOpened { key_deadline, .. } = response else {
+            panic!("response={response:?}");
+        };
+        process.options.key_deadline = key_deadline;
+    };
+    for total in 1..=3 {
+        client.run_for(Duration::from_secs(2));
+        renew_deadline(&mut client, &mut process);
+        assert_eq!(
+            process.run_command(&mut client, Some("invoice"), call.clone()),
+            create_total(total)
+        );
+        client.run_for(Duration::from_secs(9));
+        renew_deadline(&mut client, &mut process);
+        for _ in 0..2 * total {
+            client.run_for(Duration::from_secs(2));
+            client.restart_leader(1);
+            let response = process.run_command(&mut client, Some("invoice"), call.clone());
+            assert_eq!(response, Response::Refused(RequestError::NoStoredResult));
+        }
+    }
+    process.run_operation(&mut client, SessionOperation::Close);
+    client.run_until_idle();
+    let rows = client.get_shard(1).state.rows.borrow().clone();
+    let mut encodings = rows.keys().chain(rows.values());
+    assert!(!encodings.any(|bytes| String::from_utf8_lossy(bytes).contains("invoice")));
+}
+
+#[test]
 fn reference_from_a_repeated_key_outlasts_the_key() {
     let mut client = Client::new(1);
     let (_, component) = spawn_component(&mut client, 1);

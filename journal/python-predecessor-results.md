@@ -1,0 +1,12 @@
+# A crashed Python process's results stay in its keyed session
+
+**Found by** a model acting as tester, on real processes.
+
+**Symptom.** Twelve processes each started 500 monitors and crashed. They filled a quota of 1 MiB.
+
+**Cause.** The Python client discards only its own numbered results.
+
+**Open, and not tried.** Discarding them at a takeover would also take the results of [calls in progress](python-reopen-discards-pending-result.md), and those that a Rust process can still fetch.
+That process would conclude that a payment was not saved. `close()` frees them, and keeps the keys.
+
+**Test.** `connectors/python_takeover_keeps_results` is expected to fail.
