@@ -17,7 +17,7 @@ const MAX_DIRECT_LATENCY: Duration = Duration::from_millis(9);
 const MAX_RELAYED_LATENCY: Duration = Duration::from_millis(22);
 
 fn set_packet_cost(config: &mut HostConfig) {
-    config.machine_probes.read_packet_cost = || Duration::from_micros(25);
+    config.machine_probes.read_packet_cost = || Duration::from_micros(50);
 }
 
 fn disable_relays(config: &mut HostConfig) {

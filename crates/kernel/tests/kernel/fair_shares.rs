@@ -98,6 +98,22 @@ fn writer_waits_for_its_commits_while_a_bystander_is_served() {
 }
 
 #[test]
+#[should_panic(expected = "the bystander's call waits")]
+fn expected_failure_of_bystander_behind_writer_without_predecessors() {
+    let (mut client, [writer, bystander]) = spawn_loads();
+    (0..400).for_each(|_| _ = client.submit_command(create_call(writer, "write", 100_000)));
+    (0..400).for_each(|_| client.run_slice(1));
+    let expected_count = client.get_statistics(1).message_count + 1;
+    client.submit_command(create_call(bystander, "write", 1));
+    client.run_slice(1);
+    assert_eq!(
+        client.get_statistics(1).message_count,
+        expected_count,
+        "the bystander's call waits"
+    );
+}
+
+#[test]
 fn call_is_served_in_the_next_round_beside_more_looping_components_than_fit_in_one() {
     let (mut client, [bystander, loops @ ..]) = spawn_loads::<9>();
     loops.into_iter().for_each(|root| client.call_method::<()>(root, "loop", 20));

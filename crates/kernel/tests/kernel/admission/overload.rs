@@ -134,7 +134,7 @@ async fn check_threefold_overload(shape: Shape) {
          steady_ms={steady_ms} recovered_ms={recovered_ms} bystander_ms={bystander_ms}"
     );
     // The onset includes refusing the backlog of the first second.
-    assert!(onset_rate >= 0.85 * peak_rate && steady_rate >= 0.9 * peak_rate);
+    assert!(onset_rate.min(steady_rate) >= 0.9 * peak_rate);
     assert!(steady_ms <= 1000 && recovered_ms <= 2 * quiet_ms + 5);
     assert!(bystander_ms <= MAX_BYSTANDER_LATENCY_MS);
     assert_eq!(load.list_refusals(recovered), []);

@@ -180,8 +180,7 @@ fn start_amplifier(shards: [u32; 2], depth: u64) -> (Client, [Slot; 2]) {
     (client, [first, second])
 }
 
-#[test]
-fn cycle_that_must_grow_before_it_shrinks_does_not_wait_for_the_overdraft() {
+fn check_growing_cycle(max_round_count: u64) {
     for shards in [[1, 1], [1, 2]] {
         let (mut client, _) = start_amplifier(shards, 4);
         let round_count = client.run_until(|cluster| {
@@ -189,8 +188,19 @@ fn cycle_that_must_grow_before_it_shrinks_does_not_wait_for_the_overdraft() {
                 >= 11_111
         });
         println!("shards={shards:?} round_count={round_count}");
-        assert!(round_count < 60_000, "round_count={round_count}");
+        assert!(round_count < max_round_count, "round_count={round_count}");
     }
+}
+
+#[test]
+fn cycle_that_must_grow_before_it_shrinks_does_not_wait_for_the_overdraft() {
+    check_growing_cycle(60_000);
+}
+
+#[test]
+#[should_panic(expected = "round_count=")]
+fn expected_failure_of_growing_cycle_within_2000_rounds() {
+    check_growing_cycle(2000);
 }
 
 #[test]

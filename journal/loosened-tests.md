@@ -1,0 +1,17 @@
+# Tests that release 0.2 had loosened
+
+**Found by** a model that read the history of the tests. Each of the first four was run again with its earlier limit or workload.
+
+| Test | Loosened to | With the earlier value | Now |
+|---|---|---|---|
+| `threefold_overload_is_contained` | 85% of the peak at the onset, from 90% | Passes: the lowest of 13 shapes has 91.3% | Restored |
+| The host's `fan_in` tests | A packet costs 25 µs, from 50 | All six pass | Restored |
+| `cycle_that_must_grow_before_it_shrinks_does_not_wait_for_the_overdraft` | 60,000 rounds, from 2,000 | Fails with 40,093 | `expected_failure_of_growing_cycle_within_2000_rounds` |
+| `writer_waits_for_its_commits_while_a_bystander_is_served` | Commands that name their predecessors | Fails: the bystander's call waits | `expected_failure_of_bystander_behind_writer_without_predecessors` |
+| `a_delivery_that_freezes_every_leader_commits` | Seven attempts for each replica, from 180 s | [Failed with 241 s](election-livelock.md) in 0.2 | Unchanged; `replication/large_commit_deposes_leaders --single-thread` shows the fault |
+
+A wrong guess: the direct latency bound of `fan_in` seemed to have grown from 7 to 9 ms. The earlier test added 3 ms to its constant, so the bound had shrunk.
+
+**Open; no fix was tried.** A [cycle's credit](cycle-credit.md) grows slowly, because the kernel cannot tell a finite cycle from an endless one.
+A command without a predecessor follows all earlier commands of its session, which `Cleanup::Manual` and clients of release 0.1 rely on.
+Both are delays. Neither loses or reorders anything.
