@@ -2,7 +2,7 @@
 
 A relay answers the escrow's call with a hub's promise while the link between the relay's and the hub's shards is down.
 The contract then resolves that promise and exits. The control lets the relay answer before the link fails.
-With `--isolated`, the relay's shard cannot reach the escrow's either.
+With `--isolated`, the relay's shard cannot reach the escrow's either, for 2.5 s, or with `--long` for 5.5 s.
 """
 
 import sys
@@ -33,8 +33,10 @@ def reproduce() -> tuple[bool, str]:
     assert cluster.send_http(leaders[2], "/v1/components/escrow/call/watch_result", {})[0] == 200
     time.sleep(0.5)
     cluster.block_directions(failed_directions)
+    is_short, exit_s = "--isolated" in sys.argv and "--long" not in sys.argv, time.monotonic()
     assert cluster.send_http(leaders[2], "/v1/components/contract/call/resolve_and_exit", {})[0] == 200
-    time.sleep(2)
+    time.sleep(2 if is_short else 5)
+    assert not is_short or time.monotonic() < exit_s + 2.3, "missed trigger: the outage was longer than intended"
     events = cluster.reconnect_and_get_events("escrow", 2)
     return events != ["result", "proof"], f"{events=}"
 

@@ -30,7 +30,7 @@ def reproduce():
         if not IS_CONTROL:
             assert cluster.send_http(leaders[2], f"/v1/components/{escrow}/call/watch_result", {})[0] == 200
         assert cluster.send_http(leaders[2], f"/v1/components/{contract}/call/resolve_and_exit", {})[0] == 200
-        time.sleep(2)
+        time.sleep(5)
         cluster.block_directions([])
         cluster.wait_until_healthy(30)
         assert wait_until(lambda: len(cluster.call_method(escrow, "get_events")) == 2, 30)

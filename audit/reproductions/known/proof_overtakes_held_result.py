@@ -45,6 +45,8 @@ def reproduce() -> tuple[bool, str]:
             cluster.call_method(f"agent{index}", "send_payment", escrow=refer_to("escrow"), padding_bytes=0)
         else:
             call_method(f"agent{index}", "exit_component")
+    # The outage outlasts the poll of a termination.
+    time.sleep(4)
     events = cluster.reconnect_and_get_events("escrow", 2 * AGENT_COUNT)
     if "--message" in sys.argv:
         # No prefix of `events` may have more payments than results.

@@ -28,7 +28,7 @@ def reproduce():
             cluster.block_directions([(leaders[1], leaders[3]), (leaders[3], leaders[1])])
         cluster.call_method(contract, "resolve_and_exit")
         if has_partition:
-            time.sleep(2)
+            time.sleep(5)
             cluster.block_directions([])
             cluster.wait_until_healthy(30)
         assert wait_until(lambda: len(cluster.call_method(escrow, "get_events")) == 2, 30)

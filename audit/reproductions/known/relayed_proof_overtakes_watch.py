@@ -30,7 +30,7 @@ def reproduce() -> tuple[bool, str]:
     time.sleep(0.2)
     assert cluster.send_http(leaders[2], "/v1/components/escrow/call/watch_result", {})[0] == 200
     assert cluster.send_http(leaders[2], "/v1/components/contract/call/resolve_and_exit", {})[0] == 200
-    time.sleep(2)
+    time.sleep(5)
     events = cluster.reconnect_and_get_events("escrow", 2)
     return events != ["result", "proof"], f"{events=}"
 

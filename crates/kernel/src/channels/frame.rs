@@ -9,7 +9,7 @@ use vatwork_abi::{Outcome, Value};
 use super::{
     backlog_reports::BacklogReport,
     credit::{QueueSize, Sink},
-    polls::PollId,
+    polls::{PollAnswer, PollQuery},
 };
 use crate::{
     flow_control::downstream::{Level, LevelKey},
@@ -176,9 +176,8 @@ pub struct Signals {
     pub trees: Vec<TreeSignal>,
     /// Copies of [`Item::Backlog`], each with the sequence number of its segment.
     pub early_reports: Vec<(u64, BacklogReport)>,
-    pub poll_query: Option<PollId>,
-    /// A `poll_query` of the receiver, and one past the sequence number of the sender's last segment.
-    pub poll_answer: Option<(PollId, u64)>,
+    pub poll_query: Option<PollQuery>,
+    pub poll_answer: Option<PollAnswer>,
 }
 
 impl Frame<Bytes> {

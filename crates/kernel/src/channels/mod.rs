@@ -297,7 +297,7 @@ impl Kernel {
             sender_epoch: self.names.get_epoch() as u32,
             receiver_epoch: peer_epoch,
             propagating_deciders: self.collect_propagating_deciders(peer),
-            signals,
+            signals: Signals { poll_answer: self.take_poll_answer(peer), ..signals },
             first_sequence,
             segments,
         }

@@ -81,7 +81,9 @@ impl Kernel {
     }
 
     pub(super) fn get_expected_sequence(&mut self, peer: ShardId) -> u64 {
-        self.get_channel_mut(peer).next_inbound_sequence + self.deferred.get_segment_count(peer)
+        let channel = self.store.get(ChannelKey(peer));
+        channel.map_or(0, |channel| channel.next_inbound_sequence)
+            + self.deferred.get_segment_count(peer)
     }
 
     fn receive_segment(&mut self, peer: ShardId, epoch: u32, sequence: u64, payload: &[u8]) {

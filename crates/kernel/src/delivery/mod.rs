@@ -259,6 +259,9 @@ impl Kernel {
             Event::Message(message) => {
                 self.statistics.message_count += 1;
                 self.statistics.retry_count += u64::from(message.retry.length > 0);
+                if let Some(reply) = message.reply.filter(|_| result.is_err()) {
+                    self.record_decider(component, reply);
+                }
             }
             _ => self.statistics.notification_count += 1,
         }

@@ -14,6 +14,7 @@ use rustc_hash::FxHashMap;
 use crate::{
     Kernel,
     identity::HolderId,
+    promises::watchers::Successor,
     storage::{
         rows::{Event, Lane},
         schema::LaneKey,
@@ -113,7 +114,7 @@ impl Kernel {
             None => self.find_pending_watch_end(component),
         };
         if end.is_none() {
-            self.release_delayed_results(component);
+            self.release_delayed_results(component, Successor::Proof);
         }
         self.set_watch_end(component, position, end);
         end

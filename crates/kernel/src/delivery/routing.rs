@@ -7,6 +7,7 @@ use crate::{
     Kernel,
     channels::frame::Item,
     identity::{HolderId, Identity, Message},
+    promises::watchers::Successor,
     storage::rows::{Event, Lane},
 };
 
@@ -89,7 +90,7 @@ impl Kernel {
             return self.return_to_sender(message, rejection);
         }
         if message.iter_proofs().next().is_some() {
-            self.release_delayed_results(component.into());
+            self.release_delayed_results(component.into(), Successor::Proof);
         }
         let lane = match message.target {
             Identity::Admin(_) => Lane::Admin,

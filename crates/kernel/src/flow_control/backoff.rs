@@ -22,12 +22,15 @@ const UNDELAYED_RETRY_COUNT: u8 = 1;
 const INITIAL_BACKOFF: Duration = Duration::from_millis(1);
 /// A caller multiplies its retries once its summed delays exceed this multiple of a single one.
 const MAX_TOLERATED_DELAY_COUNT: u32 = 16;
+const MAX_KNOWN_PROOF_COUNT: usize = 1024;
 
 #[derive(Default)]
 struct Caller {
     permit_count: u64,
-    /// Until this time, a handler that makes several calls earns no permit.
+    /// Until this time, a handler that makes several calls and does not join them earns no permit.
     multiplication_end: MonotonicTime,
+    /// The proofs in its recent repeated rejections.
+    known_proofs: BTreeSet<ComponentId>,
 }
 
 #[derive(Default)]
@@ -36,11 +39,22 @@ pub struct Backoff {
     /// When the summed delays of each caller and callee end.
     ends: FxHashMap<(HolderId, Option<ComponentId>), MonotonicTime>,
     pruner: Pruner,
-    /// The keys of the table `delayed_results`.
-    pub delayed_results: BTreeSet<(HolderId, LocalName)>,
+    /// The component, the row and the watcher of each element of the table `delayed_results`.
+    pub delayed_results: BTreeSet<(HolderId, bool, LocalName)>,
 }
 
 impl Backoff {
+    /// Returns whether any of `proofs` is new to the repeated rejections of `caller`.
+    pub fn record_proofs(&mut self, caller: HolderId, proofs: &[ComponentId]) -> bool {
+        let known_proofs = &mut self.callers.entry(caller).or_default().known_proofs;
+        let has_new_proof = proofs.iter().any(|proof| !known_proofs.contains(proof));
+        if has_new_proof && known_proofs.len() >= MAX_KNOWN_PROOF_COUNT {
+            known_proofs.clear();
+        }
+        known_proofs.extend(proofs);
+        has_new_proof
+    }
+
     pub fn remove_caller(&mut self, caller: HolderId) {
         self.callers.remove(&caller);
     }
@@ -87,11 +101,15 @@ impl Kernel {
         if transaction.get_retry_chain().length <= UNDELAYED_RETRY_COUNT {
             return;
         }
-        let continues_chain = |message: &&Message| {
-            message.reply.is_some()
-                || message.target.get_component().map(Into::into) == Some(message.sender)
+        let is_to_self = |message: &&Message| {
+            message.target.get_component().map(Into::into) == Some(message.sender)
         };
-        let has_several_calls = transaction.iter_messages().filter(continues_chain).count() > 1;
+        let is_call = |message: &&Message| message.reply.is_some() || is_to_self(message);
+        // A join continues the chains of all its calls in one delivery.
+        let delivery_count =
+            transaction.count_watchers() + transaction.iter_messages().filter(is_to_self).count();
+        let has_several_calls =
+            delivery_count > 1 && transaction.iter_messages().filter(is_call).count() > 1;
         let caller = transaction.get_holder();
         // The permit of a chain that succeeds is never used, so only pending work can justify one.
         let max_count = self.store.get_usage_mut(caller).live.watchers

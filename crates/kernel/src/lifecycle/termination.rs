@@ -1,5 +1,6 @@
 //! Ends a component. Its proof exists only once everything that it sent is saved in the receiving
 //! shards, and its results have [reached their waiters](crate::promises::propagation).
+//! If those can have followers, it also waits for a poll, which brings the notice of a delayed follower to its watchers.
 //! Until then its monitors stay pending and its inbox is held.
 //!
 //! The proof does not wait for messages whose target promise is unresolved, because that promise
@@ -11,12 +12,12 @@ use crate::{
     Kernel,
     channels::AcknowledgementStatus,
     delivery::routing::create_failure,
-    identity::{HolderId, Identity, PromiseId, Sender},
+    identity::{HolderId, Identity, PromiseId, Resolver, Sender},
     lifecycle::sweeper::WHOLE_HOLDER,
     promises::propagation::UNKNOWN_DECIDER,
     storage::{
         rows::{Status, Sweep, SweepPhase},
-        schema::{StampsKey, SweepKey},
+        schema::{DeciderKey, StampsKey, SweepKey},
     },
 };
 
@@ -33,6 +34,10 @@ impl Kernel {
             self.adjust_module_use(module, -1);
         }
         self.store.delete(StampsKey(component));
+        let now_us = self.get_service_time_us();
+        if let Some(time_us) = self.store.get_mut(DeciderKey(component)) {
+            *time_us = Some(now_us);
+        }
         self.prune_modules(component);
         self.remove_restore_hook(component);
         self.activity.remove_component(component);
@@ -46,7 +51,8 @@ impl Kernel {
         job: &mut Sweep,
     ) -> AcknowledgementStatus {
         let sender = Sender { shard: self.shard, holder: component };
-        if self.forwarding.get_first_promise(sender).is_some()
+        if self.await_termination_poll(component)
+            || self.forwarding.get_first_promise(sender).is_some()
             || self.settlements.has_groups(component)
             || self.settlements.has_groups(UNKNOWN_DECIDER)
             || self.propagations.is_reported(component)
@@ -72,6 +78,23 @@ impl Kernel {
             self.issue_proof(component);
         }
         status
+    }
+
+    /// `component` uses up `resolver`.
+    pub(crate) fn record_decider(&mut self, component: HolderId, resolver: Resolver) {
+        if !resolver.creator.is_session && self.store.get(DeciderKey(component)).is_none() {
+            self.store.insert(DeciderKey(component), None);
+        }
+    }
+
+    /// Returns whether the proof of `component` still needs a poll that began after its termination.
+    fn await_termination_poll(&mut self, component: HolderId) -> bool {
+        let Some(&Some(time_us)) = self.store.get(DeciderKey(component)) else { return false };
+        let is_awaited = self.get_polled_end_us() <= time_us;
+        if is_awaited {
+            self.request_poll(component, time_us);
+        }
+        is_awaited
     }
 
     /// Decides whether a message of `sender` that has waited for a promise can go on to its target.
@@ -101,6 +124,7 @@ impl Kernel {
         {
             *has_proof = true;
         }
+        self.store.remove(DeciderKey(holder));
         self.scheduler.wake_component(holder);
         let component = holder.to_component(self.shard);
         let proof = Value::from_slot(Identity::Proof(component));

@@ -31,6 +31,15 @@ impl Trigger {
     }
 }
 
+/// An event that is about to join an inbox.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Successor {
+    /// It follows results, and the errors that components return.
+    Proof,
+    /// It follows only results, or a periodic timer would end all back-off.
+    Timer,
+}
+
 /// What the outcomes of a watcher's promises mean for its scheduling.
 #[derive(Default)]
 struct OutcomeSummary {
@@ -128,52 +137,52 @@ impl Kernel {
         let summary = self.summarize_outcomes(&subscriptions);
         let chain = summary.longest_chain;
         match chain.and_then(|(retry, promise)| self.reserve_backoff(component, promise, retry)) {
-            Some(delay) => self.delay_notification(component, name, delay, summary.has_result),
-            None => {
-                // A delayed result may come from the component that this result's proof names.
-                if summary.has_result && !summary.proofs.is_empty() {
-                    self.release_delayed_results(component);
+            Some(delay) => {
+                if summary.has_result || summary.has_failure {
+                    self.backoff.delayed_results.insert((component, summary.has_result, name));
+                    self.store.insert(DelayedResultKey(component, name), summary.has_result);
                 }
-                let is_background = summary.has_upgrade_rejection && !summary.has_result;
+                self.delay_notification(component, name, delay);
+            }
+            None => {
+                let is_background = summary.has_upgrade_rejection;
                 self.queue_notification(component, name, summary, is_background);
             }
         }
     }
 
     pub(crate) fn load_delayed_results(&mut self) {
-        for DelayedResultKey(component, name) in self.store.load_table() {
-            self.backoff.delayed_results.insert((component, name));
+        for key @ DelayedResultKey(component, name) in self.store.load_table() {
+            let has_result = *self.store.get(key).expect("row was just loaded");
+            self.backoff.delayed_results.insert((component, has_result, name));
         }
     }
 
     fn remove_delayed_result(&mut self, component: HolderId, name: LocalName) {
-        if self.backoff.delayed_results.remove(&(component, name)) {
-            self.store.delete(DelayedResultKey(component, name));
+        if let Some(has_result) = self.store.remove(DelayedResultKey(component, name)) {
+            self.backoff.delayed_results.remove(&(component, has_result, name));
         }
     }
 
-    /// Ends the delay of the component's watchers that hold a result. A proof or a timer is about to arrive.
-    pub(crate) fn release_delayed_results(&mut self, component: HolderId) {
-        let first = (component, LocalName { kind: NameKind::Object, epoch: 0, counter: 0 });
+    /// Ends the back-off of the component's watchers that `successor` has to follow.
+    pub(crate) fn release_delayed_results(&mut self, component: HolderId, successor: Successor) {
+        let first_name = LocalName { kind: NameKind::Object, epoch: 0, counter: 0 };
+        let first = (component, successor == Successor::Timer, first_name);
         let keys = self.backoff.delayed_results.range(first..);
-        for (_, name) in Vec::from_iter(keys.copied().take_while(|key| key.0 == component)) {
+        let mut watchers = Vec::new();
+        for (.., name) in Vec::from_iter(keys.copied().take_while(|key| key.0 == component)) {
             let time_us = self.get_watcher_mut(component, name).alarm_time_us;
             self.cancel_timer(component, (time_us.expect("delayed watcher has a timer"), name));
-            self.handle_watcher_alarm(component, name);
+            self.remove_delayed_result(component, name);
+            let subscriptions = self.get_watcher_mut(component, name).subscriptions.clone();
+            watchers.push((self.summarize_outcomes(&subscriptions).proofs.len(), name));
         }
+        // One with a proof may have to follow the others.
+        watchers.sort_unstable();
+        watchers.into_iter().for_each(|(_, name)| self.handle_watcher_alarm(component, name));
     }
 
-    fn delay_notification(
-        &mut self,
-        component: HolderId,
-        name: LocalName,
-        delay: Duration,
-        has_result: bool,
-    ) {
-        if has_result {
-            self.backoff.delayed_results.insert((component, name));
-            self.store.insert(DelayedResultKey(component, name), ());
-        }
+    fn delay_notification(&mut self, component: HolderId, name: LocalName, delay: Duration) {
         let time_us = self.set_timer(component, name, delay, Alarm::NotifyWatcherWithoutPoll);
         self.get_watcher_mut(component, name).alarm_time_us = Some(time_us);
     }
@@ -184,14 +193,13 @@ impl Kernel {
         watcher.alarm_time_us = None;
         let subscriptions = watcher.subscriptions.clone();
         if subscriptions.is_empty() {
-            self.release_delayed_results(component);
+            self.release_delayed_results(component, Successor::Timer);
             let event = Event::Notification { watcher: name, proofs: Vec::new() };
             self.push_event(component, Lane::Timers, event);
         } else {
             let summary = self.summarize_outcomes(&subscriptions);
             self.remove_delayed_result(component, name);
-            let is_background = !summary.has_result;
-            self.queue_notification(component, name, summary, is_background);
+            self.queue_notification(component, name, summary, true);
         }
     }
 
@@ -203,22 +211,28 @@ impl Kernel {
         &mut self,
         component: HolderId,
         watcher: LocalName,
-        OutcomeSummary { proofs, has_result, has_failure, .. }: OutcomeSummary,
+        OutcomeSummary { proofs, has_result, has_failure, longest_chain, .. }: OutcomeSummary,
         is_background: bool,
     ) {
+        let is_from_component = has_result || has_failure;
         if proofs.is_empty() {
+            // No proof waits for the lane of rejections.
+            let is_background = is_background && !is_from_component;
             let lane = if is_background { Lane::Rejections } else { Lane::Notifications };
             return self.push_event(component, lane, Event::Notification { watcher, proofs });
         }
         // Nothing has to follow a proof that no component has sent, so it waits outside the inbox.
-        let is_relayed = has_result || has_failure;
-        if !is_relayed && let Some(delay) = self.pending_watches.hold_proof(component, watcher) {
-            return self.delay_notification(component, watcher, delay, false);
+        if !is_from_component
+            && let Some(delay) = self.pending_watches.hold_proof(component, watcher)
+        {
+            return self.delay_notification(component, watcher, delay);
         }
-        if !has_result {
-            self.release_delayed_results(component);
+        // Retry loops that keep getting the same proof must not end each other's back-off.
+        let is_repeated = longest_chain.is_some_and(|(retry, _)| retry.length > 1);
+        if !is_repeated || self.backoff.record_proofs(component, &proofs) {
+            self.release_delayed_results(component, Successor::Proof);
         }
-        let is_held = (is_relayed && self.find_pending_watch_end(component).is_some())
+        let is_held = (is_from_component && self.find_pending_watch_end(component).is_some())
             || self.store.get_lane_length(component, Lane::HeldResults) > 0;
         let lane = if is_held { Lane::HeldResults } else { Lane::Notifications };
         self.push_event(component, lane, Event::Notification { watcher, proofs });

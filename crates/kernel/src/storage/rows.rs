@@ -322,7 +322,7 @@ pub enum Lane {
     /// Messages to the component's `Admin`, and its spawn request. They precede all other lanes.
     Admin,
     Notifications,
-    /// Notifications of upgrade rejections and of repeated rejections.
+    /// Notifications of upgrade rejections and of repeated rejections other than `Failed`.
     Rejections,
     Migrations,
     Messages(Sender),

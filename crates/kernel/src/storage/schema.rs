@@ -172,8 +172,11 @@ define_tables! {
     105 Resident confirmations: ConfirmationKey(promise: PromiseId) => Confirmation;
     /// For each unconfirmed attempt of a retried call, the promise that its author holds.
     106 Resident unconfirmed_attempts: UnconfirmedAttemptKey(attempt: PromiseId) => PromiseId;
-    /// The watchers that hold a result, and are delayed by back-off or by a proof in their outcomes.
-    107 Resident delayed_results: DelayedResultKey(component: HolderId, name: LocalName) => ();
+    /// The watchers that back off with a result or an error of a component. True if there is a result.
+    107 Resident delayed_results: DelayedResultKey(component: HolderId, name: LocalName) => bool;
+    /// The components without a proof that have resolved a component's promise, each with the service time of
+    /// its termination.
+    108 Lazy deciders: DeciderKey(component: HolderId) => Option<u64>;
     /// Continuations: watches, joins and timers.
     16 Lazy watchers: WatcherKey(component: HolderId, name: LocalName) => Watcher;
     /// The deadlines of components, in service time: timers, and the ends of back-offs.

@@ -20,6 +20,8 @@ use crate::{
 const PAGE_ROW_COUNT: usize = 16;
 /// After a component's first timer is cancelled, its next one is looked up within this time.
 const CANCELLATION_REVIEW_DELAY_US: u64 = 100_000;
+/// A timer that needs no poll waits for an earlier one that does, until that one is this late.
+const MAX_ORDERED_DELAY_US: u64 = 100_000;
 
 /// No timer of the component precedes either field, except those that are held or wait for a poll.
 struct Cursor {
@@ -99,11 +101,9 @@ impl Kernel {
 
     /// The poll that a timer of `component` at `time_us` has waited for is over.
     pub(crate) fn resume_polled_timers(&mut self, component: HolderId, time_us: u64) {
-        let timers = &mut self.alarms.timers;
-        if let Some(cursor) = timers.cursors.get(&component) {
-            timers.rewind_cursor(component, time_us, cursor.encoded_key.clone());
-            self.update_alarm_task();
-        }
+        let encoded_key = KeyRange::from_prefix::<TimerKey>((component, time_us)).start;
+        self.alarms.timers.rewind_cursor(component, time_us, encoded_key);
+        self.wake_alarm_task_at(time_us);
     }
 
     /// Does nothing if the timer was cancelled while it was held.
@@ -151,30 +151,29 @@ impl Kernel {
     /// Returns the next due timers of `component`, which must have a cursor and no held timer. Each comes with
     /// whether it has waited for a poll.
     pub(super) fn read_due_timers(&mut self, component: HolderId) -> Vec<(AlarmHandle, bool)> {
+        // No timer may pass one that was skipped for a poll that it needs too.
+        self.resume_polled_components();
         let cursor = self.alarms.timers.take_cursor(component).expect("component has a cursor");
         let mut range =
             KeyRange { start: cursor.encoded_key, ..KeyRange::from_prefix::<TimerKey>(component) };
-        let mut page = self.store.scan_bounded_page::<TimerKey>(&mut range, PAGE_ROW_COUNT);
-        let due_end_us = self.get_due_end_us();
-        let polled_end_us = self.get_polled_end_us();
-        let needs_poll = |alarm: &Alarm| matches!(alarm, Alarm::NotifyWatcher);
-        let is_ready = |(TimerKey(_, time_us, _), alarm): &&(TimerKey, Alarm)| {
-            *time_us < due_end_us && (*time_us < polled_end_us || !needs_poll(alarm))
-        };
-        let due_count = page.iter().take_while(is_ready).count();
-        let next_cursor = match page.get(due_count) {
-            Some((key @ TimerKey(_, time_us, _), _)) => {
-                let time_us = match *time_us < due_end_us {
-                    true => self.request_poll(component, *time_us),
-                    false => *time_us,
-                };
-                Some(Cursor { encoded_key: key.to_bytes(), time_us })
+        let page = self.store.scan_bounded_page::<TimerKey>(&mut range, PAGE_ROW_COUNT);
+        let (due_end_us, polled_end_us) = (self.get_due_end_us(), self.get_polled_end_us());
+        let mut next_cursor =
+            (!range.is_empty()).then_some(Cursor { encoded_key: range.start, ..cursor });
+        let (mut due_timers, mut unpolled_time_us) = (Vec::new(), None);
+        for (key @ TimerKey(_, time_us, name), alarm) in page {
+            let needs_poll = matches!(alarm, Alarm::NotifyWatcher);
+            let awaits_poll = needs_poll && (polled_end_us..due_end_us).contains(&time_us);
+            unpolled_time_us = unpolled_time_us.or(awaits_poll.then_some(time_us));
+            let review_time_us = time_us + MAX_ORDERED_DELAY_US * u64::from(awaits_poll);
+            if due_end_us <= review_time_us {
+                next_cursor = Some(Cursor { encoded_key: key.to_bytes(), time_us: review_time_us });
+                break;
             }
-            None => (!range.is_empty()).then_some(Cursor { encoded_key: range.start, ..cursor }),
-        };
+            due_timers.extend((!awaits_poll).then_some(((time_us, name), needs_poll)));
+        }
+        unpolled_time_us.into_iter().for_each(|time_us| self.request_poll(component, time_us));
         self.alarms.timers.cursors.extend(next_cursor.map(|cursor| (component, cursor)));
-        page.drain(..due_count)
-            .map(|(TimerKey(_, time_us, name), alarm)| ((time_us, name), needs_poll(&alarm)))
-            .collect()
+        due_timers
     }
 }

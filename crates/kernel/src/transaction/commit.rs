@@ -190,10 +190,12 @@ impl Kernel {
                 self.send_message(message);
             }
             Effect::Resolve(resolver, outcome) => {
+                self.record_decider(component, resolver);
                 self.retain_identities(iter_outcome_slots(&outcome));
                 self.resolve_promise(resolver, outcome);
             }
             Effect::Follow(resolver, promise) => {
+                self.record_decider(component, resolver);
                 self.add_subscriber(promise, Subscriber::Follower(resolver));
             }
             Effect::Watch { name, handler, context, trigger } => {

@@ -255,6 +255,15 @@ impl Transaction {
         })
     }
 
+    /// The new watchers of promises, except those that only repeat a call after an upgrade.
+    pub fn count_watchers(&self) -> usize {
+        let is_watcher = |effect: &&Effect| {
+            matches!(effect, Effect::Watch { handler, trigger: Trigger::Promises(_), .. }
+                if get_schema_name(&self.version.schemas, *handler) != vatwork_abi::RETRY_HANDLER)
+        };
+        self.changes.effects.iter().filter(is_watcher).count()
+    }
+
     pub fn get_holder(&self) -> HolderId {
         self.component.into()
     }

@@ -70,7 +70,7 @@ pub struct QueueSize {
     byte_count: u64,
     /// Above 1 if the sender shares the credit of a long inbox with others.
     weight: u64,
-    /// Empty unless the sink is a held lane.
+    /// Empty unless the sink is a held lane, or a promise whose decider has one.
     wait_chain: WaitChain,
 }
 
@@ -139,9 +139,18 @@ impl Meter<'_> {
                 self.measure_flow(creator.shard, Destination::Results(creator.holder))
             }
             Sink::Promise(promise) => {
-                let messages =
-                    self.store.get(PromiseKey(promise)).map_or(0..0, |row| row.messages.clone());
-                self.estimate_size(messages.end - messages.start, message_bytes)
+                let Some(row) = self.store.get(PromiseKey(promise)) else {
+                    return QueueSize::EMPTY;
+                };
+                let (length, creator) = (row.messages.end - row.messages.start, row.creator);
+                let decider = row.callee.or(creator.map(|holder| holder.to_component(self.shard)));
+                // Any lane of the decider may hold the event that resolves the promise.
+                let chains = decider
+                    .filter(|decider| decider.shard == self.shard && row.outcome.is_none())
+                    .and_then(|decider| self.wait_chains.get(&decider.into()));
+                let chains = chains.into_iter().flat_map(BTreeMap::values).copied();
+                let wait_chain = chains.fold(WaitChain::EMPTY, WaitChain::merge_chain);
+                QueueSize { wait_chain, ..self.estimate_size(length, message_bytes) }
             }
             Sink::Notifications => {
                 let sizes = [Lane::Notifications, Lane::HeldResults, Lane::Timers].map(|lane| {

@@ -6,6 +6,8 @@ const RESULT: Label = 1;
 const PROOF: Label = 2;
 /// The shortest delay of a timer that polls.
 const POLLED_DELAY: Duration = Duration::from_millis(10);
+/// Outlasts a termination's poll.
+const LONG_OUTAGE: Duration = Duration::from_secs(6);
 
 impl Scenario {
     fn create_monitor(&mut self, component: Spawned) -> Slot {
@@ -91,6 +93,7 @@ fn proof_follows_a_result_through_random_followers_fan_outs_and_faults() {
             scenario.client.run_for(ROUND_TIME * (1 << random.random_range(0..10)));
             scenario.client.restart_leader(random.random_range(2..=4));
         }
+        scenario.client.run_for(LONG_OUTAGE * (seed % 2) as u32);
         scenario.client.broken_links.clear();
         assert_eq!(scenario.read_labels(), [RESULT, PROOF], "seed={seed}");
         scenario.client.audit_state();
@@ -230,11 +233,102 @@ fn timer_follows_a_message_that_a_short_outage_delays() {
 }
 
 #[test]
+fn timer_follows_a_message_that_a_second_outage_delays() {
+    let mut scenario = Scenario::with_shards(3);
+    let payer = scenario.spawn_peer(2).root;
+    scenario.escrow = scenario.spawn_peer(3);
+    scenario.client.broken_links.extend([(2, 3), (3, 2)]);
+    scenario.call(scenario.escrow.root, "set_timer", (0, POLLED_DELAY.as_micros() as u64));
+    scenario.client.run_for(Duration::from_millis(3100));
+    scenario.client.broken_links.clear();
+    scenario.client.run_for(Duration::from_secs(1));
+    scenario.client.broken_links.extend([(2, 3), (3, 2)]);
+    scenario.call(payer, "send", (scenario.escrow.root, RESULT..RESULT + 1));
+    scenario.set_timer(POLLED_DELAY);
+    scenario.client.run_for(Duration::from_secs(2));
+    scenario.client.broken_links.clear();
+    assert_eq!(scenario.read_labels(), [0, RESULT, TIMER]);
+}
+
+#[test]
+fn timer_follows_a_result_that_a_short_outage_delays_between_followers() {
+    for shards in [&[2, 3, 4, 5, 6][..], &[7, 3]] {
+        for link in shards.windows(2) {
+            let mut scenario = Scenario::with_shards(7);
+            scenario.escrow = scenario.spawn_peer(7);
+            let payer = scenario.spawn_peer(shards[0]).root;
+            let mut promise = scenario.create_promise(payer);
+            for shard in &shards[1..] {
+                let follower = scenario.spawn_peer(*shard).root;
+                let next_promise = scenario.create_promise(follower);
+                scenario.call(follower, "follow", std::mem::replace(&mut promise, next_promise));
+            }
+            scenario.call(scenario.escrow.root, "watch_each", vec![(promise, RESULT)]);
+            scenario.client.run_until_idle();
+            scenario.client.broken_links.insert((link[0], link[1]));
+            scenario.call(payer, "resolve", ());
+            scenario.set_timer(POLLED_DELAY);
+            scenario.client.run_for(Duration::from_secs(2));
+            scenario.client.broken_links.clear();
+            assert_eq!(scenario.read_labels(), [RESULT, TIMER], "link={link:?}");
+        }
+    }
+}
+
+#[test]
+fn long_outage_between_other_shards_does_not_delay_a_timer() {
+    let mut scenario = Scenario::with_shards(3);
+    let [caller, decider] = [2, 3].map(|shard| scenario.spawn_peer(shard).root);
+    scenario.call_with_retry(caller, decider);
+    scenario.client.run_until_idle();
+    scenario.client.broken_links.insert((3, 2));
+    scenario.call(decider, "resolve", ());
+    scenario.client.run_for(Duration::from_secs(4));
+    scenario.set_timer(POLLED_DELAY);
+    scenario.client.run_for(Duration::from_millis(50));
+    assert_eq!(scenario.client.get_statistics(1).notification_count, 1);
+}
+
+#[test]
+fn short_timer_passes_an_earlier_one_only_if_its_poll_is_slow() {
+    for (outage_ms, expected_labels) in [(0, [1, 2, 3]), (500, [3, 1, 2])] {
+        let mut scenario = Scenario::new();
+        scenario.client.broken_links.extend((outage_ms > 0).then_some((2, 1)));
+        for (label, delay_us) in [(1, 10_000), (2, 10_000), (3, 9_999)] {
+            scenario.call(scenario.escrow.root, "set_timer", (label, delay_us));
+        }
+        scenario.client.run_for(Duration::from_millis(outage_ms));
+        scenario.client.broken_links.clear();
+        assert_eq!(scenario.read_labels(), expected_labels);
+    }
+}
+
+#[test]
+fn proof_follows_a_result_through_a_follower_that_a_short_outage_isolates() {
+    for restarted_shard in [None, Some(3), Some(4), Some(5)] {
+        let mut scenario = Scenario::with_shards(5);
+        let [hub, decider, relay, escrow] = [2, 3, 4, 5].map(|shard| scenario.spawn_peer(shard));
+        scenario.escrow = escrow;
+        let followed_promise = scenario.call_with_retry(hub.root, decider.root);
+        let promise = scenario.call_with_retry(escrow.root, relay.root);
+        scenario.watch_result_and_proof(promise, decider);
+        scenario.client.run_until_idle();
+        scenario.client.broken_links.extend([(4, 2), (4, 5)]);
+        scenario.call(relay.root, "follow", followed_promise);
+        scenario.resolve_and_terminate(decider);
+        restarted_shard.into_iter().for_each(|shard| scenario.client.restart_leader(shard));
+        scenario.client.run_for(Duration::from_secs(2));
+        scenario.client.broken_links.clear();
+        assert_eq!(scenario.read_labels(), [RESULT, PROOF], "restarted_shard={restarted_shard:?}");
+    }
+}
+
+#[test]
 fn unreachable_shard_delays_only_the_first_of_frequent_timers() {
     let mut scenario = Scenario::new();
     scenario.client.broken_links.insert((2, 1));
     for (notification_count, wait_ms) in [(1, 3100), (2, 100), (3, 100)] {
-        scenario.set_timer(Duration::ZERO);
+        scenario.set_timer(POLLED_DELAY);
         scenario.client.run_for(Duration::from_millis(wait_ms));
         assert_eq!(scenario.client.get_statistics(1).notification_count, notification_count);
     }
@@ -244,7 +338,7 @@ fn unreachable_shard_delays_only_the_first_of_frequent_timers() {
 fn unreachable_shard_and_short_leaderships_do_not_starve_a_timer() {
     let mut scenario = Scenario::new();
     scenario.client.broken_links.insert((2, 1));
-    scenario.set_timer(Duration::ZERO);
+    scenario.set_timer(POLLED_DELAY);
     for _ in 0..5 {
         scenario.client.restart_leader(1);
         scenario.client.run_for(Duration::from_millis(1500));
@@ -300,7 +394,7 @@ fn proof_follows_a_result_whose_watch_is_delayed_by_a_failed_link() {
     scenario.client.broken_links.insert((4, 2));
     scenario.watch_result_and_proof(promise, decider);
     scenario.resolve_and_terminate(decider);
-    scenario.client.run_for(Duration::from_secs(2));
+    scenario.client.run_for(LONG_OUTAGE);
     scenario.client.broken_links.clear();
     assert_eq!(scenario.read_labels(), [RESULT, PROOF]);
     scenario.client.audit_state();
@@ -335,7 +429,7 @@ fn proof_follows_a_result_through_a_delayed_subscription_and_failovers() {
             scenario.client.run_for(ROUND_TIME * (1 << random.random_range(0..10)));
             scenario.client.restart_leader(random.random_range(4..=6));
         }
-        scenario.client.run_for(Duration::from_secs(3));
+        scenario.client.run_for(LONG_OUTAGE);
         scenario.client.broken_links.clear();
         assert_eq!(scenario.read_labels(), [RESULT, PROOF], "seed={seed}");
         scenario.client.audit_state();
@@ -364,7 +458,7 @@ fn proof_waits_for_a_delayed_follower_only_until_its_subscription_is_answered() 
         if has_failover {
             (3..=5).for_each(|shard| scenario.client.restart_leader(shard));
         }
-        scenario.client.run_for(Duration::from_secs(3));
+        scenario.client.run_for(LONG_OUTAGE);
         scenario.client.broken_links.clear();
         let expected_labels = if is_resolved { vec![RESULT, PROOF] } else { vec![PROOF] };
         assert_eq!(scenario.read_labels(), expected_labels, "has_failover={has_failover}");
@@ -386,7 +480,7 @@ fn proof_in_a_result_follows_a_delayed_watch_and_precedes_a_timer() {
         scenario.client.broken_links.insert((4, 2));
         scenario.call(escrow.root, "watch_each", vec![(promise, RESULT), (relayed_proof, PROOF)]);
         scenario.resolve_and_terminate(decider);
-        scenario.client.run_for(Duration::from_secs(1));
+        scenario.client.run_for(LONG_OUTAGE);
         if has_timer {
             scenario.set_timer(Duration::ZERO);
         }
@@ -485,6 +579,7 @@ fn proof_in_a_result_follows_an_earlier_result_that_contains_a_proof() {
             scenario.call(component.admin, TERMINATE, TerminateArguments { reason: "test".into() });
             scenario.client.run_for(Duration::from_millis(interval_ms));
         }
+        scenario.client.run_for(LONG_OUTAGE);
         scenario.client.broken_links.clear();
         assert_eq!(scenario.read_labels(), [RESULT, PROOF], "interval_ms={interval_ms}");
         scenario.client.audit_state();
@@ -567,4 +662,71 @@ fn join_with_a_result_backs_off_until_a_proof_or_a_timer_arrives() {
         scenario.client.run_for(Duration::from_millis(50));
         assert_eq!(read_log(&mut scenario.client, root)[attempt_count..], ["1", "2"]);
     }
+}
+
+impl Scenario {
+    /// Each attempt of the new escrow's `retry` logs itself, and joins `call_count` calls of `hold`, which fails.
+    fn spawn_retrying_escrow(&mut self, call_count: usize) {
+        let manifest = create_manifest(&METHODS, &["record", "retry"], 1);
+        self.module = self.client.engine.register_module(manifest, move |guest, event| {
+            let (Slot(target), attempt_index, loop_count): (Slot, u32, u32) = match event {
+                Event::Message { method, .. } if method == "hold" => {
+                    return Ok(Completion::Abort(Failure { error: to_value(()), causes: vec![] }));
+                }
+                Event::Message { method, arguments, .. } if method == "retry" => {
+                    from_value(&arguments)
+                }
+                Event::Notification { handler, context, .. } if handler == "retry" => {
+                    from_value(&context.value)
+                }
+                event => return run_recorder(guest, event),
+            };
+            record_label(guest, RESULT)?;
+            for _ in 0..if attempt_index == 2 { loop_count } else { 1 } {
+                let (method, arguments, reply) = ("hold".into(), Value::null(), ReplyMode::Promise);
+                let calls = vec![Syscall::Send { target, method, arguments, reply }; call_count];
+                let promises = calls.into_iter().map(|call| guest.obtain_name(call));
+                let promises = promises.collect::<GuestResult<_>>()?;
+                let context = to_record((Slot(target), attempt_index + 1, loop_count));
+                guest.run_syscall(Syscall::Watch { promises, handler: "retry".into(), context })?;
+            }
+            Ok(Completion::Return(Value::null()))
+        });
+        self.escrow = self.spawn_peer(1);
+    }
+}
+
+#[test]
+fn error_backs_off_until_a_proof_arrives_but_not_a_timer() {
+    for has_failover in [false, true] {
+        let mut scenario = Scenario::new();
+        scenario.spawn_retrying_escrow(1);
+        let (root, contract) = (scenario.escrow.root, scenario.spawn_peer(2));
+        let monitor = scenario.create_monitor(contract);
+        scenario.call(root, "watch_each", vec![(monitor, PROOF)]);
+        scenario.call(root, "retry", (contract.root, 0, 1));
+        scenario.client.run_for(Duration::from_millis(3300));
+        if has_failover {
+            scenario.client.restart_leader(1);
+        }
+        let attempt_count = read_log(&mut scenario.client, root).len();
+        scenario.call(root, "set_timer", (3, 0));
+        scenario.call(contract.admin, TERMINATE, TerminateArguments { reason: "test".into() });
+        scenario.client.run_for(Duration::from_millis(300));
+        assert_eq!(read_log(&mut scenario.client, root)[attempt_count..], ["3", "1", "2"]);
+    }
+}
+
+#[test]
+fn backoffs_of_loops_that_join_two_calls_do_not_add_up() {
+    const LOOP_COUNT: u64 = 100;
+    let mut scenario = Scenario::new();
+    scenario.spawn_retrying_escrow(2);
+    let callee = scenario.spawn_peer(2).root;
+    scenario.call(scenario.escrow.root, "retry", (callee, 0, LOOP_COUNT));
+    scenario.client.run_for(Duration::from_secs(20));
+    let initial_count = scenario.client.get_statistics(1).notification_count;
+    scenario.client.run_for(Duration::from_secs(3));
+    let attempt_count = scenario.client.get_statistics(1).notification_count - initial_count;
+    assert!(attempt_count >= 2 * LOOP_COUNT, "attempt_count={attempt_count}");
 }
