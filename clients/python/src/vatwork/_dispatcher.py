@@ -39,11 +39,13 @@ class SpecialLane(Enum):
     """Sent only after every earlier submission is acknowledged."""
     UNORDERED = auto()
     FETCHES = auto()
+    IMPORTS = auto()
+    """These wait for the control group, so they must not fill the lane of keep-alives."""
 
 
 LaneKey = SpecialLane | int
 """A number is an order group, or 0 for the commands that are not messages."""
-UNORDERED_LANES = (SpecialLane.UNORDERED, SpecialLane.FETCHES)
+UNORDERED_LANES = (SpecialLane.UNORDERED, SpecialLane.FETCHES, SpecialLane.IMPORTS)
 
 
 @dataclass(eq=False, slots=True)

@@ -84,6 +84,7 @@ class Session:
 
         def import_root() -> Steps[Reference]:
             submission = self._create_submission(SessionRequest(import_name=name))
+            submission.lane = SpecialLane.IMPORTS
             response = yield from self._driver.perform_request(submission)
             return Reference._from_name(self, response.imported)
 

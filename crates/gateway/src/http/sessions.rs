@@ -76,6 +76,8 @@ pub(super) async fn close_session(Head(context, session): Head<SessionId>) -> Ap
 pub(super) async fn import_name(
     Head(context, (session, name)): Head<(SessionId, String)>,
 ) -> ApiResult {
+    // Waiting for the control group in the session's queue would delay its other requests.
+    context.get_local_client().await?.client.resolve_name(&name).await?;
     perform_request(&context, ClientRequest::ImportName { session, name }, None).await
 }
 

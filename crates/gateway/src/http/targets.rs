@@ -33,7 +33,7 @@ const IDLE_EVICTION_INTERVAL: Duration = Duration::from_secs(120);
 /// Estimated size of one target's requests that are not yet saved.
 const MAX_UNSAVED_BYTES: usize = 4 << 20;
 
-type SessionCell = OnceCell<Session>;
+type SessionCell = tokio::sync::Mutex<Option<Session>>;
 
 #[derive(Clone, Default)]
 pub(crate) struct Targets(Arc<Mutex<Tables>>);
@@ -166,11 +166,19 @@ impl Targets {
 
 async fn import_root(
     client: &Client,
-    session: &SessionCell,
+    cell: &Arc<SessionCell>,
     component: ComponentId,
 ) -> Result<Reference> {
     let options = SessionOptions { shard: Some(component.shard), ..Default::default() };
-    let session = session.get_or_try_init(|| client.open_session(options)).await?;
+    let (mut guard, client) = (cell.clone().lock_owned().await, client.clone());
+    // The open outlives a caller that disconnects, so later callers must wait for the same one.
+    let task = tokio::spawn(async move {
+        Result::Ok(match &*guard {
+            Some(session) => session.clone(),
+            None => guard.insert(client.open_session(options).await?).clone(),
+        })
+    });
+    let session = task.await.or(Err(Error::Closed))??;
     session.import(Capability::Root(component)).await
 }
 
