@@ -31,7 +31,7 @@ Each entry says who found one bug, how it showed, its cause, its fix and its tes
 
 | Topic | Entries |
 |---|---|
-| Order of proofs and messages | [proof behind results](proof-behind-results.md), [retried result order](retried-result-order.md), [joined result order](joined-result-order.md), [trapped proof order](trapped-proof-order.md), [pipelined message order](pipelined-message-order.md), [send to resolved promise](send-to-resolved-promise.md), [send to unwatched promise](send-to-unwatched-promise.md), [leg to unresolved promise](leg-to-unresolved-promise.md), [promise chain limit](promise-chain-limit.md), [delayed follower](delayed-follower.md), [relayed proof](relayed-proof.md), [held result order](held-result-order.md), [relayed proof before join](relayed-proof-before-join.md), [leg to resolved promise](leg-to-resolved-promise.md) |
+| Order of proofs and messages | [proof behind results](proof-behind-results.md), [retried result order](retried-result-order.md), [joined result order](joined-result-order.md), [trapped proof order](trapped-proof-order.md), [pipelined message order](pipelined-message-order.md), [send to resolved promise](send-to-resolved-promise.md), [send to unwatched promise](send-to-unwatched-promise.md), [leg to unresolved promise](leg-to-unresolved-promise.md), [promise chain limit](promise-chain-limit.md), [delayed follower](delayed-follower.md), [relayed proof](relayed-proof.md), [held result order](held-result-order.md), [relayed proof before join](relayed-proof-before-join.md), [leg to resolved promise](leg-to-resolved-promise.md), [joined proof order](joined-proof-order.md), [final error order](final-error-order.md) |
 | Timers | [timeout before payment](timeout-before-payment.md), [poll misses payment](poll-misses-payment.md), [poll delays short timer](poll-delays-short-timer.md), [late timers](late-timers.md), [barrier starvation](barrier-starvation.md) |
 | Retries and credit | [accumulating back-off](accumulating-backoff.md), [relayed upgrade rejection](relayed-upgrade-rejection.md), [rebuilt retries](rebuilt-retries.md), [cycle credit](cycle-credit.md), [shared lane credit](shared-lane-credit.md), [gaps after a refusal](gaps-after-a-refusal.md), [joined retry back-off](joined-retry-backoff.md), [credit cycle through promise](credit-cycle-through-promise.md) |
 | Quotas | [client memory](client-memory.md), [outcomes above the quota](outcomes-above-the-quota.md), [reservation deadlock](reservation-deadlock.md), [stored result quota](stored-result-quota.md), [deploy at client quota](deploy-at-client-quota.md), [hang at reply budget](hang-at-reply-budget.md) |
@@ -42,7 +42,7 @@ Each entry says who found one bug, how it showed, its cause, its fix and its tes
 | References | [reused session names](reused-session-names.md), [local name in start arguments](local-name-in-start-arguments.md), [import from absent shard](import-from-absent-shard.md), [reference to absent component](reference-to-absent-component.md), [reference in repeated result](reference-in-repeated-result.md), [release before discard](release-before-discard.md), [disconnected keyed call](disconnected-keyed-call.md) |
 | Lost idempotency keys | [closed session lost keys](closed-session-lost-keys.md), [resend after key expiry](resend-after-key-expiry.md), [keys lost with a new token](keys-lost-with-a-new-token.md), [keys of ended HTTP sessions](keys-of-ended-http-sessions.md), [closed sessions at limit](closed-sessions-at-limit.md), [outcomes of closed sessions](outcomes-of-closed-sessions.md), [late discard of keys](late-discard-of-keys.md), [key after new deployment](key-after-new-deployment.md), [keyless predecessor](keyless-predecessor.md), [restored token joins other client](restored-token-joins-other-client.md), [repeat after key expiry](repeat-after-key-expiry.md), [ignored retention](ignored-retention.md) |
 | Answers to keyed calls | [equal arguments conflict](equal-arguments-conflict.md), [key conflict after release](key-conflict-after-release.md), [refused resend](refused-resend.md), [stored invalid refusal](stored-invalid-refusal.md), [fetch overtakes keyed call](fetch-overtakes-keyed-call.md), [forgotten key waiters](forgotten-key-waiters.md) |
-| Sessions | [reused sequence numbers](reused-sequence-numbers.md), [reopened session timeout](reopened-session-timeout.md), [raw gRPC races](raw-grpc-races.md), [abandoned http watches](abandoned-http-watches.md) |
+| Sessions | [reused sequence numbers](reused-sequence-numbers.md), [reopened session timeout](reopened-session-timeout.md), [raw gRPC races](raw-grpc-races.md), [abandoned http watches](abandoned-http-watches.md), [abandoned calls leak sessions](abandoned-calls-leak-sessions.md), [imports block session](imports-block-session.md) |
 | Rust client | [cleanup of shared sessions](cleanup-of-shared-sessions.md), [dropped client cancels calls](dropped-client-cancels-calls.md), [starved keep-alive](starved-keep-alive.md), [slow link](slow-link.md), [drop after release](drop-after-release.md) |
 | Python client | [keyed session exit](python-keyed-session-exit.md), [fenced python discards](fenced-python-discards.md), [missing key](python-missing-key.md), [pending operations](python-pending-operations.md), [interrupt](python-interrupt.md), [fork](python-fork.md), [cancelled await](python-cancelled-await.md), [token unknown to one node](token-unknown-to-one-node.md), [stale node of two](stale-node-of-two.md), [python reopen discards pending result](python-reopen-discards-pending-result.md), [python predecessor results](python-predecessor-results.md) |
 | Founding and sole voters | [reinstalled founders](reinstalled-founders.md), [old sole voter](old-sole-voter.md), [undetected copies](undetected-copies.md), [unstarted node](unstarted-node.md), [first election count](first-election-count.md) |
@@ -52,4 +52,4 @@ Each entry says who found one bug, how it showed, its cause, its fix and its tes
 | Backup and restore | [backup outline](backup-outline.md), [backup of unfinished restore](backup-of-unfinished-restore.md), [backup of diverged shard](backup-of-diverged-shard.md), [old backup command](old-backup-command.md), [restore with dead founder](restore-with-dead-founder.md), [restore dedicated shards](restore-dedicated-shards.md), [backup with absent shard](backup-with-absent-shard.md), [backup token simulation](backup-token-simulation.md), [backup during partition](backup-during-partition.md), [cut holder loses request](cut-holder-loses-request.md) |
 | Node | [large commit failovers](large-commit-failovers.md), [stalled disk](stalled-disk.md), [blocked log output](blocked-log-output.md), [log lock at restart](log-lock-at-restart.md), [sigterm in repair](sigterm-in-repair.md), [erased log tail](erased-log-tail.md), [stale synced position](stale-synced-position.md), [unused send window](slow-link-test-and-module-size.md) |
 | Access control and monitoring | [revocation and partitions](revocation-and-partitions.md), [revoked token label](revoked-token-label.md), [authority expiry](authority-expiry.md), [silent alerts](silent-alerts.md), [dashboard search after outage](dashboard-search-after-outage.md), [token of delayed request](token-of-delayed-request.md), [own token revocation](own-token-revocation.md), [false own revocation](false-own-revocation.md) |
-| Manual and tests | [contradictions in the manual](contradictions-in-the-manual.md), [ignored SIGINT in reproductions](reproductions-ignored-sigint.md) |
+| Manual and tests | [contradictions in the manual](contradictions-in-the-manual.md), [ignored SIGINT in reproductions](reproductions-ignored-sigint.md), [loosened tests](loosened-tests.md) |

@@ -1,0 +1,56 @@
+"""A module has `overflow-checks`, but its dependency has not. It must be refused, or not commit an overflow.
+
+The control builds both with the checks.
+"""
+
+import subprocess
+
+from support import BINARY, IS_CONTROL, Cluster, run_reproduction
+
+MANIFEST_SUFFIX = f"""
+[dependencies.amounts]
+path = "amounts"
+
+[profile.release.package.amounts]
+overflow-checks = {str(IS_CONTROL).lower()}
+"""
+SOURCES = {
+    "amounts/Cargo.toml": '[package]\nname = "amounts"\nedition = "2024"\n',
+    "amounts/src/lib.rs": "#[inline(never)]\npub fn subtract_one(amount: u64) -> u64 { amount - 1 }\n",
+    "src/lib.rs": """
+        use vatwork_sdk::prelude::*;
+
+        #[data]
+        #[derive(Default)]
+        pub struct Book { balance: u64 }
+
+        #[object]
+        impl Book {
+            pub fn withdraw_one(&mut self) { self.balance = amounts::subtract_one(self.balance); }
+            pub fn get_balance(&self) -> u64 { self.balance }
+        }
+
+        component!(Book);
+    """,
+}
+
+
+def reproduce():
+    cluster = Cluster(1)
+    project = cluster.scratch_directory / "book"
+    subprocess.run([BINARY, "new", project], check=True)
+    (project / "amounts/src").mkdir(parents=True)
+    for path, source in {**SOURCES, "Cargo.toml": (project / "Cargo.toml").read_text() + MANIFEST_SUFFIX}.items():
+        (project / path).write_text(source)
+    command = ["cargo", "build", "--release", "--target", "wasm32-unknown-unknown"]
+    subprocess.run([*command, "--config", "profile.release.overflow-checks=true"], cwd=project, check=True)
+    deployed = cluster.run_command("deploy", "book", project / "target/wasm32-unknown-unknown/release/book.wasm")
+    if deployed.exit_code != 0:
+        assert not IS_CONTROL and "overflow" in deployed.stderr, deployed
+        return False, f"the module was refused: {deployed.stderr}"
+    print(cluster.run_command("call", "book", "withdraw_one"))
+    balance = cluster.call_method("book", "get_balance")
+    return balance != 0, f"balance={balance} after withdrawing 1 from 0"
+
+
+run_reproduction(reproduce)
