@@ -14,3 +14,4 @@ An equal run that finds a reported reservation repeats it while the component is
 **Tests.** `reported_deployment_is_repeated_only_while_its_component_is_live`, and `replication/deploy_repeats_successful_run`, also with `--last-request`.
 
 **Cost.** One more commit of the control group, and one more field in format version 3. A run that times out just after printing can fail. If its component terminates before the repetition, a retry loop needs an operator.
+A later tester, also a model, showed that with `replication/deploy_repetition_never_succeeds`, which is expected to fail.

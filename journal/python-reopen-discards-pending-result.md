@@ -8,7 +8,8 @@
 
 **Fix.** An open discards nothing. The earlier block discards each result once it has arrived, under the process ID of the session's new owner.
 Only removing the discard would have left each such result until the session ended.
+Another model then showed that the periodic fetch of such a call was fenced after 5 s. A block's fetches now lose their process ID as it ends.
 
-**Tests.** `connectors/python_reopen_discards_pending_result`, `connectors/python_pending_results_leak --answer`.
+**Tests.** `connectors/python_reopen_fences_pending_call`, `connectors/python_reopen_discards_pending_result`, `connectors/python_pending_results_leak --answer`.
 
 **Cost.** A command that is never answered takes 256 bytes of quota until the client closes.

@@ -8,6 +8,7 @@
 
 **Fix.** The shard remembers an expired key for one more retention, and refuses a command whose deadline was issued before the expiry. A node subtracts the time for which it has held a request from that deadline.
 Deadlines are renewed at least every 2 minutes, so that a key can be reused soon after its expiry.
+The first version subtracted that time for calls without a key too, which then failed after an outage. Another model found that (`connectors/outage_refuses_unkeyed_call`).
 
 **Rejected, not built.** Refusing an expired key for a whole retention. A daily job that reuses its key would stop.
 

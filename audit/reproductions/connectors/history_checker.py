@@ -4,7 +4,7 @@ import math
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 
-UNKNOWN_KINDS = {"transport", "unavailable", "no_result", "unknown_session"}
+UNKNOWN_KINDS = {"transport", "unavailable", "no_result", "unknown_session", "key_expired"}
 EXPECTED_ERRORS = {"record_and_fail": "failed", "record_and_trap": "trapped", "record_and_defer": "upgraded"}
 
 
@@ -41,6 +41,8 @@ class Operation:
     """The time of the first final outcome."""
     outcomes: list[Outcome] = field(default_factory=list)
     """One for each attempt, repetition and fetch."""
+    late_attempt_count: int = 0
+    """The attempts that were sent over one key retention after the first. Each may run again."""
 
 
 @dataclass
@@ -57,7 +59,7 @@ class History:
 def check_operation(operation: Operation, deliveries: list[tuple[str, int, int]], final_incarnation: int):
     """Yields the promises that `operation` broke. A delivery is a component, an index and an incarnation."""
     finals = {outcome for outcome in operation.outcomes if outcome.is_final}
-    if len(deliveries) > 1:
+    if len(deliveries) > 1 + operation.late_attempt_count:
         yield "exactly once"
     if any(component != operation.component for component, _, _ in deliveries):
         yield "delivery to the addressed component"
@@ -81,7 +83,7 @@ def check_operation(operation: Operation, deliveries: list[tuple[str, int, int]]
             if outcome.receipt[2] != operation.label:
                 yield "delivery to the addressed object"
         if outcome.kind == "upgraded" and deliveries:
-            incarnation = deliveries[0][2]
+            incarnation = deliveries[-1 if operation.late_attempt_count else 0][2]
             if outcome.marker != (operation.component, incarnation) or incarnation >= final_incarnation:
                 yield "the marker of the incarnation that ended"
 

@@ -25,6 +25,7 @@ from vatwork import Client, errors
 NUMBERS = [int(argument) for argument in sys.argv[1:] if argument.isdigit()]
 SEED, DURATION_S = NUMBERS + [1, 40][len(NUMBERS) :]
 HAS_EDGE_CASES = not IS_CONTROL
+SHORT_TIMEOUT_S = 2
 NAMES = ["ledger-1", "ledger-2"]
 METHODS = ["record"] * 6 + ["record_and_fail", "record_and_trap", "record_and_defer", "record_and_defer_durably"]
 PYTHON_KINDS = {"FailedError": "failed", "TrappedError": "trapped", "OverloadedError": "overloaded"}
@@ -134,8 +135,13 @@ class Workload:
             # The shortest timeouts drop the connection while the request is in progress.
             timeout_s = generator.choice([0.002, 0.01, 1, 1, 1, 6])
             node = generator.choice(self.cluster.nodes)
+            if pattern == "http short session" and time.monotonic() > operation.start_s + SHORT_TIMEOUT_S:
+                operation.late_attempt_count += 1
             response = await self.cluster.send_request(path, arguments, key=key, node=node, timeout_s=timeout_s)
-            is_final = self.record_outcome(operation, convert_response(*response))
+            outcome = convert_response(*response)
+            if pattern == "http short session" and outcome == Outcome("no_stored_result", is_unknown=True):
+                outcome = Outcome("key_expired", is_unknown=True)
+            is_final = self.record_outcome(operation, outcome)
             if is_final or not key or response[0] == 404:
                 break
             await asyncio.sleep(0.02)
@@ -155,7 +161,7 @@ class Workload:
         while self.is_running():
             name = generator.choice(NAMES)
             with contextlib.suppress(RuntimeError):
-                session, root = await self.open_http_session(generator, name, idle_timeout_s=2)
+                session, root = await self.open_http_session(generator, name, idle_timeout_s=SHORT_TIMEOUT_S)
                 for _ in range(20):
                     arguments = (generator, name, "http short session", session, root)
                     await asyncio.gather(*(self.perform_http_operation(*arguments) for _ in range(3)))

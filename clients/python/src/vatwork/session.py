@@ -57,7 +57,7 @@ class Session:
         self._group_sequences: dict[int, int] = {}
         # The commands whose result has arrived and is not known to be discarded.
         self._answered_sequences: set[int] = set()
-        self._unanswered_sequences: set[int] = set()
+        self._unanswered_sequences: dict[int, Submission] = {}
         self._key_deadline = opened.key_deadline
         # An existing session keeps its own timeout, which nodes before release 0.3 do not report.
         idle_timeout_s = opened.idle_timeout_s or idle_timeout_s
@@ -116,6 +116,10 @@ class Session:
         if not self._unanswered_sequences:
             yield from self._discard_own_results()
             return
+        # Without a process ID, the fetches of saved commands are not fenced by the next open.
+        for submission in self._unanswered_sequences.copy().values():
+            if submission.request.session.HasField("fetch"):
+                submission.request.session.process = 0
         # A discard would take the results from the calls that are still in progress.
         self._driver.maintenance_tasks.add(self._run_final_maintenance)
         self._driver.closing_tasks.add(self._discard_own_results)
@@ -211,10 +215,11 @@ class Session:
         request = Request(session=SessionRequest(submit=command))
         return self._submit_request(request, lane, None, None)
 
-    def _number_command(self, operation: SessionRequest, lane: LaneKey) -> None:
+    def _number_command(self, submission: Submission) -> None:
+        operation, lane = submission.request.session, submission.lane
         operation.submit.id.sequence = sequence = self._next_sequence
         self._next_sequence += 1
-        self._unanswered_sequences.add(sequence)
+        self._unanswered_sequences[sequence] = submission
         if lane is SpecialLane.SESSION:
             self._session_sequence, self._group_sequences = sequence, {}
         elif isinstance(lane, int):
@@ -240,7 +245,7 @@ class Session:
         # Processes that make only keyed calls can share the session.
         operation.process = self._process if self._has_numbered_commands else 0
         if idempotency_key is None:
-            submission.on_enqueue = lambda: self._number_command(operation, lane)
+            submission.on_enqueue = lambda: self._number_command(submission)
             submission.on_answer = lambda: self._record_answer(command_id.sequence)
         else:
             command_id.key, operation.key_deadline = idempotency_key, self._key_deadline
@@ -250,7 +255,7 @@ class Session:
 
     def _record_answer(self, sequence: int) -> None:
         self._answered_sequences.add(sequence)
-        self._unanswered_sequences.discard(sequence)
+        self._unanswered_sequences.pop(sequence, None)
 
     def _create_discards(self) -> list[Submission]:
         sequences = sorted(self._answered_sequences.copy())

@@ -134,7 +134,8 @@ async fn submit_command(mut context: Context, session: SessionId, command: Comma
     let key_deadline = match key_deadlines.get_deadline(client, session).await {
         // The ID is refused for ever, so the command cannot run late.
         Err(Error::Refused(RequestError::UnknownSession { .. })) if reads_ended_keys => 0,
-        result => backdate_deadline(result?, start_time),
+        Ok(deadline) if reads_ended_keys => backdate_deadline(deadline, start_time),
+        result => result?,
     };
     let options = RequestOptions {
         is_sequential: true,

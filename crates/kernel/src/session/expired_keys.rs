@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
 use vatwork_types::session::{CommandId, SINGLE_USE_KEY_PREFIX};
 
 use crate::{
@@ -10,28 +11,66 @@ use crate::{
     identity::HolderId,
     storage::{
         KeyRange,
-        rows::{Alarm, CommandState},
-        schema::{ExpiredKey, ResultKey, SessionKey},
+        rows::{Alarm, AlarmHandle, CommandState},
+        schema::{ExpiredKey, MinExpiryTimeKey, ResultKey, SessionKey},
     },
 };
 
 const PAGE_ROW_COUNT: usize = 64;
 
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Expiry {
+    time_us: u64,
+    /// Removes this row.
+    alarm: AlarmHandle,
+}
+
 impl Kernel {
+    /// The new retention also applies to the stored results, from now on.
+    pub(super) fn raise_idle_timeout(&mut self, session: HolderId, idle_timeout_s: u32) {
+        self.get_session_mut(session).idle_timeout_s = idle_timeout_s;
+        let time_us = self.add_retention(session, self.get_service_time_us());
+        *self.store.get_slot(MinExpiryTimeKey(session)) = Some(time_us);
+    }
+
+    fn add_retention(&mut self, session: HolderId, time_us: u64) -> u64 {
+        time_us + self.get_idle_timeout(session).as_micros() as u64
+    }
+
+    fn schedule_alarm_at(&mut self, session: HolderId, time_us: u64, alarm: Alarm) -> AlarmHandle {
+        let delay = Duration::from_micros(time_us.saturating_sub(self.get_service_time_us()));
+        self.schedule_alarm(session, delay, alarm)
+    }
+
     pub(crate) fn expire_result(&mut self, session: HolderId, id: CommandId) {
+        let (now_us, result_key) = (self.get_service_time_us(), ResultKey(session, id.clone()));
         if let CommandId::Key(key) = &id
             && !key.starts_with(SINGLE_USE_KEY_PREFIX)
             && self.store.get(SessionKey(session)).is_some()
-            && let Some(result) = self.store.get(ResultKey(session, id.clone()))
+            && let Some(result) = self.store.get(result_key.clone())
             && !matches!(result.state, CommandState::Invalid(_))
         {
+            if let Some(&time_us) = self.store.get(MinExpiryTimeKey(session))
+                && now_us < time_us
+            {
+                let alarm = self.schedule_alarm_at(session, time_us, Alarm::ExpireResult(id));
+                self.store.get_mut(result_key).expect("it was just read").alarm = Some(alarm);
+                return;
+            }
             self.remove_expired_key(session, key.clone());
-            let retention = self.get_idle_timeout(session);
-            let alarm =
-                self.schedule_alarm(session, retention, Alarm::RemoveExpiredKey(key.clone()));
-            self.store.insert(ExpiredKey(session, key.clone()), alarm);
+            self.record_expiry(session, key.clone(), now_us);
         }
         self.discard_result(session, id);
+    }
+
+    /// Does nothing if a retention has passed since `time_us`.
+    fn record_expiry(&mut self, session: HolderId, key: String, time_us: u64) {
+        let end_us = self.add_retention(session, time_us);
+        if self.get_service_time_us() < end_us {
+            let alarm =
+                self.schedule_alarm_at(session, end_us, Alarm::RemoveExpiredKey(key.clone()));
+            self.store.insert(ExpiredKey(session, key), Expiry { time_us, alarm });
+        }
     }
 
     /// Whether `key`, which has no result, may have had one since `key_deadline` was issued.
@@ -41,15 +80,26 @@ impl Kernel {
         key: &str,
         key_deadline: u64,
     ) -> bool {
-        key_deadline != 0
-            && (key_deadline <= self.get_service_time_us()
-                || (self.store.get(ExpiredKey(session, key.to_owned())))
-                    .is_some_and(|(removal_time_us, _)| key_deadline <= *removal_time_us))
+        if key_deadline <= self.get_service_time_us() {
+            return key_deadline != 0;
+        }
+        let expiry = self.store.get(ExpiredKey(session, key.to_owned()));
+        let time_us = expiry.map(|expiry| expiry.time_us);
+        time_us.is_some_and(|time_us| key_deadline <= self.add_retention(session, time_us))
     }
 
-    pub(crate) fn remove_expired_key(&mut self, session: HolderId, key: String) {
-        if let Some(alarm) = self.store.remove(ExpiredKey(session, key)) {
-            self.cancel_alarm(session, alarm);
+    /// Removes `key`, unless the retention has been raised since its expiry.
+    pub(crate) fn check_expired_key(&mut self, session: HolderId, key: String) {
+        if let Some(expiry) = self.store.remove(ExpiredKey(session, key.clone()))
+            && self.store.get(SessionKey(session)).is_some()
+        {
+            self.record_expiry(session, key, expiry.time_us);
+        }
+    }
+
+    fn remove_expired_key(&mut self, session: HolderId, key: String) {
+        if let Some(expiry) = self.store.remove(ExpiredKey(session, key)) {
+            self.cancel_alarm(session, expiry.alarm);
         }
     }
 

@@ -23,8 +23,8 @@ use crate::{
         KeyRange,
         rows::{Alarm, CommandResult, CommandState, Session, SessionDetails, Usage},
         schema::{
-            ClientSessionKey, ClosingSessionKey, EndedAliasesKey, ExpiredKey, ResultKey,
-            SessionAliasKey, SessionDetailsKey, SessionIndexKey, SessionKey, UsageKey,
+            ClientSessionKey, ClosingSessionKey, EndedAliasesKey, ExpiredKey, MinExpiryTimeKey,
+            ResultKey, SessionAliasKey, SessionDetailsKey, SessionIndexKey, SessionKey, UsageKey,
         },
     },
     transaction::check_limit,
@@ -101,7 +101,7 @@ impl Kernel {
         if settings.idle_timeout_s > self.get_session(session).idle_timeout_s {
             check_limit("idle_timeout_s", settings.idle_timeout_s, self.config.max_idle_timeout_s)
                 .map_err(create_invalid_error)?;
-            self.get_session_mut(session).idle_timeout_s = settings.idle_timeout_s;
+            self.raise_idle_timeout(session, settings.idle_timeout_s);
         }
         if !is_live {
             self.get_session_mut(session).sheds_load = settings.sheds_load;
@@ -362,6 +362,7 @@ impl Kernel {
         let row = self.store.remove(SessionKey(session)).expect("session is open");
         self.cancel_alarm(session, row.alarm);
         self.store.remove(ClosingSessionKey(session));
+        self.store.remove(MinExpiryTimeKey(session));
         self.remove_expired_keys(session, KeyRange::from_prefix::<ExpiredKey>(session));
         let details = self.store.get_mut(SessionDetailsKey(session)).map(|details| {
             details.has_ended = true;

@@ -3,7 +3,7 @@
 mod admin_records;
 pub mod closing;
 mod commands;
-mod expired_keys;
+pub mod expired_keys;
 mod fencing;
 mod lifecycle;
 mod listing;

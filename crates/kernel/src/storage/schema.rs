@@ -206,8 +206,11 @@ define_tables! {
     /// Finds the session that a token opened with a key in format version 1.
     23 Lazy session_index: SessionIndexKey(token: TokenId, key: String) => HolderId;
     24 Lazy results: ResultKey(session: HolderId, command: CommandId) => CommandResult;
-    /// The keys whose results have expired, each with the alarm that removes it one retention later.
-    145 Lazy expired_keys: ExpiredKey(session: HolderId, key: String) => AlarmHandle;
+    /// The keys whose results have expired within the last retention.
+    145 Lazy expired_keys: ExpiredKey(session: HolderId, key: String)
+        => crate::session::expired_keys::Expiry;
+    /// A session's idle timeout was raised, so none of its results expires before this service time.
+    146 Lazy min_expiry_times: MinExpiryTimeKey(session: HolderId) => u64;
     /// The part of an entry's count that comes from results with idempotency keys. A client cannot
     /// discard those, so they do not prevent the release of the name.
     25 Lazy keyed_uses: KeyedUseKey(session: HolderId, name: LocalName) => u64;

@@ -153,7 +153,7 @@ impl Kernel {
         match self.store.remove(create_key(id)) {
             Some(Alarm::CheckIdleSession) => self.check_idle_session(holder),
             Some(Alarm::ExpireResult(command)) => self.expire_result(holder, command),
-            Some(Alarm::RemoveExpiredKey(key)) => self.remove_expired_key(holder, key),
+            Some(Alarm::RemoveExpiredKey(key)) => self.check_expired_key(holder, key),
             Some(Alarm::RemoveExpiredKeys(range)) => self.remove_expired_keys(holder, *range),
             Some(Alarm::NotifyWatcher | Alarm::NotifyWatcherWithoutPoll) | None => {}
         }

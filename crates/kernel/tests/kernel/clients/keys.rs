@@ -259,8 +259,12 @@ fn expired_key_runs_again_only_with_a_deadline_from_after_its_expiry() {
             assert_eq!(response, Response::Refused(RequestError::NoStoredResult));
         }
     }
-    process.run_operation(&mut client, SessionOperation::Close);
-    client.run_until_idle();
+    process.options.key_deadline = 0;
+    for index in 0..300 {
+        process.run_command(&mut client, Some(&format!("invoice-{index}")), call.clone());
+    }
+    client.run_for(Duration::from_secs(12));
+    assert_eq!(list_sessions(&mut client), []);
     let rows = client.get_shard(1).state.rows.borrow().clone();
     let mut encodings = rows.keys().chain(rows.values());
     assert!(!encodings.any(|bytes| String::from_utf8_lossy(bytes).contains("invoice")));

@@ -1,0 +1,36 @@
+"""The repetition of a failed `deploy` exits with 0, even if the component that it created has terminated since.
+
+The node pauses after the first run's output, until the command has timed out. The control does not terminate the component.
+"""
+
+import asyncio
+import subprocess
+
+from client_proxies import ClientProxyCluster
+from harness import COUNTER_MODULE, IS_CONTROL, PromiseViolation, open_cluster, run_reproduction
+
+MAX_RUN_COUNT = 5
+
+
+async def run_scenario() -> str:
+    async with open_cluster(1, (), ClientProxyCluster, shard_count=1, replica_count=1) as (cluster, _):
+        cluster.one_way_delay_s = 0.05
+        command = ["deploy", "counter", COUNTER_MODULE, "--config", cluster.config_path, "--timeout", "8"]
+        process = await asyncio.create_subprocess_exec(cluster.binary, *command, stdout=subprocess.PIPE)
+        if not await process.stdout.readline():
+            raise RuntimeError("missed trigger: the command timed out before its output")
+        cluster.pause_node(1)
+        exit_codes = [await process.wait()]
+        cluster.resume_node(1)
+        cluster.one_way_delay_s = 0
+        await asyncio.sleep(2)
+        if not IS_CONTROL:
+            await cluster.query_json("terminate", "counter")
+        while exit_codes[-1] != 0 and len(exit_codes) < MAX_RUN_COUNT:
+            exit_codes.append((await cluster.run_command(*command)).exit_code)
+        if exit_codes[-1] != 0:
+            raise PromiseViolation(f"exit_codes={exit_codes}")
+        return f"exit_codes={exit_codes}"
+
+
+run_reproduction(run_scenario, 90)
