@@ -5,8 +5,10 @@
 **Symptom.** A contract sends one leg to a reference and one to another shard's promise, which was resolved 2 s earlier. It exits in its next delivery. All five buyers' legs arrived, and none of the seller's.
 With both shards on one node, the one run that was tried delivered both.
 
-**Cause.** The contract's shard subscribes to the promise only at the send. The proof waits for the acknowledgement of that subscription, but not for its answer.
+**Cause.** The contract's shard subscribes to the promise only at the send. The proof waited for the acknowledgement of that subscription, but not for its answer.
 
-**Open.** Left to try: holding the proof while a message of its component waits for an [unconfirmed](delayed-follower.md) promise. That wait needs no decider.
+**Fix.** The proof of a component that has sent to another shard's promise waits for a [poll](poll-misses-payment.md), which follows the subscription and its answer.
 
-**Test.** The expected failure `known/termination_cancels_resolved_leg`.
+**Cost.** That poll, which any unavailable shard delays by up to 3 s. After a longer outage of the promise's shard, the promise counts as unresolved.
+
+**Tests.** `proof_follows_a_message_to_a_promise_that_another_shard_has_resolved`, `known/termination_cancels_resolved_leg`.

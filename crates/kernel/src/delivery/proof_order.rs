@@ -3,6 +3,7 @@
 //! Such an event first waits for the watches that were [pending](crate::promises::pending_watches) on its
 //! arrival, and then for the notifications that are queued by then. It stays in its lane meanwhile, so
 //! whatever must follow it waits too. No delivery is needed to end a pending watch, so this cannot deadlock.
+//! The terminated component's last messages can make further watches, so an event arrives only after them.
 //!
 //! [`Lane::Notifications`] never waits for a watch, because the awaited results join it. A result that has to
 //! wait joins [`Lane::HeldResults`]. This state is volatile: under a new leader each event waits again.
@@ -10,6 +11,7 @@
 use std::collections::BTreeMap;
 
 use rustc_hash::FxHashMap;
+use vatwork_types::ComponentId;
 
 use crate::{
     Kernel,
@@ -55,9 +57,12 @@ impl Kernel {
         position @ (lane, _): EventPosition,
         event: &Event,
     ) {
-        if lane != Lane::Notifications && !event.list_proofs().is_empty() {
-            let watch_end = self.find_pending_watch_end(component);
-            self.set_watch_end(component, position, watch_end);
+        let proofs = event.list_proofs();
+        if lane != Lane::Notifications && !proofs.is_empty() {
+            if self.find_final_messages(component, &proofs).is_none() {
+                let watch_end = self.find_pending_watch_end(component);
+                self.set_watch_end(component, position, watch_end);
+            }
         } else if is_component_lane(lane) {
             self.follow_result_lane(component, position, Lane::HeldResults);
         }
@@ -80,6 +85,16 @@ impl Kernel {
         if is_lane_empty {
             result_ends.remove(&(component, lane));
         }
+    }
+
+    /// Finds a lane that still has messages of a component that one of `proofs` names.
+    pub(crate) fn find_final_messages(
+        &mut self,
+        component: HolderId,
+        proofs: &[ComponentId],
+    ) -> Option<Lane> {
+        let mut lanes = proofs.iter().map(|sender| Lane::Messages((*sender).into()));
+        lanes.find(|lane| self.store.get(LaneKey(component, *lane)).is_some())
     }
 
     fn set_watch_end(&mut self, component: HolderId, position: EventPosition, end: Option<u64>) {
@@ -160,6 +175,9 @@ impl Kernel {
             return self.find_lane_before_timer(component).map(Prerequisite::Lane);
         }
         let proofs = self.store.peek_event(component, lane).list_proofs();
+        if let Some(lane) = self.find_final_messages(component, &proofs) {
+            return Some(Prerequisite::Lane(lane));
+        }
         if !proofs.is_empty()
             && lane != Lane::Notifications
             && let Some(number_end) = self.review_watch_end(component, lane)
@@ -167,11 +185,8 @@ impl Kernel {
             return Some(Prerequisite::Watches { number_end });
         }
         let position = self.find_head_position(component, lane)?;
-        let senders = proofs.into_iter().map(|sender| (Lane::Messages(sender.into()), u64::MAX));
-        let results = RESULT_LANES.into_iter().filter_map(|lane| {
-            Some((lane, *self.proof_order.result_ends.get(&(component, lane))?.get(&position)?))
-        });
-        senders.chain(results).find_map(|(lane, end)| {
+        RESULT_LANES.into_iter().find_map(|lane| {
+            let end = *self.proof_order.result_ends.get(&(component, lane))?.get(&position)?;
             let start = self.store.get(LaneKey(component, lane))?.events.start;
             (start < end).then_some(Prerequisite::Lane(lane))
         })

@@ -1,6 +1,7 @@
 //! Ends a component. Its proof exists only once everything that it sent is saved in the receiving
 //! shards, and its results have [reached their waiters](crate::promises::propagation).
-//! If those can have followers, it also waits for a poll, which brings the notice of a delayed follower to its watchers.
+//! It may also wait for a poll. That brings the notice of a delayed follower to its watchers, and the outcome
+//! of another shard's promise to the component's messages for it.
 //! Until then its monitors stay pending and its inbox is held.
 //!
 //! The proof does not wait for messages whose target promise is unresolved, because that promise
@@ -82,7 +83,13 @@ impl Kernel {
 
     /// `component` uses up `resolver`.
     pub(crate) fn record_decider(&mut self, component: HolderId, resolver: Resolver) {
-        if !resolver.creator.is_session && self.store.get(DeciderKey(component)).is_none() {
+        if !resolver.creator.is_session {
+            self.require_termination_poll(component);
+        }
+    }
+
+    pub(crate) fn require_termination_poll(&mut self, component: HolderId) {
+        if self.store.get(DeciderKey(component)).is_none() {
             self.store.insert(DeciderKey(component), None);
         }
     }

@@ -27,9 +27,10 @@ const MAX_REVIEW_DELAY: Duration = Duration::from_secs(1);
 /// Stands for the components whose watches a scan has yet to find.
 const ANY_COMPONENT: HolderId = HolderId::KERNEL;
 
+#[derive(Default)]
 struct HeldProof {
-    /// It follows the watches before this number.
-    number_end: u64,
+    /// It follows the watches before this number. `None` while final messages can make further ones.
+    number_end: Option<u64>,
     waited_duration: Duration,
 }
 
@@ -76,10 +77,16 @@ impl PendingWatches {
     }
 
     /// If the proof for the watcher `name` has to wait, returns when to ask again.
-    pub fn hold_proof(&mut self, component: HolderId, name: LocalName) -> Option<Duration> {
-        let new_proof = HeldProof { number_end: self.next_number, waited_duration: Duration::ZERO };
-        let mut proof = self.held_proofs.remove(&(component, name)).unwrap_or(new_proof);
-        self.find_number(component, proof.number_end)?;
+    pub fn hold_proof(
+        &mut self,
+        component: HolderId,
+        name: LocalName,
+        has_final_messages: bool,
+    ) -> Option<Duration> {
+        let mut proof = self.held_proofs.remove(&(component, name)).unwrap_or_default();
+        let number_end = proof.number_end.unwrap_or(self.next_number);
+        self.find_number(component, number_end)?;
+        proof.number_end = (!has_final_messages).then_some(number_end);
         let delay = (proof.waited_duration / 2).clamp(MIN_REVIEW_DELAY, MAX_REVIEW_DELAY);
         proof.waited_duration += delay;
         self.held_proofs.insert((component, name), proof);

@@ -221,9 +221,11 @@ impl Kernel {
             let lane = if is_background { Lane::Rejections } else { Lane::Notifications };
             return self.push_event(component, lane, Event::Notification { watcher, proofs });
         }
+        let has_final_messages = self.find_final_messages(component, &proofs).is_some();
         // Nothing has to follow a proof that no component has sent, so it waits outside the inbox.
         if !is_from_component
-            && let Some(delay) = self.pending_watches.hold_proof(component, watcher)
+            && let Some(delay) =
+                self.pending_watches.hold_proof(component, watcher, has_final_messages)
         {
             return self.delay_notification(component, watcher, delay);
         }
@@ -233,6 +235,7 @@ impl Kernel {
             self.release_delayed_results(component, Successor::Proof);
         }
         let is_held = (is_from_component && self.find_pending_watch_end(component).is_some())
+            || has_final_messages
             || self.store.get_lane_length(component, Lane::HeldResults) > 0;
         let lane = if is_held { Lane::HeldResults } else { Lane::Notifications };
         self.push_event(component, lane, Event::Notification { watcher, proofs });

@@ -174,8 +174,8 @@ define_tables! {
     106 Resident unconfirmed_attempts: UnconfirmedAttemptKey(attempt: PromiseId) => PromiseId;
     /// The watchers that back off with a result or an error of a component. True if there is a result.
     107 Resident delayed_results: DelayedResultKey(component: HolderId, name: LocalName) => bool;
-    /// The components without a proof that have resolved a component's promise, each with the service time of
-    /// its termination.
+    /// The components without a proof that have resolved a component's promise or sent to another shard's, each
+    /// with the service time of its termination.
     108 Lazy deciders: DeciderKey(component: HolderId) => Option<u64>;
     /// Continuations: watches, joins and timers.
     16 Lazy watchers: WatcherKey(component: HolderId, name: LocalName) => Watcher;

@@ -730,3 +730,20 @@ fn backoffs_of_loops_that_join_two_calls_do_not_add_up() {
     let attempt_count = scenario.client.get_statistics(1).notification_count - initial_count;
     assert!(attempt_count >= 2 * LOOP_COUNT, "attempt_count={attempt_count}");
 }
+
+#[test]
+fn proof_follows_a_message_to_a_promise_that_another_shard_has_resolved() {
+    let mut scenario = Scenario::with_shards(3);
+    let [seller, contract] = [2, 3].map(|shard| scenario.spawn_peer(shard));
+    let (promise, monitor) =
+        (scenario.create_promise(seller.root), scenario.create_monitor(contract));
+    scenario.call(scenario.escrow.root, "watch_each", vec![(monitor, PROOF)]);
+    scenario.call(seller.root, "resolve", scenario.escrow.root);
+    scenario.client.broken_links.insert((2, 3));
+    scenario.call(contract.root, "send", (promise, RESULT..RESULT + 1));
+    scenario.call(contract.admin, TERMINATE, TerminateArguments { reason: "test".into() });
+    scenario.client.run_for(Duration::from_secs(1));
+    scenario.client.broken_links.clear();
+    assert_eq!(scenario.read_labels(), [RESULT, PROOF]);
+    scenario.client.audit_state();
+}

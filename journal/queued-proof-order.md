@@ -1,0 +1,9 @@
+# A queued proof overtook the result of a later watch
+
+Found by a model acting as tester, without a fault. A contract sent an escrow a promise, resolved it and exited, while the escrow was 20 messages behind. The escrow watched the promise, and got the proof before the result.
+
+Pending watches were checked when the proof joined the inbox. A proof that waits for the terminated component's messages now [checks them](relayed-proof.md) after the last one.
+
+The cost: such a proof is a [held result](held-result-order.md), so later messages of other components wait for that backlog too. By reading, a watch that any other queued event makes is still not covered. It counts as made after the proof arrived.
+
+Test: `known/queued_proof_overtakes_watch`, also with `--running`.
