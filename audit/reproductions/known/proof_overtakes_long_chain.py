@@ -1,6 +1,6 @@
 """An escrow must see a contract's result before its proof, also through 20 followers that alternate between two shards.
 
-The first follower cannot reach the shard of the hub's promise for 2 s. The control has 4 followers.
+The first follower cannot reach the shard of the hub's promise for 6 s. The control has 4 followers.
 """
 
 import itertools
@@ -29,7 +29,7 @@ def reproduce() -> tuple[bool, str]:
     for path in ("relay0/call/follow_result", "contract/call/resolve_and_exit"):
         time.sleep(0.5)
         assert cluster.send_http(leaders[2], f"/v1/components/{path}", {})[0] == 200
-    time.sleep(1)
+    time.sleep(5)
     events = cluster.reconnect_and_get_events("escrow", 2)
     return events != ["result", "proof"], f"{events=}"
 
