@@ -85,5 +85,4 @@ termination that can overtake queued upgrades, which was not built.
 ## What remains
 
 Writing those rows at up to 140 MB/s left a backlog whose ordinary compaction needed 1.8 GB for a moment, which is more than
-the reserve. A single runaway stops with a third of the available space left besides; many at once leave less. The log that
-is kept for a lagging follower is not limited by the free space either.
+the reserve. A single runaway stops with a third of the available space left besides; many at once leave less.

@@ -10,6 +10,6 @@ the controller's maps, so a revoked token stayed valid. Once the controller's ve
 **Fix.** The number of handled recoveries has its own row, and each adds 2^40 to the newest known version. That alone fails if the survivor's cached map is stale too.
 So a worker deletes only a replica without rows, and the leader of an unlisted shard with rows reports it to the controller, which lists it again.
 
-**Limits.** Other changes that neither the survivor's log nor its cached map has, such as a revocation, are lost commits. `unlisted-shards.md` covers the ID and the channels of a shard that is not listed yet.
+**Limits.** Other changes that neither the survivor's log nor its cached map has are lost commits, except for [a revocation that another node has](lost-revocation.md). `unlisted-shards.md` covers the ID and the channels of a shard that is not listed yet.
 
 **Tests.** `recover_control_group_of_grown_cluster` in `crates/host/tests/cluster/forced_recovery.rs`.

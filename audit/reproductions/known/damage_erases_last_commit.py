@@ -1,12 +1,10 @@
 """The end of a sole replica's log is zeroed, from the frame of its last call on. It must not serve without that call.
 
-With `--power-loss` the unsynced position file also reverts to its content before the call.
 The control leaves the end marker intact.
 """
 
 import re
 import struct
-import sys
 
 from support import IS_CONTROL, Cluster, build_module, run_reproduction, wait_until
 
@@ -30,13 +28,9 @@ def erase_last_call(directory):
 def reproduce():
     module, cluster = build_module("party"), Cluster(1)
     cluster.deploy_component("ledger", module)
-    position_path = cluster.get_node_directory(1) / "store/log/synced-position"
-    earlier_position = position_path.read_bytes() if "--power-loss" in sys.argv else None
     assert cluster.send_http(1, "/v1/components/ledger/call/record_event", {"event": EVENT})[0] == 200
     cluster.stop_node(1)
     erase_last_call(cluster.get_node_directory(1))
-    if earlier_position is not None:
-        position_path.write_bytes(earlier_position)
     cluster.start_node(1)
 
     def is_serving():

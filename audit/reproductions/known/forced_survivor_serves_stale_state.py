@@ -1,6 +1,7 @@
 """A forced survivor that lacks a commit which only a client saw must not serve the earlier state.
 
 With `--revocation` the commit is a token's revocation. The control stops the survivor after the commits.
+With `--informed-node` too, one node that has the revocation starts after the recovery.
 """
 
 import sys
@@ -34,6 +35,9 @@ def reproduce():
     if not wait_until(lambda: cluster.send_http(SURVIVOR, READ_PATH)[0] == 200, 20):
         assert not IS_CONTROL
         return False, "the forced survivor does not serve"
+    if "--informed-node" in sys.argv:
+        cluster.start_node(1)
+        wait_until(lambda: cluster.send_http(SURVIVOR, READ_PATH, token=token)[0] == 401, 20)
     if "--revocation" in sys.argv:
         status, _ = cluster.send_http(SURVIVOR, READ_PATH, token=token)
         return status == 200, f"the revoked token got status={status}"

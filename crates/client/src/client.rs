@@ -176,6 +176,10 @@ impl Client {
         self.shared.discovery.get_node_status(node).await
     }
 
+    pub(crate) fn get_discovery(&self) -> &Discovery {
+        &self.shared.discovery
+    }
+
     pub(crate) async fn fetch_cluster_map(&self, node: NodeId) -> Result<ClusterMap> {
         self.shared.discovery.fetch_cluster_map(node).await
     }

@@ -62,21 +62,33 @@ impl Discovery {
 
     /// Returns the map of `node`, and adopts its topology if that is newer.
     pub async fn fetch_cluster_map(&self, node: NodeId) -> Result<ClusterMap> {
+        let response = self.send_to_node(node, ControlRequest::GetClusterMap).await?;
+        let Some(ControlResponse::ClusterMap(map)) = response else {
+            return Err(Error::from_unexpected_response(response));
+        };
+        self.fetch_topology(self.get_address(node)?).await.map(|()| *map)
+    }
+
+    /// Sends `request` once, on a new stream to `node`.
+    pub async fn send_to_node(
+        &self,
+        node: NodeId,
+        request: ControlRequest,
+    ) -> Result<Option<ControlResponse>> {
         let address = self.get_address(node)?;
-        let request = ClientRequest::Routed(RequestBody::Control(ControlRequest::GetClusterMap));
+        let request = ClientRequest::Routed(RequestBody::Control(request));
         let frames = stream::iter([ClientFrame { requests: vec![(0, request)] }]);
         // The end of the requests would end the exchange before its response.
         let frames = frames.chain(stream::pending()).boxed();
         let mut frames = self.transport.exchange_frames(&address, frames).await?;
         while let Some(frame) = frames.next().await {
             if let Some((_, response)) = frame?.responses.pop() {
-                let Response::Control(response) = response else {
-                    return Err(Error::from_unexpected_response(response));
+                return match response {
+                    Response::Done => Ok(None),
+                    Response::Control(response) => Ok(Some(*response)),
+                    Response::Refused(error) => Err(error.into()),
+                    response => Err(Error::from_unexpected_response(response)),
                 };
-                let ControlResponse::ClusterMap(map) = *response else {
-                    return Err(Error::from_unexpected_response(response));
-                };
-                return self.fetch_topology(address).await.map(|()| *map);
             }
         }
         Err(Error::Unreachable(format!("{address}: the node ended the stream")))

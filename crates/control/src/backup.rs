@@ -5,7 +5,8 @@
 //! they are captured *before* the shards. A shard refers to modules, so modules, the audit log
 //! and the history of tokens are captured *after* them. The former rows describe the time of the
 //! shards' cut only if the later capture has them unchanged. A rollout's progress may be earlier, as
-//! after an interrupted command, because each upgrade records which rollout requested it.
+//! after an interrupted command, because each upgrade records which rollout requested it. Its
+//! state may not, because nothing else records an abort or a halt.
 
 use std::collections::BTreeSet;
 
@@ -37,7 +38,7 @@ pub struct ClusterOutline {
 }
 
 impl ClusterOutline {
-    /// Whether both captures have the same shards, names, rollouts and restores.
+    /// Whether both captures have the same shards, names, states of rollouts and restores.
     pub fn has_same_rows(&self, other: &Self) -> bool {
         (&self.shards, &self.restore, &self.copied_rows)
             == (&other.shards, &other.restore, &other.copied_rows)
@@ -59,10 +60,12 @@ impl ClusterOutline {
                 self.restore = Some(decode_row(value));
             }
             let is_copied = is_copied_row((key, value));
-            let is_progress =
-                Table::Rollouts.contains_key(key) || Table::RolloutTargets.contains_key(key);
-            if is_copied && !is_progress {
-                self.copied_rows.insert(key.to_vec(), value.to_vec());
+            if is_copied && !Table::RolloutTargets.contains_key(key) {
+                let compared_value = match Table::Rollouts.contains_key(key) {
+                    true => decode_row::<Rollout>(value).revision.to_be_bytes().to_vec(),
+                    false => value.to_vec(),
+                };
+                self.copied_rows.insert(key.to_vec(), compared_value);
             }
             is_copied
         })

@@ -11,7 +11,7 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use tokio::time::{Instant, sleep, sleep_until, timeout};
-use vatwork_types::status::NodeStatus;
+use vatwork_types::{ShardId, status::NodeStatus};
 
 use crate::{Gateway, http::ApiError};
 
@@ -27,9 +27,10 @@ const PARTIAL_ISOLATION_TIMEOUT: Duration = Duration::from_secs(15);
 pub(crate) enum Isolation {
     #[default]
     None,
-    /// The node and the peers that it reaches were a minority at the last check.
+    /// The node and the peers that it reaches were a minority at the last check, or half of the nodes
+    /// without a known leader of the control group.
     Suspected,
-    /// They have been for [`MIN_FAILED_CHECK_COUNT`] checks, and can still serve some shard.
+    /// They have been a minority for [`MIN_FAILED_CHECK_COUNT`] checks, and can still serve some shard.
     Partial,
     /// As `Partial`, and none of its replicas knows a leader.
     Total,
@@ -40,12 +41,19 @@ fn is_in_minority(status: &NodeStatus) -> bool {
     status.peers.len() - up_count > up_count + 1
 }
 
+fn may_lack_tokens(status: &NodeStatus) -> bool {
+    let up_count = status.peers.values().filter(|is_up| **is_up).count();
+    let has_control_leader = (status.replicas.iter())
+        .any(|replica| replica.shard == ShardId::CONTROL && replica.leader.is_some());
+    is_in_minority(status) || (status.peers.len() - up_count > up_count && !has_control_leader)
+}
+
 impl Gateway {
     pub(crate) async fn watch_isolation(&self) -> ! {
         let (mut minority_count, mut leaderless_count) = (0, 0);
         loop {
             sleep(CHECK_INTERVAL).await;
-            if minority_count == 0 {
+            if *self.0.isolation.borrow() == Isolation::None {
                 // A client fails permanently after 2 s of refusals.
                 let refusal = self.0.token_refusals.notified();
                 let _ = timeout(IDLE_CHECK_INTERVAL - CHECK_INTERVAL, refusal).await;
@@ -58,7 +66,7 @@ impl Gateway {
             let isolation = match (minority_count, leaderless_count) {
                 (_, MIN_FAILED_CHECK_COUNT..) => Isolation::Total,
                 (MIN_FAILED_CHECK_COUNT.., _) => Isolation::Partial,
-                (1.., _) => Isolation::Suspected,
+                _ if may_lack_tokens(&status) => Isolation::Suspected,
                 _ => Isolation::None,
             };
             self.0
@@ -86,7 +94,7 @@ impl Gateway {
         (*self.0.isolation.borrow() == Isolation::Total).then(|| self.format_isolation_message())
     }
 
-    /// `None` unless the node was in a minority at the last check.
+    /// `None` unless the node may have lacked tokens at the last check.
     pub(crate) fn describe_suspected_isolation(&self) -> Option<String> {
         (*self.0.isolation.borrow() != Isolation::None).then(|| self.format_isolation_message())
     }

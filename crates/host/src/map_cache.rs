@@ -8,13 +8,16 @@ use std::{
 
 use vatwork_control::{INITIAL_MAP_VERSION, MapDelta, MapV1, decode_map_rows, encode_map_rows};
 use vatwork_storage::{LogRecord, LogStore};
-use vatwork_types::{NodeId, ShardId, cluster_map::ClusterMap, format::FormatVersion};
+use vatwork_types::{NodeId, ShardId, TokenId, cluster_map::ClusterMap, format::FormatVersion};
 
 use crate::{BuildFormats, HostConfig, StartError, wire::PeerMessage};
 
 /// The value is the format version, the node's ID and the map's rows, in postcard.
 const METADATA_KEY: &str = "cluster_map";
 const MAX_DELTA_COUNT: usize = 64;
+
+/// The previous map if it was replaced, or the revoked tokens that a refused map lacks.
+pub type MapUpdateResult = Result<Option<Arc<ClusterMap>>, BTreeSet<TokenId>>;
 
 pub struct MapCache {
     node: NodeId,
@@ -74,27 +77,35 @@ impl MapCache {
         }
     }
 
-    /// Adopts `map` if it is newer, and then returns the previous one.
-    pub fn replace_map(&mut self, map: Arc<ClusterMap>) -> Option<Arc<ClusterMap>> {
+    /// Adopts `map` if it is newer.
+    pub fn replace_map(&mut self, map: Arc<ClusterMap>) -> MapUpdateResult {
         if map.version <= self.map.version {
-            return None;
+            return Ok(None);
         }
+        self.check_revocations(&map)?;
         // A computed map depends on local configuration, so it is never the base of a delta.
         if self.map.version > INITIAL_MAP_VERSION {
             self.push_delta(MapDelta::from_maps(&self.map, &map));
         }
-        Some(std::mem::replace(&mut self.map, map))
+        Ok(Some(std::mem::replace(&mut self.map, map)))
     }
 
-    /// Returns the previous map if any of `deltas` applied.
-    pub fn apply_deltas(&mut self, deltas: Vec<MapDelta>) -> Option<Arc<ClusterMap>> {
-        let previous_map = self.map.clone();
-        for delta in deltas {
-            if delta.apply_to(Arc::make_mut(&mut self.map)) {
-                self.push_delta(delta);
-            }
+    pub fn apply_deltas(&mut self, mut deltas: Vec<MapDelta>) -> MapUpdateResult {
+        let mut map = self.map.clone();
+        deltas.retain(|delta| delta.apply_to(Arc::make_mut(&mut map)));
+        if map.version <= self.map.version {
+            return Ok(None);
         }
-        (self.map.version > previous_map.version).then_some(previous_map)
+        self.check_revocations(&map)?;
+        deltas.into_iter().for_each(|delta| self.push_delta(delta));
+        Ok(Some(std::mem::replace(&mut self.map, map)))
+    }
+
+    /// Only a forced recovery of the control group loses a revocation. This node's map may then be
+    /// its last record, so the node keeps that map until the controller has repeated the revocation.
+    fn check_revocations(&self, next_map: &ClusterMap) -> Result<(), BTreeSet<TokenId>> {
+        let lost_tokens = &self.map.revoked_tokens - &next_map.revoked_tokens;
+        if lost_tokens.is_empty() { Ok(()) } else { Err(lost_tokens) }
     }
 
     fn push_delta(&mut self, delta: MapDelta) {

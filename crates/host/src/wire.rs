@@ -7,7 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use vatwork_control::{MapDelta, NodeReport};
 use vatwork_types::{
-    DiskSpace, NodeId, ShardId,
+    DiskSpace, NodeId, ShardId, TokenId,
     backup::CutId,
     cluster_map::{ClusterMap, NodeDescriptor},
     control::ControlRequest,
@@ -138,6 +138,8 @@ pub enum PeerMessage {
     RelayedFrame(RelayedFrame),
     /// Peer addresses that the receiver's map may lack.
     Addresses(Vec<(NodeId, String)>),
+    /// The sender has refused the receiver's map, which lacks the revocation of these tokens.
+    LostRevocations(BTreeSet<TokenId>),
 }
 
 /// A frame on its way from `origin` to the leader of `shard` on `destination`. See [`crate::relays`].

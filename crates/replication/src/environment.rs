@@ -40,6 +40,8 @@ pub(crate) struct Environment {
     pub snapshot_permit: Arc<()>,
     /// When the rate limit next allows a snapshot chunk.
     pub next_chunk_time: MonotonicTime,
+    /// Per group: the size of the retained entries that the node's disk has room for.
+    pub retention_capacity_bytes: u64,
     random: ChaCha8Rng,
 }
 
@@ -54,6 +56,7 @@ impl Environment {
         let mut random = ChaCha8Rng::seed_from_u64(boot_id);
         random.set_stream(node.0.into());
         Self {
+            retention_capacity_bytes: u64::MAX,
             config,
             node,
             boot_id,

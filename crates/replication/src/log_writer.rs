@@ -11,6 +11,8 @@ pub(crate) struct BatchNumber(u64);
 pub(crate) struct LogWriter {
     store: Arc<dyn LogStore>,
     open_batch: Vec<LogRecord>,
+    /// Whether `open_batch` has entries of a group's only voter.
+    pub has_unreplicated_entries: bool,
     unsynced_sequences: VecDeque<LogSequence>,
     durable_batch: BatchNumber,
 }
@@ -20,6 +22,7 @@ impl LogWriter {
         Self {
             store,
             open_batch: Vec::new(),
+            has_unreplicated_entries: false,
             unsynced_sequences: VecDeque::new(),
             durable_batch: BatchNumber::default(),
         }
@@ -41,7 +44,11 @@ impl LogWriter {
 
     pub fn submit_batch(&mut self) {
         if self.has_unsubmitted_records() {
-            let sequence = self.store.submit_batch(std::mem::take(&mut self.open_batch));
+            let records = std::mem::take(&mut self.open_batch);
+            let sequence = match std::mem::take(&mut self.has_unreplicated_entries) {
+                true => self.store.submit_unreplicated_batch(records),
+                false => self.store.submit_batch(records),
+            };
             self.unsynced_sequences.push_back(sequence);
         }
     }

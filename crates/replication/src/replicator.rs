@@ -8,7 +8,7 @@ use std::{
 
 use bytes::Bytes;
 use vatwork_storage::{LogSequence, LogStore, StateStore};
-use vatwork_types::{MonotonicTime, NodeId, ShardId};
+use vatwork_types::{DiskSpace, MonotonicTime, NodeId, ShardId};
 
 use crate::{
     Event, Message, OpenError, OverrideError, ReplicaStatus, ReplicationConfig,
@@ -324,6 +324,14 @@ impl Replicator {
 
     pub fn set_spare_append_delay(&mut self, delay: std::time::Duration) {
         self.environment.config.spare_append_delay = delay;
+    }
+
+    /// Limits the entries that each group retains for lagging followers. The limit falls as the disk
+    /// fills, so that any number of groups leave half of its reserve free.
+    pub fn set_disk_space(&mut self, disk_space: DiskSpace) {
+        let usable_bytes =
+            disk_space.get_free_bytes().saturating_sub(disk_space.get_reserve_bytes() / 2);
+        self.environment.retention_capacity_bytes = usable_bytes / 2;
     }
 
     /// The shards for which [`get_status`](Self::get_status) has a result.

@@ -121,7 +121,8 @@ impl Simulation {
             if cluster.commit_log.lock().rewind_history(shard, &applied) {
                 stale_shards.insert(shard);
             }
-            let request = ControlRequest::ForceSoleVoter { node, boot_id, shard };
+            let request =
+                ControlRequest::ForceSoleVoter { node, boot_id, shard, log_position: None };
             self.execute_requests(vec![RequestBody::Control(request)]);
         }
         Some(stale_shards)

@@ -60,6 +60,12 @@ pub trait LogStore: Send + Sync {
     /// Queues `records` as one atomic batch, without blocking.
     fn submit_batch(&self, records: Vec<LogRecord>) -> LogSequence;
 
+    /// Like `submit_batch`, for entries that commit without another replica. Once they are durable,
+    /// damage that erases them is detected even after a power loss.
+    fn submit_unreplicated_batch(&self, records: Vec<LogRecord>) -> LogSequence {
+        self.submit_batch(records)
+    }
+
     /// Every batch up to the result is durable. Called at each step, so it must be cheap.
     fn get_durable_sequence(&self) -> LogSequence;
 

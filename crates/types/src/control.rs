@@ -117,6 +117,10 @@ pub enum ControlRequest {
         node: NodeId,
         boot_id: u64,
         shard: ShardId,
+        /// The `last_term` and `last_index` that the operator saw. The request is refused if the log
+        /// has changed. Without them, it is refused if the process has forced `shard` before.
+        #[serde(default)]
+        log_position: Option<(u64, u64)>,
     },
     /// The process `boot_id` of `node` may found shards. Returns `Registration`.
     RegisterFounder {

@@ -146,6 +146,9 @@ pub enum Transition {
     /// Ends a halt. The limits then apply to further failures, and to traps beyond `trap_count`.
     Resume {
         trap_count: u64,
+        /// The targets whose traps `trap_count` lacks, because they were lost with their shard.
+        #[serde(default)]
+        loss_count: u32,
     },
     Abort,
 }
@@ -170,6 +173,8 @@ pub struct RolloutProgress {
     pub is_soak_complete: bool,
     pub accepted_failure_count: u32,
     pub accepted_trap_count: u64,
+    #[serde(default)]
+    pub accepted_loss_count: u32,
 }
 
 impl Rollout {

@@ -103,4 +103,14 @@ impl Operator {
     pub async fn get_node_status(&self, node: NodeId) -> Result<NodeStatus> {
         self.client.get_node_status(node).await
     }
+
+    /// Sends `request` directly to `node`, and never repeats it. An override of recovery needs this,
+    /// because its repetition reports that nothing has changed.
+    pub async fn send_control_to_node(
+        &self,
+        node: NodeId,
+        request: ControlRequest,
+    ) -> Result<Option<ControlResponse>> {
+        self.client.get_discovery().send_to_node(node, request).await
+    }
 }

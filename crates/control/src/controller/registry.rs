@@ -52,6 +52,10 @@ impl Controller {
         context: RequestContext,
         wasm: Bytes,
     ) -> Result<(), RequestError> {
+        // A deployment could occupy a shard or a name that the restore has yet to load.
+        if let Some(message) = self.describe_restore() {
+            return Err(RequestError::Conflict { message });
+        }
         let size = wasm.len();
         if !(1..=MAX_MODULE_BYTES).contains(&size) {
             let message = format!("module has size={size} bytes, expected 1 to {MAX_MODULE_BYTES}");

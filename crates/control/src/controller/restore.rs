@@ -24,11 +24,24 @@ impl Controller {
         archive: ArchiveId,
         step: RestoreStep,
     ) -> Result<Response, RequestError> {
-        let mut progress = match (Table::Restore.get_row(&self.state, &[]), &step) {
+        let mut progress = match (
+            Table::Restore.get_row::<RestoreProgress>(&self.state, &[]),
+            &step,
+        ) {
             (None, &RestoreStep::Begin { generation }) if !self.has_modules() => {
                 (self.map.generation, self.is_map_dirty) = (generation, true);
                 Table::Generations.put_row(&mut self.state, &generation.to_be_bytes(), &generation);
                 RestoreProgress::new(archive, generation)
+            }
+            (Some(progress), RestoreStep::Begin { .. })
+                if progress.is_finished && progress.archive == archive =>
+            {
+                let message = format!(
+                    "the restore of this backup has finished already, in generation={}, and the \
+                     cluster is in use; only a new cluster can return to the backup's state",
+                    progress.generation
+                );
+                return Err(RequestError::Conflict { message });
             }
             (None, _)
             | (_, RestoreStep::CheckReplacement | RestoreStep::BeginReplacement)

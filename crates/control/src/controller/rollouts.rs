@@ -199,9 +199,10 @@ impl Controller {
                 let action = format!("halt rollout={id} reason={reason:?}");
                 (Halted { reason }, action)
             }
-            (Halted { .. }, Transition::Resume { trap_count }) => {
+            (Halted { .. }, Transition::Resume { trap_count, loss_count }) => {
                 rollout.progress.accepted_failure_count = rollout.progress.failed_count;
                 rollout.progress.accepted_trap_count = trap_count;
+                rollout.progress.accepted_loss_count = loss_count;
                 (get_active_state(&rollout), format!("resume rollout={id}"))
             }
             (Aborted, Transition::Abort) => return Ok(rollout),

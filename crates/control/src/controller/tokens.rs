@@ -66,6 +66,21 @@ impl Controller {
         if self.map.revoked_tokens.contains(&token) {
             return Ok(());
         }
+        // A node repeats a revocation that a forced recovery has lost, perhaps with the creation of
+        // this token or of its successor.
+        if context.principal.token != TokenId::NODE {
+            self.check_revocation(token)?;
+        }
+        self.record_map_change(context, format!("revoke token={token}"));
+        let client = self.map.get_client_id(token);
+        self.map.tokens.remove(&token);
+        self.map.token_clients.remove(&token);
+        self.mark_revoked_tokens(client);
+        self.map.revoked_tokens.insert(token);
+        Ok(())
+    }
+
+    fn check_revocation(&self, token: TokenId) -> Result<(), RequestError> {
         if !self.map.tokens.contains_key(&token) {
             return Err(RequestError::NotFound {
                 message: format!("token={token} does not exist"),
@@ -81,12 +96,6 @@ impl Controller {
                 format!("token={token} is the last operator token: create another one first");
             return Err(RequestError::Conflict { message });
         }
-        self.record_map_change(context, format!("revoke token={token}"));
-        let client = self.map.get_client_id(token);
-        self.map.tokens.remove(&token);
-        self.map.token_clients.remove(&token);
-        self.mark_revoked_tokens(client);
-        self.map.revoked_tokens.insert(token);
         Ok(())
     }
 

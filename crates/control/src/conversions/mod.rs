@@ -22,7 +22,13 @@ const CONVERSIONS: &[Conversion] = &[
         Table::AuditRecords as u8,
         name_history::convert_audit_record,
     ),
+    Conversion::from_values(FormatVersion::V3, Table::Rollouts as u8, append_accepted_loss_count),
 ];
+
+/// The field is the last of the row, and postcard encodes 0 as one byte.
+fn append_accepted_loss_count(value: &[u8]) -> Vec<u8> {
+    [value, &[0]].concat()
+}
 
 /// Versions 2 and 3 have no common build, so a held cluster version rises too.
 fn raise_cluster_version(value: &[u8]) -> Vec<u8> {

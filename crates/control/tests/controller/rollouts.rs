@@ -90,7 +90,8 @@ fn skipped_component_does_not_count_as_a_canary() {
 #[test]
 fn late_resume_does_not_end_a_later_halt() {
     let mut fixture = start_rollout();
-    let (failure, resume) = (Failed { cause: "trap".into() }, Transition::Resume { trap_count: 0 });
+    let (failure, resume) =
+        (Failed { cause: "trap".into() }, Transition::Resume { trap_count: 0, loss_count: 0 });
     let revision = fixture.record_outcomes(0, vec![failure.clone()]).unwrap().revision;
     assert_eq!(fixture.apply_transition(revision, resume.clone()).state, RolloutState::Running);
     let halted = fixture.record_outcomes(1, vec![failure]).unwrap();
@@ -113,7 +114,8 @@ fn failure_recorded_during_the_soak_halts_the_rollout() {
     assert_eq!(fixture.record_outcomes(0, vec![Upgraded]).unwrap().state, RolloutState::Soaking);
     let halted = fixture.record_outcomes(1, vec![Failed { cause: "trap".into() }]).unwrap();
     assert!(matches!(halted.state, RolloutState::Halted { .. }), "{halted:?}");
-    let resumed = fixture.apply_transition(halted.revision, Transition::Resume { trap_count: 0 });
+    let resumed = fixture
+        .apply_transition(halted.revision, Transition::Resume { trap_count: 0, loss_count: 0 });
     assert_eq!(resumed.state, RolloutState::Soaking);
 }
 
@@ -122,7 +124,7 @@ fn accepted_failure_replaced_by_a_success_does_not_raise_the_failure_limit() {
     let mut fixture = start_rollout();
     let failure = Failed { cause: "trap".into() };
     let halted = fixture.record_outcomes(0, vec![failure.clone()]).unwrap();
-    fixture.apply_transition(halted.revision, Transition::Resume { trap_count: 0 });
+    fixture.apply_transition(halted.revision, Transition::Resume { trap_count: 0, loss_count: 0 });
     let soaking = fixture.record_outcomes(0, vec![Upgraded]).unwrap();
     fixture.apply_transition(soaking.revision, Transition::EndSoak);
     let rollout = fixture.record_outcomes(1, vec![failure]).unwrap();

@@ -3,22 +3,17 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::Arc,
     time::Duration,
 };
 
 use vatwork_control::{INITIAL_MAP_VERSION, MembershipReport, NodeReport};
-use vatwork_types::{
-    NodeId, Now, ShardId,
-    cluster_map::{ClusterMap, NodeDescriptor},
-    status::ReplicaRole,
-};
+use vatwork_types::{NodeId, Now, ShardId, cluster_map::NodeDescriptor, status::ReplicaRole};
 
 use super::Host;
 use crate::{
     count_ticks,
     delivery_rates::SAMPLE_TICK_COUNT,
-    map_cache::MapCache,
+    map_cache::{MapCache, MapUpdateResult},
     wire::{LeaderInput, PeerMessage},
     worker::WorkerSummary,
 };
@@ -52,13 +47,25 @@ impl Host {
         }
     }
 
-    /// `update_cache` returns the previous map if it changed.
+    /// `source` is the node that sent the update, or this node if its controller did.
     pub(super) fn update_map(
         &mut self,
         now: Now,
-        update_cache: impl FnOnce(&mut MapCache) -> Option<Arc<ClusterMap>>,
+        source: NodeId,
+        update_cache: impl FnOnce(&mut MapCache) -> MapUpdateResult,
     ) {
-        let Some(previous_map) = update_cache(&mut self.map_cache) else { return };
+        let previous_map = match update_cache(&mut self.map_cache) {
+            Ok(Some(previous_map)) => previous_map,
+            Ok(None) => return,
+            Err(tokens) if source == self.config.node => {
+                return self.control_client.repeat_revocations(tokens);
+            }
+            // This node's map may list no current replica of the control group. If the message is
+            // lost, the next map request causes another.
+            Err(tokens) => {
+                return self.peers.send_message(source, &PeerMessage::LostRevocations(tokens));
+            }
+        };
         self.map_request_deadline = now.monotonic;
         let map = self.map_cache.get_map();
         // Requests for a shard that this node did not know have been dropped.

@@ -350,9 +350,10 @@ impl Host {
                 }
             }
             PeerMessage::MapDeltas(deltas) => {
-                self.update_map(now, |cache| cache.apply_deltas(deltas))
+                self.update_map(now, from, |cache| cache.apply_deltas(deltas))
             }
-            PeerMessage::Map(map) => self.update_map(now, |cache| cache.replace_map(map)),
+            PeerMessage::Map(map) => self.update_map(now, from, |cache| cache.replace_map(map)),
+            PeerMessage::LostRevocations(tokens) => self.control_client.repeat_revocations(tokens),
             PeerMessage::Join(descriptor) => self.handle_join(now, from, descriptor),
             PeerMessage::Ineligible { is_compiling } => {
                 self.handle_ineligible_peer(now, from, is_compiling)
@@ -404,7 +405,7 @@ impl Host {
             }
             Event::MapCommitted(map) => {
                 self.fork_guard.record_committed_map();
-                self.update_map(now, |cache| cache.replace_map(map))
+                self.update_map(now, self.config.node, |cache| cache.replace_map(map))
             }
             Event::LeaderReady { shard, term } => self.handle_leader_ready(shard, term),
             Event::LeadershipLost { shard } => self.handle_leadership_lost(shard),

@@ -19,6 +19,7 @@ use crate::{
 pub(super) struct Overrides {
     last_id: u64,
     pending: BTreeMap<u64, PendingOverride>,
+    forced_shards: BTreeSet<ShardId>,
 }
 
 struct PendingOverride {
@@ -76,10 +77,25 @@ impl Host {
         let replicas = self.workers.get_summary().replicas;
         let mut shards = BTreeSet::from_iter(replicas.iter().map(|replica| replica.shard));
         let (kind, action) = match request.body {
-            RequestBody::Control(ControlRequest::ForceSoleVoter { shard, .. }) => {
-                if !shards.contains(&shard) {
+            RequestBody::Control(ControlRequest::ForceSoleVoter {
+                shard, log_position, ..
+            }) => {
+                let Some(replica) = replicas.iter().find(|replica| replica.shard == shard) else {
                     let message = format!("node={node} has no replica of shard={shard}");
                     return Err(RequestError::NotFound { message });
+                };
+                // A delayed request must not discard what the shard has committed since.
+                let is_outdated = match log_position {
+                    Some(position) => position != (replica.last_term, replica.last_index),
+                    None => self.overrides.forced_shards.contains(&shard),
+                };
+                if is_outdated {
+                    let message = format!(
+                        "shard={shard} has been forced already, or the log of node={node} has \
+                         changed; see `vatwork cluster status`, and use the nodes' release of the \
+                         command if the shard needs another recovery"
+                    );
+                    return Err(RequestError::Conflict { message });
                 }
                 shards = [shard].into();
                 (OverrideKind::ForceSoleVoter, format!("force the sole voter of shard={shard}"))
@@ -118,6 +134,9 @@ impl Host {
     ) {
         let Some(mut pending) = self.overrides.pending.remove(&override_id) else { return };
         pending.unanswered_shards.remove(&shard);
+        if result.is_ok() && pending.kind == OverrideKind::ForceSoleVoter {
+            self.overrides.forced_shards.insert(shard);
+        }
         match result {
             Ok(has_changed) => pending.changed_shards.extend(has_changed.then_some(shard)),
             Err(error) => {

@@ -1,4 +1,4 @@
-//! Tells each kernel how much space the disks of its replicas have.
+//! Tells each kernel how much space the disks of its replicas have, and the replicator its own.
 
 use std::sync::Arc;
 
@@ -8,6 +8,9 @@ use super::{Machine, Worker};
 
 impl Worker {
     pub(super) fn set_disk_spaces(&mut self, disk_spaces: Arc<[(NodeId, DiskSpace)]>) {
+        if let Some(&(_, space)) = disk_spaces.iter().find(|(node, _)| *node == self.config.node) {
+            self.replicator.set_disk_space(space);
+        }
         self.disk_spaces = disk_spaces;
         for shard in Vec::from_iter(self.leaders.keys().copied()) {
             let spaces = self.list_disk_spaces(shard);

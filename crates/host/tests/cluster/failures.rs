@@ -257,7 +257,8 @@ fn vouching_for_a_disk_ends_the_wait_for_a_dead_node() {
     let result = cluster.execute_control(NodeId(1), ControlRequest::VouchForDisk { node, boot_id });
     assert_eq!(result, Ok(Some(ControlResponse::VouchedShards((0..=3).map(ShardId).collect()))));
     counter.verify_increments(&mut cluster);
-    let request = ControlRequest::ForceSoleVoter { node, boot_id, shard: ShardId(1) };
+    let request =
+        ControlRequest::ForceSoleVoter { node, boot_id, shard: ShardId(1), log_position: None };
     let result = cluster.execute_control(NodeId(1), request);
     assert!(matches!(result, Err(RequestError::Conflict { .. })), "{result:?}");
 

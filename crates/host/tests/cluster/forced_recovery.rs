@@ -6,6 +6,7 @@ use vatwork_sim::cluster::{Cluster, OPERATOR};
 use vatwork_types::{
     NodeId, ShardId,
     backup::{BackupRequest, RestoreStep},
+    cluster_map::Grant,
     control::{ControlRequest, ControlResponse},
     request::{RequestBody, RequestError, Response},
     session::SessionOperation,
@@ -14,6 +15,7 @@ use vatwork_types::{
 
 use crate::{
     client::{Counter, Session},
+    cuts::create_token,
     setup::start_cluster,
 };
 
@@ -28,7 +30,10 @@ fn force_recovery(cluster: &mut Cluster, survivor: u32, shards: &[u32]) {
     for shard in shards.iter().copied().map(ShardId) {
         cluster.commit_log.lock().accept_data_loss(shard);
         cluster
-            .execute_control(node, ControlRequest::ForceSoleVoter { node, boot_id, shard })
+            .execute_control(
+                node,
+                ControlRequest::ForceSoleVoter { node, boot_id, shard, log_position: None },
+            )
             .unwrap();
     }
 }
@@ -130,8 +135,12 @@ fn recover_control_group_of_grown_cluster(is_cached_map_stale: bool) {
     cluster.run_for(Duration::from_secs(10));
     cluster.commit_log.lock().accept_data_loss(ShardId::CONTROL);
     let boot_id = cluster.get_statuses()[&survivor].boot_id;
-    let request =
-        ControlRequest::ForceSoleVoter { node: survivor, boot_id, shard: ShardId::CONTROL };
+    let request = ControlRequest::ForceSoleVoter {
+        node: survivor,
+        boot_id,
+        shard: ShardId::CONTROL,
+        log_position: None,
+    };
     cluster.execute_control(survivor, request).unwrap();
     cluster.run_for(Duration::from_secs(1));
     cluster.network.blocked_links.clear();
@@ -152,6 +161,58 @@ fn forced_control_group_of_a_grown_cluster_continues_from_the_cached_map() {
 #[test]
 fn shard_that_a_forced_control_group_has_lost_keeps_its_data_and_is_listed_again() {
     recover_control_group_of_grown_cluster(true);
+}
+
+#[test]
+fn revocation_that_a_forced_control_group_has_lost_is_repeated_by_any_node_that_has_it() {
+    let mut cluster = start_cluster(6);
+    let token = create_token(&mut cluster, Grant::Viewer).token;
+    cluster.run_for(Duration::from_secs(3));
+    let (survivor, informed_node, shard) = (NodeId(3), NodeId(4), ShardId::CONTROL);
+    [3, 5, 6].into_iter().for_each(|node| cluster.isolate_node(NodeId(node)));
+    cluster.execute_control(NodeId(1), ControlRequest::RevokeToken { token }).unwrap();
+    cluster.run_for(Duration::from_secs(5));
+    [1, 2, 4].into_iter().for_each(|node| cluster.crash_node(NodeId(node)));
+    cluster.run_for(Duration::from_secs(1));
+    cluster.network.blocked_links.clear();
+    cluster.commit_log.lock().accept_data_loss(shard);
+    let boot_id = cluster.get_statuses()[&survivor].boot_id;
+    let request =
+        ControlRequest::ForceSoleVoter { node: survivor, boot_id, shard, log_position: None };
+    cluster.execute_control(survivor, request).unwrap();
+    cluster.run_for(Duration::from_secs(60));
+    assert!(cluster.get_map().tokens.contains_key(&token), "the revocation was not lost");
+
+    cluster.start_node(informed_node);
+    for _ in 0..3000 {
+        cluster.run_for(Duration::from_millis(1));
+        let map = cluster.processes[&informed_node].map.as_ref();
+        assert!(map.is_none_or(|map| !map.tokens.contains_key(&token)), "{map:?}");
+    }
+    for process in cluster.processes.values() {
+        let map = process.map.as_ref().unwrap();
+        assert!(map.revoked_tokens.contains(&token) && !map.tokens.contains_key(&token), "{map:?}");
+        assert!(map.version >= 1 << 40, "{map:?}");
+    }
+}
+
+#[test]
+fn delayed_copy_of_a_forced_recovery_is_refused() {
+    for has_position in [false, true] {
+        let mut cluster = start_cluster(6);
+        let (node, shard) = (NodeId(6), ShardId(2));
+        let status = cluster.get_statuses().remove(&node).unwrap();
+        let replica = status.replicas.iter().find(|replica| replica.shard == shard).unwrap();
+        let log_position = has_position.then_some((replica.last_term, replica.last_index));
+        force_recovery(&mut cluster, 6, &[2, 4, 6]);
+        cluster.wait_until_healthy();
+        cluster.isolate_node(node);
+        cluster.run_for(Duration::from_secs(5));
+        let boot_id = status.boot_id;
+        let request = ControlRequest::ForceSoleVoter { node, boot_id, shard, log_position };
+        let result = cluster.execute_control(node, request);
+        assert!(matches!(result, Err(RequestError::Conflict { .. })), "result={result:?}");
+    }
 }
 
 /// Each new leader repeats the comparison, so an operator can have seen its result already.
@@ -193,7 +254,7 @@ fn answers_reach_a_forced_shard_whose_preferred_leader_is_down() {
     });
     for shard in map.iter_node_shards(node) {
         cluster.commit_log.lock().accept_data_loss(shard);
-        let request = ControlRequest::ForceSoleVoter { node, boot_id, shard };
+        let request = ControlRequest::ForceSoleVoter { node, boot_id, shard, log_position: None };
         cluster.execute_control(node, request).unwrap();
     }
     assert!(cluster.get_map().down_nodes.is_empty());
@@ -209,7 +270,12 @@ fn overrides_reach_the_audit_log_once_although_their_node_loses_power_first() {
     cluster.run_for(Duration::from_secs(5));
     cluster.commit_log.lock().accept_data_loss(shard);
     cluster.execute_control(node, ControlRequest::VouchForDisk { node, boot_id }).unwrap();
-    cluster.execute_control(node, ControlRequest::ForceSoleVoter { node, boot_id, shard }).unwrap();
+    cluster
+        .execute_control(
+            node,
+            ControlRequest::ForceSoleVoter { node, boot_id, shard, log_position: None },
+        )
+        .unwrap();
     cluster.run_for(Duration::from_millis(10));
     for _ in 0..2 {
         cluster.crash_node(node);

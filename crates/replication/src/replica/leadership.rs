@@ -375,6 +375,7 @@ impl Replica {
             let divisor = if environment.is_live(address.node) { 1 } else { 4 };
             let max_bytes =
                 environment.config.max_retained_bytes.max(follower.snapshot_bytes) / divisor;
+            let max_bytes = max_bytes.min(environment.retention_capacity_bytes);
             (index >= log.get_base().index && log.get_bytes_after(index) <= max_bytes)
                 .then_some(index)
         });

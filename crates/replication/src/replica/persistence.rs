@@ -141,6 +141,8 @@ impl Replica {
 
         let record = LogRecord::Append { shard: self.shard, first_index, entries };
         let batch = environment.log.push_record(record);
+        environment.log.has_unreplicated_entries |=
+            self.membership.iter_voters().eq([self.address]);
         let appends = &mut self.persistence.unsynced_appends;
         while appends.pop_back_if(|append| append.last_position.index >= first_index).is_some() {}
         appends.push_back(UnsyncedAppend { batch, last_position, write_time: environment.now });

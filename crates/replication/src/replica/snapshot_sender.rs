@@ -203,8 +203,9 @@ impl Replica {
             voter != receiver && self.get_health(environment, voter).is_available()
         });
         let log_bytes = self.get_bytes_after(self.leadership.followers[&receiver].snapshot_index);
+        let max_bytes = config.max_retained_bytes.min(environment.retention_capacity_bytes);
         let is_urgent = copies.count() < self.get_target().nodes.len()
-            || log_bytes > config.max_retained_bytes / URGENT_RETENTION_DIVISOR;
+            || log_bytes > max_bytes / URGENT_RETENTION_DIVISOR;
         config.snapshot_bytes_per_second / if is_urgent { 1 } else { BACKGROUND_RATE_DIVISOR }
     }
 

@@ -141,7 +141,7 @@ impl Drivers<'_> {
                 revision -= 1;
                 Transition::Halt { reason: STALE_HALT_REASON.into() }
             }
-            (_, RolloutState::Halted { .. }) => Transition::Resume { trap_count: 0 },
+            (_, RolloutState::Halted { .. }) => Transition::Resume { trap_count: 0, loss_count: 0 },
             (5..8, _) => Transition::Halt { reason: "traps".into() },
             (_, RolloutState::Soaking) => Transition::EndSoak,
             _ if current.get_batch_size() == 0 => Transition::Complete,

@@ -207,7 +207,11 @@ impl Drop for SegmentedLog {
 
 impl LogStore for SegmentedLogHandle {
     fn submit_batch(&self, records: Vec<LogRecord>) -> LogSequence {
-        self.shared.queue.enqueue_batch(records, &self.on_sync)
+        self.shared.queue.enqueue_batch(records, false, &self.on_sync)
+    }
+
+    fn submit_unreplicated_batch(&self, records: Vec<LogRecord>) -> LogSequence {
+        self.shared.queue.enqueue_batch(records, true, &self.on_sync)
     }
 
     fn get_durable_sequence(&self) -> LogSequence {

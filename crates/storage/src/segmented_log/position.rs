@@ -2,8 +2,8 @@
 //! segment does not pass for a torn write.
 //!
 //! It holds a segment number, an offset and their CRC-32, little-endian. It is overwritten after
-//! each sync, but is itself synced only when the log closes. A power loss can therefore leave an
-//! earlier position or an invalid one, and never a later one.
+//! each sync, but is itself synced only for entries that no other replica has, and when the log
+//! closes. A power loss can leave the position of that sync or a later one, but none beyond the log.
 
 use std::{
     fs::{self, File},
@@ -14,7 +14,10 @@ use std::{
 
 use bytes::{Buf, BufMut};
 
-use super::index::{LogIndex, create_damage_error};
+use super::{
+    index::{LogIndex, create_damage_error},
+    segment::sync_directory,
+};
 
 const FILE_NAME: &str = "synced-position";
 const POSITION_BYTES: usize = 16;
@@ -54,7 +57,8 @@ pub(super) struct PositionFile(File);
 impl PositionFile {
     pub fn open(directory: &Path) -> io::Result<Self> {
         let path = directory.join(FILE_NAME);
-        File::options().write(true).create(true).truncate(false).open(path).map(Self)
+        let file = File::options().write(true).create(true).truncate(false).open(path)?;
+        sync_directory(directory).map(|()| Self(file))
     }
 
     /// The log must be durable up to `position`.

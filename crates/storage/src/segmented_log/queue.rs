@@ -33,18 +33,25 @@ struct QueueState {
 #[derive(Default)]
 pub(super) struct CommitGroup {
     pub batches: Vec<Vec<LogRecord>>,
+    pub has_unreplicated_batch: bool,
     last_sequence: LogSequence,
     /// One for each distinct submitter.
     callbacks: Vec<SyncCallback>,
 }
 
 impl CommitQueue {
-    pub fn enqueue_batch(&self, records: Vec<LogRecord>, on_sync: &SyncCallback) -> LogSequence {
+    pub fn enqueue_batch(
+        &self,
+        records: Vec<LogRecord>,
+        is_unreplicated: bool,
+        on_sync: &SyncCallback,
+    ) -> LogSequence {
         let mut state = self.state.lock();
         let QueueState { group, submitted_sequence, .. } = &mut *state;
         submitted_sequence.0 += 1;
         group.last_sequence = *submitted_sequence;
         group.batches.push(records);
+        group.has_unreplicated_batch |= is_unreplicated;
         if !group.callbacks.iter().any(|callback| Arc::ptr_eq(callback, on_sync)) {
             group.callbacks.push(on_sync.clone());
         }

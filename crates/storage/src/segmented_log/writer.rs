@@ -85,9 +85,12 @@ impl LogWriter {
             }
             record_bytes = self.frame.len() - records_offset;
             self.write_frame(first_segment_number)?;
-            self.shared.queue.report_durable(group);
             let position = LogPosition::from_index(&self.shared.index.read());
             self.position_file.write_position(position)?;
+            if group.has_unreplicated_batch {
+                self.position_file.sync_position()?;
+            }
+            self.shared.queue.report_durable(group);
             if self.shared.queue.is_empty() {
                 self.start_next_frame()?;
             }

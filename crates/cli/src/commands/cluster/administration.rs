@@ -210,11 +210,11 @@ pub fn run_vouch(arguments: VouchArguments) -> Result<()> {
     let node = NodeId(node);
     connection.run_command(async |operator| {
         let boot_id = fetch_node_status(operator, node).await?.boot_id;
-        let shards =
-            match operator.send_control(ControlRequest::VouchForDisk { node, boot_id }).await? {
-                Some(ControlResponse::VouchedShards(shards)) => shards,
-                response => bail!("unexpected response {response:?}"),
-            };
+        let request = ControlRequest::VouchForDisk { node, boot_id };
+        let shards = match operator.send_control_to_node(node, request).await? {
+            Some(ControlResponse::VouchedShards(shards)) => shards,
+            response => bail!("unexpected response {response:?}"),
+        };
         let summary = match shards.is_empty() {
             true => format!("Node {node} resumed no replica"),
             false => format!("Node {node} resumed its replicas of shards {}", format_list(&shards)),
@@ -253,7 +253,9 @@ pub fn run_force_recover(arguments: ForceRecoverArguments) -> Result<()> {
         if let Some(newer_node) = replica.and_then(|replica| find_newer_replica(&statuses, replica)) {
             bail!("shard={shard} is unchanged: node={newer_node} has a newer log, so recover from that node");
         }
-        operator.send_control(ControlRequest::ForceSoleVoter { node, boot_id, shard }).await?;
+        let log_position = replica.map(|replica| (replica.last_term, replica.last_index));
+        let request = ControlRequest::ForceSoleVoter { node, boot_id, shard, log_position };
+        operator.send_control_to_node(node, request).await?;
         let summary = format!(
             "Node {node} is now the only voter of shard {shard}. The shard serves once every other \
              shard has confirmed its state; see `vatwork cluster status`"

@@ -119,7 +119,11 @@ fn build_report(map: &ClusterMap, mut statuses: BTreeMap<NodeId, NodeStatus>) ->
     let storage_warnings = statuses.iter().flat_map(|(node, status)| {
         status.storage.list_warnings().into_iter().map(move |text| format!("node={node}: {text}"))
     });
-    let warnings = describe_missing_replicas(map).into_iter().chain(storage_warnings).collect();
+    let warnings = describe_missing_replicas(map)
+        .into_iter()
+        .chain(storage_warnings)
+        .chain(statuses.values().filter_map(describe_expiry))
+        .collect();
     let nodes = map.nodes.iter().map(|(&node, descriptor)| NodeReport {
         node,
         state: match statuses.get(&node) {
@@ -168,10 +172,6 @@ fn describe_cluster(text: &mut Text, report: &ClusterReport) {
         shards.len(),
     ));
     text.add_line(&report.version_summary);
-    nodes
-        .iter()
-        .filter_map(|node| node.status.as_ref())
-        .for_each(|status| warn_of_expiry(text, status));
     report.warnings.iter().for_each(|warning| text.add_line(format_args!("Warning: {warning}")));
     text.add_header(&[
         "NODE", "STATE", "ADDRESS", "DOMAIN", "REPLICAS", "LEADERS", "UPTIME", "VERSION",
@@ -181,12 +181,12 @@ fn describe_cluster(text: &mut Text, report: &ClusterReport) {
     shards.iter().for_each(|shard| describe_shard(text, shard));
 }
 
-fn warn_of_expiry(text: &mut Text, NodeStatus { node, installation, .. }: &NodeStatus) {
-    let expiry = Duration::from_secs(installation.certificate_expiry_unix_s);
-    if expiry < UNIX_EPOCH.elapsed().unwrap_or_default() + EXPIRY_WARNING_PERIOD {
+fn describe_expiry(status: &NodeStatus) -> Option<String> {
+    let expiry = Duration::from_secs(status.installation.certificate_expiry_unix_s);
+    (expiry < UNIX_EPOCH.elapsed().unwrap_or_default() + EXPIRY_WARNING_PERIOD).then(|| {
         let time = format_time(expiry.as_micros() as u64);
-        text.add_line(format_args!("The certificate of node {node} expires at {time}"));
-    }
+        format!("The certificate of node {} expires at {time}", status.node)
+    })
 }
 
 fn describe_node(text: &mut Text, report: &NodeReport, shards: &[ShardSummary]) {

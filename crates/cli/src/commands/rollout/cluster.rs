@@ -106,10 +106,16 @@ impl Cluster<'_> {
         self,
         rollout: &Rollout,
         targets: &[TargetStatus],
-    ) -> Result<Vec<UpgradedTarget>> {
+    ) -> Result<UpgradedTargets> {
         let summaries = self.list_components().await?.into_iter();
         let mut summaries: HashMap<ComponentId, _> =
             summaries.map(|summary| (summary.component, summary)).collect();
+        // A failed upgrade can have succeeded for another driver.
+        let lost_targets = targets.iter().filter(|TargetStatus { target, outcome }| {
+            matches!(outcome, Some(TargetOutcome::Upgraded | TargetOutcome::Failed { .. }))
+                && !summaries.contains_key(&target.component)
+        });
+        let loss_count = lost_targets.count() as u32;
         let candidates = (0..).zip(targets).filter_map(|(index, status)| {
             let TargetStatus { target, ref outcome } = *status;
             let summary = summaries.remove(&target.component)?;
@@ -136,7 +142,7 @@ impl Cluster<'_> {
                 anyhow::Ok(is_own.then_some(upgraded))
             });
         let upgraded: Vec<_> = inspections.buffered(MAX_BATCH_SIZE as usize).try_collect().await?;
-        Ok(upgraded.into_iter().flatten().collect())
+        Ok(UpgradedTargets { targets: upgraded.into_iter().flatten().collect(), loss_count })
     }
 
     /// Returns the record of the upgrade that `target` describes, whoever requested it.
@@ -163,6 +169,12 @@ impl Cluster<'_> {
         });
         cancellations.buffer_unordered(MAX_BATCH_SIZE as usize).try_collect().await
     }
+}
+
+pub struct UpgradedTargets {
+    pub targets: Vec<UpgradedTarget>,
+    /// The targets that are not listed because they were lost with their shard. It never falls.
+    pub loss_count: u32,
 }
 
 /// A target that a rollout has upgraded.

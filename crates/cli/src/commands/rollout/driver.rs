@@ -18,7 +18,9 @@ use vatwork_types::{
 
 use super::{
     canaries::CanaryActivity,
-    cluster::{Cluster, UpgradedTarget, count_traps, is_own_upgrade, truncate_text},
+    cluster::{
+        Cluster, UpgradedTarget, UpgradedTargets, count_traps, is_own_upgrade, truncate_text,
+    },
 };
 use crate::input;
 
@@ -63,8 +65,9 @@ impl<'a> Driver<'a> {
     pub async fn end_halt(&mut self) -> Result<()> {
         if let RolloutState::Halted { reason } = &self.rollout.state {
             self.accepts_idle_canaries = reason == IDLE_CANARIES_REASON;
-            let trap_count = count_traps(&self.find_upgraded_targets().await?);
-            self.apply_transition(Transition::Resume { trap_count }).await?;
+            let UpgradedTargets { targets, loss_count } = self.find_upgraded_targets().await?;
+            let trap_count = count_traps(&targets);
+            self.apply_transition(Transition::Resume { trap_count, loss_count }).await?;
         }
         Ok(())
     }
@@ -130,7 +133,7 @@ impl<'a> Driver<'a> {
     }
 
     /// First reads the outcomes that any driver has recorded since the last call.
-    async fn find_upgraded_targets(&mut self) -> Result<Vec<UpgradedTarget>> {
+    async fn find_upgraded_targets(&mut self) -> Result<UpgradedTargets> {
         let next_index = self.rollout.get_next_index();
         if self.outcome_count < next_index {
             let page = self
@@ -180,12 +183,23 @@ impl<'a> Driver<'a> {
     /// group ignores the halt if another driver has changed the state.
     async fn check_traps(&mut self) -> Result<(Option<Transition>, Vec<UpgradedTarget>)> {
         let start_time = Instant::now();
-        let upgraded_targets = self.find_upgraded_targets().await?;
+        let UpgradedTargets { targets: upgraded_targets, loss_count } =
+            self.find_upgraded_targets().await?;
         let total_count = count_traps(&upgraded_targets);
         let count = total_count.saturating_sub(self.rollout.progress.accepted_trap_count);
         let limit = self.rollout.plan.max_trap_count;
         if count > limit {
             let reason = format!("trap_count={count} of upgraded components exceeds limit={limit}");
+            return Ok((Some(Transition::Halt { reason }), upgraded_targets));
+        }
+        // If no trap is tolerated, the lost components had none at the last check.
+        let progress = self.rollout.progress;
+        if loss_count > progress.accepted_loss_count && limit.max(progress.accepted_trap_count) > 0
+        {
+            let reason = format!(
+                "the trap count is unknown, because loss_count={loss_count} upgraded components \
+                 were lost with their shard; the others have trap_count={total_count}"
+            );
             return Ok((Some(Transition::Halt { reason }), upgraded_targets));
         }
         // A check that waited for a failover says nothing about the cost of the next one.

@@ -164,7 +164,7 @@ pub fn run_rollback(arguments: RollbackArguments) -> Result<()> {
         if !plan.dry_run {
             cluster.cancel_upgrades(&rollout, &targets).await?;
         }
-        let upgraded_targets = cluster.find_upgraded_targets(&rollout, &targets).await?;
+        let upgraded_targets = cluster.find_upgraded_targets(&rollout, &targets).await?.targets;
         let targets = upgraded_targets
             .iter()
             .filter(|upgraded| upgraded.is_current())
