@@ -68,6 +68,11 @@ pub async fn restore_backup(cluster: Cluster<'_>, path: &Path) -> Result<Restore
     if reader.get_checksum() != archive.id {
         bail!("file={path:?} changed during the restore; restore into a new cluster");
     }
+    // A shard places spawns as soon as it resumes, so it must know which shards are dedicated.
+    let map = cluster.operator.get_committed_cluster_map();
+    let check =
+        BackupRequest::CheckMapVersion(cluster.apply_timeout(ShardId::CONTROL, map).await?.version);
+    try_join_all(shards.iter().map(|&shard| cluster.send_request(shard, check.clone()))).await?;
     restore.broadcast_step(&shards, RestoreStep::Finish).await?;
     restore.run_step(ShardId::CONTROL, RestoreStep::Finish).await?;
     Ok(RestoreSummary { generation, archive })

@@ -37,6 +37,8 @@ pub enum BackupRequest {
         generation: u32,
         version: FormatVersion,
     },
+    /// `Overloaded` until the leader's cluster map has this version or a later one.
+    CheckMapVersion(u64),
 }
 
 /// A cut exists only in its leader's memory, so it is `NotFound` if the leader changes before

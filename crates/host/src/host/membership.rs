@@ -76,10 +76,14 @@ impl Host {
             previous.replicas.len() == 1
                 && map.shards.get(shard).is_some_and(|next| next.replicas != previous.replicas)
         });
+        let has_dedication_changed = previous_map.shards.iter().any(|(shard, previous)| {
+            map.shards.get(shard).is_some_and(|next| next.is_dedicated != previous.is_dedicated)
+        });
         // The control group cannot restart without the addresses of its voters, and a sole voter
-        // on an old disk relies on its peers' maps. A restarted node checks tokens against its stored
-        // map. Other changes are stored periodically, because losing them costs only time.
+        // on an old disk relies on its peers' maps. A restarted node checks tokens and places spawns
+        // by its stored map. Other changes are stored periodically, since losing them costs only time.
         if has_sole_replica_changed
+            || has_dedication_changed
             || map.tokens != previous_map.tokens
             || map.revoked_tokens != previous_map.revoked_tokens
             || map.nodes != previous_map.nodes

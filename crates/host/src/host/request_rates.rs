@@ -68,8 +68,11 @@ fn get_interval(body: &RequestBody) -> Option<Duration> {
                 }
             }
         }
-        RequestBody::Backup(_, BackupRequest::Restore(..) | BackupRequest::BeginRestore { .. }) => {
-            None
-        }
+        RequestBody::Backup(
+            _,
+            BackupRequest::Restore(..)
+            | BackupRequest::BeginRestore { .. }
+            | BackupRequest::CheckMapVersion(_),
+        ) => None,
     }
 }

@@ -38,6 +38,10 @@ impl Worker {
                 return self.release_response(shard, reply_to, result);
             }
             (_, None) => return,
+            (BackupRequest::CheckMapVersion(version), _) => {
+                let result = (self.map.version >= version).then_some(Response::Done);
+                return self.release_response(shard, reply_to, result.ok_or(OVERLOADED));
+            }
             (BackupRequest::Cut(id, step), Some(leader)) => {
                 if step == CutStep::CheckServing
                     && let Machine::Kernel(kernel) = leader.get_machine()

@@ -36,6 +36,24 @@ fn a_restore_by_a_command_of_another_version_leaves_the_cluster_unchanged() {
     assert_eq!(response, Response::Backup(BackupResponse::Generation(3)));
 }
 
+#[test]
+fn a_shard_confirms_a_map_version_only_once_its_leader_has_it() {
+    let mut cluster = start_cluster(6);
+    for (node, peer) in (1..=3).flat_map(|node| (4..=6).map(move |peer| (node, peer))) {
+        let (node, peer) = (NodeId(node), NodeId(peer));
+        cluster.network.blocked_links.extend([(node, peer), (peer, node)]);
+    }
+    let begin = create_begin_request(1, FormatVersion::CURRENT);
+    cluster.execute_request(NodeId(1), OPERATOR, RequestBody::Backup(ShardId::CONTROL, begin));
+    let check = BackupRequest::CheckMapVersion(cluster.get_statuses()[&NodeId(1)].map_version);
+    let request_id =
+        cluster.submit_request(NodeId(4), OPERATOR, RequestBody::Backup(ShardId(2), check));
+    cluster.run_for(Duration::from_secs(2));
+    assert!(!cluster.has_response(request_id));
+    cluster.network.blocked_links.clear();
+    assert_eq!(cluster.wait_for_response(request_id).0, Response::Done);
+}
+
 /// Its state could lack what a successor has acknowledged.
 #[test]
 fn a_leader_without_a_majority_prepares_no_cut() {
