@@ -1,11 +1,11 @@
-# An interrupted `replace-shards` lists no lost components
+# An interrupted `replace-shards` listed no lost components
 
 **Found by** a model that read the manual, and reproduced by another on real processes.
 
 **Symptom.** The command timed out for one of two shards. Neither it nor its repetition named the components of either shard.
 
-**Cause.** It prints its report only after every shard has finished. By then the stale rows are deleted.
+**Cause.** It printed its report only after every shard had finished. By then the stale rows were deleted.
 
-**Open.** Left to try: printing the report before the first deletion.
+**Fix.** It also prints the components to standard error before the first deletion.
 
-**Test.** The expected failure `known/repeated_replacement --components`.
+**Test.** `known/repeated_replacement --components`.

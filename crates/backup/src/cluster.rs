@@ -5,6 +5,7 @@ use std::{num::NonZeroU32, time::Duration};
 use anyhow::{Result, anyhow, ensure};
 use vatwork_api::ClientRequest;
 use vatwork_client::{Error, Operator};
+use vatwork_kernel::LossReport;
 use vatwork_types::{
     ShardId,
     backup::{BackupRequest, BackupResponse},
@@ -17,6 +18,8 @@ pub enum Progress<'a> {
     Transferred(usize),
     /// The capture starts again for this reason.
     Restarted(&'a anyhow::Error),
+    /// The shard's stale replica, which is the only source of this report, is about to be deleted.
+    Replacing(ShardId, &'a LossReport),
 }
 
 #[derive(Clone, Copy)]

@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use vatwork_kernel::{LossReport, ReplacementPlan, plan_replacements};
 use vatwork_types::{ShardId, backup::RestoreStep};
 
-use crate::{Cluster, capture::capture_cluster, recount::Recount, restore::Restore};
+use crate::{Cluster, Progress, capture::capture_cluster, recount::Recount, restore::Restore};
 
 /// The other shards keep serving. If it is interrupted, run it again for the shards that still do
 /// not serve.
@@ -42,6 +42,9 @@ pub async fn replace_shards(
     // The plan is wrong if one of the shards can serve. That one refuses before any stale replica is deleted.
     run_steps(RestoreStep::CheckReplacement).await?;
     run_steps(RestoreStep::BeginReplacement).await?;
+    for (&shard, report) in &reports {
+        (cluster.report_progress)(Progress::Replacing(shard, report));
+    }
     for (shard, chunks) in chunks {
         for (chunk_index, chunk) in (0..).zip(chunks) {
             restore

@@ -197,6 +197,11 @@ fn run_transfer<T>(
             spinner.suspend(|| eprintln!("Retrying: {}", escape_controls(&cause.to_string())));
             spinner.reset();
         }
+        Progress::Replacing(shard, report) if !report.components.is_empty() => {
+            let components = format_list(&report.components);
+            spinner.suspend(|| eprintln!("Replacing shard {shard}, which loses {components}"));
+        }
+        Progress::Replacing(..) => {}
     };
     let request_timeout = Duration::from_secs(connection.timeout);
     connection.run_without_timeout(async |operator| {
