@@ -108,7 +108,6 @@ Seeds 0 to 3,999 then passed.
 - A shard without any surviving replica cannot be forced, so it cannot be replaced.
 - The lost components' state cannot be taken from the stale replica or from a backup.
 - One-way messages that existed only in the lost commits cannot be listed.
-- A command that is interrupted after deleting the stale rows [loses the list of their components](unlisted-lost-components.md). The next attempt says so.
 - A forced shard whose lost commits were seen only by clients, or only by another shard that lost them too, passes the
   comparison and serves its stale state, as before. Every remaining disk is then the same as if those commits had never
   happened, so a rule that refused it would refuse every forced recovery. A second model checked this. In its runs

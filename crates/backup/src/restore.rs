@@ -72,8 +72,11 @@ pub async fn restore_backup(cluster: Cluster<'_>, path: &Path) -> Result<Restore
     let map = cluster.operator.get_committed_cluster_map();
     let check =
         BackupRequest::CheckMapVersion(cluster.apply_timeout(ShardId::CONTROL, map).await?.version);
-    try_join_all(shards.iter().map(|&shard| cluster.send_request(shard, check.clone()))).await?;
-    restore.broadcast_step(&shards, RestoreStep::Finish).await?;
+    let resume_shard = async |&shard: &ShardId| {
+        cluster.send_request(shard, check.clone()).await?;
+        restore.run_step(shard, RestoreStep::Finish).await
+    };
+    try_join_all(shards.iter().map(resume_shard)).await?;
     restore.run_step(ShardId::CONTROL, RestoreStep::Finish).await?;
     Ok(RestoreSummary { generation, archive })
 }
