@@ -83,10 +83,15 @@ fn remaining_seeds_keep_every_guarantee_and_reach_the_rare_paths() {
 #[test]
 fn seeds_with_a_partial_data_loss_replace_shards_and_keep_every_guarantee() {
     let options = RunOptions { has_partial_data_loss: true, ..RunOptions::default() };
+    let (mut run_count, mut incomplete_count) = (0, 0);
     let replacing_seeds = Vec::from_iter((0..600).filter(|&seed| {
         println!("seed={seed}");
-        run_seed(seed, options).coverage.0.contains_key("replacing lost shards")
+        let Coverage(paths) = run_seed(seed, options).coverage;
+        run_count += u64::from(!paths.is_empty());
+        incomplete_count += paths.get("a group lost its majority").copied().unwrap_or(0);
+        paths.contains_key("replacing lost shards")
     }));
+    assert!(incomplete_count * 100 <= run_count, "incomplete_count={incomplete_count}");
     assert!(replacing_seeds.len() >= 10, "replacing_seeds={replacing_seeds:?}");
 }
 
