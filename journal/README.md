@@ -38,11 +38,11 @@ Each entry says who found one bug, how it showed, its cause, its fix and its tes
 | Dead letters | [dead letter contents](dead-letter-contents.md), [redelivery order](redelivery-order.md), [redelivered spawn](redelivered-spawn.md), [listed dead letters](listed-dead-letters.md) |
 | Upgrade checks | [idle records](idle-records.md), [changed messages](changed-messages.md), [misplaced fields](misplaced-fields.md), [skipped migrations](skipped-migrations.md), [hidden types](hidden-types.md), [swapped positional fields](swapped-positional-fields.md), [root kind rollback](root-kind-rollback.md), [promised arguments](promised-arguments.md), [shared key variants](shared-key-variants.md), [trapping defaults](trapping-defaults.md), [extended defaults](extended-defaults.md), [variant rollback remedy](variant-rollback-remedy.md), [modules deployed under 0.2](modules-deployed-under-0-2.md), [renamed field in default](renamed-field-in-default.md), [strict promised arguments](strict-promised-arguments.md), [large records block rebuild](large-records-block-rebuild.md), [promised field moved](promised-field-moved.md), [defaults of invalid modules](defaults-of-invalid-modules.md), [large defaults](large-defaults.md), [large parameter defaults](large-parameter-defaults.md), [clock container default](clock-container-default.md), [derived default refused](derived-default-refused.md), [root moved after rollback](root-moved-after-rollback.md), [root swapped after rollback](root-swapped-after-rollback.md), [extended large default refused](extended-large-default-refused.md) |
 | SDK, testkit and examples | [ambiguous encodings](ambiguous-encodings.md), [wrapping modules](wrapping-modules.md), [testkit upgrade points](testkit-upgrade-points.md), [testkit cpu limit](testkit-cpu-limit.md), [settlement traps](settlement-traps.md), [escrow on lost contract](escrow-on-lost-contract.md) |
-| Deployments and rollouts | [interrupted deploy](interrupted-deploy.md), [repeated upgrade](repeated-upgrade.md), [rollout rollback](rollout-rollback.md), [rollout soak](rollout-soak.md), [deploy retry loop](deploy-retry-loop.md), [delayed reservation](delayed-reservation.md), [deploy after termination](deploy-after-termination.md), [deploy timeout while finishing](deploy-timeout-while-finishing.md), [deploy repeats successful run](deploy-repeats-successful-run.md) |
+| Deployments and rollouts | [interrupted deploy](interrupted-deploy.md), [repeated upgrade](repeated-upgrade.md), [rollout rollback](rollout-rollback.md), [rollout soak](rollout-soak.md), [deploy retry loop](deploy-retry-loop.md), [delayed reservation](delayed-reservation.md), [deploy after termination](deploy-after-termination.md), [deploy timeout while finishing](deploy-timeout-while-finishing.md), [deploy repeats successful run](deploy-repeats-successful-run.md), [delayed name binding](delayed-name-binding.md) |
 | References | [reused session names](reused-session-names.md), [local name in start arguments](local-name-in-start-arguments.md), [import from absent shard](import-from-absent-shard.md), [reference to absent component](reference-to-absent-component.md), [reference in repeated result](reference-in-repeated-result.md), [release before discard](release-before-discard.md), [disconnected keyed call](disconnected-keyed-call.md) |
 | Lost idempotency keys | [closed session lost keys](closed-session-lost-keys.md), [resend after key expiry](resend-after-key-expiry.md), [keys lost with a new token](keys-lost-with-a-new-token.md), [keys of ended HTTP sessions](keys-of-ended-http-sessions.md), [closed sessions at limit](closed-sessions-at-limit.md), [outcomes of closed sessions](outcomes-of-closed-sessions.md), [late discard of keys](late-discard-of-keys.md), [key after new deployment](key-after-new-deployment.md), [keyless predecessor](keyless-predecessor.md), [restored token joins other client](restored-token-joins-other-client.md), [repeat after key expiry](repeat-after-key-expiry.md), [ignored retention](ignored-retention.md) |
 | Answers to keyed calls | [equal arguments conflict](equal-arguments-conflict.md), [key conflict after release](key-conflict-after-release.md), [refused resend](refused-resend.md), [stored invalid refusal](stored-invalid-refusal.md), [fetch overtakes keyed call](fetch-overtakes-keyed-call.md), [forgotten key waiters](forgotten-key-waiters.md) |
-| Sessions | [reused sequence numbers](reused-sequence-numbers.md), [reopened session timeout](reopened-session-timeout.md), [raw gRPC races](raw-grpc-races.md), [abandoned http watches](abandoned-http-watches.md), [abandoned calls leak sessions](abandoned-calls-leak-sessions.md), [imports block session](imports-block-session.md) |
+| Sessions | [reused sequence numbers](reused-sequence-numbers.md), [reopened session timeout](reopened-session-timeout.md), [raw gRPC races](raw-grpc-races.md), [abandoned http watches](abandoned-http-watches.md), [abandoned calls leak sessions](abandoned-calls-leak-sessions.md), [imports block session](imports-block-session.md), [delayed session open](delayed-session-open.md) |
 | Rust client | [cleanup of shared sessions](cleanup-of-shared-sessions.md), [dropped client cancels calls](dropped-client-cancels-calls.md), [starved keep-alive](starved-keep-alive.md), [slow link](slow-link.md), [drop after release](drop-after-release.md) |
 | Python client | [keyed session exit](python-keyed-session-exit.md), [fenced python discards](fenced-python-discards.md), [missing key](python-missing-key.md), [pending operations](python-pending-operations.md), [interrupt](python-interrupt.md), [fork](python-fork.md), [cancelled await](python-cancelled-await.md), [token unknown to one node](token-unknown-to-one-node.md), [stale node of two](stale-node-of-two.md), [python reopen discards pending result](python-reopen-discards-pending-result.md), [python predecessor results](python-predecessor-results.md) |
 | Founding and sole voters | [reinstalled founders](reinstalled-founders.md), [old sole voter](old-sole-voter.md), [undetected copies](undetected-copies.md), [unstarted node](unstarted-node.md), [first election count](first-election-count.md) |
@@ -51,5 +51,5 @@ Each entry says who found one bug, how it showed, its cause, its fix and its tes
 | Forced recovery | [forced control recovery](forced-control-recovery.md), [unlisted shards](unlisted-shards.md), [restarted replica](force-recover-restarted-replica.md), [forced shard healthy at election](forced-shard-healthy-at-election.md), [repeated replacement](repeated-replacement.md), [force recover beside leader](force-recover-beside-leader.md), [returning voters](returning-voters.md), [unlisted lost components](unlisted-lost-components.md), [rare shard replacement](rare-shard-replacement.md) |
 | Backup and restore | [backup outline](backup-outline.md), [backup of unfinished restore](backup-of-unfinished-restore.md), [backup of diverged shard](backup-of-diverged-shard.md), [old backup command](old-backup-command.md), [restore with dead founder](restore-with-dead-founder.md), [restore dedicated shards](restore-dedicated-shards.md), [backup with absent shard](backup-with-absent-shard.md), [backup token simulation](backup-token-simulation.md), [backup during partition](backup-during-partition.md), [cut holder loses request](cut-holder-loses-request.md) |
 | Node | [large commit failovers](large-commit-failovers.md), [stalled disk](stalled-disk.md), [blocked log output](blocked-log-output.md), [log lock at restart](log-lock-at-restart.md), [sigterm in repair](sigterm-in-repair.md), [erased log tail](erased-log-tail.md), [stale synced position](stale-synced-position.md), [unused send window](slow-link-test-and-module-size.md) |
-| Access control and monitoring | [revocation and partitions](revocation-and-partitions.md), [revoked token label](revoked-token-label.md), [authority expiry](authority-expiry.md), [silent alerts](silent-alerts.md), [dashboard search after outage](dashboard-search-after-outage.md), [token of delayed request](token-of-delayed-request.md), [own token revocation](own-token-revocation.md), [false own revocation](false-own-revocation.md) |
+| Access control and monitoring | [revocation and partitions](revocation-and-partitions.md), [revoked token label](revoked-token-label.md), [authority expiry](authority-expiry.md), [silent alerts](silent-alerts.md), [dashboard search after outage](dashboard-search-after-outage.md), [token of delayed request](token-of-delayed-request.md), [own token revocation](own-token-revocation.md), [false own revocation](false-own-revocation.md), [delayed refused revocation](delayed-refused-revocation.md) |
 | Manual and tests | [contradictions in the manual](contradictions-in-the-manual.md), [ignored SIGINT in reproductions](reproductions-ignored-sigint.md), [loosened tests](loosened-tests.md) |

@@ -25,6 +25,7 @@ pub struct Cycler {
     violations: Vec<String>,
     token_count: u64,
     target: Option<Promise<CyclerRef>>,
+    decider: Option<CyclerRef>,
     resolver: Option<Resolver<CyclerRef>>,
 }
 
@@ -226,12 +227,29 @@ impl Cycler {
         peer.resolve_target().send();
     }
 
+    /// Makes `decider` resolve the target, when this component tells it to.
+    pub fn delegate_target(&mut self, decider: CyclerRef) {
+        (self.target, self.decider) = (Some(decider.defer_target().call()), Some(decider));
+    }
+
+    pub fn defer_target(&mut self) -> Reply<CyclerRef> {
+        let (reply, resolver) = defer_result();
+        self.resolver = Some(resolver);
+        reply
+    }
+
     pub fn create_target(&mut self) {
+        if self.decider.is_some() {
+            return;
+        }
         let (promise, resolver) = create_promise();
         (self.target, self.resolver) = (Some(promise), Some(resolver));
     }
 
     pub fn resolve_target(&mut self) {
+        if let Some(decider) = self.decider {
+            decider.resolve_target().send();
+        }
         if let Some(resolver) = self.resolver.take() {
             resolver.resolve(self.get_next());
         }
