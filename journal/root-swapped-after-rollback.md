@@ -6,4 +6,7 @@
 
 **Cause.** The check exempts the root's record although other objects have its kind, and that branch omits the warning `kept in place`.
 
-**Open.** The reproduction `state/root_swapped_after_rollback` is an expected failure.
+**Fix.** The swap [traps](root-moved-after-rollback.md), and the rollback warns of that. Refusing it instead [failed earlier](root-kind-rollback.md).
+
+**Tests.** `delivery_traps_only_if_it_may_copy_a_root_that_uses_a_kept_field`, and the reproduction `state/root_swapped_after_rollback`, which accepts
+the trap and still requires each owner's hold.

@@ -343,6 +343,8 @@ impl RecordCheck<'_> {
                         let used = if skips_root { &non_root_members } else { &used_members };
                         if is_used(field, used) {
                             causes.push(describe_misplaceable_field(difference));
+                        } else if skips_root {
+                            verdict.warnings.push(self.describe_kept_field(owner, difference));
                         }
                     }
                     Effect::Breaks(_) | Effect::ReinterpretsMessages => causes.push(cause),
@@ -352,12 +354,9 @@ impl RecordCheck<'_> {
                     Effect::DiscardedField(_) => {
                         verdict.warnings.push(format!("irreversible for {owner}: {cause}"))
                     }
-                    Effect::PreservedField(..) => verdict.warnings.push(format!(
-                        "kept in place: field {:?} of {owner} stays with its object or key, whatever \
-                         value is stored there. To make it follow the value, give its struct an \
-                         UnknownFields member",
-                        difference.path
-                    )),
+                    Effect::PreservedField(..) => {
+                        verdict.warnings.push(self.describe_kept_field(owner, difference))
+                    }
                     // Keys change without a write to the record that holds their collection.
                     Effect::AddedKeyVariant => updated.modules.push(self.new.hash),
                     _ => {}

@@ -84,6 +84,37 @@ pub fn keep_fields(
     moves.find_ambiguous_field().map_or(Ok(have_fields), |name| Err(AmbiguousField(name.into())))
 }
 
+/// A field of the outermost struct of `value` that a copy of it would lack.
+pub fn find_uncopied_field(
+    layouts: &Layouts,
+    has_other_default: &dyn Fn(&str) -> bool,
+    value_type: TypeIndex,
+    value: &Item,
+) -> Option<AmbiguousField> {
+    let values = ValueInterpreter::new(layouts);
+    let node = values.resolve_node(Node::new(value_type));
+    let name = find_set_field(&values.list_unknown_fields(node, value), has_other_default)?;
+    is_kept_by_kernel(layouts, node).then(|| AmbiguousField(name.into()))
+}
+
+fn is_kept_by_kernel(layouts: &Layouts, node: Node) -> bool {
+    matches!(
+        layouts.get_type(node.index),
+        Type::Struct(StructType { unknown_fields: UnknownFieldHandling::Ignore, .. })
+    )
+}
+
+/// The name of one of `fields` whose value may not be its default.
+fn find_set_field<'a>(
+    fields: &[(&'a String, &Item)],
+    has_other_default: &dyn Fn(&str) -> bool,
+) -> Option<&'a str> {
+    let field = fields.iter().find(|(name, value)| {
+        **value != Item::Null && (!is_empty_value(value) || has_other_default(name))
+    });
+    field.map(|(name, _)| name.as_str())
+}
+
 #[derive(Clone, Copy)]
 struct RecordWrite {
     /// The index of its [`ValueChange`].
@@ -115,16 +146,10 @@ impl<'a> RecordMerge<'a, '_> {
         let (old, mut new) =
             (old.filter(|old| is_container(old)), new.filter(|new| is_container(new)));
         let nested_field = self.merge_parts(node, old, new.as_deref_mut());
-        let is_kept_by_kernel = matches!(
-            self.layouts.get_type(node.index),
-            Type::Struct(StructType { unknown_fields: UnknownFieldHandling::Ignore, .. })
-        );
-        let fields = old.filter(|_| is_kept_by_kernel && self.has_preserved_fields);
+        let fields =
+            old.filter(|_| is_kept_by_kernel(self.layouts, node) && self.has_preserved_fields);
         let fields = fields.map_or_else(Vec::new, |old| self.values.list_unknown_fields(node, old));
-        let own_field = fields.iter().find(|(name, value)| {
-            **value != Item::Null && (!is_empty_value(value) || (self.has_other_default)(name))
-        });
-        let own_field = own_field.map(|(name, _)| name.as_str());
+        let own_field = find_set_field(&fields, self.has_other_default);
         let set_field = own_field.or(nested_field);
         if self.parameter_list != Some(node.index) {
             let [old, new] = [old, new.as_deref()]

@@ -58,6 +58,7 @@ impl Scope<'_> {
             let component = Identity::Component(target.owner);
             return Err(Reason::Abandoned { component, incarnation: get_lifetime(target.name) });
         }
+        self.record_object_read(target.name);
         let entry = self.store.get(EntryKey(self.holder, target.name));
         let Some(Referent::Object(Object { kind, record })) = entry.map(|entry| &entry.referent)
         else {

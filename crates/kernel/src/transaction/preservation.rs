@@ -16,11 +16,14 @@ use super::{Effect, Scope, Trap, check_limit, check_value_size};
 use crate::{
     layouts::{
         stamps::Stamps,
-        unknown_fields::{AmbiguousField, ValueChange, WriteKind, keep_fields},
+        unknown_fields::{
+            AmbiguousField, ValueChange, WriteKind, find_uncopied_field, keep_fields,
+        },
         values::select_value,
     },
+    names::{get_root_name, is_root},
     storage::{
-        rows::{Referent, SchemaIndex},
+        rows::{Object, Referent, SchemaIndex},
         schema::{ElementKey, EntryKey, LayoutsKey, WatcherKey},
     },
 };
@@ -40,7 +43,7 @@ pub enum ElementAccess {
     Replaced,
 }
 
-/// What a delivery has read, besides objects.
+/// What a delivery has read, besides objects other than the root.
 #[derive(Default)]
 pub struct ReadSet {
     elements: BTreeMap<(LocalName, Vec<u8>), ElementAccess>,
@@ -48,6 +51,7 @@ pub struct ReadSet {
     last_read_elements: BTreeMap<Option<SchemaIndex>, (LocalName, Vec<u8>)>,
     /// The context of the running handler.
     pub context: Option<(SchemaIndex, Record)>,
+    pub includes_root: bool,
 }
 
 impl ReadSet {
@@ -104,6 +108,12 @@ fn measure_item(item: &Item, depth: usize) -> usize {
 }
 
 impl Scope<'_> {
+    pub(super) fn record_object_read(&mut self, name: LocalName) {
+        if let Some(reads) = &mut self.transaction.reads {
+            reads.includes_root |= is_root(name);
+        }
+    }
+
     /// Call it once everything is staged.
     pub(super) fn preserve_unknown_fields(&mut self) -> Result<(), Trap> {
         let Some(reads) = self.transaction.reads.take() else { return Ok(()) };
@@ -131,6 +141,9 @@ impl Scope<'_> {
         // A module that last ran in format version 1 has no stored layouts.
         let are_defaults_known = writers.iter().all(Option::is_some);
         let has_other_default = |name: &str| !are_defaults_known || field_names.contains(name);
+        if reads.includes_root {
+            self.check_root_copies(&stamps, &layouts.layouts, &has_other_default)?;
+        }
         let mut cost = 0;
         let result = merge_records(
             self.list_changes(*reads),
@@ -141,6 +154,41 @@ impl Scope<'_> {
         );
         self.store.add_cost(cost as u64 * COST_UNIT_NS);
         result
+    }
+
+    /// A delivery that has read the root may have stored its value, edited beyond recognition, in any
+    /// object of the root's kind that it wrote. The upgrade's check excludes every other location.
+    fn check_root_copies(
+        &mut self,
+        stamps: &Stamps,
+        layouts: &Layouts,
+        has_other_default: &dyn Fn(&str) -> bool,
+    ) -> Result<(), Trap> {
+        let entry = self.store.get(EntryKey(self.holder, get_root_name(self.holder)));
+        let Some(Referent::Object(Object { kind, record: Some(root) })) =
+            entry.map(|entry| &entry.referent)
+        else {
+            return Ok(());
+        };
+        let may_be_copied = self.transaction.changes.objects.iter().any(|(name, object)| {
+            !is_root(*name) && object.value.kind == *kind && object.value.record.is_some()
+        });
+        if may_be_copied
+            && stamps.find_stamp(*kind, root).is_some_and(|stamp| stamp.has_unknown_fields)
+            && let Some(writer) = stamps.find_writer(*kind)
+        {
+            let root = root.clone();
+            let root = self.store.inline_record(root);
+            let mut body = decode_value(&root.value).map_err(describe_error)?;
+            self.store.add_cost(measure_item(&body, 1) as u64 * COST_UNIT_NS);
+            let value = select_value(&mut body);
+            if let Some(field) =
+                find_uncopied_field(layouts, has_other_default, writer.value_type, value)
+            {
+                return Err(describe_ambiguous_field(field));
+            }
+        }
+        Ok(())
     }
 
     fn list_changes(&mut self, reads: ReadSet) -> Vec<Change<'_>> {
@@ -196,6 +244,18 @@ impl Scope<'_> {
     }
 }
 
+fn describe_error(error: CodecError) -> Trap {
+    format!("cannot preserve unknown fields: {error}")
+}
+
+fn describe_ambiguous_field(AmbiguousField(name): AmbiguousField) -> Trap {
+    format!(
+        "this delivery may move a value between objects, keys or paths, which the field {name:?} of a \
+         later version would not follow: upgrade to a module that declares the field, or whose \
+         struct has an UnknownFields member"
+    )
+}
+
 /// Adds the work that it does to `cost`.
 fn merge_records(
     changes: Vec<Change>,
@@ -211,7 +271,6 @@ fn merge_records(
     if !changes.iter().any(has_preserved_fields) {
         return Ok(());
     }
-    let describe_error = |error: CodecError| format!("cannot preserve unknown fields: {error}");
     let mut decode_record = |record: &Record| {
         let item = decode_value(&record.value).map_err(describe_error)?;
         *cost += measure_item(&item, 1);
@@ -235,13 +294,7 @@ fn merge_records(
         write_kind: change.write_kind,
     });
     let have_fields = keep_fields(layouts, has_other_default, values.collect());
-    let have_fields = have_fields.map_err(|AmbiguousField(name)| {
-        format!(
-            "this delivery may move a value between objects, keys or paths, which the field {name:?} of a \
-             later version would not follow: upgrade to a module that declares the field, or whose \
-             struct has an UnknownFields member"
-        )
-    })?;
+    let have_fields = have_fields.map_err(describe_ambiguous_field)?;
     for ((change, writer, _, new), has_fields) in decoded.into_iter().zip(have_fields) {
         // A watcher's stamp also describes the outcomes that it awaits.
         let has_fields = has_fields || (writer.is_handler && has_preserved_fields(&change));

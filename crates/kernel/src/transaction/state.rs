@@ -82,6 +82,7 @@ impl Scope<'_> {
         let Some(Object { kind, record: Some(record) }) = self.find_object(name)?.cloned() else {
             return Ok(SyscallResult::Absent);
         };
+        self.record_object_read(name);
         let record = self.store.inline_record(record);
         let record = self.transaction.version.restore_schema_version(Some(kind), record);
         let kind = get_schema_name(&self.transaction.version.schemas, kind).to_owned();

@@ -60,6 +60,22 @@ impl RecordCheck<'_> {
         Ok(reader.is_some_and(|reader| reader.body == holder) && !module.is_movable(holder, true))
     }
 
+    pub(super) fn describe_kept_field(&self, owner: &SchemaOwner, removed: &Difference) -> String {
+        let restriction = match owner {
+            SchemaOwner::Kind(name) if *name == self.new.manifest.root_kind => {
+                " While the root uses it, a delivery traps if it reads the root and writes another \
+                 object of that kind."
+            }
+            _ => "",
+        };
+        format!(
+            "kept in place: field {:?} of {owner} stays with its object or key, whatever value is \
+             stored there.{restriction} To make it follow the value, give its struct an \
+             UnknownFields member",
+            removed.path
+        )
+    }
+
     fn count_live_records(&self, owner: &SchemaOwner) -> u64 {
         let counts = self.counts.iter().filter(|((schema, _), _)| self.schemas[schema.0] == *owner);
         counts.map(|(_, count)| count).sum()

@@ -245,3 +245,28 @@ fn carried_collections_follow_their_values_although_their_slots_are_renumbered()
     assert_contains(&expected, "hold=5");
     assert_eq!(observed, expected);
 }
+
+#[test]
+fn delivery_traps_only_if_it_may_copy_a_root_that_uses_a_kept_field() {
+    let source = include_str!("../sources/accounts.rs");
+    let added_field =
+        [("// ADDED_FIELD", "hold: Option<u32>,"), ("// SET_FIELD", "self.hold = _hold;")];
+    let [first, second] = [source, &edit_source(source, &added_field)]
+        .map(|source| build_module(source).unwrap_or_else(|error| panic!("{error}")));
+    let possible_copies = ["swap_values", "move_value", "copy_value", "copy_from_child"];
+    let mut accounts = Deployment::new(second.clone());
+    assert_contains(&accounts.upgrade(&first).unwrap().warnings.concat(), "kept in place");
+    for method in possible_copies {
+        let rejection = accounts.cluster.call(accounts.root.invoke::<()>(method, &())).unwrap_err();
+        assert_contains(&rejection.to_string(), r#"the field "hold" of a later version"#);
+    }
+    accounts.call_method("increment_balance");
+    accounts.call_method("increment_child_balance");
+    accounts.upgrade(&second).unwrap();
+    accounts.assert_state("balance: 11, hold: Some(700)");
+    accounts.assert_state("balance: 21, hold: None");
+
+    accounts.call_method("clear_hold");
+    accounts.upgrade(&first).unwrap();
+    possible_copies.into_iter().for_each(|method| accounts.call_method(method));
+}
