@@ -7,5 +7,9 @@ It was accepted before e3df40ac.
 
 **Cause.** Each field's default runs the whole `Default`, so all are marked as [trapping](trapping-defaults.md), and a change from a constant to that mark counts as a change.
 
-**Open.** The other fields' new defaults cannot be computed outside a delivery, and accepting them unchecked could change a queued call. The refusal names the
-safe way: a default function on the added field. The reproduction `state/clock_container_default_refused` is an expected failure.
+**Fix.** The engine runs such a function at [sampled times](uncompared-defaults.md). A field that has one value at all of them, while another field varies,
+counts as that constant.
+
+**Test.** The reproduction `state/clock_container_default_refused`.
+
+**Cost.** The check misses a `Default` that also makes such a field differ only between two sampled times.

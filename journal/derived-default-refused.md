@@ -6,4 +6,7 @@
 
 **Cause.** The enum makes the encodings differ, so [`fill_absent_fields`](extended-defaults.md) runs. It supplies the function's result, while the derived `Default` has zero.
 
-**Open.** The reproduction `state/derived_default_refused` is an expected failure.
+**Fix.** The comparison removes the added fields from the new value, instead of predicting them for the old one. The running module does not read them,
+so no value of theirs is a change. They are kept if the new type also [lacks an old field](renamed-field-in-default.md).
+
+**Test.** The reproduction `state/derived_default_refused`.

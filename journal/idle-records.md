@@ -15,8 +15,7 @@ two, an absent field must keep its default, and only the upgrade that raises a v
 A rollback could also read a variant that reuses a name through the old alias. Two variants that would read as one are now refused, as two fields were.
 
 A default can also change in the body of a function, or of an implementation of `Default`. So the SDK evaluates each one when the module is described, in an export of its
-own, because the author's code may trap. The results are compared as the new module reads them. Generic types and values that hold a collection are not evaluated: the first
-lack the `Default` bound there, and the second need a syscall.
+own, because the author's code may trap. The results are compared as the new module reads them. [Uncompared defaults](uncompared-defaults.md) covers those that this first missed.
 
 Composing the two pairwise comparisons was considered and not built: each visits a pair of types once, so it cannot tell which three types meet at one path.
 Matching members by their current name alone would refuse the rollback of a rename, so a counterpart may also be found by an alias.

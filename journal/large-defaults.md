@@ -7,11 +7,12 @@
 **Cause.** The hexadecimal values exceed `MAX_ENVELOPE_BYTES`, so `write_output` traps. That is [outside any default](trapping-defaults.md), and `describe_defaults`
 silently discards every value.
 
-**Fix.** A module whose output is too large is refused, so no value changes.
+**Fix.** The export passes each default to the engine separately. The engine declares the smallest by value, up to 1 MiB in total, and the rest by hash.
+An earlier fix refused the module, which release 0.2 had accepted.
 
 **Failed attempt.** The SDK declared the hash of a default above 64 KiB. That [refused safe upgrades](extended-large-default-refused.md) of far smaller modules,
 and its code [failed a latency test](slow-link-test-and-module-size.md), so it was removed.
 
-**Test.** The reproduction `state/large_defaults_disable_check`. It requires the module to be accepted, so it is an expected failure.
+**Tests.** `default_above_the_declared_size_is_compared`, and the reproduction `state/large_defaults_disable_check`.
 
-**Cost.** A module's defaults must total under about 1 MiB.
+**Cost.** A hashed default whose encoding changes is [unknown](uncompared-defaults.md), even if it only gains a field.

@@ -7,6 +7,6 @@
 **Cause.** `find_default_value` charges a step for each byte of both modules' values. Before e3df40ac this module was accepted, because its values were
 [discarded](large-defaults.md). After it, the oversized output was attributed to the last default, and the others remained.
 
-**Open.** A step now covers 4 bytes, as for a record. But [hashing large defaults failed](large-defaults.md), so this module is refused.
+**Fix.** Equal declarations are not decoded, and cost a step for each KiB of text. The module is [no longer refused](large-defaults.md).
 
 **Test.** The reproduction `state/large_defaults_block_upgrade`.

@@ -6,8 +6,8 @@
 
 **Cause.** One export [evaluates every default](idle-records.md), and the engine discarded its whole output after a trap.
 
-**Fix.** The export announces each default with an empty syscall, so the engine knows which one trapped, and runs the export again without it. The layouts mark
-that default, and a change between it and a constant counts as a change. Two functions that both trap still cannot be compared.
+**Fix.** The export announces each default with a syscall, so the engine knows which one trapped, and runs the export again without it. The layouts mark
+that default, and a change between it and a constant counts as a change. [Uncompared defaults](uncompared-defaults.md) covers two functions that both trap.
 
 **Test.** The reproduction `state/clock_default_disables_check`.
 

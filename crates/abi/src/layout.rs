@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::Durability;
+use crate::{Durability, Value};
 
 /// A graph of types, and the type of each element of a [`Manifest`](crate::Manifest).
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -227,11 +227,18 @@ impl Layouts {
         })
     }
 
-    /// Declares the body that a field of the struct `container` has if it is absent. The declaration
-    /// is the `Scalar` `default CONTAINER FIELD_INDEX HEX`, which is part of no value. `body` is empty if
-    /// the default's function traps outside a delivery.
-    pub fn add_default_value(&mut self, container: TypeIndex, field_index: usize, body: &[u8]) {
-        let hex = String::from_iter(body.iter().map(|byte| format!("{byte:02x}")));
+    /// Declares what a field of the struct `container` reads as if it is absent. The declaration is the
+    /// `Scalar` `default CONTAINER FIELD_INDEX HEX...`, which is part of no value. `bodies` has one element
+    /// for a constant, one for each sampled environment if the default varies, and none if it is unknown.
+    pub fn add_default_value(
+        &mut self,
+        container: TypeIndex,
+        field_index: usize,
+        bodies: &[Vec<u8>],
+    ) {
+        let encode =
+            |body: &Vec<u8>| String::from_iter(body.iter().map(|byte| format!("{byte:02x}")));
+        let hex = Vec::from_iter(bodies.iter().map(encode)).join(" ");
         self.add_type(Type::Scalar(format!("default {} {field_index} {hex}", container.0)));
     }
 
@@ -241,22 +248,44 @@ impl Layouts {
             .any(|part| matches!(part, Type::Scalar(text) if text.starts_with("default ")))
     }
 
-    /// The body that [`Self::add_default_value`] declared for `field`, which is part of `self`.
-    pub fn find_default_value(&self, field: &Field) -> Option<Vec<u8>> {
+    /// The `HEX...` that [`Self::add_default_value`] declared for `field`, which is part of `self`.
+    pub fn find_default_value(&self, field: &Field) -> Option<&str> {
         self.types.iter().find_map(|candidate| {
             let Type::Scalar(text) = candidate else { return None };
-            let mut words = text.strip_prefix("default ")?.split(' ');
+            let mut words = text.strip_prefix("default ")?.splitn(3, ' ');
             let mut read_index = || words.next()?.parse::<usize>().ok();
             let Type::Struct(container) = self.types.get(read_index()?)? else { return None };
             std::ptr::eq(container.fields.get(read_index()?)?, field).then_some(())?;
-            let pairs = words.next()?.as_bytes().chunks(2);
-            pairs.map(|pair| u8::from_str_radix(str::from_utf8(pair).ok()?, 16).ok()).collect()
+            words.next()
         })
     }
 
     pub fn get_type_mut(&mut self, index: TypeIndex) -> &mut Type {
         &mut self.types[index.0 as usize]
     }
+}
+
+/// The bodies in a result of [`Layouts::find_default_value`]. `None` if it is malformed.
+pub fn decode_default_bodies(hex: &str) -> Option<Vec<Vec<u8>>> {
+    let decode_byte = |pair| u8::from_str_radix(str::from_utf8(pair).ok()?, 16).ok();
+    hex.split(' ').map(|word| word.as_bytes().chunks(2).map(decode_byte).collect()).collect()
+}
+
+/// What `vatwork_describe_defaults` passes to the import `syscall`, after the byte [`Self::PREFIX`].
+#[derive(Debug, Serialize, Deserialize)]
+pub enum DefaultRequest {
+    /// Returns a `bool`: whether to compute this field's default, and then repeat the request.
+    /// `is_of_container` says that its function builds the whole struct.
+    Begin { container: TypeIndex, field_index: u32, is_of_container: bool },
+    /// Returns the first three fields of a [`Delivery`](crate::Delivery).
+    GetEnvironment,
+    /// Passes the computed default. Returns nothing.
+    End(Value),
+}
+
+impl DefaultRequest {
+    /// No encoded [`Syscall`](crate::Syscall) begins with it.
+    pub const PREFIX: u8 = 0x7f;
 }
 
 /// Whether a member is a field or a variant, whose Rust names follow different conventions.

@@ -106,14 +106,9 @@ async fn perform_syscall(
     Ok(u32::try_from(context.input.len())?)
 }
 
-/// Begins the message of the trap for an envelope above `MAX_ENVELOPE_BYTES`.
-pub(crate) const OVERSIZED_ENVELOPE_PREFIX: &str = "envelope length=";
-
 fn check_envelope_length(length: u32) -> Result<usize> {
     if length as usize > MAX_ENVELOPE_BYTES {
-        bail!(
-            "{OVERSIZED_ENVELOPE_PREFIX}{length} exceeds the limit of {MAX_ENVELOPE_BYTES} bytes"
-        );
+        bail!("envelope length={length} exceeds the limit of {MAX_ENVELOPE_BYTES} bytes");
     }
     Ok(length as usize)
 }

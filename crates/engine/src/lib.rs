@@ -4,6 +4,7 @@
 //! shared by all components of a module: after each delivery the engine restores the initial
 //! memory and globals, and it refuses modules that have any other mutable state.
 
+mod defaults;
 mod engine;
 mod execution;
 mod imports;

@@ -16,8 +16,9 @@ use vatwork_types::{
 use wasmtime::{InstancePre, Linker, Result, bail};
 
 use crate::{
+    defaults::DefaultCollector,
     execution::{FiberExecution, poll_once},
-    imports::{GuestContext, OVERSIZED_ENVELOPE_PREFIX, create_linker},
+    imports::{GuestContext, create_linker},
     instance::{EntryPoint, GuestInstance},
     instrument::instrument_module,
     machine_code::{ENGINE, cache::CodeCache, compile_uncached},
@@ -127,25 +128,15 @@ fn run_export(
 }
 
 /// Runs the optional export that evaluates the author's default functions. After a trap in one of
-/// them, it starts again without that one. `None` if the export is missing or traps elsewhere.
-fn describe_defaults(module: &LinkedModule) -> Result<Option<Vec<u8>>> {
-    let mut trapped_indexes = Vec::new();
-    while trapped_indexes.len() <= MAX_TRAPPING_DEFAULT_COUNT {
-        let mut filter = DefaultFilter { trapped_indexes: &trapped_indexes, default_count: 0 };
-        let result =
-            run_export(module.create_instance()?, EntryPoint::DescribeDefaults, &mut filter);
-        if let Err(message) = &result
-            && message.contains(OVERSIZED_ENVELOPE_PREFIX)
-        {
-            bail!(
-                "its manifest is too large with its default values, so use smaller ones: {message}"
-            );
-        }
-        match filter.default_count.checked_sub(1) {
-            Some(index) if result.is_err() && !trapped_indexes.contains(&index) => {
-                trapped_indexes.push(index)
-            }
-            _ => return Ok(result.ok()),
+/// them, it starts again for the rest. `None` if the export is missing or traps elsewhere.
+fn describe_defaults(
+    module: &LinkedModule,
+    defaults: &mut DefaultCollector,
+) -> Result<Option<Vec<u8>>> {
+    for _ in 0..=MAX_TRAPPING_DEFAULT_COUNT {
+        let result = run_export(module.create_instance()?, EntryPoint::DescribeDefaults, defaults);
+        if !defaults.abandon_running_default() {
+            return Ok(result.ok());
         }
     }
     bail!(
@@ -155,14 +146,19 @@ fn describe_defaults(module: &LinkedModule) -> Result<Option<Vec<u8>>> {
 }
 
 fn read_manifest(module: &LinkedModule) -> Result<Manifest> {
-    let result = match describe_defaults(module)? {
+    let mut defaults = DefaultCollector::default();
+    let result = match describe_defaults(module, &mut defaults)? {
         Some(output) => Ok(output),
         None => run_export(module.create_instance()?, EntryPoint::Describe, &mut NoSyscalls),
     };
-    match result {
-        Ok(output) => decode_manifest(&output).map_err(wasmtime::Error::msg),
+    let mut manifest = match result {
+        Ok(output) => decode_manifest(&output).map_err(wasmtime::Error::msg)?,
         Err(message) => bail!("vatwork_describe trapped: {message}"),
+    };
+    if let Some(layouts) = &mut manifest.layouts {
+        defaults.declare_values(layouts);
     }
+    Ok(manifest)
 }
 
 /// Stable Rust cannot read `overflow-checks` at compile time, so the SDK exports an overflow.
@@ -174,23 +170,6 @@ fn check_overflow_traps(module: &LinkedModule) -> Result<()> {
         );
     }
     Ok(())
-}
-
-/// Answers the empty syscall that precedes each default function with whether to run it.
-struct DefaultFilter<'a> {
-    trapped_indexes: &'a [usize],
-    default_count: usize,
-}
-
-impl SyscallHandler for DefaultFilter<'_> {
-    fn handle_syscall(&mut self, request: &[u8], response: &mut Vec<u8>) -> SyscallFlow {
-        if !request.is_empty() {
-            return NoSyscalls.handle_syscall(request, response);
-        }
-        response.push(u8::from(!self.trapped_indexes.contains(&self.default_count)));
-        self.default_count += 1;
-        SyscallFlow::Continue
-    }
 }
 
 struct NoSyscalls;

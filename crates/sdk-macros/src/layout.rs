@@ -57,9 +57,23 @@ pub fn generate_value_shape(
     input: &DeriveInput,
     carries_unknown_fields: bool,
 ) -> Result<TokenStream> {
-    let is_generic = !input.generics.params.is_empty();
-    let options =
-        SerdeOptions { carries_unknown_fields, is_generic, ..SerdeOptions::parse(&input.attrs)? };
+    let members: Vec<_> = match &input.data {
+        Data::Struct(definition) => definition.fields.iter().map(|field| &field.attrs).collect(),
+        Data::Enum(definition) => (definition.variants.iter())
+            .flat_map(|variant| {
+                variant.fields.iter().map(|field| &field.attrs).chain([&variant.attrs])
+            })
+            .collect(),
+        Data::Union(_) => Vec::new(),
+    };
+    let has_member_bound = members
+        .into_iter()
+        .any(|attributes| SerdeOptions::parse(attributes).is_ok_and(|member| member.has_bound));
+    let options = SerdeOptions {
+        carries_unknown_fields,
+        has_member_bound,
+        ..SerdeOptions::parse(&input.attrs)?
+    };
     match &input.data {
         Data::Struct(_) if options.tag.is_some() => {
             Err(Error::new_spanned(&input.ident, "#[data] supports #[serde(tag)] only on an enum"))
@@ -217,7 +231,7 @@ fn generate_field_default(
     })
 }
 
-/// The `DefaultSource` of a field. A generic type has none, because its `Layout` lacks serde's bounds.
+/// The `DefaultSource` of a field. There is none if it may need a `#[serde(bound)]`, which `Layout` lacks.
 fn generate_default_source(
     Field { ident, ty, .. }: &Field,
     options: &SerdeOptions,
@@ -225,19 +239,23 @@ fn generate_default_source(
 ) -> Result<Option<TokenStream>> {
     let is_of_container = options.default.is_none();
     let owner = if is_of_container { container } else { options };
-    if owner.default.is_none() || container.is_generic {
+    if owner.default.is_none() || container.has_member_bound {
         return Ok(None);
     }
     let function = owner.default_function.as_deref().unwrap_or("::std::default::Default::default");
     let function: syn::ExprPath = syn::parse_str(function)?;
     let (value_type, member) =
         if is_of_container { (quote!(Self), quote!(.#ident)) } else { (quote!(#ty), quote!()) };
+    let encoded = match options.uses_serde_bytes {
+        true => quote!(::vatwork_sdk::private::Bytes::to_byte_buffer(&value #member)),
+        false => quote!(value #member),
+    };
     Ok(Some(quote! {
         ::vatwork_sdk::private::DefaultSource {
             is_of_container: #is_of_container,
             encode: || {
                 let value: #value_type = #function();
-                ::vatwork_sdk::abi::codec::encode_value(&value #member).ok()
+                ::vatwork_sdk::private::encode_default(&#encoded)
             },
         }
     }))

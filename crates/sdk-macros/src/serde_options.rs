@@ -44,7 +44,9 @@ pub struct SerdeOptions {
     /// Whether the struct has a member of type `UnknownFields`.
     pub carries_unknown_fields: bool,
     pub uses_serde_bytes: bool,
-    pub is_generic: bool,
+    pub has_bound: bool,
+    /// Whether a field or a variant of this container has the option `bound`.
+    pub has_member_bound: bool,
     /// The element of [`EMPTINESS_PREDICATES`] that `skip_serializing_if` names.
     pub emptiness_predicate: Option<&'static str>,
     /// The options that a `type_name` shows, such as ` #[tag="type"]`.
@@ -74,7 +76,8 @@ impl SerdeOptions {
             _ => None,
         };
         match (name.as_str(), value) {
-            ("crate" | "bound" | "expecting", _) => {}
+            ("crate" | "expecting", _) => {}
+            ("bound", _) => self.has_bound = true,
             ("default", None) => self.default = Some(DefaultOption::Trait),
             ("default", path) => {
                 (self.default, self.default_function) = (Some(DefaultOption::Function), path)

@@ -2,9 +2,11 @@
 
 use std::cell::Cell;
 
-use vatwork_abi::{Incarnation, LocalName, LogLevel, Syscall, SyscallResult};
+use vatwork_abi::{
+    Incarnation, LocalName, LogLevel, Syscall, SyscallResult, layout::DefaultRequest,
+};
 
-use crate::runtime::host::{invoke_syscall, report_abi_mismatch};
+use crate::runtime::host::{invoke_syscall, report_abi_mismatch, send_default_request};
 
 #[derive(Clone, Copy)]
 pub(crate) struct Environment {
@@ -25,7 +27,14 @@ impl Environment {
 }
 
 pub(crate) fn get_environment() -> Environment {
-    ENVIRONMENT.get().expect("no delivery is running: run the component with vatwork-testkit")
+    ENVIRONMENT.get().unwrap_or_else(request_sampled_environment)
+}
+
+/// Outside a delivery, the only code of the author that runs is that of fields' defaults.
+#[cold]
+fn request_sampled_environment() -> Environment {
+    let (incarnation, unix_time_us, root) = send_default_request(DefaultRequest::GetEnvironment);
+    Environment { incarnation, unix_time_us, root, root_kind: "" }
 }
 
 /// 1 after spawn, plus 1 for each upgrade.

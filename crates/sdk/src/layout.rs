@@ -41,22 +41,40 @@ impl<T: ScalarKey> KeyLayout for T {
 /// Describes what `serde_bytes` writes for a type.
 #[diagnostic::on_unimplemented(message = "#[data] does not support serde_bytes for `{Self}`")]
 pub trait Bytes {
+    fn to_byte_buffer(&self) -> Option<ByteBuf>;
+
     fn describe_bytes(collector: &mut LayoutCollector) -> TypeIndex {
         ByteBuf::describe_layout(collector)
     }
 }
 
-impl Bytes for Vec<u8> {}
+impl Bytes for Vec<u8> {
+    fn to_byte_buffer(&self) -> Option<ByteBuf> {
+        Some(self.clone().into())
+    }
+}
 
-impl Bytes for ByteBuf {}
+impl Bytes for ByteBuf {
+    fn to_byte_buffer(&self) -> Option<ByteBuf> {
+        Some(self.clone())
+    }
+}
 
 impl<const LENGTH: usize> Bytes for [u8; LENGTH] {
+    fn to_byte_buffer(&self) -> Option<ByteBuf> {
+        Some(self.to_vec().into())
+    }
+
     fn describe_bytes(collector: &mut LayoutCollector) -> TypeIndex {
         collector.add_scalar(&format!("ByteArray<{LENGTH}>"))
     }
 }
 
 impl<T: Bytes> Bytes for Option<T> {
+    fn to_byte_buffer(&self) -> Option<ByteBuf> {
+        self.as_ref()?.to_byte_buffer()
+    }
+
     fn describe_bytes(collector: &mut LayoutCollector) -> TypeIndex {
         collector.add_wrapper(Type::Optional, T::describe_bytes)
     }
@@ -99,7 +117,14 @@ pub struct FieldShape<'a> {
 pub struct DefaultSource {
     /// Whether it builds the whole struct.
     pub is_of_container: bool,
-    pub encode: fn() -> Option<vatwork_abi::Value>,
+    pub encode: fn() -> vatwork_abi::Value,
+}
+
+/// Each with its struct and the index of its field.
+pub(crate) type DefaultSources = Vec<(TypeIndex, usize, DefaultSource)>;
+
+pub fn encode_default(value: &impl serde::Serialize) -> vatwork_abi::Value {
+    vatwork_abi::codec::encode_value(value).unwrap_or_else(|_| panic!("cannot encode a default"))
 }
 
 pub struct MemberName<'a> {
@@ -127,8 +152,7 @@ pub struct LayoutCollector {
     handles: Vec<(TypeIndex, DescribeLayout)>,
     /// Whether the layout of an entry schema omits the type of a promise or a resolver.
     has_incomplete_entry: bool,
-    /// Each with its struct and the index of its field.
-    default_sources: Vec<(TypeIndex, usize, DefaultSource)>,
+    default_sources: DefaultSources,
 }
 
 impl LayoutCollector {
@@ -312,22 +336,11 @@ impl LayoutCollector {
         }
     }
 
-    /// Runs the author's default functions, except those that would create a collection.
-    /// `may_run_default` is called before each, and returns false if that one would trap.
-    pub(crate) fn declare_default_values(&mut self, may_run_default: fn() -> bool) {
-        for (container, index, source) in std::mem::take(&mut self.default_sources) {
-            let field_type = self.layouts.get_type(container).list_parts()[index];
-            let built_type = if source.is_of_container { container } else { field_type };
-            let is_collection = |part: &Type| matches!(part, Type::Collection(_));
-            if self.find_stored_type(built_type, &is_collection).is_some() {
-                continue;
-            }
-            if !may_run_default() {
-                self.layouts.add_default_value(container, index, &[]);
-            } else if let Some(value) = (source.encode)() {
-                self.layouts.add_default_value(container, index, &value.body);
-            }
-        }
+    /// Also returns the source of each default.
+    pub(crate) fn into_parts(mut self) -> (Layouts, DefaultSources) {
+        self.declare_handle_values();
+        let sources = std::mem::take(&mut self.default_sources);
+        (self.into_layouts(), sources)
     }
 
     /// Panics if a value could be written and then not be read.
@@ -352,25 +365,11 @@ impl LayoutCollector {
     /// integers.
     fn find_unbufferable_scalar(&self, root: TypeIndex) -> Option<&str> {
         let names = ["u128", "i128", Type::ANY_VALUE];
-        let is_unbufferable =
-            |part: &Type| matches!(part, Type::Scalar(name) if names.contains(&&**name));
-        match self.find_stored_type(root, &is_unbufferable)? {
-            Type::Scalar(name) => Some(name),
-            _ => None,
-        }
-    }
-
-    /// Searches `root` and the types that a value of it holds.
-    fn find_stored_type(
-        &self,
-        root: TypeIndex,
-        predicate: &dyn Fn(&Type) -> bool,
-    ) -> Option<&Type> {
         let (mut pending, mut is_visited) = (vec![root], vec![false; self.layouts.types.len()]);
         while let Some(index) = pending.pop() {
             match self.layouts.get_type(index) {
                 _ if std::mem::replace(&mut is_visited[index.0 as usize], true) => {}
-                found if predicate(found) => return Some(found),
+                Type::Scalar(name) if names.contains(&&**name) => return Some(name),
                 Type::Named(named) => pending.push(named.body),
                 Type::Promise(_) | Type::Resolver(_) | Type::Collection(_) => {}
                 container => pending.extend(container.list_parts()),

@@ -35,6 +35,16 @@ pub fn decode_manifest(encoded: &[u8]) -> Result<Manifest> {
     }
 }
 
+/// What a module's layouts declare instead of a large default `body`. A digest is its own digest.
+pub fn digest_default_body(body: &[u8]) -> Vec<u8> {
+    /// No CBOR item begins with it.
+    const DIGEST_PREFIX: u8 = 0xff;
+    match body {
+        [DIGEST_PREFIX, hash @ ..] if hash.len() == 32 => body.to_vec(),
+        _ => [&[DIGEST_PREFIX][..], &crate::hash_module(body).0].concat(),
+    }
+}
+
 /// After this, every index is valid, and `layouts` has an element for each one of `manifest`.
 fn check_layouts(manifest: &Manifest, layouts: &Layouts) -> Result<()> {
     let Layouts { types, records, methods } = layouts;

@@ -3,8 +3,9 @@
 use vatwork_abi::{
     Value,
     codec::{Item, decode_value},
-    layout::{Field, FieldDefault, Type, TypeIndex},
+    layout::{Field, FieldDefault, Type, TypeIndex, decode_default_bodies},
 };
+use vatwork_types::manifest::digest_default_body;
 
 use super::{
     Budget, TooComplex,
@@ -16,65 +17,102 @@ use super::{
 
 /// The search for a declaration only tests each type's prefix.
 const TYPES_PER_STEP: usize = 64;
+/// Two declarations are first compared as text.
+const COMPARED_BYTES_PER_STEP: usize = 1024;
 
-enum DefaultValue {
-    Constant(Item),
-    /// Its function needs a delivery, for example to read the time.
-    Trapped,
-    Undeclared,
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum DefaultChange {
+    Unchanged,
+    /// The layouts do not show both values.
+    Unknown,
+    Changed,
 }
 
 pub fn has_default(field: &Field) -> bool {
     matches!(field.default, FieldDefault::TypeDefault | FieldDefault::Custom)
 }
 
-/// Whether both fields have a default, and the layouts show that the two may differ.
-pub fn is_default_changed(
+/// `Unchanged` also if a field has no default, or a module declares no layouts.
+pub fn compare_defaults(
     (old, old_field): (&ModuleDescription, &Field),
     (new, new_field): (&ModuleDescription, &Field),
     budget: &Budget,
-) -> Result<bool, TooComplex> {
+) -> Result<DefaultChange, TooComplex> {
     let are_exact = old.has_declared_layouts() && new.has_declared_layouts();
-    if !are_exact || !has_default(old_field) || !has_default(new_field) {
-        return Ok(false);
+    if !are_exact
+        || !has_default(old_field)
+        || !has_default(new_field)
+        || std::ptr::eq(old_field, new_field)
+    {
+        return Ok(DefaultChange::Unchanged);
     }
-    let old_value = find_default_value(old, old_field, budget)?;
-    match (old_value, find_default_value(new, new_field, budget)?) {
-        (DefaultValue::Constant(mut old_value), DefaultValue::Constant(new_value)) => {
-            let values = ValueInterpreter::new(new.get_layouts());
-            let encode = |item: &Item| values.encode_canonically(Node::new(new_field.value), item);
-            if encode(&old_value) != encode(&new_value) {
-                // The old module's defaults come first, for the fields that it omits if they are empty.
-                for (module, field) in [(old, old_field), (new, new_field)] {
-                    let values = ValueInterpreter::new(module.get_layouts());
-                    // An absent field may be the replacement of an unknown one.
-                    if has_unknown_fields(&values, Node::new(field.value), &old_value) {
-                        break;
-                    }
-                    fill_absent_fields(
-                        (module, &values),
-                        Node::new(field.value),
-                        &mut old_value,
-                        budget,
-                    )?;
-                }
-            }
-            Ok(encode(&old_value) != encode(&new_value))
+    let declarations =
+        [find_declaration(old, old_field, budget)?, find_declaration(new, new_field, budget)?];
+    let (old_hex, new_hex) = match declarations {
+        [Some(old), Some(new)] if old.is_empty() != new.is_empty() => {
+            return Ok(DefaultChange::Changed);
         }
-        (DefaultValue::Constant(_), DefaultValue::Trapped)
-        | (DefaultValue::Trapped, DefaultValue::Constant(_)) => Ok(true),
-        _ => Ok(old_field.default != new_field.default
-            || !have_equal_type_defaults((old, old_field.value), (new, new_field.value), budget)?),
+        [Some(old), Some(new)] if !old.is_empty() => (old, new),
+        _ if old_field.default != new_field.default => return Ok(DefaultChange::Changed),
+        _ => {
+            let change =
+                compare_type_defaults((old, old_field.value), (new, new_field.value), budget)?;
+            return Ok(match old_field.default {
+                FieldDefault::Custom => change.max(DefaultChange::Unknown),
+                _ => change,
+            });
+        }
+    };
+    budget.add_steps(old_hex.len() / COMPARED_BYTES_PER_STEP)?;
+    let mut change = DefaultChange::Unchanged;
+    if old_hex == new_hex {
+        return Ok(change);
     }
+    let (Some(old_bodies), Some(new_bodies)) =
+        (decode_bodies(old_hex, budget)?, decode_bodies(new_hex, budget)?)
+    else {
+        return Ok(DefaultChange::Unknown);
+    };
+    // A constant is compared with each sample of a default that varies.
+    let pairs = old_bodies.iter().cycle().zip(new_bodies.iter().cycle());
+    for (index, (old_body, new_body)) in
+        pairs.take(old_bodies.len().max(new_bodies.len())).enumerate()
+    {
+        if index > 0 {
+            budget.add_steps(1 + (old_body.len() + new_body.len()) / RECORD_BYTES_PER_STEP)?;
+        }
+        if digest_default_body(old_body) == digest_default_body(new_body) {
+            continue;
+        }
+        let Some((mut old_value, mut new_value)) = decode_body(old_body).zip(decode_body(new_body))
+        else {
+            change = DefaultChange::Unknown;
+            continue;
+        };
+        // The old module omits some fields if they are empty.
+        let old_values = ValueInterpreter::new(old.get_layouts());
+        fill_absent_fields((old, &old_values), Node::new(old_field.value), &mut old_value, budget)?;
+        let (values, node) = (ValueInterpreter::new(new.get_layouts()), Node::new(new_field.value));
+        // The old module reads no added field, but one may be the replacement of a removed field.
+        if !has_unknown_fields(&values, node, &old_value) {
+            values.remove_added_fields(node, &old_value, &mut new_value);
+        }
+        if values.encode_canonically(node, &old_value)
+            != values.encode_canonically(node, &new_value)
+        {
+            return Ok(DefaultChange::Changed);
+        }
+    }
+    Ok(change)
 }
 
-/// Whether the function of the default of `field` traps outside a delivery.
+/// Whether the default of `field` cannot be computed outside a delivery.
 pub fn has_trapping_default(
     module: &ModuleDescription,
     field: &Field,
     budget: &Budget,
 ) -> Result<bool, TooComplex> {
-    Ok(matches!(find_default_value(module, field, budget)?, DefaultValue::Trapped))
+    Ok(find_declaration(module, field, budget)?.is_some_and(str::is_empty))
 }
 
 /// Whether `item` has a field that the type `node` does not declare, at any depth.
@@ -104,7 +142,9 @@ fn fill_absent_fields<'a>(
     for field in values.list_absent_fields(node, item) {
         budget.add_text(&field.name)?;
         if let Item::Map(entries) = item
-            && let DefaultValue::Constant(value) = find_default_value(module, field, budget)?
+            && let Some(hex) = find_declaration(module, field, budget)?
+            && let Some([body]) = decode_bodies(hex, budget)?.as_deref()
+            && let Some(value) = decode_body(body)
         {
             entries.push((Item::Text(field.name.clone()), value));
         }
@@ -112,39 +152,47 @@ fn fill_absent_fields<'a>(
     Ok(())
 }
 
-fn find_default_value(
-    module: &ModuleDescription,
+fn find_declaration<'a>(
+    module: &'a ModuleDescription,
     field: &Field,
     budget: &Budget,
-) -> Result<DefaultValue, TooComplex> {
+) -> Result<Option<&'a str>, TooComplex> {
+    const NULL_HEX: &str = "f6";
     if let (FieldDefault::TypeDefault, Type::Optional(_)) =
         (field.default, module.get_type(field.value))
     {
-        return Ok(DefaultValue::Constant(Item::Null));
+        return Ok(Some(NULL_HEX));
     }
     budget.add_steps(module.get_layouts().types.len() / TYPES_PER_STEP)?;
-    let body = match module.get_layouts().find_default_value(field) {
-        None => return Ok(DefaultValue::Undeclared),
-        Some(body) if body.is_empty() => return Ok(DefaultValue::Trapped),
-        Some(body) => body,
-    };
-    budget.add_steps(1 + body.len() / RECORD_BYTES_PER_STEP)?;
-    Ok(decode_value(&Value { body, slots: Vec::new() })
-        .map_or(DefaultValue::Undeclared, DefaultValue::Constant))
+    Ok(module.get_layouts().find_default_value(field))
 }
 
-/// Whether derived implementations of `Default` give both types the same value.
-fn have_equal_type_defaults(
+fn decode_bodies(hex: &str, budget: &Budget) -> Result<Option<Vec<Vec<u8>>>, TooComplex> {
+    budget.add_steps(1 + hex.len() / 2 / RECORD_BYTES_PER_STEP)?;
+    Ok(decode_default_bodies(hex))
+}
+
+/// `None` for a digest.
+fn decode_body(body: &[u8]) -> Option<Item> {
+    decode_value(&Value { body: body.to_vec(), slots: Vec::new() }).ok()
+}
+
+/// Compares the implementations of `Default` by their types. That of an author's type is unknown.
+fn compare_type_defaults(
     (old, old_root): (&ModuleDescription, TypeIndex),
     (new, new_root): (&ModuleDescription, TypeIndex),
     budget: &Budget,
-) -> Result<bool, TooComplex> {
+) -> Result<DefaultChange, TooComplex> {
+    let mut change = DefaultChange::Unchanged;
     let is_number = |name: &str| name.starts_with(['u', 'i', 'f']);
     let mut pending = vec![(old_root, new_root)];
     while let Some((old_index, new_index)) = pending.pop() {
         budget.add_steps(1)?;
         match (old.get_type(old_index), new.get_type(new_index)) {
-            (Type::Named(old), Type::Named(new)) => pending.push((old.body, new.body)),
+            (Type::Named(old), Type::Named(new)) => {
+                change = DefaultChange::Unknown;
+                pending.push((old.body, new.body))
+            }
             (Type::Scalar(old), Type::Scalar(new))
                 if old == new || (is_number(old) && is_number(new)) => {}
             (Type::Optional(_), Type::Optional(_))
@@ -170,8 +218,8 @@ fn have_equal_type_defaults(
                     Some((field.value, new.fields[index].value))
                 }));
             }
-            _ => return Ok(false),
+            _ => return Ok(DefaultChange::Changed),
         }
     }
-    Ok(true)
+    Ok(change)
 }

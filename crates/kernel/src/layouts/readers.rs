@@ -12,7 +12,8 @@ use vatwork_abi::{
 
 use super::{
     Budget, TooComplex,
-    defaults::is_default_changed,
+    comparison::UNKNOWN_DEFAULT_HINT,
+    defaults::{DefaultChange, compare_defaults},
     description::{ModuleDescription, ReaderKind},
     members::MemberIndex,
 };
@@ -44,6 +45,8 @@ impl Discards {
 struct ReaderComparison<'a> {
     /// The writer, the running module and the new module. Every array of three has this order.
     modules: [&'a ModuleDescription; 3],
+    /// Whether the requester has confirmed the unknown defaults of awaited values.
+    are_defaults_confirmed: bool,
     budget: &'a Budget,
     pending: Vec<([TypeIndex; 3], Discards, String)>,
     visited: FxHashSet<([TypeIndex; 3], Discards)>,
@@ -55,6 +58,7 @@ struct ReaderComparison<'a> {
 pub fn list_changed_readings(
     owner: &SchemaOwner,
     modules @ [writer, running, new]: [&ModuleDescription; 3],
+    are_defaults_confirmed: bool,
     budget: &Budget,
 ) -> Result<Vec<String>> {
     // An inferred layout shows no aliases, so it does not tell what its module reads.
@@ -80,7 +84,8 @@ pub fn list_changed_readings(
         pending.push(([written, running, new], awaited, "outcomes".into()));
     }
     let (visited, causes) = Default::default();
-    let mut comparison = ReaderComparison { modules, budget, pending, visited, causes };
+    let mut comparison =
+        ReaderComparison { modules, are_defaults_confirmed, budget, pending, visited, causes };
     while let Some((types, discards, path)) = comparison.pending.pop() {
         comparison.visit_types(types, discards, &path)?;
     }
@@ -235,18 +240,25 @@ impl<'a> ReaderComparison<'a> {
             let is_written = [&field.name].into_iter().chain(&field.aliases).any(|name| {
                 written_members.find_reader(name).is_some_and(|index| written[index].name == *name)
             });
-            if !is_written
-                && let Some(index) = new_members.find_counterpart((&field.name, &field.aliases))
-                && let [_, running, new_module] = self.modules
-                && is_default_changed((running, field), (new_module, &new[index]), self.budget)?
-            {
-                self.causes.push(format!(
-                    "they lack {:?}, whose default may differ between the running module and the \
-                     new one: {}",
-                    join_path(path, ".", &field.name),
-                    if discards.is_awaited { "keep the default" } else { MIGRATE_HINT }
-                ));
-            }
+            let counterpart = new_members.find_counterpart((&field.name, &field.aliases));
+            // The sender of an awaited value may omit any field that has a default.
+            let Some(index) = counterpart.filter(|_| !is_written || discards.is_awaited) else {
+                continue;
+            };
+            let [_, running, new_module] = self.modules;
+            let hint =
+                match compare_defaults((running, field), (new_module, &new[index]), self.budget)? {
+                    DefaultChange::Unchanged => continue,
+                    _ if !discards.is_awaited => MIGRATE_HINT,
+                    DefaultChange::Changed => "keep the default",
+                    DefaultChange::Unknown if self.are_defaults_confirmed => continue,
+                    DefaultChange::Unknown => UNKNOWN_DEFAULT_HINT,
+                };
+            self.causes.push(format!(
+                "they lack {:?}, whose default may differ between the running module and the new \
+                 one: {hint}",
+                join_path(path, ".", &field.name),
+            ));
         }
         Ok(())
     }

@@ -13,7 +13,10 @@ use self::rollbacks::MergedFields;
 pub use self::rollbacks::describe_misplaceable_field;
 use super::{
     Budget, TooComplex,
-    comparison::{Cause, Difference, Effect, MemberId, UnknownFieldPolicy, Usage, compare_types},
+    comparison::{
+        Cause, Difference, Effect, MemberId, UNKNOWN_DEFAULT_HINT, UnknownFieldPolicy, Usage,
+        compare_types,
+    },
     description::{ModuleDescription, ReaderKind},
     hidden_promises::find_hidden_promise_change,
     kept_fields::KeptFields,
@@ -291,8 +294,15 @@ impl RecordCheck<'_> {
                 continue;
             };
             differences.retain(|difference| {
-                difference.entry_schema.as_ref().is_none_or(|name| self.has_live_entries(name))
-                    || !difference.effect.is_breaking()
+                let is_live =
+                    difference.entry_schema.as_ref().is_none_or(|name| self.has_live_entries(name));
+                match difference.effect {
+                    // For another writer, `list_changed_readings` compares the running module's default.
+                    Effect::UnknownDefault => {
+                        is_live && *hash == self.running.hash && !self.allows_broken_callers
+                    }
+                    effect => is_live || !effect.is_breaking(),
+                }
             });
             let are_outcomes_known =
                 writer.has_declared_layouts() && self.new.has_declared_layouts();
@@ -351,6 +361,9 @@ impl RecordCheck<'_> {
                     Effect::BreaksCallers if !self.allows_broken_callers => {
                         causes.push(cause + " (--allow-removed-methods permits this)");
                     }
+                    Effect::UnknownDefault => {
+                        causes.push(format!("{cause}: {UNKNOWN_DEFAULT_HINT}"))
+                    }
                     Effect::DiscardedField(_) => {
                         verdict.warnings.push(format!("irreversible for {owner}: {cause}"))
                     }
@@ -366,7 +379,12 @@ impl RecordCheck<'_> {
             }
             causes.extend(find_hidden_promise_change(owner, writer, self.new, self.budget)?);
             let modules = [writer, self.running, self.new];
-            causes.extend(list_changed_readings(owner, modules, self.budget)?);
+            causes.extend(list_changed_readings(
+                owner,
+                modules,
+                self.allows_broken_callers,
+                self.budget,
+            )?);
             causes.extend(self.find_replaced_field(owner, writer, &differences)?);
             causes.extend(self.find_ambiguous_encoding(owner, writer, &differences)?);
             let is_superseded = self.is_equivalent(owner, writer, &differences)

@@ -325,6 +325,30 @@ impl<'a> ValueInterpreter<'a> {
         fields.filter(|(index, _)| !present.contains(index)).map(|(_, field)| field).collect()
     }
 
+    /// Removes the fields of `new` that the corresponding struct of `old` lacks, at every depth.
+    pub fn remove_added_fields(&self, node: Node<'a>, old: &Item, new: &mut Item) {
+        let node = self.resolve_node(node);
+        let index_parts = |item| -> BTreeMap<_, _> {
+            let parts = self.list_parts(node, item).into_iter().enumerate();
+            parts.map(|(index, part)| (part.member_index.unwrap_or(index), part)).collect()
+        };
+        let old_parts = index_parts(old);
+        for (index, part) in index_parts(new) {
+            if let Some(old_part) = old_parts.get(&index) {
+                let old = old_part.position.select_part(old);
+                self.remove_added_fields(part.node, old, part.position.select_part_mut(new));
+            }
+        }
+        if let (Type::Struct(_), Item::Map(_), Item::Map(entries)) =
+            (self.layouts.get_type(node.index), old, new)
+        {
+            entries.retain(|(name, _)| {
+                self.find_member(node.index, name)
+                    .is_none_or(|index| old_parts.contains_key(&index))
+            });
+        }
+    }
+
     fn is_default_value(&self, field: &Field, value: &Item) -> bool {
         field.default == FieldDefault::TypeDefault
             && match self.layouts.get_type(field.value) {

@@ -8,7 +8,7 @@ use crate::{
     delivery::dead_letters::truncate_text,
     layouts::{
         Budget, TooComplex,
-        comparison::{Difference, Effect, Usage, compare_types},
+        comparison::{Difference, Effect, UNKNOWN_DEFAULT_HINT, Usage, compare_types},
         description::ModuleDescription,
         records::{
             RecordCheck, RecordLayouts, compare_records, describe_misplaceable_field,
@@ -73,6 +73,9 @@ pub fn check_upgrade(check: &RecordCheck) -> Result<(Verdict, RecordLayouts)> {
                 text + ", which would change the meaning of calls that are already sent: give \
                         the parameter or the method a new name",
             ),
+            Effect::UnknownDefault if !check.allows_broken_callers => {
+                verdict.problems.push(format!("{text}: {UNKNOWN_DEFAULT_HINT}"));
+            }
             _ if effect.is_breaking() && !check.allows_broken_callers => {
                 verdict.problems.push(text + " (--allow-removed-methods permits this)");
             }
@@ -157,7 +160,9 @@ impl Verdict {
         }
         for difference in differences.unwrap_or_default() {
             let text = format!("{owner}: {}", describe_record_difference(&difference));
-            if difference.effect == Effect::BreaksCallers && !check.allows_broken_callers {
+            if matches!(difference.effect, Effect::BreaksCallers | Effect::UnknownDefault)
+                && !check.allows_broken_callers
+            {
                 obstacle.get_or_insert(describe_record_difference(&difference));
             }
             self.changes.push(text);
@@ -198,7 +203,9 @@ impl Verdict {
 
     fn warn_of_added_interface(&mut self, check: &RecordCheck) -> Result {
         let changes = compare_interfaces(check.new, check.running, check.budget)?;
-        let first_break = changes.into_iter().find(|change| change.effect.is_breaking());
+        let first_break = changes
+            .into_iter()
+            .find(|change| change.effect.is_breaking() || change.effect == Effect::UnknownDefault);
         self.warnings.extend(first_break.map(|InterfaceChange { text, .. }| {
             format!("a rollback needs --allow-removed-methods, because {text}")
         }));

@@ -3,7 +3,7 @@
 use vatwork_abi::{
     Completion, KindSpec, LocalName, Manifest, MethodSpec, Outcome, RESTORE_HANDLER, Record,
     SchemaOwner, Value,
-    layout::{HandlerInputLayout, Layouts, MethodLayout, RecordLayout, TypeIndex},
+    layout::{DefaultRequest, HandlerInputLayout, Layouts, MethodLayout, RecordLayout, TypeIndex},
 };
 pub use vatwork_abi::{Durability, TrapPolicy};
 
@@ -11,7 +11,7 @@ use super::host;
 pub use crate::schema::RecordType;
 use crate::{
     HandlerInput, Result, SchemaCollector,
-    layout::{DescribeLayout, LayoutCollector},
+    layout::{DefaultSources, DescribeLayout, LayoutCollector},
     retry::RETRY_HANDLER,
     schema::DescribeFields,
 };
@@ -119,32 +119,43 @@ impl HandlerEntry {
 impl Component {
     pub fn write_manifest(&self, has_default_values: bool) {
         host::install_panic_hook();
-        let manifest = self.build_description(has_default_values.then_some(host::may_run_default));
-        host::write_output(&(&manifest, manifest.layouts.as_ref().expect("layouts are declared")));
+        let (manifest, layouts, sources) = self.build_description();
+        for &(container, index, source) in sources.iter().filter(|_| has_default_values) {
+            let (field_index, is_of_container) = (index as u32, source.is_of_container);
+            while host::send_default_request(DefaultRequest::Begin {
+                container,
+                field_index,
+                is_of_container,
+            }) {
+                host::send_default_request::<[u8; 0]>(DefaultRequest::End((source.encode)()));
+            }
+        }
+        host::write_output(&(&manifest, &layouts));
     }
 
     pub fn write_wrapped_sum(&self, sum: u8) {
         host::write_output(&sum);
     }
 
+    /// For tests on the host, where a default that needs a delivery is unknown.
     pub fn describe_module(&self) -> Manifest {
-        self.build_description(Some(|| true))
+        let (manifest, mut layouts, sources) = self.build_description();
+        for (container, field_index, source) in sources {
+            let body = std::panic::catch_unwind(source.encode).map(|value| value.body);
+            layouts.add_default_value(container, field_index, body.ok().as_slice());
+        }
+        Manifest { layouts: Some(layouts), ..manifest }
     }
 
-    /// The values of defaults come from the author's code, which may trap.
-    fn build_description(&self, may_run_default: Option<fn() -> bool>) -> Manifest {
+    fn build_description(&self) -> (Manifest, Layouts, DefaultSources) {
         let mut schemas = SchemaCollector::default();
-        let mut manifest = self.build_manifest(&mut schemas);
-        manifest.layouts = Some(self.build_layouts(&schemas, may_run_default));
-        manifest
+        let manifest = self.build_manifest(&mut schemas);
+        let (layouts, sources) = self.build_layouts(&schemas);
+        (manifest, layouts, sources)
     }
 
     /// `schemas` has built the manifest.
-    fn build_layouts(
-        &self,
-        schemas: &SchemaCollector,
-        may_run_default: Option<fn() -> bool>,
-    ) -> Layouts {
+    fn build_layouts(&self, schemas: &SchemaCollector) -> (Layouts, DefaultSources) {
         let (mut collector, mut records, mut methods) =
             (LayoutCollector::default(), Vec::new(), Vec::new());
         for kind in self.kinds {
@@ -170,10 +181,8 @@ impl Component {
             let value = collector.describe_shared_entry(&types);
             records.push(RecordLayout { value, input: None });
         }
-        if let Some(may_run_default) = may_run_default {
-            collector.declare_default_values(may_run_default);
-        }
-        Layouts { records, methods, ..collector.into_layouts() }
+        let (layouts, sources) = collector.into_parts();
+        (Layouts { records, methods, ..layouts }, sources)
     }
 
     fn build_manifest(&self, collector: &mut SchemaCollector) -> Manifest {

@@ -3,7 +3,9 @@
 use std::cell::Cell;
 
 use serde::{Serialize, de::DeserializeOwned};
-use vatwork_abi::{LocalName, Record, Syscall, SyscallResult, append_envelope};
+use vatwork_abi::{
+    LocalName, Record, Syscall, SyscallResult, append_envelope, layout::DefaultRequest,
+};
 
 #[cfg(target_arch = "wasm32")]
 #[allow(unsafe_code)]
@@ -70,9 +72,11 @@ pub(super) fn write_output(output: &impl Serialize) {
     imports::write_output(bytes.as_ptr(), bytes.len());
 }
 
-/// Announces the next default function. The result is false if it trapped in an earlier attempt.
-pub(super) fn may_run_default() -> bool {
-    read_input(imports::syscall(std::ptr::null(), 0))
+/// Available only in `vatwork_describe_defaults`.
+#[cold]
+pub fn send_default_request<T: DeserializeOwned>(request: DefaultRequest) -> T {
+    let request = encode_envelope(&(DefaultRequest::PREFIX, request));
+    read_input(imports::syscall(request.as_ptr(), request.len()))
 }
 
 fn encode_envelope(envelope: &impl Serialize) -> Vec<u8> {

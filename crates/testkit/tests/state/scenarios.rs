@@ -1,6 +1,7 @@
 //! Changes that must not alter a stored value, and changes that must be accepted. The first version
 //! is built with the current SDK, and again with the released one.
 
+mod defaults;
 mod released_modules;
 mod rolled_back_writes;
 

@@ -23,6 +23,8 @@ pub enum Effect {
     AddedVariant(Option<TypeIndex>),
     /// The new struct of that index ignores this field of an outcome, which may still be sent.
     IgnoredField(MemberId, TypeIndex),
+    /// Another component may omit this field, and the layouts do not show whether its default changes.
+    UnknownDefault,
     /// Other components would not read what the new module sends.
     BreaksCallers,
     /// An argument of an old caller, or a result for one, would be read with another meaning.

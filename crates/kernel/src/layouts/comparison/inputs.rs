@@ -9,7 +9,7 @@ use vatwork_abi::{
 
 use super::{Cause, Comparison, Context, Effect, Result, Segment, Usage};
 use crate::layouts::{
-    defaults::{has_default, has_trapping_default, is_default_changed},
+    defaults::{DefaultChange, compare_defaults, has_default, has_trapping_default},
     members::MemberIndex,
 };
 
@@ -106,18 +106,23 @@ impl<'a> Comparison<'a> {
     }
 
     pub(super) fn compare_input_defaults(&mut self, old: &'a Field, new: &'a Field) -> Result {
-        if self.is_input() && is_default_changed((self.old, old), (self.new, new), self.budget)? {
-            let text = match has_trapping_default(self.new, new, self.budget)? {
-                true => {
-                    "changes its default to one that traps outside a delivery (if only an added field \
-                     needs the time or a syscall, use #[serde(default = \"function\")] on that field, \
-                     and keep the struct's Default constant)"
-                }
-                false => "changes its default",
-            };
-            self.add_reinterpretation(Segment::Field(&old.name), text.into())?;
+        if !self.is_input() {
+            return Ok(());
         }
-        Ok(())
+        let segment = Segment::Field(&old.name);
+        let text = match compare_defaults((self.old, old), (self.new, new), self.budget)? {
+            DefaultChange::Unchanged => return Ok(()),
+            DefaultChange::Unknown => {
+                let text = "has a default that cannot be compared".into();
+                return self.add_difference(segment, Effect::UnknownDefault, text);
+            }
+            DefaultChange::Changed if has_trapping_default(self.new, new, self.budget)? => {
+                "changes its default to one that needs a delivery (if only an added field needs it, \
+                 use #[serde(default = \"function\")] on that field, and keep the struct's Default constant)"
+            }
+            DefaultChange::Changed => "changes its default",
+        };
+        self.add_reinterpretation(segment, text.into())
     }
 
     /// Whether the layouts prove that the reader decodes no value that the writer sends.

@@ -22,6 +22,9 @@ type Result<T = ()> = std::result::Result<T, TooComplex>;
 pub const UNKNOWN_FIELDS_HINT: &str = "rebuild the module with an UnknownFields member in that struct \
     (if it is a struct variant, first change it to a newtype variant that holds a struct)";
 
+pub const UNKNOWN_DEFAULT_HINT: &str =
+    "keep the default, and confirm that it is unchanged with --allow-removed-methods";
+
 /// Who writes a value, who reads it, and what the reader may leave out.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Usage {

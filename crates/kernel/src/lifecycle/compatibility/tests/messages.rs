@@ -188,3 +188,43 @@ fn parameter_can_get_a_default_for_its_whole_struct_if_no_value_changes() {
     }
     Component::new(declare_method!(WithHold)).upgrade(declare_method!(Defaulted));
 }
+
+/// What the SDK of release 0.2 emits for the same source.
+fn remove_default_values(mut manifest: Manifest) -> Manifest {
+    let types = &mut manifest.layouts.as_mut().unwrap().types;
+    types.retain(|part| !matches!(part, Type::Scalar(text) if text.starts_with("default ")));
+    manifest
+}
+
+#[test]
+fn undeclared_default_function_needs_a_migration_or_a_confirmation() {
+    #[data]
+    struct Limited {
+        balance: u64,
+        #[serde(default = "u64::max_value")]
+        limit: u64,
+    }
+    let mut component = Component::with_record(declare_state::<Plain>());
+    component.upgrade(remove_default_values(declare_state::<Limited>()));
+    component.allows_broken_callers = true;
+    component.assert_refused(declare_state::<Limited>(), "vatwork migrate");
+    component.rewrite_records();
+    component.upgrade(declare_state::<Limited>());
+
+    let mut with_older_watcher = create_watching_component(declare_handler!(Plain));
+    let (method, handler) = (declare_method!(Limited), declare_handler!(Limited));
+    with_older_watcher.upgrade(remove_default_values(handler.clone()));
+    for (mut component, rebuilt) in [
+        (Component::new(remove_default_values(method.clone())), method),
+        (create_watching_component(remove_default_values(handler.clone())), handler.clone()),
+        (with_older_watcher, handler),
+    ] {
+        component.assert_refused(rebuilt.clone(), "confirm that it is unchanged");
+        component.allows_broken_callers = true;
+        component.upgrade(rebuilt.clone());
+        component.allows_broken_callers = false;
+        component.upgrade(Manifest { version: "rebuilt".into(), ..rebuilt });
+    }
+    let standard = declare_method!(DefaultedHold);
+    Component::new(remove_default_values(standard.clone())).upgrade(standard);
+}

@@ -1,0 +1,23 @@
+# A default that could not be computed counted as unchanged
+
+**Found by** a model acting as tester, on real processes without faults.
+
+**Symptom.** An upgrade changed a default function of a generic type, and an idle record's limit of 1000 read as 5000. The same held for a value that holds a
+collection, for a module of the 0.2 SDK, and for two functions that both read the time or make a syscall.
+
+**Cause.** The [comparison of defaults](idle-records.md) had two results, and without both values it compared only the types.
+
+**Fix.** More defaults are computed, and the rest are refused.
+
+- A generic type's defaults are computed. The belief that its `Layout` lacks serde's bounds was wrong, except for a member's `#[serde(bound)]`.
+- The engine lets a default create empty collections, and runs one that reads the time or the incarnation for three samples of them.
+- The comparison has the third result `Unknown`. A record that lacks such a field needs `migrate`. No migration reaches a call that is already sent, so for a
+  parameter or an awaited value `--allow-removed-methods` confirms that the default is unchanged, as it does for [hidden types](hidden-types.md).
+
+Treating every default that reads the time as unknown would have required that flag for each upgrade of a module with a timestamp parameter. Samples cannot prove
+two functions equal, so a function that returns one value for two samples, as one with a threshold does, is unknown.
+
+**Tests.** `crates/testkit/tests/state/scenarios/defaults.rs`, `undeclared_default_function_needs_a_migration_or_a_confirmation`, and the reproduction
+`state/changed_generic_default`.
+
+**Cost.** A module of the 0.2 SDK with its own defaults can need `migrate` or the flag for an upgrade that changes none of them.
