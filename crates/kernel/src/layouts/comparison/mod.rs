@@ -110,8 +110,8 @@ struct Comparison<'a> {
     differences: Vec<Difference>,
     /// The fields that the new types of promised values ignore, each with the index of its visit.
     ignored_fields: Vec<(usize, &'a Field)>,
-    /// The fields with a default that those types gain.
-    added_fields: Vec<&'a Field>,
+    /// A field with a default that one of those types gains.
+    added_field: Option<&'a Field>,
     ignores_versions: bool,
 }
 
@@ -127,7 +127,7 @@ impl<'a> Comparison<'a> {
             visited_pairs,
             differences,
             ignored_fields: Vec::new(),
-            added_fields: Vec::new(),
+            added_field: None,
             ignores_versions: false,
         }
     }

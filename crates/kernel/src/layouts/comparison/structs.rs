@@ -6,7 +6,7 @@ use super::{
     Cause, Comparison, Context, Effect, MemberId, Result, Segment, UNKNOWN_FIELDS_HINT,
     UnknownFieldPolicy, Usage,
 };
-use crate::layouts::{defaults::has_default, description::ModuleDescription, members::MemberIndex};
+use crate::layouts::{defaults::has_default, description::ModuleDescription};
 
 impl<'a> Comparison<'a> {
     pub(super) fn compare_structs(
@@ -58,14 +58,14 @@ impl<'a> Comparison<'a> {
                 true => self.add_reinterpretation(segment, text)?,
                 false => self.add_break(segment, Cause::Structure, text)?,
             }
-        } else if usage == Usage::Outcome && self.is_interface() {
+        } else if usage == Usage::Outcome {
             for pair in pairs {
                 match pair {
                     (Some(index), None) if new.unknown_fields != UnknownFieldHandling::Deny => {
                         self.ignored_fields.push((self.visit_index, &old.fields[index]))
                     }
                     (None, Some(index)) if has_default(&new.fields[index]) => {
-                        self.added_fields.push(&new.fields[index])
+                        self.added_field = Some(&new.fields[index])
                     }
                     _ => {}
                 }
@@ -74,17 +74,14 @@ impl<'a> Comparison<'a> {
         Ok(())
     }
 
-    /// Reports each field of a promised value that one struct now ignores and another defaults.
+    /// Reports each field that one struct of a promised value now ignores, if another gains a field with
+    /// a default. As within one struct, that is how a rename looks.
     pub(super) fn add_moved_fields(&mut self) -> Result {
-        let names = self.added_fields.iter().map(|&field| (&field.name, &field.aliases[..]));
-        let added_members = MemberIndex::new(names, self.budget)?;
+        let Some(added) = self.added_field else { return Ok(()) };
         for (visit_index, field) in std::mem::take(&mut self.ignored_fields) {
-            self.budget.add_steps(field.aliases.len())?;
-            if added_members.find_counterpart((&field.name, &field.aliases)).is_some() {
-                self.visit_index = visit_index;
-                let text = "moves to another struct".into();
-                self.add_reinterpretation(Segment::Field(&field.name), text)?;
-            }
+            self.visit_index = visit_index;
+            let text = format!("is removed while {:?} is added to another struct", added.name);
+            self.add_reinterpretation(Segment::Field(&field.name), text)?;
         }
         Ok(())
     }

@@ -228,3 +228,22 @@ fn undeclared_default_function_needs_a_migration_or_a_confirmation() {
     let standard = declare_method!(DefaultedHold);
     Component::new(remove_default_values(standard.clone())).upgrade(standard);
 }
+
+#[test]
+fn promised_field_cannot_move_to_another_struct_under_a_new_name() {
+    type Before = (WithHold, Plain);
+    type After = (Plain, WithFee);
+    let expected = r#"is removed while "fee" is added"#;
+    let mut component = Component::new(declare_method!(Promise<Before>));
+    component.allows_broken_callers = true;
+    component.assert_refused(declare_method!(Promise<After>), expected);
+    create_watching_component(declare_handler!(Before))
+        .assert_refused(declare_handler!(After), expected);
+    Component::with_record(declare_state::<Promise<Before>>())
+        .assert_refused(declare_state::<Promise<After>>(), expected);
+
+    Component::new(declare_handler!(Before)).upgrade(declare_handler!(After));
+    for manifest in [declare_handler!((Plain, Plain)), declare_handler!((WithHold, WithFee))] {
+        create_watching_component(declare_handler!(Before)).upgrade(manifest);
+    }
+}
