@@ -12,9 +12,11 @@ and accepts a small component whose variants all exist. For the rest, nothing in
 `--allow-removed-methods`, which counts only if the manifests show no change, so that a flag passed for a removed method confirms nothing.
 
 Refusing without any confirmation would have kept a hub, which always has pending watchers, on its 0.1 module for ever. Probing the old module's outcome type failed on
-paper: a handler gets a decoding error as an ordinary outcome, after syscalls that a check cannot answer. A rollback between two modules of 0.1 that have both run is still
-accepted with the warning `unchecked`, because neither shows its awaited types and no other way back exists.
+paper: a handler gets a decoding error as an ordinary outcome, after syscalls that a check cannot answer. A rollback between two modules of 0.1 was at first accepted with
+the warning `unchecked`, in the belief that no other way back exists, and an awaited 9 read as `None`. It is now refused while a watcher is pending: rebuilding both
+sources is a way back, and is checked.
 
-**Tests.** `crates/testkit/tests/state/scenarios/released_modules.rs`, the random histories that begin with the SDK of 0.1, and the reproduction `known/unchecked_upgrade`.
+**Tests.** `crates/testkit/tests/state/scenarios/released_modules.rs`, the random histories that begin with the SDK of 0.1, and the reproductions `known/unchecked_upgrade` and
+`known/rollback_between_undeclared_modules`.
 
 **Cost.** The rebuild of a 0.1 module needs the flag while it awaits a `#[data]` type, or has enum keys and more than about 2,000 entries.

@@ -47,7 +47,7 @@ keys without rewriting the record that holds the collection.
 - **Type names stay in the manifest.** Their text is ambiguous: `side: Buy | Sell #[rename_all=..]` does not say whose option that is. So the parser is only a
   best effort, and equal texts override it, which is what guarantees that the same source is accepted across SDKs.
 - **An error type is compared like a result.** `E` need not be data, so the macro selects its description by method resolution. `Error` is described as `AnyValue`, which may
-  become any type, since no caller could rely on it. A method may start or cease to return errors, because any call can be rejected. Errors that pass through a tail call are not described.
+  become any type, since no caller could rely on it. A method may start or cease to return errors, because any call can be rejected. Errors that pass through a tail call are [not described](tail-call-errors.md).
 - **The root is read in the check,** because `start` rewrites it at once and would otherwise make every added variant irreversible.
 - **A module without layouts may still write an older version.** Forbidding it looked free, but the ABI allowed it and three kernel tests did it.
 

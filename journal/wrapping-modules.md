@@ -12,6 +12,9 @@ overflows. The engine refuses a module in which it does not trap.
 A compile-time check is not possible: `cfg(overflow_checks)` is unstable, Cargo does not pass the setting to build scripts, and a constant that overflows fails only if
 the checks are *on*. A module from an earlier SDK has no such export, and keeps running. The export does not cover a dependency whose profile turns the checks off.
 
+**Failed attempt.** An earlier SDK's module cannot be classified by the text of the overflow panic. The checked builds of `counter_v1.wasm` in
+`formats/` lack it, because the text is linked only if the author's code has an operation that can overflow.
+
 **Tests.** `module_without_overflow_checks_is_refused` in `crates/testkit/tests/state/scenarios.rs`, and the reproduction `known/cargo_build_wraps_overflow`.
 
 **Cost.** One more instantiation when a module is compiled.

@@ -76,15 +76,21 @@ pub fn list_hidden_type_problems(
                      wait until none is live, or {CONFIRMATION_HINT}"
                 ));
             }
-            let is_untried = !new.has_declared_layouts() && !has_run && new.hash != running.hash;
+            let hides_types = !new.has_declared_layouts() && new.hash != running.hash;
+            // An earlier module may await other types than `writer`, which only its layouts can rule out.
+            let are_outcomes_checked = has_run && writer.has_declared_layouts();
             let hidden_part = match owner {
-                _ if !is_untried || is_confirmed => None,
+                _ if !hides_types || is_confirmed => None,
                 SchemaOwner::Handler(name)
-                    if has_watchers && is_of_rust_sdk && name != RETRY_HANDLER =>
+                    if has_watchers
+                        && !are_outcomes_checked
+                        && is_of_rust_sdk
+                        && name != RETRY_HANDLER =>
                 {
                     Some("which outcomes the handler takes")
                 }
-                _ => (reader.kind == ReaderKind::Current
+                _ => (!has_run
+                    && reader.kind == ReaderKind::Current
                     && holds_named_type(new, reader.body, budget)?)
                 .then_some("whether a nested type has a migration step, which would not run"),
             };

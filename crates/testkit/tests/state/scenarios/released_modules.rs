@@ -122,3 +122,16 @@ fn pending_watcher_is_trusted_only_to_a_module_that_the_component_has_run() {
     wallet.call_method("begin_payment");
     wallet.roll_back().unwrap();
 }
+
+#[test]
+fn rollback_between_released_modules_must_be_confirmed_while_a_watcher_is_pending() {
+    let source = edit_source(WALLET, &[("Outcome<u64>", "Outcome<Card>")]);
+    let (first, second) =
+        (load_released_module("wallet-awaiting", &source), load_released_module("wallet", WALLET));
+    let mut wallet = Deployment::new(first.clone());
+    wallet.upgrade_with(&second, create_confirming_options()).unwrap();
+    wallet.run_dry_run(&first);
+    wallet.call_method("begin_payment");
+    assert_contains(&wallet.roll_back().unwrap_err(), "which outcomes the handler takes");
+    wallet.upgrade_with(&first, create_confirming_options()).unwrap();
+}
