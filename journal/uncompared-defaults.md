@@ -17,7 +17,7 @@ collection, for a module of the 0.2 SDK, and for two functions that both read th
 Treating every default that reads the time as unknown would have required that flag for each upgrade of a module with a timestamp parameter. Samples cannot prove
 two functions equal, so a function that returns one value for two samples, as one with a threshold does, is unknown.
 
-**Tests.** `crates/testkit/tests/state/scenarios/defaults.rs`, `undeclared_default_function_needs_a_migration_or_a_confirmation`, and the reproduction
-`state/changed_generic_default`.
+**Tests.** `crates/testkit/tests/state/scenarios/defaults.rs`, `undeclared_default_function_needs_a_migration_or_a_confirmation`, and the reproductions
+`state/changed_generic_default` and `state/unchecked_defaults`.
 
 **Cost.** A module of the 0.2 SDK with its own defaults can need `migrate` or the flag for an upgrade that changes none of them.
