@@ -2,13 +2,16 @@
 //! until an `Admin` redelivers or discards them.
 
 use vatwork_abi::{
-    Reason, Value, codec::decode_value, limits::MAX_TEXT_BYTES, services::ServiceError,
+    Reason, Value,
+    codec::decode_value,
+    limits::MAX_TEXT_BYTES,
+    services::{SPAWN, ServiceError},
 };
 use vatwork_types::{TokenId, inspect::DeadLetter};
 
 use crate::{
     Kernel,
-    identity::{HolderId, Identity, Sender},
+    identity::{HolderId, Identity, Message, Sender},
     quota::get_dead_letter_charge,
     storage::{
         rows::{Component, Event, Lane, StoredDeadLetter},
@@ -40,6 +43,14 @@ pub fn describe_reason<N>(reason: &Reason<N>) -> String {
         _ => return reason.get_kind_name().to_owned(),
     };
     truncate_text(format!("{}: {detail}", reason.get_kind_name()))
+}
+
+/// A promise may resolve to the `Spawner`.
+fn may_be_spawn(message: &Message) -> bool {
+    match message.target {
+        Identity::Promise(_) => message.method == SPAWN,
+        target => target == Identity::Spawner,
+    }
 }
 
 impl Kernel {
@@ -98,7 +109,7 @@ impl Kernel {
             match &letter.ok_or(ServiceError::UnknownDeadLetter { sequence })?.event {
                 Event::Message(message) => (
                     matches!(message.target, Identity::Object(object) if object.owner == own_id),
-                    (message.target == Identity::Spawner && !message.sender.holder.is_session)
+                    (may_be_spawn(message) && !message.sender.holder.is_session)
                         .then_some(message.sender),
                 ),
                 _ => (true, None),

@@ -3,12 +3,17 @@
 //! The guest's [`RETRY_HANDLER`] would do that only when its notification is delivered, behind the proofs and
 //! timers that have arrived meanwhile. So it is notified only of an upgrade's rejection.
 
-use vatwork_abi::{LocalName, NameKind, RETRY_HANDLER};
+use serde::{Deserialize, de::IgnoredAny};
+use vatwork_abi::{
+    Incarnation, LocalName, NameKind, RETRY_HANDLER, Reason,
+    codec::{Slot, decode_value},
+    truncate_causes,
+};
 
 use super::settlements::find_upgraded_component;
 use crate::{
     Kernel,
-    identity::{HolderId, PromiseId, Resolver, ResolverRole, iter_outcome_slots},
+    identity::{HolderId, Identity, PromiseId, Resolver, ResolverRole, iter_outcome_slots},
     storage::{
         rows::Referent,
         schema::{EntryKey, PromiseKey, UnconfirmedAttemptKey, WatcherKey},
@@ -21,6 +26,18 @@ pub struct Attempt {
     /// The resolver of the promise that the author holds, and its name.
     resolver: Resolver,
     resolver_name: LocalName,
+}
+
+/// The part of the context of [`RETRY_HANDLER`] that lists the interrupted attempts.
+#[derive(Deserialize)]
+struct AttemptContext {
+    handled_upgrades: Vec<HandledUpgrade>,
+}
+
+#[derive(Deserialize)]
+struct HandledUpgrade {
+    component: Slot,
+    incarnation: Incarnation,
 }
 
 impl Kernel {
@@ -69,6 +86,25 @@ impl Kernel {
         (is_own && held.is_durable).then_some(attempt)
     }
 
+    /// The reason that ended the previous attempt of the watcher `name`. `None` for a first attempt.
+    fn find_previous_interruption(
+        &mut self,
+        component: HolderId,
+        name: LocalName,
+    ) -> Option<Reason<Identity>> {
+        let context = self.store.get(WatcherKey(component, name))?.context.clone();
+        let context = self.store.inline_record(context);
+        let (_, mut attempt): (IgnoredAny, AttemptContext) = decode_value(&context.value).ok()?;
+        let HandledUpgrade { component: Slot(upgraded), incarnation } =
+            attempt.handled_upgrades.pop()?;
+        match self.store.get(EntryKey(component, upgraded))?.referent {
+            Referent::Import(component @ Identity::Component(_)) => {
+                Some(Reason::Upgraded { component, incarnation })
+            }
+            _ => None,
+        }
+    }
+
     /// Consumes the watcher `name`.
     pub(super) fn finish_retried_call(
         &mut self,
@@ -76,7 +112,15 @@ impl Kernel {
         name: LocalName,
         Attempt { result, resolver: Resolver { promise, .. }, resolver_name }: Attempt,
     ) {
-        let outcome = self.copy_outcome(result);
+        let mut outcome = self.copy_outcome(result);
+        // An idempotent method's error answers for every attempt, and the kernel's reason only for the last.
+        if let Err(rejection) = &mut outcome
+            && !matches!(rejection.reason, Reason::Failed { .. })
+            && !rejection.is_outcome_unknown()
+        {
+            rejection.causes.extend(self.find_previous_interruption(component, name));
+            truncate_causes(&mut rejection.causes);
+        }
         self.retain_identities(iter_outcome_slots(&outcome));
         let callee = self.store.get_promise(result).callee;
         if let Some(row) = self.store.get_mut(PromiseKey(promise)) {
