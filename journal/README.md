@@ -31,12 +31,12 @@ Each entry says who found one bug, how it showed, its cause, its fix and its tes
 
 | Topic | Entries |
 |---|---|
-| Order of proofs and messages | [proof behind results](proof-behind-results.md), [retried result order](retried-result-order.md), [joined result order](joined-result-order.md), [trapped proof order](trapped-proof-order.md), [pipelined message order](pipelined-message-order.md), [send to resolved promise](send-to-resolved-promise.md), [send to unwatched promise](send-to-unwatched-promise.md), [leg to unresolved promise](leg-to-unresolved-promise.md), [promise chain limit](promise-chain-limit.md), [delayed follower](delayed-follower.md), [relayed proof](relayed-proof.md), [held result order](held-result-order.md), [relayed proof before join](relayed-proof-before-join.md), [leg to resolved promise](leg-to-resolved-promise.md), [joined proof order](joined-proof-order.md), [final error order](final-error-order.md) |
+| Order of proofs and messages | [proof behind results](proof-behind-results.md), [retried result order](retried-result-order.md), [joined result order](joined-result-order.md), [trapped proof order](trapped-proof-order.md), [pipelined message order](pipelined-message-order.md), [send to resolved promise](send-to-resolved-promise.md), [send to unwatched promise](send-to-unwatched-promise.md), [leg to unresolved promise](leg-to-unresolved-promise.md), [promise chain limit](promise-chain-limit.md), [delayed follower](delayed-follower.md), [relayed proof](relayed-proof.md), [held result order](held-result-order.md), [relayed proof before join](relayed-proof-before-join.md), [leg to resolved promise](leg-to-resolved-promise.md), [joined proof order](joined-proof-order.md), [final error order](final-error-order.md), [queued proof order](queued-proof-order.md) |
 | Timers | [timeout before payment](timeout-before-payment.md), [poll misses payment](poll-misses-payment.md), [poll delays short timer](poll-delays-short-timer.md), [late timers](late-timers.md), [barrier starvation](barrier-starvation.md) |
-| Retries and credit | [accumulating back-off](accumulating-backoff.md), [relayed upgrade rejection](relayed-upgrade-rejection.md), [rebuilt retries](rebuilt-retries.md), [cycle credit](cycle-credit.md), [shared lane credit](shared-lane-credit.md), [gaps after a refusal](gaps-after-a-refusal.md), [joined retry back-off](joined-retry-backoff.md), [credit cycle through promise](credit-cycle-through-promise.md) |
+| Retries and credit | [accumulating back-off](accumulating-backoff.md), [relayed upgrade rejection](relayed-upgrade-rejection.md), [rebuilt retries](rebuilt-retries.md), [cycle credit](cycle-credit.md), [shared lane credit](shared-lane-credit.md), [gaps after a refusal](gaps-after-a-refusal.md), [joined retry back-off](joined-retry-backoff.md), [credit cycle through promise](credit-cycle-through-promise.md), [retry hides unknown outcome](retry-hides-unknown-outcome.md) |
 | Quotas | [client memory](client-memory.md), [outcomes above the quota](outcomes-above-the-quota.md), [reservation deadlock](reservation-deadlock.md), [stored result quota](stored-result-quota.md), [deploy at client quota](deploy-at-client-quota.md), [hang at reply budget](hang-at-reply-budget.md) |
-| Dead letters | [dead letter contents](dead-letter-contents.md), [redelivery order](redelivery-order.md), [redelivered spawn](redelivered-spawn.md), [listed dead letters](listed-dead-letters.md) |
-| Upgrade checks | [idle records](idle-records.md), [changed messages](changed-messages.md), [misplaced fields](misplaced-fields.md), [skipped migrations](skipped-migrations.md), [hidden types](hidden-types.md), [swapped positional fields](swapped-positional-fields.md), [root kind rollback](root-kind-rollback.md), [promised arguments](promised-arguments.md), [shared key variants](shared-key-variants.md), [trapping defaults](trapping-defaults.md), [extended defaults](extended-defaults.md), [variant rollback remedy](variant-rollback-remedy.md), [modules deployed under 0.2](modules-deployed-under-0-2.md), [renamed field in default](renamed-field-in-default.md), [strict promised arguments](strict-promised-arguments.md), [large records block rebuild](large-records-block-rebuild.md), [promised field moved](promised-field-moved.md), [defaults of invalid modules](defaults-of-invalid-modules.md), [large defaults](large-defaults.md), [large parameter defaults](large-parameter-defaults.md), [clock container default](clock-container-default.md), [derived default refused](derived-default-refused.md), [root moved after rollback](root-moved-after-rollback.md), [root swapped after rollback](root-swapped-after-rollback.md), [extended large default refused](extended-large-default-refused.md) |
+| Dead letters | [dead letter contents](dead-letter-contents.md), [redelivery order](redelivery-order.md), [redelivered spawn](redelivered-spawn.md), [listed dead letters](listed-dead-letters.md), [redelivered pipelined spawn](redelivered-pipelined-spawn.md) |
+| Upgrade checks | [idle records](idle-records.md), [changed messages](changed-messages.md), [misplaced fields](misplaced-fields.md), [skipped migrations](skipped-migrations.md), [hidden types](hidden-types.md), [swapped positional fields](swapped-positional-fields.md), [root kind rollback](root-kind-rollback.md), [promised arguments](promised-arguments.md), [shared key variants](shared-key-variants.md), [trapping defaults](trapping-defaults.md), [extended defaults](extended-defaults.md), [variant rollback remedy](variant-rollback-remedy.md), [modules deployed under 0.2](modules-deployed-under-0-2.md), [renamed field in default](renamed-field-in-default.md), [strict promised arguments](strict-promised-arguments.md), [large records block rebuild](large-records-block-rebuild.md), [promised field moved](promised-field-moved.md), [defaults of invalid modules](defaults-of-invalid-modules.md), [large defaults](large-defaults.md), [large parameter defaults](large-parameter-defaults.md), [clock container default](clock-container-default.md), [derived default refused](derived-default-refused.md), [root moved after rollback](root-moved-after-rollback.md), [root swapped after rollback](root-swapped-after-rollback.md), [extended large default refused](extended-large-default-refused.md), [tail call errors](tail-call-errors.md), [uncompared defaults](uncompared-defaults.md) |
 | SDK, testkit and examples | [ambiguous encodings](ambiguous-encodings.md), [wrapping modules](wrapping-modules.md), [testkit upgrade points](testkit-upgrade-points.md), [testkit cpu limit](testkit-cpu-limit.md), [settlement traps](settlement-traps.md), [escrow on lost contract](escrow-on-lost-contract.md) |
 | Deployments and rollouts | [interrupted deploy](interrupted-deploy.md), [repeated upgrade](repeated-upgrade.md), [rollout rollback](rollout-rollback.md), [rollout soak](rollout-soak.md), [deploy retry loop](deploy-retry-loop.md), [delayed reservation](delayed-reservation.md), [deploy after termination](deploy-after-termination.md), [deploy timeout while finishing](deploy-timeout-while-finishing.md), [deploy repeats successful run](deploy-repeats-successful-run.md), [delayed name binding](delayed-name-binding.md) |
 | References | [reused session names](reused-session-names.md), [local name in start arguments](local-name-in-start-arguments.md), [import from absent shard](import-from-absent-shard.md), [reference to absent component](reference-to-absent-component.md), [reference in repeated result](reference-in-repeated-result.md), [release before discard](release-before-discard.md), [disconnected keyed call](disconnected-keyed-call.md) |
@@ -48,8 +48,8 @@ Each entry says who found one bug, how it showed, its cause, its fix and its tes
 | Founding and sole voters | [reinstalled founders](reinstalled-founders.md), [old sole voter](old-sole-voter.md), [undetected copies](undetected-copies.md), [unstarted node](unstarted-node.md), [first election count](first-election-count.md) |
 | Membership and routing | [two voter disk loss](two-voter-disk-loss.md), [recreated voter](recreated-voter.md), [unknown peer addresses](unknown-peer-addresses.md), [client endpoints](client-endpoints.md), [relayed responses](relayed-responses.md), [cut-off node holds HTTP](cut-off-node-holds-http.md), [delayed control requests](delayed-control-requests.md), [stale map answers](stale-map-answers.md), [move across failed link](move-across-failed-link.md) |
 | `vouch` | [vouch on old disk](vouch-on-old-disk.md), [vouch on copied sole voter](vouch-on-copied-sole-voter.md), [vouch without permit](vouch-without-permit.md), [vouch of release 0.2](vouch-of-release-0.2.md), [refused overrides](refused-overrides.md) |
-| Forced recovery | [forced control recovery](forced-control-recovery.md), [unlisted shards](unlisted-shards.md), [restarted replica](force-recover-restarted-replica.md), [forced shard healthy at election](forced-shard-healthy-at-election.md), [repeated replacement](repeated-replacement.md), [force recover beside leader](force-recover-beside-leader.md), [returning voters](returning-voters.md), [unlisted lost components](unlisted-lost-components.md), [rare shard replacement](rare-shard-replacement.md) |
-| Backup and restore | [backup outline](backup-outline.md), [backup of unfinished restore](backup-of-unfinished-restore.md), [backup of diverged shard](backup-of-diverged-shard.md), [old backup command](old-backup-command.md), [restore with dead founder](restore-with-dead-founder.md), [restore dedicated shards](restore-dedicated-shards.md), [backup with absent shard](backup-with-absent-shard.md), [backup token simulation](backup-token-simulation.md), [backup during partition](backup-during-partition.md), [cut holder loses request](cut-holder-loses-request.md) |
-| Node | [large commit failovers](large-commit-failovers.md), [stalled disk](stalled-disk.md), [blocked log output](blocked-log-output.md), [log lock at restart](log-lock-at-restart.md), [sigterm in repair](sigterm-in-repair.md), [erased log tail](erased-log-tail.md), [stale synced position](stale-synced-position.md), [unused send window](slow-link-test-and-module-size.md) |
-| Access control and monitoring | [revocation and partitions](revocation-and-partitions.md), [revoked token label](revoked-token-label.md), [authority expiry](authority-expiry.md), [silent alerts](silent-alerts.md), [dashboard search after outage](dashboard-search-after-outage.md), [token of delayed request](token-of-delayed-request.md), [own token revocation](own-token-revocation.md), [false own revocation](false-own-revocation.md), [delayed refused revocation](delayed-refused-revocation.md) |
+| Forced recovery | [forced control recovery](forced-control-recovery.md), [unlisted shards](unlisted-shards.md), [restarted replica](force-recover-restarted-replica.md), [forced shard healthy at election](forced-shard-healthy-at-election.md), [repeated replacement](repeated-replacement.md), [force recover beside leader](force-recover-beside-leader.md), [returning voters](returning-voters.md), [unlisted lost components](unlisted-lost-components.md), [rare shard replacement](rare-shard-replacement.md), [delayed force recover](delayed-force-recover.md) |
+| Backup and restore | [backup outline](backup-outline.md), [backup of unfinished restore](backup-of-unfinished-restore.md), [backup of diverged shard](backup-of-diverged-shard.md), [old backup command](old-backup-command.md), [restore with dead founder](restore-with-dead-founder.md), [restore dedicated shards](restore-dedicated-shards.md), [backup with absent shard](backup-with-absent-shard.md), [backup token simulation](backup-token-simulation.md), [backup during partition](backup-during-partition.md), [cut holder loses request](cut-holder-loses-request.md), [deploy during restore](deploy-during-restore.md), [repeated finished restore](repeated-finished-restore.md), [backup omits abort](backup-omits-abort.md) |
+| Node | [large commit failovers](large-commit-failovers.md), [stalled disk](stalled-disk.md), [blocked log output](blocked-log-output.md), [log lock at restart](log-lock-at-restart.md), [sigterm in repair](sigterm-in-repair.md), [erased log tail](erased-log-tail.md), [stale synced position](stale-synced-position.md), [unused send window](slow-link-test-and-module-size.md), [retained log fills disk](retained-log-fills-disk.md) |
+| Access control and monitoring | [revocation and partitions](revocation-and-partitions.md), [revoked token label](revoked-token-label.md), [authority expiry](authority-expiry.md), [silent alerts](silent-alerts.md), [dashboard search after outage](dashboard-search-after-outage.md), [token of delayed request](token-of-delayed-request.md), [own token revocation](own-token-revocation.md), [false own revocation](false-own-revocation.md), [delayed refused revocation](delayed-refused-revocation.md), [json status omits expiry](json-status-omits-expiry.md), [lost revocation](lost-revocation.md) |
 | Manual and tests | [contradictions in the manual](contradictions-in-the-manual.md), [ignored SIGINT in reproductions](reproductions-ignored-sigint.md), [loosened tests](loosened-tests.md) |
