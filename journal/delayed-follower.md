@@ -15,6 +15,6 @@ The cost: a row for each unconfirmed promise, and two items for each dependent i
 
 The notice must reach the receiver's shard before the proof, which failed if the follower was cut off from that shard too. A component that has resolved any component's promise now gets its proof only after a [poll](poll-misses-payment.md). That costs a row for each such component and a poll for its termination, which any unavailable shard delays by up to 3 s. A first attempt polled for every termination, and failed `proof_waits_for_final_messages_but_not_for_unrelated_ones`. The poll would hide the other waits, so their tests now have longer outages.
 
-What remains: an isolation of over 3 s, which `known/proof_overtakes_delayed_follower --isolated --long` shows, and more than 16 hops, which `known/proof_overtakes_long_chain` shows. By reading, so does a short isolation if the contract has only ever answered clients.
+What remains: an isolation of over 3 s, which `known/proof_overtakes_delayed_follower --isolated --long` shows, and more than 16 hops, which `known/proof_overtakes_long_chain` shows. So does a short isolation if the contract has only ever answered clients: see `known/proof_overtakes_delayed_follower --isolated --client`.
 
 Tests: `proof_follows_a_result_through_a_follower_that_a_short_outage_isolates`, `proof_follows_a_result_through_a_delayed_subscription_and_failovers`, `proof_waits_for_a_delayed_follower_only_until_its_subscription_is_answered`, `known/proof_overtakes_delayed_follower`.

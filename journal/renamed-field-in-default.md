@@ -5,7 +5,7 @@
 **Symptom.** A record lacked the `#[serde(default)]` struct `limits`. An upgrade renamed its field and changed the default, and 1000 read as 5000.
 It was refused before e3df40ac.
 
-**Cause.** `is_default_changed` [fills](extended-defaults.md) the new name with the new default, and the canonical encoding drops the old name.
+**Cause.** The comparison [fills](extended-defaults.md) the new name with the new default, and the canonical encoding drops the old name.
 
 **Fix.** The new defaults are not filled in if the old value has a field that the new type lacks.
 

@@ -3,20 +3,43 @@
 A relay answers the escrow's call with a hub's promise while the link between the relay's and the hub's shards is down.
 The contract then resolves that promise and exits. The control lets the relay answer before the link fails.
 With `--isolated`, the relay's shard cannot reach the escrow's either, for 2.5 s, or with `--long` for 5.5 s.
+With `--client`, a client's session makes the hub's call.
 """
 
 import sys
 import time
 
-from support import IS_CONTROL, Cluster, build_module, refer_to, run_reproduction
+import cbor2
+from support import IS_CONTROL, Cluster, RawStream, build_module, refer_to, run_reproduction
+
+
+def share_client_promise(cluster):
+    stream = RawStream(cluster, 1)
+    opened = stream.perform_request(open_session={"shard": 1, "key": "hub", "idle_timeout_s": 600}).session_opened
+
+    def create_call(component, method, arguments, slots=(), kind="call"):
+        target = stream.perform_request(session={"session": opened.session, "import_name": component}).imported
+        value = {"body": cbor2.dumps(arguments), "slots": slots}
+        call = {"target": target, "method": method, "arguments": value}
+        return {"session": {"session": opened.session, "submit": {"id": {"key": method}, kind: call}}}
+
+    stream.send_requests(create_call("contract", "defer_answer", {}, kind="pipelined_call"))
+    response = next(response for frame in stream.incoming for response in frame.responses)
+    response = stream.perform_request(
+        **create_call("relay", "store_result", {"result": {None: 0}}, [response.accepted.promise])
+    )
+    assert response.HasField("fulfilled"), response
 
 
 def reproduce() -> tuple[bool, str]:
     module, cluster = build_module("trader"), Cluster(5, shard_count=4, replica_count=1, has_proxy=True)
     for shard, name in enumerate(("hub", "contract", "escrow", "relay"), 1):
         cluster.deploy_component(name, module, shard)
-    cluster.call_method("hub", "request_answer", source=refer_to("contract"), is_retried=False)
-    cluster.call_method("hub", "share_result", receiver=refer_to("relay"))
+    if "--client" in sys.argv:
+        share_client_promise(cluster)
+    else:
+        cluster.call_method("hub", "request_answer", source=refer_to("contract"), is_retried=False)
+        cluster.call_method("hub", "share_result", receiver=refer_to("relay"))
     cluster.call_method("escrow", "monitor_peer", peer=refer_to("contract"))
     leaders = [shard["leader"] for shard in cluster.list_shards()]
     assert len(set(leaders[1:])) == 4, leaders

@@ -1,0 +1,7 @@
+# A proof overtook a result that contained another proof
+
+Found by a model acting as tester, without a fault. A contract reported a seller's proof and exited. An escrow then watched the report, and asked a notifier for the contract's proof, which ran first.
+
+The notifier's result waits for the watch in the [lane of held results](held-result-order.md). The report contains a proof, so `queue_notification` appends it to that lane, behind its waiter.
+
+**Open; no fix was tried.** Test: the expected failure `known/proof_overtakes_result_with_proof`.
