@@ -11,3 +11,6 @@
 **Test.** `connectors/closed_http_sessions_reach_limit`. It makes 264,000 requests, so it runs only when selected.
 
 **Cost.** After its own `DELETE`, a caller cannot fetch such a session's keys. `connectors/ended_http_session_refuses_key` is expected to fail.
+
+**Why that stays.** A client may close any number of sessions within one retention, and its storage is bounded. So the shard must refuse new sessions, which was this bug, or delete keys.
+Deleting them only at the limit would make the refusal depend on the load, without removing it. The closed ID admits nothing, so no call runs twice, and the refusal says that the outcome is unknown.

@@ -15,3 +15,7 @@ An equal run that finds a reported reservation repeats it while the component is
 
 **Cost.** One more commit of the control group, and one more field in format version 3. A run that times out just after printing can fail. If its component terminates before the repetition, a retry loop needs an operator.
 A later tester, also a model, showed that with `replication/deploy_repetition_never_succeeds`, which is expected to fail.
+
+**Why the refusal stays.** A run exits with 0 if it gets every response, and with 1 if it gets none, so one response decides its exit code. Lose every later request, and
+the cluster has the same state whether that response arrived or not. The next equal run must create a component in the first case, and must not in the second.
+A retraction, or a deadline in the request, only moves that response. Either guess is a wrong answer, which is worse than the refusal.

@@ -9,6 +9,8 @@ So a name that is imported while the session has it now stays until the session 
 **A dead process's call runs after its successor's, if neither sent a process ID.** The successor's open has the same bytes as a delayed duplicate of the
 predecessor's, so fencing at an open would stop correct clients after a failover. Offering the successor distant sequence numbers, and fencing at their first use, avoids that.
 But clients without a process ID conclude that every command below `next_sequence` was admitted, so they would drop unsaved payments.
-Refusing such opens would stop the clients of release 0.1, which must work with newer nodes. Any other fix needs an identifier from the client, which is the process ID.
+Refusing such opens would stop the clients of release 0.1, which must work with newer nodes. A temporary refusal on other connections, which only a live process would answer, fails too:
+clients resend after a timeout, so a paused node can hold any number of a dead process's resends. A permanent one would stop a correct client that repeated its open
+on a second node and then returned to the first. The shard receives the same requests in both cases, so any fix needs an identifier from the client, which is the process ID.
 
 **Tests.** `delayed_release_does_not_remove_a_newer_import` and `known/release_removes_new_import` pass. `known/unfenced_predecessor` is expected to fail.
