@@ -5,6 +5,7 @@ cause of the refusal, and the held bytes arrive. One run holds each chunk. The c
 """
 
 import asyncio
+import re
 
 from client_proxies import ClientProxyCluster
 from harness import IS_CONTROL, PromiseViolation, log_event, open_cluster, run_reproduction
@@ -13,11 +14,11 @@ from harness import IS_CONTROL, PromiseViolation, log_event, open_cluster, run_r
 async def run_scenario() -> str:
     async with open_cluster(3, (), ClientProxyCluster, shard_count=1) as (cluster, _):
         token = (await cluster.query_json("token", "list"))[0]["id"]
-        for index in [*range(7, 16)] * (1 if IS_CONTROL else 4):
+        for index in [*range(7, 19)] * (1 if IS_CONTROL else 4):
             cluster.release_event, cluster.held_chunk_index = asyncio.Event(), -1 if IS_CONTROL else index
             refusal = await cluster.run_command("token", "revoke", token)
             cluster.held_chunk_index = -1
-            assert refusal.exit_code == 1 and "last operator token" in refusal.stderr, refusal
+            assert refusal.exit_code == 1 and re.search("last operator token|refused before", refusal.stderr), refusal
             other = await cluster.query_json("token", "create", "second", "--operator", "--new-client")
             cluster.release_event.set()
             await asyncio.sleep(1)

@@ -22,6 +22,10 @@ pub fn load_history(state: &Overlay, quoted_name: &str) -> NameHistory {
 
 pub fn add_predecessor(state: &mut Overlay, quoted_name: &str, component: ComponentId) {
     let mut history = load_history(state, quoted_name);
+    // A delayed `BindName` can return the name to a predecessor.
+    if history.predecessors.contains(&component) {
+        return;
+    }
     history.predecessors.insert(0, component);
     history.predecessors.truncate(MAX_PREDECESSOR_COUNT);
     history.shards.insert(component.shard);

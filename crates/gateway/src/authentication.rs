@@ -62,7 +62,7 @@ impl Caller {
             Grant::Operator => true,
             Grant::Roots(_) => {
                 self.is_key_holder()
-                    && matches!(body, RequestBody::Control(ControlRequest::PutToken { .. }))
+                    && matches!(body, RequestBody::Control(request) if is_token_creation(request))
             }
             Grant::Viewer => is_inspection(body),
             Grant::Backup => matches!(
@@ -92,6 +92,16 @@ impl Caller {
                 message: format!("the token does not grant name={:?}", format!("{name:.128}")),
             }),
         }
+    }
+}
+
+fn is_token_creation(request: &ControlRequest) -> bool {
+    match request {
+        ControlRequest::PutToken { .. } | ControlRequest::AllocateSequence => true,
+        ControlRequest::Sequenced { request, .. } => {
+            matches!(**request, ControlRequest::PutToken { .. })
+        }
+        _ => false,
     }
 }
 

@@ -167,12 +167,14 @@ pub enum ControlRequest {
     },
 }
 
-/// A part of the cluster map that a later request can change back.
+/// A part of the cluster map that a later request can change back, or whose change can be refused
+/// at first and valid later.
 #[derive(Clone, Copy, Debug)]
 pub enum Setting {
     VersionHold,
     ReplicaCount,
     NodeState(NodeId),
+    Token(TokenId),
 }
 
 impl ControlRequest {
@@ -183,6 +185,9 @@ impl ControlRequest {
             Self::SetDraining { node, .. }
             | Self::RemoveNode { node }
             | Self::RemoveUnjoinedNode { node } => Some(Setting::NodeState(node)),
+            Self::PutToken { token, .. } | Self::RevokeToken { token } => {
+                Some(Setting::Token(token))
+            }
             _ => None,
         }
     }

@@ -167,3 +167,30 @@ async fn reported_deployment_is_repeated_only_while_its_component_is_live() {
     start_deployment("other").await.unwrap();
     assert_eq!(cluster.run_json("list").as_array().unwrap().len(), 1);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn delayed_binding_does_not_take_the_name_from_the_next_deployment() {
+    let cluster = TestCluster::start(1);
+    let operator = Operator::new(&cluster.connect().await);
+    let module = cluster.run("upload counter_v1.wasm").parse().unwrap();
+    let deploy_counter = async || {
+        let deployment =
+            operator.deploy("counter", module, &NoArguments {}, SpawnOptions::default());
+        deployment.await.unwrap().component
+    };
+    let predecessor = deploy_counter().await;
+    cluster.run("terminate counter");
+    // Ends when a copy has bound the name again, or the successor has the name.
+    let send_copies = async || {
+        while operator.bind_name("counter", predecessor).await.is_ok() {
+            let records = operator.list_audit_records(None).await.unwrap();
+            if records.iter().filter(|record| record.action.starts_with("bind ")).count() > 1 {
+                break;
+            }
+        }
+    };
+    let (successor, ..) =
+        tokio::join!(deploy_counter(), send_copies(), send_copies(), send_copies());
+    assert_eq!(operator.get_client().resolve_name("counter").await.unwrap(), successor);
+    assert!(operator.is_live(successor).await.unwrap());
+}

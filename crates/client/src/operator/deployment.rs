@@ -197,19 +197,21 @@ impl Operator {
 
     /// Terminates `component` if another live one has the name, which only `bind_name` can cause.
     async fn bind_deployed_name(&self, name: &str, component: ComponentId) -> Result<()> {
-        if let Some(predecessor) = self.find_named_component(name).await?
-            && predecessor != component
-            && !self.is_live(predecessor).await?
-        {
-            let request =
-                ControlRequest::UnbindName { name: name.to_owned(), component: predecessor };
+        // A delayed `BindName` of an earlier deployment can take the name whenever it is free.
+        loop {
+            let result = self.bind_name(name, component).await;
+            if !matches!(result, Err(Error::Refused(RequestError::Conflict { .. }))) {
+                return result;
+            }
+            let holder = self.find_named_component(name).await?;
+            let Some(holder) = holder.filter(|holder| *holder != component) else { continue };
+            if self.is_live(holder).await? {
+                self.terminate(component, "its name could not be bound").await?;
+                return result;
+            }
+            let request = ControlRequest::UnbindName { name: name.to_owned(), component: holder };
             self.send_control(request).await?;
         }
-        let result = self.bind_name(name, component).await;
-        if let Err(Error::Refused(RequestError::Conflict { .. })) = result {
-            self.terminate(component, "its name could not be bound").await?;
-        }
-        result
     }
 
     /// Fails if a live component has `name`. Returns the terminated or lost one that has it, if any.

@@ -29,6 +29,7 @@ impl Controller {
             Some(Setting::VersionHold) => vec![0],
             Some(Setting::ReplicaCount) => vec![1],
             Some(Setting::NodeState(node)) => [&[2][..], &node.0.to_be_bytes()].concat(),
+            Some(Setting::Token(token)) => [&[3][..], &token.0.to_be_bytes()].concat(),
             None => {
                 let message = "a sequenced request must change a setting".to_owned();
                 return Err(RequestError::Invalid { message });
@@ -62,6 +63,10 @@ impl Controller {
             ControlRequest::RemoveNode { node } | ControlRequest::RemoveUnjoinedNode { node } => {
                 self.map.removed_nodes.contains(&node)
             }
+            ControlRequest::PutToken { token, ref record, .. } => {
+                self.map.tokens.get(&token) == Some(record)
+            }
+            ControlRequest::RevokeToken { token } => self.map.revoked_tokens.contains(&token),
             _ => false,
         }
     }

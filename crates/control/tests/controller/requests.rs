@@ -251,6 +251,36 @@ fn delayed_copy_of_a_refused_request_is_refused() {
 }
 
 #[test]
+fn delayed_copy_of_a_refused_token_request_is_refused() {
+    let mut fixture = create_fixture();
+    let create_put_request = |id: u8| {
+        let record = TokenRecord {
+            label: format!("label-{id}"),
+            secret_hash: [2; 32],
+            grant: Grant::Operator,
+        };
+        ControlRequest::PutToken { token: TokenId(id.into()), record, client: Default::default() }
+    };
+    let revocation =
+        add_sequence(&mut fixture, ControlRequest::RevokeToken { token: OPERATOR.token });
+    assert_refused(fixture.execute_request(revocation.clone()), "last operator token");
+    let creation = add_sequence(&mut fixture, create_put_request(2));
+    for _ in 0..2 {
+        assert_eq!(fixture.execute_request(creation.clone()), Response::Done);
+    }
+    fixture.replace_leader();
+    assert_refused(fixture.execute_request(revocation), "refused before");
+
+    let creation = add_sequence(&mut fixture, create_put_request(3));
+    assert_refused(fixture.execute_request(creation.clone()), "secret of another token");
+    let revocation = add_sequence(&mut fixture, ControlRequest::RevokeToken { token: TokenId(2) });
+    for _ in 0..2 {
+        assert_eq!(fixture.execute_request(revocation.clone()), Response::Done);
+    }
+    assert_refused(fixture.execute_request(creation), "refused before");
+}
+
+#[test]
 fn action_that_is_reported_after_its_token_is_revoked_has_the_label() {
     let (mut fixture, token) = (create_fixture(), TokenId(2));
     let label = "mei's \"é\" \\n\0\n\r\t\u{7f}\u{301}";

@@ -24,7 +24,8 @@ use crate::{
         rows::{Alarm, CommandResult, CommandState, Session, SessionDetails, Usage},
         schema::{
             ClientSessionKey, ClosingSessionKey, EndedAliasesKey, ExpiredKey, MinExpiryTimeKey,
-            ResultKey, SessionAliasKey, SessionDetailsKey, SessionIndexKey, SessionKey, UsageKey,
+            ResultKey, SessionAliasKey, SessionDetailsKey, SessionIndexKey, SessionKey,
+            SessionOpenersKey, UsageKey,
         },
     },
     transaction::check_limit,
@@ -33,6 +34,7 @@ use crate::{
 /// The least idle timeout while a request waits for a result. Clients repeat it every 5 minutes.
 const WAITING_TIMEOUT: Duration = Duration::from_secs(600);
 const MAX_ENDED_ALIAS_COUNT: usize = 256;
+const MAX_OPENER_COUNT: usize = 64;
 const KEY_PAGE_ROW_COUNT: usize = 64;
 const PAGE_INTERVAL: Duration = Duration::from_millis(1);
 const CLOSING_REFUSAL: RequestError = RequestError::from_overload(Cause::SessionStorage, 20);
@@ -62,6 +64,7 @@ impl Kernel {
             return Err(CLOSING_REFUSAL);
         }
         if let Some(session) = session {
+            self.check_opener(session, process)?;
             self.adopt_settings(session, &settings)?;
         }
         let session =
@@ -70,8 +73,38 @@ impl Kernel {
                 None => self.create_session(principal, process, settings)?,
             };
         self.record_request(session, principal)?;
+        self.record_opener(session, process);
         self.sessions.get_activity(session).writers.readmit_connection(reply_to);
         Ok(self.describe_session(session))
+    }
+
+    /// Refuses a delayed copy of an open, if it would undo an operator's close.
+    fn check_opener(&mut self, session: HolderId, process: ProcessId) -> Result<(), RequestError> {
+        let openers = self.store.get(SessionOpenersKey(session));
+        if openers.is_none_or(|openers| !openers.contains(&(process, true)))
+            || self.is_session_live(session)
+        {
+            return Ok(());
+        }
+        let message = format!(
+            "an operator has closed session={} since process={} opened it; to continue it, open it \
+             with a new random process",
+            self.get_session_id(session),
+            process.0
+        );
+        Err(RequestError::Conflict { message })
+    }
+
+    fn record_opener(&mut self, session: HolderId, process: ProcessId) {
+        if process == ProcessId::default() {
+            return;
+        }
+        let openers = self.store.get_slot(SessionOpenersKey(session)).get_or_insert_default();
+        openers.retain(|(opener, _)| *opener != process);
+        openers.push((process, false));
+        if openers.len() > MAX_OPENER_COUNT {
+            openers.remove(0);
+        }
     }
 
     pub(super) fn find_keyed_session(
@@ -329,6 +362,9 @@ impl Kernel {
         let token = self.get_session(session).token;
         let action = format!("close session={id} of token={token} discards_keys={discards_keys}");
         self.push_admin_record(principal.token, action);
+        for (_, is_closed) in self.store.get_mut(SessionOpenersKey(session)).into_iter().flatten() {
+            *is_closed = true;
+        }
         match discards_keys {
             true => self.close_session(session),
             false => self.end_session(session),
@@ -363,6 +399,7 @@ impl Kernel {
         self.cancel_alarm(session, row.alarm);
         self.store.remove(ClosingSessionKey(session));
         self.store.remove(MinExpiryTimeKey(session));
+        self.store.remove(SessionOpenersKey(session));
         self.remove_expired_keys(session, KeyRange::from_prefix::<ExpiredKey>(session));
         let details = self.store.get_mut(SessionDetailsKey(session)).map(|details| {
             details.has_ended = true;

@@ -12,7 +12,7 @@ use std::rc::Rc;
 use bytes::Bytes;
 use vatwork_abi::{Incarnation, LocalName, Manifest, ModuleHash, Record};
 use vatwork_types::{
-    ClientId, ComponentId, ShardId, TokenId,
+    ClientId, ComponentId, ProcessId, ShardId, TokenId,
     backup::RestoreProgress,
     format::FormatVersion,
     inspect::{LogRecord, UpgradeRecord},
@@ -248,6 +248,9 @@ define_tables! {
     38 Lazy session_aliases: SessionAliasKey(id: HolderId) => HolderId;
     /// A session's ended IDs that have a row in `session_aliases`, oldest first.
     144 Lazy ended_aliases: EndedAliasesKey(session: HolderId) => Vec<HolderId>;
+    /// The processes of a session's latest opens, oldest first, and whether an operator has closed
+    /// it since each.
+    147 Lazy session_openers: SessionOpenersKey(session: HolderId) => Vec<(ProcessId, bool)>;
     /// Of the 64 sequence numbers from `64 * index`, those that are admitted ahead of the session's
     /// `next_sequence`. Lower bits have no meaning.
     66 Lazy sequence_bits: SequenceBitsKey(session: HolderId, index: u64) => u64;

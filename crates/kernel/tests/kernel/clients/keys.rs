@@ -131,6 +131,31 @@ fn operator_ends_a_session_and_discards_its_keys_only_on_request() {
 }
 
 #[test]
+fn delayed_open_does_not_continue_a_session_that_an_operator_has_closed() {
+    let mut client = Client::new(1);
+    let ((_, component), principal) = (spawn_component(&mut client, 1), create_principal(2, "a"));
+    Process::open(&mut client, 1, principal, "key", 7);
+    let mut process = Process::open(&mut client, 1, principal, "key", 8);
+    let call = create_call(process.import_root(&mut client, component), "add", 1);
+    assert_eq!(process.run_command(&mut client, Some("payment"), call.clone()), create_total(1));
+    let close = process.create_request(SessionOperation::ForceClose { discards_keys: false });
+    assert_eq!(client.run_request(1, close), Response::Done);
+    for process_id in [7, 8] {
+        let request_id =
+            client.send_request(1, principal, create_open_request("key", 10, process_id));
+        let response = client.wait_for_response(request_id);
+        assert!(
+            matches!(response, Response::Refused(RequestError::Conflict { .. })),
+            "{response:?}"
+        );
+    }
+    assert!(list_sessions(&mut client)[0].has_ended);
+    let mut successor = Process::open(&mut client, 1, principal, "key", 9);
+    assert_eq!(successor.run_command(&mut client, Some("payment"), call), create_total(1));
+    client.audit_state();
+}
+
+#[test]
 fn idle_session_that_a_key_keeps_still_recognizes_a_single_use_key() {
     let mut client = Client::new(1);
     let (service, component) = spawn_component(&mut client, 1);
