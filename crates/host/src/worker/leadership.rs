@@ -76,6 +76,7 @@ impl Worker {
             seed,
             now,
         );
+        kernel.handle_tick(now);
         set_kernel_shards(&mut kernel, &self.map, config);
         kernel.set_disk_spaces(self.list_disk_spaces(shard));
         Machine::Kernel(Box::new(kernel))

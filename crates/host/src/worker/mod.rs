@@ -237,7 +237,7 @@ impl Worker {
                 self.replicator.yield_leaderships(now.monotonic, max_successor_percent)
             }
             Command::Tick => {
-                iter_kernels(&mut self.leaders).for_each(Kernel::evict_rows);
+                iter_kernels(&mut self.leaders).for_each(|kernel| kernel.handle_tick(now));
                 self.uncompiled_modules.retain(|&module| is_compiling(&*self.engine, module));
                 self.expire_cuts(now);
                 self.sample_queue_heads();

@@ -2,7 +2,7 @@
 //! until an `Admin` redelivers or discards them.
 
 use vatwork_abi::{
-    Reason, Value,
+    LocalName, Reason, Value,
     codec::decode_value,
     limits::MAX_TEXT_BYTES,
     services::{SPAWN, ServiceError},
@@ -15,7 +15,7 @@ use crate::{
     quota::get_dead_letter_charge,
     storage::{
         rows::{Component, Event, Lane, StoredDeadLetter},
-        schema::{ComponentKey, DeadLetterContextKey, DeadLetterKey},
+        schema::{ComponentKey, DeadLetterContextKey, DeadLetterKey, FailedWatcherKey, WatcherKey},
     },
     transaction::get_schema_name,
 };
@@ -85,6 +85,7 @@ impl Kernel {
             && let Some(context) = self.format_context(component, watcher)
         {
             self.store.insert(DeadLetterContextKey(component, sequence), context);
+            self.store.remove(FailedWatcherKey(component, watcher));
         }
         let letter = StoredDeadLetter { summary, event };
         self.add_charge(get_dead_letter_charge(component.to_component(self.shard).into(), &letter));
@@ -142,9 +143,39 @@ impl Kernel {
                 }
                 self.send_message(message);
             }
-            event => self.push_event(component, Lane::Notifications, event),
+            event => {
+                if let Event::Notification { watcher, .. } = event {
+                    self.mark_failed_watcher(component, watcher);
+                }
+                self.push_event(component, Lane::Notifications, event);
+            }
         }
         Ok(())
+    }
+
+    /// Does nothing if `watcher` is cancelled.
+    fn mark_failed_watcher(&mut self, component: HolderId, watcher: LocalName) {
+        if self.store.get(WatcherKey(component, watcher)).is_some() {
+            *self.store.get_slot(FailedWatcherKey(component, watcher)) = Some(());
+        }
+    }
+
+    /// Marks the notification that `on_trap = suspend` holds in the inbox, if there is one.
+    pub(crate) fn mark_trapped_watcher(&mut self, component: HolderId) {
+        if let Some(lane) = self.store.get_component(component).trapped_lane
+            && let Event::Notification { watcher, .. } = *self.store.peek_event(component, lane)
+        {
+            self.mark_failed_watcher(component, watcher);
+        }
+    }
+
+    /// Removes a watcher of a terminated component. One that has failed leaves a dead letter.
+    pub(crate) fn sweep_watcher(&mut self, component: HolderId, watcher: LocalName) {
+        if self.store.get(FailedWatcherKey(component, watcher)).is_some() {
+            let event = Event::Notification { watcher, proofs: Vec::new() };
+            self.record_dead_letter(component, event, &Reason::Terminated { proof: () });
+        }
+        self.remove_watcher(component, watcher);
     }
 
     pub(crate) fn discard_dead_letter(

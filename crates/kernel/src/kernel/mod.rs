@@ -42,8 +42,8 @@ use crate::{
     storage::{
         CacheAccount, Store,
         schema::{
-            ChargeKey, ComparedPeersKey, ConfirmedEpochKey, EpochFenceKey, HeaderKey,
-            SCHEMA_VERSION,
+            ChargeKey, ComparedPeersKey, ConfirmedEpochKey, EpochFenceKey, FailedWatcherKey,
+            HeaderKey, SCHEMA_VERSION,
         },
     },
     time::{alarms::Alarms, service_clock::ServiceClock},
@@ -194,6 +194,7 @@ impl Kernel {
     fn resume_work(&mut self) {
         self.propose_epoch();
         self.store.load_table::<ChargeKey>();
+        self.store.load_table::<FailedWatcherKey>();
         self.load_lanes();
         self.load_channels();
         self.load_propagations();
@@ -273,7 +274,15 @@ impl Kernel {
         self.sessions.shrink_to_fit();
     }
 
-    /// Each slice does this. Call it periodically too, so that an idle kernel frees memory for others.
+    /// Call this at the takeover and then every 100 ms, so that a stall differs from idle time, and
+    /// an idle kernel frees memory for others.
+    pub fn handle_tick(&mut self, now: Now) {
+        self.set_time(now);
+        self.clock.enable_stall_detection(now.monotonic);
+        self.evict_rows();
+    }
+
+    /// Each slice and each tick does this.
     pub fn evict_rows(&mut self) {
         self.store.evict_rows(&self.config, &mut self.cache_account);
     }
@@ -296,6 +305,7 @@ impl Kernel {
 
     fn set_time(&mut self, now: Now) {
         self.now = now;
+        self.clock.record_reading(now.monotonic);
         if let Some((component, start_time)) = self.unmeasured_pause.take() {
             self.record_pause(component, now.monotonic.duration_since(start_time));
         }

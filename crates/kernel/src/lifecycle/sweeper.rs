@@ -286,7 +286,7 @@ impl Kernel {
             }
             SweepPhase::Watchers => {
                 self.visit_page(job, limit, |kernel, WatcherKey(_, name), _| {
-                    kernel.remove_watcher(holder, name);
+                    kernel.sweep_watcher(holder, name);
                 })
             }
             SweepPhase::Results => {

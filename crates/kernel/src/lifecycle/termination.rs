@@ -42,6 +42,7 @@ impl Kernel {
         self.prune_modules(component);
         self.remove_restore_hook(component);
         self.activity.remove_component(component);
+        self.mark_trapped_watcher(component);
         self.sweep_holder(component);
     }
 

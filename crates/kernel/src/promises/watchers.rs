@@ -10,7 +10,7 @@ use crate::{
     identity::{HolderId, Identity, PromiseId, RetryChain, iter_outcome_slots},
     storage::{
         rows::{Alarm, Event, Lane, Promise, SchemaIndex, Subscriber, Subscription, Watcher},
-        schema::{DelayedResultKey, WatcherKey},
+        schema::{DelayedResultKey, FailedWatcherKey, WatcherKey},
     },
 };
 
@@ -102,6 +102,7 @@ impl Kernel {
     /// Does nothing if the watcher is already gone.
     pub(crate) fn remove_watcher(&mut self, component: HolderId, name: LocalName) {
         let Some(watcher) = self.store.remove(WatcherKey(component, name)) else { return };
+        self.store.remove(FailedWatcherKey(component, name));
         if self.store.get_live_incarnation(component).is_some() {
             self.recount_record(
                 component,

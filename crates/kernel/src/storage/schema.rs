@@ -179,6 +179,8 @@ define_tables! {
     108 Lazy deciders: DeciderKey(component: HolderId) => Option<u64>;
     /// Continuations: watches, joins and timers.
     16 Lazy watchers: WatcherKey(component: HolderId, name: LocalName) => Watcher;
+    /// The watchers whose handler has failed, and whose notification is queued instead of being a dead letter.
+    109 Resident failed_watchers: FailedWatcherKey(component: HolderId, name: LocalName) => ();
     /// The deadlines of components, in service time: timers, and the ends of back-offs.
     103 Lazy timers: TimerKey(component: HolderId, time_us: u64, name: LocalName) => Alarm;
     /// The deadlines of sessions. `is_session` is false only before format version 3.

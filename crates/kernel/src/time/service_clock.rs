@@ -2,6 +2,7 @@
 //!
 //! Every delay is measured in it, so no wall clock affects one. A new leader continues from the
 //! stored value. The service time can therefore fall behind at a failover, but it never jumps ahead.
+//! A stall of the leader's thread, as in a paused process, counts as time without a leader.
 //! See `journal/timers.md`.
 
 use std::time::Duration;
@@ -19,17 +20,39 @@ const DEADLINE_LAG_DIVISOR: u64 = 10;
 const CHECKPOINT_DIVISOR: u64 = 16;
 const MIN_CHECKPOINT_INTERVAL_US: u64 = 1_000_000;
 const MAX_CHECKPOINT_INTERVAL_US: u64 = 60_000_000;
+/// The host ticks five times as often, so a longer gap between two readings is a stall.
+const MAX_READING_GAP: Duration = Duration::from_millis(500);
 
 pub struct ServiceClock {
+    /// The start of the leadership, or the end of its last stall.
     takeover_time: MonotonicTime,
     /// The service time at `takeover_time`.
     initial_us: u64,
     stored_us: u64,
+    /// `None` before the first tick, because without ticks a gap can be idle time.
+    last_reading: Option<MonotonicTime>,
 }
 
 impl ServiceClock {
     pub fn new(stored_us: u64, takeover_time: MonotonicTime) -> Self {
-        Self { takeover_time, initial_us: stored_us, stored_us }
+        Self { takeover_time, initial_us: stored_us, stored_us, last_reading: None }
+    }
+
+    pub fn enable_stall_detection(&mut self, now: MonotonicTime) {
+        self.last_reading.get_or_insert(now);
+    }
+
+    /// After a stall, the service time continues from the previous reading.
+    pub fn record_reading(&mut self, now: MonotonicTime) {
+        let Some(previous) = self.last_reading.filter(|time| *time < now) else { return };
+        self.last_reading = Some(now);
+        if now.duration_since(previous) > MAX_READING_GAP {
+            (self.initial_us, self.takeover_time) = (self.to_service_time_us(previous), now);
+        }
+    }
+
+    fn to_service_time_us(&self, time: MonotonicTime) -> u64 {
+        self.initial_us + time.0.saturating_sub(self.takeover_time.0)
     }
 
     pub fn get_takeover_time(&self) -> MonotonicTime {
@@ -44,7 +67,7 @@ impl ServiceClock {
 
 impl Kernel {
     pub(crate) fn get_service_time_us(&self) -> u64 {
-        self.clock.initial_us + self.now.monotonic.0.saturating_sub(self.clock.takeover_time.0)
+        self.clock.to_service_time_us(self.now.monotonic)
     }
 
     /// The wall-clock time at which the service time is expected to reach `time_us`.
@@ -84,7 +107,7 @@ impl Kernel {
         let time_us = self.get_first_unpolled_time_us().or(self.alarms.timers.get_first_time_us());
         let remaining_us = time_us?.saturating_sub(stored_us);
         let interval_us = (remaining_us / CHECKPOINT_DIVISOR)
-            .min(stored_us - initial_us)
+            .min(stored_us.saturating_sub(initial_us))
             .clamp(MIN_CHECKPOINT_INTERVAL_US, MAX_CHECKPOINT_INTERVAL_US);
         Some(self.clock.to_monotonic(stored_us + interval_us))
     }
