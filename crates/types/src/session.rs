@@ -14,6 +14,9 @@ use crate::{ComponentId, ProcessId, TraceId};
 /// a command keeps no idle session from expiring, and such a session keeps no key after `Close`.
 pub const SINGLE_USE_KEY_PREFIX: &str = "\0";
 
+/// A shard remembers a key's expiry at least this long, whatever its session's idle timeout was.
+pub const MIN_EXPIRY_RETENTION: Duration = Duration::from_secs(3600);
+
 const SESSIONLESS_KEY_PREFIX: &str = "http ";
 
 /// The key of the session that stores a client's sessionless keyed HTTP requests to `component`. No

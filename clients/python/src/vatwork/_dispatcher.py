@@ -313,9 +313,11 @@ def create_fetch(request: Request) -> Request:
     if not request.session.HasField("submit"):
         return request
     operation = request.session
+    # Every process can fetch a saved key, so a takeover must not fence it.
+    process = 0 if operation.submit.id.HasField("key") else operation.process
     return Request(
         session=SessionRequest(
-            session=operation.session, process=operation.process, fetch=operation.submit.id
+            session=operation.session, process=process, fetch=operation.submit.id
         )
     )
 

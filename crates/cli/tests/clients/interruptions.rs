@@ -180,17 +180,27 @@ async fn delayed_binding_does_not_take_the_name_from_the_next_deployment() {
     };
     let predecessor = deploy_counter().await;
     cluster.run("terminate counter");
-    // Ends when a copy has bound the name again, or the successor has the name.
-    let send_copies = async || {
-        while operator.bind_name("counter", predecessor).await.is_ok() {
+    // The copies end when one has bound the name again, or the successor has the name.
+    let send_copies = async {
+        loop {
+            let operator = Operator::new(operator.get_client());
+            tokio::spawn(async move { operator.bind_name("counter", predecessor).await });
+            tokio::task::yield_now().await;
+            std::thread::sleep(std::time::Duration::from_micros(100));
+        }
+    };
+    let wait_for_binding = async {
+        loop {
             let records = operator.list_audit_records(None).await.unwrap();
             if records.iter().filter(|record| record.action.starts_with("bind ")).count() > 1 {
                 break;
             }
         }
     };
-    let (successor, ..) =
-        tokio::join!(deploy_counter(), send_copies(), send_copies(), send_copies());
+    let interference = async {
+        tokio::select! { () = send_copies => {}, () = wait_for_binding => {} }
+    };
+    let (successor, ()) = tokio::join!(deploy_counter(), interference);
     assert_eq!(operator.get_client().resolve_name("counter").await.unwrap(), successor);
     assert!(operator.is_live(successor).await.unwrap());
 }

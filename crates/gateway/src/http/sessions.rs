@@ -15,7 +15,7 @@ use vatwork_client::{Client, Error, FIRST_KERNEL_SHARD, generate_single_use_key,
 use vatwork_types::{
     SessionId, TraceId,
     request::{RequestBody, RequestError, Response, ShardRequest},
-    session::{Command, CommandId, RequestOptions, SessionOperation},
+    session::{Command, CommandId, MIN_EXPIRY_RETENTION, RequestOptions, SessionOperation},
 };
 
 use super::{
@@ -134,6 +134,9 @@ async fn submit_command(mut context: Context, session: SessionId, command: Comma
     let key_deadline = match key_deadlines.get_deadline(client, session).await {
         // The ID is refused for ever, so the command cannot run late.
         Err(Error::Refused(RequestError::UnknownSession { .. })) if reads_ended_keys => 0,
+        // The idle timeout may have been raised after the shard forgot the key's expiry. A deadline
+        // in the past still gets a stored result.
+        Ok(_) if reads_ended_keys && start_time.elapsed() >= MIN_EXPIRY_RETENTION => 1,
         Ok(deadline) if reads_ended_keys => backdate_deadline(deadline, start_time),
         result => result?,
     };

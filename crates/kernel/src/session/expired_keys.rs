@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use vatwork_types::session::{CommandId, SINGLE_USE_KEY_PREFIX};
+use vatwork_types::session::{CommandId, MIN_EXPIRY_RETENTION, SINGLE_USE_KEY_PREFIX};
 
 use crate::{
     Kernel,
@@ -63,9 +63,10 @@ impl Kernel {
         self.discard_result(session, id);
     }
 
-    /// Does nothing if a retention has passed since `time_us`.
+    /// Does nothing if both a retention and [`MIN_EXPIRY_RETENTION`] have passed since `time_us`.
     fn record_expiry(&mut self, session: HolderId, key: String, time_us: u64) {
-        let end_us = self.add_retention(session, time_us);
+        let end_us =
+            time_us + self.get_idle_timeout(session).max(MIN_EXPIRY_RETENTION).as_micros() as u64;
         if self.get_service_time_us() < end_us {
             let alarm =
                 self.schedule_alarm_at(session, end_us, Alarm::RemoveExpiredKey(key.clone()));

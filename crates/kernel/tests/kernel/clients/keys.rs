@@ -290,9 +290,39 @@ fn expired_key_runs_again_only_with_a_deadline_from_after_its_expiry() {
     }
     client.run_for(Duration::from_secs(12));
     assert_eq!(list_sessions(&mut client), []);
+    assert_no_row_contains(&mut client, "invoice");
+}
+
+#[test]
+fn expiry_is_remembered_for_a_later_raise_of_the_retention_until_the_session_closes() {
+    let mut client = Client::new(1);
+    let ((_, component), principal) = (spawn_component(&mut client, 1), create_principal(2, "a"));
+    let mut process = Process::open(&mut client, 1, principal, "key", 0);
+    let call = create_call(process.import_root(&mut client, component), "add", 1);
+    assert_eq!(process.run_command(&mut client, Some("invoice"), call.clone()), create_total(1));
+    for _ in 0..6 {
+        client.run_for(Duration::from_secs(5));
+        process.run_operation(&mut client, SessionOperation::KeepAlive);
+    }
+    let request_id = client.send_request(1, principal, create_open_request("key", 600, 0));
+    let Response::SessionOpened { key_deadline, .. } = client.wait_for_response(request_id) else {
+        panic!("the open was refused");
+    };
+    // A node that has held the repeat for 29 s subtracts that time.
+    process.options.key_deadline = key_deadline - 29_000_000;
+    let response = process.run_command(&mut client, Some("invoice"), call);
+    assert_eq!(response, Response::Refused(RequestError::NoStoredResult));
+
+    process.run_operation(&mut client, SessionOperation::Close);
+    client.run_until_idle();
+    assert_no_row_contains(&mut client, "invoice");
+}
+
+#[track_caller]
+fn assert_no_row_contains(client: &mut Client, text: &str) {
     let rows = client.get_shard(1).state.rows.borrow().clone();
     let mut encodings = rows.keys().chain(rows.values());
-    assert!(!encodings.any(|bytes| String::from_utf8_lossy(bytes).contains("invoice")));
+    assert!(!encodings.any(|bytes| String::from_utf8_lossy(bytes).contains(text)));
 }
 
 #[test]
