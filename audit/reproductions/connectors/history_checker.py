@@ -42,7 +42,7 @@ class Operation:
     outcomes: list[Outcome] = field(default_factory=list)
     """One for each attempt, repetition and fetch."""
     late_attempt_count: int = 0
-    """The attempts that were sent over one key retention after the first. Each may run again."""
+    """The attempts that were sent over one key retention after the first or the previous late one. Each may run again."""
 
 
 @dataclass

@@ -26,6 +26,9 @@ NUMBERS = [int(argument) for argument in sys.argv[1:] if argument.isdigit()]
 SEED, DURATION_S = NUMBERS + [1, 40][len(NUMBERS) :]
 HAS_EDGE_CASES = not IS_CONTROL
 SHORT_TIMEOUT_S = 2
+# A key deadline is cached for a fifth of the retention, and is early by up to a tenth of it plus 0.1 s.
+# A delay of the response that carries it counts twice, because the node also subtracts that time.
+MIN_REFUSAL_DELAY_S = (0.7 * SHORT_TIMEOUT_S - 0.1) / 2
 NAMES = ["ledger-1", "ledger-2"]
 METHODS = ["record"] * 6 + ["record_and_fail", "record_and_trap", "record_and_defer", "record_and_defer_durably"]
 PYTHON_KINDS = {"FailedError": "failed", "TrappedError": "trapped", "OverloadedError": "overloaded"}
@@ -131,15 +134,18 @@ class Workload:
         operation = self.start_operation(name, method, pattern, label=label, is_sequential=True)
         arguments = {"tag": operation.tag, "padding": "x" * (300_000 if generator.random() < 0.01 else 1)}
         path, key = f"{target}/{verb}/{method}", generator.choice([None, operation.tag])
+        is_short, min_expiry_s = pattern == "http short session", operation.start_s + SHORT_TIMEOUT_S
         while True:
             # The shortest timeouts drop the connection while the request is in progress.
             timeout_s = generator.choice([0.002, 0.01, 1, 1, 1, 6])
             node = generator.choice(self.cluster.nodes)
-            if pattern == "http short session" and time.monotonic() > operation.start_s + SHORT_TIMEOUT_S:
+            if is_short and time.monotonic() > min_expiry_s:
+                min_expiry_s = time.monotonic() + SHORT_TIMEOUT_S
                 operation.late_attempt_count += 1
             response = await self.cluster.send_request(path, arguments, key=key, node=node, timeout_s=timeout_s)
             outcome = convert_response(*response)
-            if pattern == "http short session" and outcome == Outcome("no_stored_result", is_unknown=True):
+            is_delayed = time.monotonic() > operation.start_s + MIN_REFUSAL_DELAY_S
+            if is_short and is_delayed and outcome == Outcome("no_stored_result", is_unknown=True):
                 outcome = Outcome("key_expired", is_unknown=True)
             is_final = self.record_outcome(operation, outcome)
             if is_final or not key or response[0] == 404:
