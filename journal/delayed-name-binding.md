@@ -4,5 +4,5 @@
 - **How it showed:** A copy of the `BindName` of a finished `deploy` arrived while the name was deployed again. The name returned to the terminated component, and `deploy` terminated the new one and failed.
 - **Cause:** `bind_deployed_name` unbinds and binds in two requests, and `BindName` accepts any component for a free name.
 - **Fix:** After each conflict, `bind_deployed_name` unbinds a terminated holder and binds again. Only a live holder fails it. A sequence number would not stop the first copy of a command that timed out.
-- **Tests:** `delayed_binding_does_not_take_the_name_from_the_next_deployment`, and `replication/delayed_binding_terminates_successor`, which recognizes the request by its size and so runs only when selected.
+- **Test:** `replication/delayed_binding_terminates_successor`, which recognizes the request by its size, so a missed trigger is only reported. A Rust test that raced copies against `deploy` passed without the fix, and was removed.
 - **Cost:** One more request when a terminated component's name is deployed again.

@@ -6,6 +6,6 @@
 
 **Cause.** `_leave_keyed_session` clears the process ID only in the fetches of numbered commands.
 
-**Fix.** None yet.
+**Fix.** The fetch of a saved keyed call has no process ID, as in a process that makes only keyed calls. An unsaved call is still fenced.
 
-**Test.** `connectors/python_reopen_fences_keyed_call`, which is expected to fail.
+**Test.** `connectors/python_reopen_fences_keyed_call`.

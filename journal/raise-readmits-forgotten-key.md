@@ -6,6 +6,10 @@
 
 **Cause.** The `ExpiredKey` row is gone, and `backdate_deadline` subtracts the delay from a deadline that has the new retention.
 
-**Fix.** None yet.
+**Fix.** A shard remembers an expiry for at least an hour, the default retention. A keyed request in an HTTP session that has waited longer for its deadline can only get a stored result.
 
-**Test.** `connectors/raise_readmits_forgotten_key`, which is expected to fail.
+**Rejected, not built.** Refusing every deadline that may predate the raise. That also refuses new keys from every holder of an older deadline.
+
+**Tests.** `connectors/raise_readmits_forgotten_key` and `expiry_is_remembered_for_a_later_raise_of_the_retention_until_the_session_closes`. No test waits for the hour.
+
+**Cost.** An open session with a short timeout keeps as many rows for expired keys as a default one.

@@ -17,4 +17,4 @@ A sessionless repeat is also unprotected if the client's session for that compon
 
 **Tests.** `expired_key_runs_again_only_with_a_deadline_from_after_its_expiry`, `connectors/delayed_python_repeat_runs_again`, and `connectors/delayed_repeat_runs_again`, whose `--pause` is expected to fail.
 
-**Cost.** Two rows for each expired key, for one retention or until its session is freed, which no quota counts. A new table in format version 3. A key can be refused for 3 minutes after its expiry.
+**Cost.** Two rows for each expired key, for one retention but [at least an hour](raise-readmits-forgotten-key.md), or until its session is freed, which no quota counts. A new table in format version 3. A key can be refused for 3 minutes after its expiry.
