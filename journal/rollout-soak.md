@@ -12,8 +12,9 @@ Termination lost a component's traps too. The soak checked only for traps.
 counts, and halts unless one that keeps the new version has had a delivery. `resume --force` accepts that halt. Waiting for a delivery
 instead was rejected, because an unattended command would never end.
 
-The traps of a component that is lost with its shard do leave the sum, and cannot be known. So such a loss halts a rollout that tolerates or has accepted any trap,
+The traps of a component that is lost with its shard do leave the sum, and cannot be known. So such a loss halts the rollout,
 and `resume --force` stores the number of losses with the new sum. `operator/lost_shard_hides_rollout_traps` tests it.
+The first fix exempted a rollout that tolerates no trap. A model acting as a tester showed that a canary can trap after the last check, which `--unchecked` now tests.
 
 **Tests.** `crates/cli/tests/clients/rollouts.rs`, and the reproductions `operator/rollout_forgets_traps` and `known/idle_canary_passes`.
 

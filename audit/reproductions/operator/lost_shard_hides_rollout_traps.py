@@ -1,8 +1,10 @@
 """After `resume --force`, a rollout must halt at the next trap, also if the canary that trapped first is lost.
 
 That canary traps 20 times, and its shard is then replaced. The other canary traps 3 times. The control loses no shard.
+With `--unchecked` the command is killed before the 20 traps, so none is accepted, and the other canary does not trap.
 """
 
+import sys
 import time
 
 from support import IS_CONTROL, Cluster, build_agent, create_root_reference, run_reproduction, wait_until
@@ -40,20 +42,24 @@ def run_scenario():
 
     start = cluster.start_command("rollout", "start", new_module, "--from", old_module, "--canary", 2, "--soak", "10s")
     assert wait_until(is_soaking, 60)
+    is_unchecked = "--unchecked" in sys.argv
+    if is_unchecked:
+        start.kill()
     cause_traps("remote", 20)
-    assert start.wait(60) == 1
-    resumption = cluster.start_command("rollout", "resume", 1, "--force")
-    assert wait_until(is_soaking, 20)
-    resumption.kill()
+    if not is_unchecked:
+        assert start.wait(60) == 1
+        resumption = cluster.start_command("rollout", "resume", 1, "--force")
+        assert wait_until(is_soaking, 20)
+        resumption.kill()
     if not IS_CONTROL:
         replace_second_shard(cluster)
-    cause_traps("first", 3)
+    cause_traps("first", 0 if is_unchecked else 3)
     resumption = cluster.start_command("rollout", "resume", 1)
     while resumption.poll() is None:
         cluster.call_method("first", "get_version")  # A soak needs deliveries.
         time.sleep(1)
     version = cluster.call_method("last", "get_version")
-    return version == 1, f"after 3 new traps: exit_code={resumption.returncode}, the last target has version={version}"
+    return version == 1, f"after the traps: exit_code={resumption.returncode}, the last target has version={version}"
 
 
 run_reproduction(run_scenario)

@@ -121,8 +121,13 @@ impl Simulation {
             if cluster.commit_log.lock().rewind_history(shard, &applied) {
                 stale_shards.insert(shard);
             }
-            let request =
-                ControlRequest::ForceSoleVoter { node, boot_id, shard, log_position: None };
+            let request = ControlRequest::ForceSoleVoter {
+                node,
+                boot_id,
+                shard,
+                log_position: None,
+                expiry_uptime_ms: None,
+            };
             self.execute_requests(vec![RequestBody::Control(request)]);
         }
         Some(stale_shards)

@@ -137,6 +137,7 @@ impl Simulation {
             self.workload.submit_control_request(ControlRequest::VouchForDisk {
                 node,
                 boot_id: status.boot_id,
+                expiry_uptime_ms: Some(status.uptime_ms + 60_000),
             });
         }
     }

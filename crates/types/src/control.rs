@@ -109,6 +109,10 @@ pub enum ControlRequest {
     VouchForDisk {
         node: NodeId,
         boot_id: u64,
+        /// The request is refused from this uptime of the process on, and if the process has
+        /// received an equal one.
+        #[serde(default)]
+        expiry_uptime_ms: Option<u64>,
     },
     /// For a `shard` that has lost its majority permanently: makes the replica in the process
     /// `boot_id` of `node` its only member. Committed entries that this replica lacks are lost. Is
@@ -121,6 +125,9 @@ pub enum ControlRequest {
         /// has changed. Without them, it is refused if the process has forced `shard` before.
         #[serde(default)]
         log_position: Option<(u64, u64)>,
+        /// The request is refused from this uptime of the process on.
+        #[serde(default)]
+        expiry_uptime_ms: Option<u64>,
     },
     /// The process `boot_id` of `node` may found shards. Returns `Registration`.
     RegisterFounder {

@@ -145,12 +145,33 @@ impl Fixture {
     }
 
     /// Once `node` leads a recorder's shard, the final check reads that node's copy of the state.
+    ///
+    /// A process that the machine's other load has starved is by design given no leadership for
+    /// 90 s after each episode, so `node` is restarted if a leader reports that.
     pub fn wait_until_leading(&self, node: NodeId) {
         self.wait_until("the node leads a kernel shard", || {
-            self.summarize_shards()
+            let is_leading = self
+                .summarize_shards()
                 .iter()
-                .any(|shard| shard.shard != ShardId::CONTROL && shard.leader == Some(node))
+                .any(|shard| shard.shard != ShardId::CONTROL && shard.leader == Some(node));
+            if !is_leading && self.is_failback_postponed(node) {
+                println!("restarting starved node={node}");
+                self.cluster.restart_node(node).unwrap();
+                self.wait_until_healthy();
+            }
+            is_leading
         });
+    }
+
+    /// Whether a leader has logged that the current process of `node` is starved.
+    pub fn is_failback_postponed(&self, node: NodeId) -> bool {
+        let Some(NodeStatus { boot_id, .. }) = self.fetch_status(node) else { return false };
+        let message =
+            format!("postponing failback to a starved node node={node} boot_id={boot_id} ");
+        self.cluster.get_node_ids().into_iter().any(|peer| {
+            fs::read_to_string(self.cluster.get_log_path(peer))
+                .is_ok_and(|log| log.contains(&message))
+        })
     }
 
     pub fn find_leader(&self, shard: ShardId) -> NodeId {

@@ -20,6 +20,8 @@ pub(super) struct Overrides {
     last_id: u64,
     pending: BTreeMap<u64, PendingOverride>,
     forced_shards: BTreeSet<ShardId>,
+    /// The `expiry_uptime_ms` of each vouch so far, which identifies its copies.
+    vouch_expiries: BTreeSet<Option<u64>>,
 }
 
 struct PendingOverride {
@@ -77,6 +79,15 @@ impl Host {
         let replicas = self.workers.get_summary().replicas;
         let mut shards = BTreeSet::from_iter(replicas.iter().map(|replica| replica.shard));
         let (kind, action) = match request.body {
+            // Once its command has timed out, the operator may have recovered from another node.
+            RequestBody::Control(
+                ControlRequest::ForceSoleVoter { expiry_uptime_ms: Some(expiry_uptime_ms), .. }
+                | ControlRequest::VouchForDisk { expiry_uptime_ms: Some(expiry_uptime_ms), .. },
+            ) if expiry_uptime_ms <= self.get_uptime_ms(now) => {
+                let message =
+                    format!("the request expired at uptime_ms={expiry_uptime_ms} of node={node}");
+                return Err(RequestError::Conflict { message });
+            }
             RequestBody::Control(ControlRequest::ForceSoleVoter {
                 shard, log_position, ..
             }) => {
@@ -99,6 +110,16 @@ impl Host {
                 }
                 shards = [shard].into();
                 (OverrideKind::ForceSoleVoter, format!("force the sole voter of shard={shard}"))
+            }
+            // A delayed copy must not end a wait that the original was reported to leave in place.
+            RequestBody::Control(ControlRequest::VouchForDisk { expiry_uptime_ms, .. })
+                if !self.overrides.vouch_expiries.insert(expiry_uptime_ms) =>
+            {
+                let message = format!(
+                    "node={node} has already received an identical vouch; see `vatwork cluster \
+                     status`, and use the nodes' release of the command if a replica still waits"
+                );
+                return Err(RequestError::Conflict { message });
             }
             _ => {
                 let is_disk_copied = self.config.is_disk_copied;

@@ -46,7 +46,7 @@ impl Host {
                 self.send_response(now, reply_to, response.into());
             }
             RequestBody::Control(
-                ControlRequest::VouchForDisk { node, boot_id }
+                ControlRequest::VouchForDisk { node, boot_id, .. }
                 | ControlRequest::ForceSoleVoter { node, boot_id, .. },
             ) => {
                 self.handle_recovery_request(now, node, boot_id, request);

@@ -27,6 +27,10 @@ pub struct Shutdown {
 }
 
 impl Host {
+    pub(super) fn get_uptime_ms(&self, now: Now) -> u64 {
+        now.monotonic.duration_since(self.start_time).as_millis() as u64
+    }
+
     /// The estimated time that the kernels on the host's own thread have used. For simulations.
     pub fn sum_estimated_work_ns(&self) -> u64 {
         self.workers.get_inline_worker().sum_estimated_work_ns()
@@ -44,7 +48,7 @@ impl Host {
         NodeStatus {
             node: self.config.node,
             boot_id: self.config.boot_id,
-            uptime_ms: now.monotonic.duration_since(self.start_time).as_millis() as u64,
+            uptime_ms: self.get_uptime_ms(now),
             is_ready: unready_reasons.is_empty(),
             unready_reasons,
             is_shutting_down: self.shutdown.is_some(),

@@ -1,6 +1,6 @@
 //! Paces the return of leadership to each shard's preferred leader.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, mem, time::Duration};
 
 use vatwork_types::{NodeId, ShardId};
 
@@ -20,6 +20,7 @@ struct Backoff {
     target: Process,
     delay_tick_count: u32,
     remaining_tick_count: u32,
+    has_logged_starvation: bool,
 }
 
 /// The delay doubles with each transfer to the same process, so a node that repeatedly fails to
@@ -51,10 +52,15 @@ impl Failback {
             target,
             delay_tick_count: INITIAL_DELAY_TICK_COUNT,
             remaining_tick_count: INITIAL_DELAY_TICK_COUNT,
+            has_logged_starvation: false,
         };
         let backoff = self.shards.entry(shard).or_insert_with(create_backoff);
         if backoff.target != target {
             *backoff = create_backoff();
+        }
+        if is_target_starved && !mem::replace(&mut backoff.has_logged_starvation, true) {
+            let (node, boot_id) = target;
+            tracing::info!(%node, boot_id, %shard, "postponing failback to a starved node");
         }
         let min_tick_count = if is_target_starved { STARVATION_TICK_COUNT } else { 0 };
         backoff.remaining_tick_count =

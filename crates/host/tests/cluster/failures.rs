@@ -250,15 +250,25 @@ fn vouching_for_a_disk_ends_the_wait_for_a_dead_node() {
             .any(|reason| reason.contains("rolled-back disk"))
     );
 
-    let result =
-        cluster.execute_control(NodeId(1), ControlRequest::VouchForDisk { node, boot_id: 0 });
+    let result = cluster.execute_control(
+        NodeId(1),
+        ControlRequest::VouchForDisk { node, boot_id: 0, expiry_uptime_ms: None },
+    );
     assert!(matches!(result, Err(RequestError::Conflict { .. })));
     let boot_id = cluster.get_statuses()[&node].boot_id;
-    let result = cluster.execute_control(NodeId(1), ControlRequest::VouchForDisk { node, boot_id });
+    let result = cluster.execute_control(
+        NodeId(1),
+        ControlRequest::VouchForDisk { node, boot_id, expiry_uptime_ms: None },
+    );
     assert_eq!(result, Ok(Some(ControlResponse::VouchedShards((0..=3).map(ShardId).collect()))));
     counter.verify_increments(&mut cluster);
-    let request =
-        ControlRequest::ForceSoleVoter { node, boot_id, shard: ShardId(1), log_position: None };
+    let request = ControlRequest::ForceSoleVoter {
+        node,
+        boot_id,
+        shard: ShardId(1),
+        log_position: None,
+        expiry_uptime_ms: None,
+    };
     let result = cluster.execute_control(NodeId(1), request);
     assert!(matches!(result, Err(RequestError::Conflict { .. })), "{result:?}");
 

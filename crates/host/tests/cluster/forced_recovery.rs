@@ -32,7 +32,13 @@ fn force_recovery(cluster: &mut Cluster, survivor: u32, shards: &[u32]) {
         cluster
             .execute_control(
                 node,
-                ControlRequest::ForceSoleVoter { node, boot_id, shard, log_position: None },
+                ControlRequest::ForceSoleVoter {
+                    node,
+                    boot_id,
+                    shard,
+                    log_position: None,
+                    expiry_uptime_ms: None,
+                },
             )
             .unwrap();
     }
@@ -140,6 +146,7 @@ fn recover_control_group_of_grown_cluster(is_cached_map_stale: bool) {
         boot_id,
         shard: ShardId::CONTROL,
         log_position: None,
+        expiry_uptime_ms: None,
     };
     cluster.execute_control(survivor, request).unwrap();
     cluster.run_for(Duration::from_secs(1));
@@ -177,8 +184,13 @@ fn revocation_that_a_forced_control_group_has_lost_is_repeated_by_any_node_that_
     cluster.network.blocked_links.clear();
     cluster.commit_log.lock().accept_data_loss(shard);
     let boot_id = cluster.get_statuses()[&survivor].boot_id;
-    let request =
-        ControlRequest::ForceSoleVoter { node: survivor, boot_id, shard, log_position: None };
+    let request = ControlRequest::ForceSoleVoter {
+        node: survivor,
+        boot_id,
+        shard,
+        log_position: None,
+        expiry_uptime_ms: None,
+    };
     cluster.execute_control(survivor, request).unwrap();
     cluster.run_for(Duration::from_secs(60));
     assert!(cluster.get_map().tokens.contains_key(&token), "the revocation was not lost");
@@ -209,9 +221,58 @@ fn delayed_copy_of_a_forced_recovery_is_refused() {
         cluster.isolate_node(node);
         cluster.run_for(Duration::from_secs(5));
         let boot_id = status.boot_id;
-        let request = ControlRequest::ForceSoleVoter { node, boot_id, shard, log_position };
+        let request = ControlRequest::ForceSoleVoter {
+            node,
+            boot_id,
+            shard,
+            log_position,
+            expiry_uptime_ms: None,
+        };
         let result = cluster.execute_control(node, request);
         assert!(matches!(result, Err(RequestError::Conflict { .. })), "result={result:?}");
+    }
+}
+
+#[test]
+fn delayed_copy_of_a_vouch_is_refused_and_a_new_vouch_is_not() {
+    for has_expiry in [false, true] {
+        let (mut cluster, node) = (start_cluster(3), NodeId(2));
+        let create_request = |cluster: &Cluster, has_expiry: bool| {
+            let status = &cluster.get_statuses()[&node];
+            let expiry_uptime_ms = has_expiry.then_some(status.uptime_ms + 60_000);
+            ControlRequest::VouchForDisk { node, boot_id: status.boot_id, expiry_uptime_ms }
+        };
+        let request = create_request(&cluster, has_expiry);
+        cluster.execute_control(node, request.clone()).unwrap();
+        cluster.run_for(Duration::from_secs(1));
+        let result = cluster.execute_control(node, request);
+        assert!(matches!(result, Err(RequestError::Conflict { .. })), "result={result:?}");
+        cluster.execute_control(node, create_request(&cluster, true)).unwrap();
+    }
+}
+
+#[test]
+fn expired_overrides_are_refused() {
+    let (mut cluster, node, shard) = (start_cluster(3), NodeId(3), ShardId(1));
+    cluster.isolate_node(node);
+    let status = cluster.get_statuses().remove(&node).unwrap();
+    let (boot_id, expiry_uptime_ms) = (status.boot_id, Some(status.uptime_ms + 5_000));
+    cluster.run_for(Duration::from_secs(6));
+    for request in [
+        ControlRequest::ForceSoleVoter {
+            node,
+            boot_id,
+            shard,
+            log_position: None,
+            expiry_uptime_ms,
+        },
+        ControlRequest::VouchForDisk { node, boot_id, expiry_uptime_ms },
+    ] {
+        let result = cluster.execute_control(node, request);
+        assert!(
+            matches!(&result, Err(RequestError::Conflict { message }) if message.contains("expired")),
+            "result={result:?}"
+        );
     }
 }
 
@@ -254,7 +315,13 @@ fn answers_reach_a_forced_shard_whose_preferred_leader_is_down() {
     });
     for shard in map.iter_node_shards(node) {
         cluster.commit_log.lock().accept_data_loss(shard);
-        let request = ControlRequest::ForceSoleVoter { node, boot_id, shard, log_position: None };
+        let request = ControlRequest::ForceSoleVoter {
+            node,
+            boot_id,
+            shard,
+            log_position: None,
+            expiry_uptime_ms: None,
+        };
         cluster.execute_control(node, request).unwrap();
     }
     assert!(cluster.get_map().down_nodes.is_empty());
@@ -269,11 +336,22 @@ fn overrides_reach_the_audit_log_once_although_their_node_loses_power_first() {
     (4..6).for_each(|node| cluster.crash_node(NodeId(node)));
     cluster.run_for(Duration::from_secs(5));
     cluster.commit_log.lock().accept_data_loss(shard);
-    cluster.execute_control(node, ControlRequest::VouchForDisk { node, boot_id }).unwrap();
     cluster
         .execute_control(
             node,
-            ControlRequest::ForceSoleVoter { node, boot_id, shard, log_position: None },
+            ControlRequest::VouchForDisk { node, boot_id, expiry_uptime_ms: None },
+        )
+        .unwrap();
+    cluster
+        .execute_control(
+            node,
+            ControlRequest::ForceSoleVoter {
+                node,
+                boot_id,
+                shard,
+                log_position: None,
+                expiry_uptime_ms: None,
+            },
         )
         .unwrap();
     cluster.run_for(Duration::from_millis(10));

@@ -97,7 +97,12 @@ fn small_cluster_names_its_missing_founder_and_forms_once_an_operator_vouches() 
 
         for node in [1, 2].map(NodeId) {
             let boot_id = cluster.get_statuses()[&node].boot_id;
-            cluster.execute_control(node, ControlRequest::VouchForDisk { node, boot_id }).unwrap();
+            cluster
+                .execute_control(
+                    node,
+                    ControlRequest::VouchForDisk { node, boot_id, expiry_uptime_ms: None },
+                )
+                .unwrap();
         }
         cluster.wait_until(has_all_leaders);
         cluster.start_node(NodeId(node_count));
@@ -128,8 +133,10 @@ fn reinstalled_founders_form_no_second_cluster_when_an_operator_vouches() {
         cluster.run_for(Duration::from_secs(5));
         for node in [2, 3].map(NodeId) {
             let boot_id = cluster.get_statuses()[&node].boot_id;
-            let result =
-                cluster.execute_control(node, ControlRequest::VouchForDisk { node, boot_id });
+            let result = cluster.execute_control(
+                node,
+                ControlRequest::VouchForDisk { node, boot_id, expiry_uptime_ms: None },
+            );
             assert!(
                 matches!(&result, Err(RequestError::Conflict { message }) if message.contains("node bootstrap")),
                 "{result:?}"
@@ -148,6 +155,11 @@ fn sole_founder_that_stopped_before_storing_its_map_needs_no_second_permit() {
     cluster.start_node(node);
     cluster.run_for(Duration::from_millis(300));
     let boot_id = cluster.get_statuses()[&node].boot_id;
-    cluster.execute_control(node, ControlRequest::VouchForDisk { node, boot_id }).unwrap();
+    cluster
+        .execute_control(
+            node,
+            ControlRequest::VouchForDisk { node, boot_id, expiry_uptime_ms: None },
+        )
+        .unwrap();
     cluster.wait_until_healthy();
 }

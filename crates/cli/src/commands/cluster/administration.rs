@@ -1,6 +1,9 @@
 //! `vatwork cluster drain`, `undrain`, `remove`, `add-shard`, `set-replicas`, `vouch` and `force-recover`
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::BTreeMap,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Result, anyhow, bail};
 use serde_json::json;
@@ -205,12 +208,32 @@ pub fn run_remove(target: NodeArguments) -> Result<()> {
     Ok(())
 }
 
+/// Also returns the uptime of `node` by which a command that starts now times out. That is `None`
+/// for releases 0.1 and 0.2, which accept neither an expiry nor a log position.
+async fn fetch_status_and_expiry(
+    connection: &ConnectionOptions,
+    operator: &Operator,
+    node: NodeId,
+) -> Result<(NodeStatus, Option<u64>)> {
+    let start_time = Instant::now();
+    let status = fetch_node_status(operator, node).await?;
+    let remaining_ms = connection
+        .timeout
+        .saturating_mul(1000)
+        .saturating_sub(start_time.elapsed().as_millis() as u64);
+    let is_old_release =
+        ["0.1.", "0.2."].iter().any(|prefix| status.installation.version.starts_with(prefix));
+    let expiry_uptime_ms = (!is_old_release).then(|| status.uptime_ms.saturating_add(remaining_ms));
+    Ok((status, expiry_uptime_ms))
+}
+
 pub fn run_vouch(arguments: VouchArguments) -> Result<()> {
     let NodeArguments { node, output, connection } = arguments.target;
     let node = NodeId(node);
     connection.run_command(async |operator| {
-        let boot_id = fetch_node_status(operator, node).await?.boot_id;
-        let request = ControlRequest::VouchForDisk { node, boot_id };
+        let (NodeStatus { boot_id, .. }, expiry_uptime_ms) =
+            fetch_status_and_expiry(&connection, operator, node).await?;
+        let request = ControlRequest::VouchForDisk { node, boot_id, expiry_uptime_ms };
         let shards = match operator.send_control_to_node(node, request).await? {
             Some(ControlResponse::VouchedShards(shards)) => shards,
             response => bail!("unexpected response {response:?}"),
@@ -241,7 +264,7 @@ pub fn run_force_recover(arguments: ForceRecoverArguments) -> Result<()> {
     let NodeArguments { node, output, connection } = arguments.survivor;
     let (node, shard) = (NodeId(node), ShardId(arguments.shard));
     connection.run_command(async |operator| {
-        let NodeStatus { boot_id, replicas, .. } = fetch_node_status(operator, node).await?;
+        let (NodeStatus { boot_id, replicas, .. }, expiry_uptime_ms) = fetch_status_and_expiry(&connection, operator, node).await?;
         let replica = replicas.iter().find(|replica| replica.shard == shard);
         let statuses = operator.survey_cluster(None, NODE_STATUS_TIMEOUT).await?.statuses;
         let all_replicas = statuses.values().flat_map(|status| &status.replicas).chain(replica);
@@ -253,8 +276,8 @@ pub fn run_force_recover(arguments: ForceRecoverArguments) -> Result<()> {
         if let Some(newer_node) = replica.and_then(|replica| find_newer_replica(&statuses, replica)) {
             bail!("shard={shard} is unchanged: node={newer_node} has a newer log, so recover from that node");
         }
-        let log_position = replica.map(|replica| (replica.last_term, replica.last_index));
-        let request = ControlRequest::ForceSoleVoter { node, boot_id, shard, log_position };
+        let log_position = expiry_uptime_ms.and(replica).map(|replica| (replica.last_term, replica.last_index));
+        let request = ControlRequest::ForceSoleVoter { node, boot_id, shard, log_position, expiry_uptime_ms };
         operator.send_control_to_node(node, request).await?;
         let summary = format!(
             "Node {node} is now the only voter of shard {shard}. The shard serves once every other \

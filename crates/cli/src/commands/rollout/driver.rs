@@ -192,10 +192,7 @@ impl<'a> Driver<'a> {
             let reason = format!("trap_count={count} of upgraded components exceeds limit={limit}");
             return Ok((Some(Transition::Halt { reason }), upgraded_targets));
         }
-        // If no trap is tolerated, the lost components had none at the last check.
-        let progress = self.rollout.progress;
-        if loss_count > progress.accepted_loss_count && limit.max(progress.accepted_trap_count) > 0
-        {
+        if loss_count > self.rollout.progress.accepted_loss_count {
             let reason = format!(
                 "the trap count is unknown, because loss_count={loss_count} upgraded components \
                  were lost with their shard; the others have trap_count={total_count}"
