@@ -3,11 +3,13 @@
 Three voters of five are permanently lost. A partition isolates the first survivor just before its request arrives, so
 the command times out. The operator recovers from the second survivor, which confirms writes. Clients then reach the first
 survivor again, before its peer does. The control never delivers the delayed request.
+With `--both` the first request arrives in time, and the operator forces the second survivor anyway.
 """
 
 import asyncio
 import contextlib
 import itertools
+import sys
 from asyncio import StreamReader, StreamWriter
 
 from client_proxies import ClientProxyCluster
@@ -23,6 +25,7 @@ from harness import (
 )
 
 FIRST_SURVIVOR, SECOND_SURVIVOR, LOST_NODES = 1, 2, (3, 4, 5)
+FORCES_BOTH = "--both" in sys.argv and not IS_CONTROL
 PACKET_INTERVAL_S = 0.02
 TLS_HEADER_BYTES = 5
 # ClientHello, ChangeCipherSpec, Finished and the HTTP/2 preface.
@@ -67,7 +70,7 @@ async def run_scenario() -> str:
             async def is_serving() -> bool:
                 return (await call_counter(node, "get"))[0] == 200
 
-            if not await wait_until(is_serving, 8):
+            if not await wait_until(is_serving, 8 if node == FIRST_SURVIVOR else 60):
                 return 0
             responses = [await call_counter(node, "increment", amount=1) for _ in range(10)]
             log_event(f"{node=} last_response={responses[-1]}")
@@ -80,11 +83,13 @@ async def run_scenario() -> str:
         for node in LOST_NODES:
             cluster.pause_node(node)
         await asyncio.sleep(3)
-        command = asyncio.create_task(force_shard(1, FIRST_SURVIVOR, 6))
+        command = asyncio.create_task(force_shard(1, FIRST_SURVIVOR, 30 if FORCES_BOTH else 6))
         await asyncio.sleep(4)
-        cluster.is_delaying = True
+        cluster.is_delaying = not FORCES_BOTH
         cluster.block_directions([(FIRST_SURVIVOR, SECOND_SURVIVOR), (SECOND_SURVIVOR, FIRST_SURVIVOR)])
-        assert await command == 1
+        if (exit_code := await command) != (0 if FORCES_BOTH else 1):
+            return f"missed trigger: the first command has {exit_code=}"
+        cluster.is_delaying = True
         for node in LOST_NODES:
             await cluster.stop_node(node)
         assert await asyncio.gather(*(force_shard(shard, SECOND_SURVIVOR, 30) for shard in (0, 1))) == [0, 0]
