@@ -10,6 +10,9 @@
 | `writer_waits_for_its_commits_while_a_bystander_is_served` | Commands that name their predecessors | Fails: the bystander's call waits | `expected_failure_of_bystander_behind_writer_without_predecessors` |
 | `a_delivery_that_freezes_every_leader_commits` | Seven attempts for each replica, from 180 s | [Failed with 241 s](election-livelock.md) in 0.2 | Unchanged; `replication/large_commit_deposes_leaders --single-thread` shows the fault |
 
+A second model found two more changes, which were not run again. The steady latency of the threefold overload went from a maximum of 1,500 ms to a p99 of 1,000 ms.
+The bound of an endless cycle went from 15 credits after 20 s to 3 after 5 s and 16 after 120 s.
+
 A wrong guess: the direct latency bound of `fan_in` seemed to have grown from 7 to 9 ms. The earlier test added 3 ms to its constant, so the bound had shrunk.
 
 **Open; no fix was tried.** A [cycle's credit](cycle-credit.md) grows slowly, because the kernel cannot tell a finite cycle from an endless one.

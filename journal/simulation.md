@@ -155,6 +155,8 @@ On `5ebd915`, which simulates forced recovery, four of those seeds failed. All w
 - 53,865 and 73,677: answers [followed a route to a dead node](liveness-and-routing.md) for ever.
 - 56,869: a rollout [ignored its failure limit during a soak](rollouts.md).
 
+On `9ffa241`, all of seeds 0 to 39,999 passed, 12 of them for safety only.
+
 ## Cost
 
 The aim was 50 ms of CPU time for a seed. The first version took 69 to 87 ms, and 100 ms once it had long promise queues and slow
