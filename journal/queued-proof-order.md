@@ -4,6 +4,6 @@ Found by a model acting as tester, without a fault. A contract sent an escrow a 
 
 Pending watches were checked when the proof joined the inbox. A proof that waits for the terminated component's messages now [checks them](relayed-proof.md) after the last one.
 
-The cost: such a proof is a [held result](held-result-order.md), so later messages of other components wait for that backlog too. By reading, a watch that any other queued event makes is still not covered. It counts as made after the proof arrived.
+Such a proof is a [held result](held-result-order.md), which at first [held other senders](final-messages-block-senders.md). By reading, a watch that any other queued event makes is still not covered. It counts as made after the proof arrived.
 
 Test: `known/queued_proof_overtakes_watch`, also with `--running`.

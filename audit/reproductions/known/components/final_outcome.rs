@@ -8,6 +8,7 @@ pub struct Party {
     events: Vec<String>,
     result: Option<Promise<u64>>,
     resolver: Option<Resolver<u64>>,
+    delegate: Option<PartyRef>,
 }
 
 #[object]
@@ -94,6 +95,9 @@ impl Party {
 
     /// Refuses with `busy` until `remaining_count` is 0. Then it gives its final answer and exits.
     pub fn cancel_trade(&self, remaining_count: u32) -> Result<Reply<u64>> {
+        if let Some(contract) = self.delegate {
+            return Ok(contract.cancel_trade(remaining_count).tail_call());
+        }
         if remaining_count > 0 {
             return Err("busy".into());
         }
@@ -103,9 +107,23 @@ impl Party {
         Ok(reply)
     }
 
-    pub fn start_cancellation(&self, contract: PartyRef, retry_count: u32) {
+    pub fn delegate_trades(&mut self, contract: PartyRef) {
+        self.delegate = Some(contract);
+    }
+
+    /// Answers each refusal of `bank` with two calls.
+    pub fn multiply_retries(&self, bank: PartyRef) {
+        bank.cancel_trade(1).watch(Self::handlers().retry_twice(bank));
+    }
+
+    #[handler]
+    fn retry_twice(&self, bank: PartyRef, _answer: Outcome<u64>) {
+        (0..2).for_each(|_| self.multiply_retries(bank));
+    }
+
+    pub fn start_cancellation(&self, contract: PartyRef, callee: PartyRef, retry_count: u32) {
         contract.monitor().watch(Self::handlers().record_proof());
-        Self::send_cancellation(contract, retry_count);
+        Self::send_cancellation(callee, retry_count);
     }
 
     fn send_cancellation(contract: PartyRef, remaining_count: u32) {

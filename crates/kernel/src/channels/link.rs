@@ -86,6 +86,8 @@ pub struct Link {
     promise_item_end: u64,
     /// The same, for the items that one of another shard can have caused.
     forwarded_item_end: u64,
+    /// No promise item was acknowledged after this time.
+    promise_ack_time: Option<MonotonicTime>,
 
     /// Received since the last acknowledgement.
     unacknowledged_bytes: usize,
@@ -108,8 +110,8 @@ impl Link {
                 window.reserve_bytes(last_sequence, None, byte_count);
             }
             (link.prompt_ack_end, link.has_foreground_work) = (link.outbox.end, true);
-            (link.promise_item_end, link.forwarded_item_end) = (link.outbox.end, link.outbox.end);
         }
+        (link.promise_item_end, link.forwarded_item_end) = (link.outbox.end, link.outbox.end);
         link
     }
 
@@ -192,10 +194,23 @@ impl Link {
         }
     }
 
-    /// Returns `None` if the peer has acknowledged those items.
-    pub fn find_promise_item_end(&self, is_forwarded: bool) -> Option<u64> {
+    /// The peer may have acknowledged segments from `first_sequence` on at `now`.
+    pub fn record_ack_time(&mut self, first_sequence: u64, now: MonotonicTime) {
+        if first_sequence < self.promise_item_end {
+            self.promise_ack_time = Some(now);
+        }
+    }
+
+    /// Returns `None` only if the peer had acknowledged those items `max_age` before `now`.
+    pub fn find_promise_item_end(
+        &self,
+        is_forwarded: bool,
+        now: MonotonicTime,
+        max_age: Duration,
+    ) -> Option<u64> {
         let end = if is_forwarded { self.forwarded_item_end } else { self.promise_item_end };
-        (self.outbox.start < end).then_some(end)
+        let is_recent = self.promise_ack_time.is_some_and(|time| now < time + max_age);
+        (self.outbox.start < end || is_recent).then_some(end)
     }
 
     /// Whether the oldest segment has been sent again and again for `timeout`.

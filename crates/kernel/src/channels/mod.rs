@@ -205,9 +205,9 @@ impl Kernel {
             let Channel { outbox, outbox_item_count, .. } = self.get_channel_mut(peer).clone();
             self.channels.outbox_item_count += outbox_item_count;
             self.channels.urgent_peers.extend((outbox_item_count > 0).then_some(peer));
-            self.channels
-                .links
-                .insert(peer, Link::from_outbox(outbox, outbox_item_count * ITEM_BYTES));
+            let mut link = Link::from_outbox(outbox, outbox_item_count * ITEM_BYTES);
+            link.record_ack_time(0, self.now.monotonic);
+            self.channels.links.insert(peer, link);
         }
         self.load_flows();
     }
@@ -310,6 +310,7 @@ impl Kernel {
         if sequences.is_empty() {
             return;
         }
+        link.record_ack_time(sequences.start, self.now.monotonic);
         self.channels.urgent_peers.extend(link.can_transmit().then_some(peer));
         let mut item_count = 0;
         for sequence in sequences {

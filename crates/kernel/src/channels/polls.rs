@@ -227,12 +227,15 @@ impl Kernel {
         }
     }
 
-    /// Omits the channels that have stalled for longer than a poll waits.
+    /// Omits the channels that have stalled for longer than a poll waits. Includes the items that may have been
+    /// acknowledged during the poll, because their destination may have answered before they arrived.
     fn list_promise_item_ends(&self, id: PollId) -> ChannelEnds {
         let (now, timeout) = (self.now.monotonic, Duration::from_micros(POLL_TIMEOUT_US));
         let links = self.channels.links.iter().filter(|(_, link)| !link.is_stalled(now, timeout));
         links
-            .filter_map(|(peer, link)| Some((*peer, link.find_promise_item_end(id.round > 0)?)))
+            .filter_map(|(peer, link)| {
+                Some((*peer, link.find_promise_item_end(id.round > 0, now, timeout)?))
+            })
             .collect()
     }
 

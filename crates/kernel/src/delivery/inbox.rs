@@ -88,7 +88,7 @@ impl Kernel {
         let (old_class, old_count) =
             (classify_lane(lane, bounds), count_foreground_messages(lane, bounds));
         let index = push_index(&mut bounds.events);
-        if !is_retry {
+        if !is_retry && lane != Lane::HeldResults {
             bounds.foreground_end = index + 1;
         }
         self.scheduler.update_lane(component, lane, (old_class, classify_lane(lane, bounds)), 1);

@@ -18,7 +18,7 @@ use crate::{
     identity::HolderId,
     promises::watchers::Successor,
     storage::{
-        rows::{Event, Lane},
+        rows::{Event, Lane, LaneBounds},
         schema::LaneKey,
     },
 };
@@ -47,8 +47,23 @@ impl Kernel {
         if is_component_lane(lane)
             && let Some(position) = self.find_head_position(component, lane)
         {
-            self.follow_result_lane(component, position, Lane::HeldResults);
+            self.follow_sent_results(component, position);
         }
+    }
+
+    /// A component has sent the last held result, so later messages must follow it. They need not follow the
+    /// proof of a monitor.
+    pub(crate) fn order_messages_behind_held_results(&mut self, component: HolderId) {
+        if let Some(bounds) = self.store.get_mut(LaneKey(component, Lane::HeldResults)) {
+            bounds.foreground_end = bounds.events.end;
+        }
+    }
+
+    /// Makes the message at `position` follow the held results that components have sent by now.
+    fn follow_sent_results(&mut self, component: HolderId, position: EventPosition) {
+        self.follow_result_lane(component, position, Lane::HeldResults, |bounds| {
+            bounds.foreground_end
+        });
     }
 
     pub(super) fn add_to_proof_order(
@@ -64,7 +79,7 @@ impl Kernel {
                 self.set_watch_end(component, position, watch_end);
             }
         } else if is_component_lane(lane) {
-            self.follow_result_lane(component, position, Lane::HeldResults);
+            self.follow_sent_results(component, position);
         }
     }
 
@@ -101,16 +116,22 @@ impl Kernel {
         self.proof_order.watch_ends.insert((component, position), end);
         if end.is_none() {
             for lane in RESULT_LANES.into_iter().filter(|lane| *lane != position.0) {
-                self.follow_result_lane(component, position, lane);
+                self.follow_result_lane(component, position, lane, |bounds| bounds.events.end);
             }
         }
     }
 
-    /// Makes the event at `position` follow those that `lane` has now.
-    fn follow_result_lane(&mut self, component: HolderId, position: EventPosition, lane: Lane) {
+    /// Makes the event at `position` follow those of `lane` before the index that `get_end` returns.
+    fn follow_result_lane(
+        &mut self,
+        component: HolderId,
+        position: EventPosition,
+        lane: Lane,
+        get_end: fn(&LaneBounds) -> u64,
+    ) {
         if let Some(bounds) = self.store.get(LaneKey(component, lane)) {
             let ends = self.proof_order.result_ends.entry((component, lane)).or_default();
-            ends.insert(position, bounds.events.end);
+            ends.insert(position, get_end(bounds));
         }
     }
 
@@ -119,8 +140,13 @@ impl Kernel {
         Some((lane, self.store.get(LaneKey(component, lane))?.events.start))
     }
 
-    /// If the head of `lane`, which has a proof, still waits for watches, returns the end of their numbers.
-    fn review_watch_end(&mut self, component: HolderId, lane: Lane) -> Option<u64> {
+    /// If the head of `lane`, which has `proofs`, still waits for watches, returns the end of their numbers.
+    fn review_watch_end(
+        &mut self,
+        component: HolderId,
+        lane: Lane,
+        proofs: &[ComponentId],
+    ) -> Option<u64> {
         let position = self.find_head_position(component, lane)?;
         let end = match self.proof_order.watch_ends.get(&(component, position)) {
             Some(end) => {
@@ -129,7 +155,8 @@ impl Kernel {
             None => self.find_pending_watch_end(component),
         };
         if end.is_none() {
-            self.release_delayed_results(component, Successor::Proof);
+            let successor = Successor::Proof { proofs, is_admin_request: lane == Lane::Admin };
+            self.release_delayed_results(component, successor);
         }
         self.set_watch_end(component, position, end);
         end
@@ -180,7 +207,7 @@ impl Kernel {
         }
         if !proofs.is_empty()
             && lane != Lane::Notifications
-            && let Some(number_end) = self.review_watch_end(component, lane)
+            && let Some(number_end) = self.review_watch_end(component, lane, &proofs)
         {
             return Some(Prerequisite::Watches { number_end });
         }

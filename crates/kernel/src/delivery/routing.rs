@@ -89,8 +89,11 @@ impl Kernel {
             let rejection = self.reject_absent_component(component);
             return self.return_to_sender(message, rejection);
         }
-        if message.iter_proofs().next().is_some() {
-            self.release_delayed_results(component.into(), Successor::Proof);
+        let proofs = Vec::from_iter(message.iter_proofs());
+        if !proofs.is_empty() {
+            let is_admin_request = matches!(message.target, Identity::Admin(_));
+            let successor = Successor::Proof { proofs: &proofs, is_admin_request };
+            self.release_delayed_results(component.into(), successor);
         }
         let lane = match message.target {
             Identity::Admin(_) => Lane::Admin,

@@ -55,6 +55,10 @@ impl Backoff {
         has_new_proof
     }
 
+    pub fn is_multiplying(&self, caller: HolderId, now: MonotonicTime) -> bool {
+        self.callers.get(&caller).is_some_and(|state| now < state.multiplication_end)
+    }
+
     pub fn remove_caller(&mut self, caller: HolderId) {
         self.callers.remove(&caller);
     }

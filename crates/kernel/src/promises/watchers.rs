@@ -33,9 +33,10 @@ impl Trigger {
 
 /// An event that is about to join an inbox.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Successor {
-    /// It follows results, and the errors that components return.
-    Proof,
+pub enum Successor<'a> {
+    /// It follows results, and the errors that components return. In an admin request, which a queued error
+    /// would fail, or to a component that multiplies its retries, it follows only the errors of calls to `proofs`.
+    Proof { proofs: &'a [ComponentId], is_admin_request: bool },
     /// It follows only results, or a periodic timer would end all back-off.
     Timer,
 }
@@ -170,17 +171,34 @@ impl Kernel {
         let first_name = LocalName { kind: NameKind::Object, epoch: 0, counter: 0 };
         let first = (component, successor == Successor::Timer, first_name);
         let keys = self.backoff.delayed_results.range(first..);
+        let keys = Vec::from_iter(keys.copied().take_while(|key| key.0 == component));
+        let is_multiplying = self.backoff.is_multiplying(component, self.now.monotonic);
         let mut watchers = Vec::new();
-        for (.., name) in Vec::from_iter(keys.copied().take_while(|key| key.0 == component)) {
+        for (_, has_result, name) in keys {
+            let subscriptions = self.get_watcher_mut(component, name).subscriptions.clone();
+            if let Successor::Proof { proofs, is_admin_request } = successor
+                && (is_admin_request || is_multiplying)
+                && !has_result
+                && !self.has_callee(&subscriptions, proofs)
+            {
+                continue;
+            }
             let time_us = self.get_watcher_mut(component, name).alarm_time_us;
             self.cancel_timer(component, (time_us.expect("delayed watcher has a timer"), name));
             self.remove_delayed_result(component, name);
-            let subscriptions = self.get_watcher_mut(component, name).subscriptions.clone();
             watchers.push((self.summarize_outcomes(&subscriptions).proofs.len(), name));
         }
         // One with a proof may have to follow the others.
         watchers.sort_unstable();
         watchers.into_iter().for_each(|(_, name)| self.handle_watcher_alarm(component, name));
+    }
+
+    /// Whether one of `subscriptions` is for the result of a call to one of `callees`.
+    fn has_callee(&mut self, subscriptions: &[Subscription], callees: &[ComponentId]) -> bool {
+        subscriptions.iter().any(|subscription| {
+            let callee = self.store.get_promise(subscription.promise).callee;
+            callee.is_some_and(|callee| callees.contains(&callee))
+        })
     }
 
     fn delay_notification(&mut self, component: HolderId, name: LocalName, delay: Duration) {
@@ -233,13 +251,17 @@ impl Kernel {
         // Retry loops that keep getting the same proof must not end each other's back-off.
         let is_repeated = longest_chain.is_some_and(|(retry, _)| retry.length > 1);
         if !is_repeated || self.backoff.record_proofs(component, &proofs) {
-            self.release_delayed_results(component, Successor::Proof);
+            let successor = Successor::Proof { proofs: &proofs, is_admin_request: false };
+            self.release_delayed_results(component, successor);
         }
         let is_held = (is_from_component && self.find_pending_watch_end(component).is_some())
             || has_final_messages
             || self.store.get_lane_length(component, Lane::HeldResults) > 0;
         let lane = if is_held { Lane::HeldResults } else { Lane::Notifications };
         self.push_event(component, lane, Event::Notification { watcher, proofs });
+        if is_held && is_from_component {
+            self.order_messages_behind_held_results(component);
+        }
     }
 
     fn summarize_outcomes(&mut self, subscriptions: &[Subscription]) -> OutcomeSummary {

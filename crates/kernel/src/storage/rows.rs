@@ -346,6 +346,7 @@ impl Lane {
 pub struct LaneBounds {
     pub events: QueueBounds,
     /// One past the last event with normal priority. The events ahead of it inherit that priority.
+    /// In [`Lane::HeldResults`], one past the last result that a component has sent.
     pub foreground_end: u64,
 }
 

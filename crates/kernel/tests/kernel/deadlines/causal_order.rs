@@ -276,6 +276,31 @@ fn timer_follows_a_result_that_a_short_outage_delays_between_followers() {
 }
 
 #[test]
+fn timer_follows_a_result_that_reaches_its_follower_between_two_answers() {
+    for has_failover in [false, true] {
+        let mut scenario = Scenario::with_shards(4);
+        scenario.escrow = scenario.spawn_peer(4);
+        let [payer, follower] = [2, 3].map(|shard| scenario.spawn_peer(shard).root);
+        let [promise, followed_promise] =
+            [payer, follower].map(|root| scenario.create_promise(root));
+        scenario.call(follower, "follow", promise);
+        scenario.call(scenario.escrow.root, "watch_each", vec![(followed_promise, RESULT)]);
+        scenario.client.run_until_idle();
+        scenario.client.broken_links.extend([(4, 2), (2, 4), (2, 3)]);
+        scenario.call(payer, "resolve", ());
+        scenario.set_timer(POLLED_DELAY);
+        for links in [&[(4, 2), (2, 4), (3, 4)][..], &[(3, 4)], &[]] {
+            scenario.client.run_for(Duration::from_millis(700));
+            if has_failover && links.len() == 1 {
+                scenario.client.restart_leader(2);
+            }
+            scenario.client.broken_links = links.iter().copied().collect();
+        }
+        assert_eq!(scenario.read_labels(), [RESULT, TIMER], "has_failover={has_failover}");
+    }
+}
+
+#[test]
 fn long_outage_between_other_shards_does_not_delay_a_timer() {
     let mut scenario = Scenario::with_shards(3);
     let [caller, decider] = [2, 3].map(|shard| scenario.spawn_peer(shard).root);
