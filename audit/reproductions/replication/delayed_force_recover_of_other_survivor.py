@@ -4,6 +4,7 @@ Three voters of five are permanently lost. A partition isolates the first surviv
 the command times out. The operator recovers from the second survivor, which confirms writes. Clients then reach the first
 survivor again, before its peer does. The control never delivers the delayed request.
 With `--both` the first request arrives in time, and the operator forces the second survivor anyway.
+`--either-history` then requires only that one of their replicas remains.
 """
 
 import asyncio
@@ -66,11 +67,11 @@ async def run_scenario() -> str:
         async def call_counter(node: int, method: str, **arguments: int) -> tuple:
             return await http.send_once(f"components/counter/call/{method}", arguments, None, 10, node)
 
-        async def count_confirmed_increments(node: int) -> int:
-            async def is_serving() -> bool:
-                return (await call_counter(node, "get"))[0] == 200
+        async def is_serving(node: int) -> bool:
+            return (await call_counter(node, "get"))[0] == 200
 
-            if not await wait_until(is_serving, 8 if node == FIRST_SURVIVOR else 60):
+        async def count_confirmed_increments(node: int) -> int:
+            if not await wait_until(lambda: is_serving(node), 8 if node == FIRST_SURVIVOR else 60):
                 return 0
             responses = [await call_counter(node, "increment", amount=1) for _ in range(10)]
             log_event(f"{node=} last_response={responses[-1]}")
@@ -102,6 +103,10 @@ async def run_scenario() -> str:
         cluster.block_directions([])
         await asyncio.sleep(8)
         await print_status(cluster)
+        if "--either-history" in sys.argv:
+            if not await wait_until(lambda: is_serving(SECOND_SURVIVOR), 40):
+                raise PromiseViolation("neither survivor serves the counter")
+            return "one survivor serves the counter"
         force_count = cluster.get_log_path(FIRST_SURVIVOR).read_text().count("forcing this replica")
         responses = [await call_counter(node, "get") for node in (FIRST_SURVIVOR, SECOND_SURVIVOR)]
         verdict = f"{force_count=}, {responses=} after {expected} confirmed increments"

@@ -135,6 +135,13 @@ impl Membership {
             && self.get_member(address).is_none()
     }
 
+    /// Orders the memberships of two forced survivors, each of which has removed the other, so
+    /// that at most one deletes its replica.
+    pub fn supersedes_forced_membership(&self, other: &Self) -> bool {
+        crate::count_forced_recoveries(other.position.term) > 0
+            && (self.position, self.get_voter_nodes()) > (other.position, other.get_voter_nodes())
+    }
+
     pub fn iter_members(&self) -> impl Iterator<Item = (Address, MemberRole)> {
         let members = self.members.iter();
         members.map(|(&node, member)| (Address { node, serial: member.serial }, member.role))

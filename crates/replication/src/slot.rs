@@ -131,6 +131,12 @@ impl Slot {
                     self.write_tombstone(environment, ReplicaRecord::default());
                 }
             }
+            Body::Invitation(membership)
+            | Body::VoterInvitation { membership, .. }
+            | Body::Removal(membership)
+                if self.get_replica().is_some_and(|replica| {
+                    replica.membership.supersedes_forced_membership(&membership)
+                }) => {}
             Body::Invitation(membership) => self.handle_invitation(environment, sender, membership),
             Body::VoterInvitation { boot_id, membership } if boot_id == environment.boot_id => {
                 self.handle_voter_invitation(environment, membership)
