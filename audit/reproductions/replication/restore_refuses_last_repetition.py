@@ -1,10 +1,12 @@
 """An interrupted restore that is run again completes, or says that it has finished already.
 
 The command is killed after its last commit and before the response. The control kills it a few commits earlier.
+With `--exit-code` the second run must succeed.
 """
 
 import asyncio
 import signal
+import sys
 import tempfile
 from pathlib import Path
 
@@ -39,7 +41,8 @@ async def run_scenario() -> str:
         async with open_cluster(1, (), ClientProxyCluster, shard_count=1, replica_count=1) as (cluster, _):
             await interrupt_restore(cluster, archive, "bind name" if IS_CONTROL else "restore a backup in generation")
             result = await cluster.run_command("restore", archive)
-            if result.exit_code != 0 and (IS_CONTROL or "has finished already" not in result.stderr):
+            must_succeed = IS_CONTROL or "--exit-code" in sys.argv
+            if result.exit_code != 0 and (must_succeed or "has finished already" not in result.stderr):
                 raise PromiseViolation(f"the second run has {result=}")
             return result.stdout.strip() or result.stderr
 
