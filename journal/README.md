@@ -9,7 +9,7 @@ Its figures belong to the commit that it names. [Performance](../docs/performanc
 |---|---|
 | Kernel semantics | [kernel reference counts](kernel-reference-counts.md), [promise cycles](promise-cycles.md), [timers](timers.md), [timer order](timer-order.md), [unknown outcomes](unknown-outcomes.md), [restore generation](restore-generation.md), [false channel items](false-channel-items.md) |
 | Schemas and formats | [record layouts](record-layouts.md), [state tests](state-tests.md), [strict arguments](strict-arguments.md), [format versions](format-versions.md), [format version 3](format-version-3.md), [unknown fields](unknown-fields.md), [undeclared layouts](undeclared-layouts.md) |
-| Upgrades | [sweeper](sweeper.md), [retry storm](retry-storm.md), [storm profile](storm-profile.md), [row pipeline](row-pipeline.md), [delivery cost](delivery-cost.md), [upgrade tail latency](upgrade-tail-latency.md), [shared compilation](shared-compilation.md), [rollouts](rollouts.md), [storm batching](storm-batching.md), [start budget](start-budget.md) |
+| Upgrades | [sweeper](sweeper.md), [retry storm](retry-storm.md), [storm profile](storm-profile.md), [row pipeline](row-pipeline.md), [delivery cost](delivery-cost.md), [upgrade tail latency](upgrade-tail-latency.md), [shared compilation](shared-compilation.md), [rollouts](rollouts.md), [storm batching](storm-batching.md), [start budget](start-budget.md), [self-sent resolver](self-sent-resolver.md) |
 | Isolation | [scheduler](scheduler.md), [flows](flows.md), [admission](admission.md), [shared values](shared-values.md), [fan-in](fan-in.md), [isolation in the simulator](isolation-simulation.md), [isolation on 80 machines](isolation-runs.md) |
 | Overload | [backpressure](backpressure.md), [ingress queue](ingress-queue.md), [load shedding](load-shedding.md), [traffic shapes](traffic-shapes.md) |
 | Limits and quotas | [limits](limits.md), [large payloads](large-payloads.md), [storage quota](storage-quota.md), [disk limits](disk-limits.md), [spawn trees](spawn-trees.md), [session quotas](session-quotas.md), [connection budgets](connection-budgets.md), [costly requests](costly-requests.md) |
@@ -31,8 +31,8 @@ Each entry says who found one bug, how it showed, its cause, its fix and its tes
 
 | Topic | Entries |
 |---|---|
-| Order of proofs and messages | [proof behind results](proof-behind-results.md), [retried result order](retried-result-order.md), [joined result order](joined-result-order.md), [trapped proof order](trapped-proof-order.md), [pipelined message order](pipelined-message-order.md), [send to resolved promise](send-to-resolved-promise.md), [send to unwatched promise](send-to-unwatched-promise.md), [leg to unresolved promise](leg-to-unresolved-promise.md), [promise chain limit](promise-chain-limit.md), [delayed follower](delayed-follower.md), [relayed proof](relayed-proof.md), [held result order](held-result-order.md), [relayed proof before join](relayed-proof-before-join.md), [leg to resolved promise](leg-to-resolved-promise.md), [joined proof order](joined-proof-order.md), [final error order](final-error-order.md), [queued proof order](queued-proof-order.md), [result with proof order](result-with-proof-order.md), [final messages block senders](final-messages-block-senders.md) |
-| Timers | [timeout before payment](timeout-before-payment.md), [poll misses payment](poll-misses-payment.md), [poll delays short timer](poll-delays-short-timer.md), [late timers](late-timers.md), [barrier starvation](barrier-starvation.md), [poll misses forwarded result](poll-misses-forwarded-result.md), [paused leader service time](paused-leader-service-time.md) |
+| Order of proofs and messages | [proof behind results](proof-behind-results.md), [retried result order](retried-result-order.md), [joined result order](joined-result-order.md), [trapped proof order](trapped-proof-order.md), [pipelined message order](pipelined-message-order.md), [send to resolved promise](send-to-resolved-promise.md), [send to unwatched promise](send-to-unwatched-promise.md), [leg to unresolved promise](leg-to-unresolved-promise.md), [promise chain limit](promise-chain-limit.md), [long chain failover order](long-chain-failover-order.md), [exit after resolved chain](exit-after-resolved-chain.md), [delayed follower](delayed-follower.md), [relayed proof](relayed-proof.md), [held result order](held-result-order.md), [relayed proof before join](relayed-proof-before-join.md), [leg to resolved promise](leg-to-resolved-promise.md), [joined proof order](joined-proof-order.md), [final error order](final-error-order.md), [queued proof order](queued-proof-order.md), [result with proof order](result-with-proof-order.md), [final messages block senders](final-messages-block-senders.md) |
+| Timers | [timeout before payment](timeout-before-payment.md), [poll misses payment](poll-misses-payment.md), [poll delays short timer](poll-delays-short-timer.md), [late timers](late-timers.md), [barrier starvation](barrier-starvation.md), [poll misses forwarded result](poll-misses-forwarded-result.md), [paused leader service time](paused-leader-service-time.md), [large commits stop timers](large-commits-stop-timers.md), [stall renews sessions](stall-renews-sessions.md), [long chain holds timers](long-chain-holds-timers.md) |
 | Retries and credit | [accumulating back-off](accumulating-backoff.md), [relayed upgrade rejection](relayed-upgrade-rejection.md), [rebuilt retries](rebuilt-retries.md), [cycle credit](cycle-credit.md), [shared lane credit](shared-lane-credit.md), [gaps after a refusal](gaps-after-a-refusal.md), [joined retry back-off](joined-retry-backoff.md), [credit cycle through promise](credit-cycle-through-promise.md), [retry hides unknown outcome](retry-hides-unknown-outcome.md), [proofs multiply retries](proofs-multiply-retries.md), [backoff refuses upgrade](backoff-refuses-upgrade.md) |
 | Quotas | [client memory](client-memory.md), [outcomes above the quota](outcomes-above-the-quota.md), [reservation deadlock](reservation-deadlock.md), [stored result quota](stored-result-quota.md), [deploy at client quota](deploy-at-client-quota.md), [hang at reply budget](hang-at-reply-budget.md) |
 | Dead letters | [dead letter contents](dead-letter-contents.md), [redelivery order](redelivery-order.md), [redelivered spawn](redelivered-spawn.md), [listed dead letters](listed-dead-letters.md), [redelivered pipelined spawn](redelivered-pipelined-spawn.md), [termination drops failed handler](termination-drops-failed-handler.md) |

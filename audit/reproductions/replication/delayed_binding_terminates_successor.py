@@ -26,7 +26,7 @@ async def run_scenario() -> str:
         await cluster.query_json("terminate", NAME)
 
         def release_before_binding(sizes: list[int]) -> bool:
-            if count_bindings(sizes) == 2:
+            if count_bindings(sizes) == 3:
                 cluster.release_event.set()
             return False
 
@@ -36,6 +36,8 @@ async def run_scenario() -> str:
             log_event((await cluster.run_command(*command)).stdout.replace(NAME, "NAME"))
         if result.exit_code != 0:
             raise PromiseViolation(f"`deploy` of a terminated component's name failed: {result.stderr!r}")
+        binding_count = (await cluster.run_command("audit")).stdout.count(" bind name=")
+        assert IS_CONTROL or binding_count == 3, f"missed trigger: the copy did not take the name: {binding_count=}"
     return "the second deployment succeeded"
 
 

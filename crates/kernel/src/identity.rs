@@ -248,22 +248,11 @@ pub struct Message {
     pub trace: TraceId,
     /// Set if the message responds to a rejection.
     pub retry: RetryChain,
-    /// How many target promises have forwarded this message, up to 255. Redelivery to an `Admin` sets it too.
+    /// How many target promises have forwarded this message. Redelivery to an `Admin` sets it too.
     pub forward_count: u8,
     /// The token of a session's message: see [`Self::set_token`]. In a queued message that carries a proof,
     /// format versions 1 and 2 stored an index of the notification lane instead, which is not read.
     pub preceding_notification_end: u64,
-    /// Present in a long chain of promises. It is stored in the table `chain_cursors`.
-    #[serde(skip)]
-    pub chain_cursor: Option<Box<ChainCursor>>,
-}
-
-/// The state of Brent's cycle detection for a message that follows promises fulfilled with promises.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ChainCursor {
-    /// The target when `hop_count` was last a power of two.
-    pub checkpoint: PromiseId,
-    pub hop_count: u64,
 }
 
 impl Message {
@@ -286,7 +275,6 @@ impl Message {
             retry,
             forward_count,
             preceding_notification_end,
-            chain_cursor: None,
         }
     }
 

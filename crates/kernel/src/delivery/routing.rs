@@ -124,7 +124,6 @@ impl Kernel {
         rejection: Rejection<Identity>,
     ) {
         self.end_transit(&mut message);
-        message.chain_cursor = None;
         self.drop_resolvers(&mut message.arguments);
         let Some(reply) = message.reply else {
             let reason = match (&rejection.reason, rejection.causes.first()) {

@@ -278,7 +278,7 @@ impl Kernel {
     /// an idle kernel frees memory for others.
     pub fn handle_tick(&mut self, now: Now) {
         self.set_time(now);
-        self.clock.enable_stall_detection(now.monotonic);
+        self.clock.record_tick(now.monotonic, self.config.read_thread_cpu_time);
         self.evict_rows();
     }
 

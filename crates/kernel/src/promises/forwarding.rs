@@ -3,7 +3,7 @@
 //! A sender's *backlog* lists the fulfilled promises that still hold its messages, in the order of their
 //! fulfilment. Only the first may forward them. A new message of that sender that may have the same target
 //! component joins the backlog as the only message of a fresh promise, so timers, proofs, quotas and failovers
-//! treat it like the others. A message that yields in a long chain of promises does the same at the front.
+//! treat it like the others.
 
 use std::collections::VecDeque;
 
@@ -11,19 +11,18 @@ use rustc_hash::FxHashMap;
 use vatwork_abi::Value;
 use vatwork_types::ComponentId;
 
+use super::MAX_FORWARD_COUNT;
 use crate::{
     Kernel,
     channels::Sink,
-    identity::{ChainCursor, Identity, Message, PromiseId, Sender},
+    identity::{Identity, Message, PromiseId, Sender},
     quota::get_message_charge,
     storage::{
         rows::{Promise, SenderEnds, push_index},
-        schema::{ChainCursorKey, PipelinedKey, PipelinedSendersKey, PromiseKey},
+        schema::{PipelinedKey, PipelinedSendersKey, PromiseKey},
     },
 };
 
-/// A message yields after following this many promises, which bounds the stack and the work of a step.
-const MAX_STEP_HOP_COUNT: u8 = 64;
 /// A promise that has received more messages than this has a row in `pipelined_senders`.
 const MAX_UNINDEXED_MESSAGE_COUNT: u64 = 16;
 /// A message that would join a backlog first forwards this many, so no sender can make one grow.
@@ -56,12 +55,9 @@ impl Kernel {
     fn find_preceding_promise(&mut self, message: &Message) -> Option<PromiseId> {
         let first = self.forwarding.get_first_promise(message.sender)?;
         let mut target = message.target;
-        for hop_count in 0.. {
+        for _ in 0..MAX_FORWARD_COUNT {
             let row = target.as_promise().map(|promise| self.store.get_promise(promise));
             let Some(next) = row.and_then(get_forwarding_slot) else { break };
-            if hop_count == MAX_STEP_HOP_COUNT {
-                return Some(first);
-            }
             target = next;
         }
         let counts = &self.forwarding.target_counts;
@@ -77,34 +73,6 @@ impl Kernel {
             };
             self.forward_next_message(first);
         }
-        self.append_to_backlog(message);
-        None
-    }
-
-    /// Routes `message`, whose target has just been replaced with the value of a promise.
-    pub(super) fn continue_forwarding(&mut self, mut message: Box<Message>) {
-        message.forward_count = message.forward_count.saturating_add(1);
-        let is_long_chain = message.forward_count >= MAX_STEP_HOP_COUNT;
-        let Some(next) = message.target.as_promise().filter(|_| is_long_chain) else {
-            message.chain_cursor = None;
-            return self.route_message(message);
-        };
-        let create_cursor = || Box::new(ChainCursor { checkpoint: next, hop_count: 0 });
-        let cursor = message.chain_cursor.get_or_insert_with(create_cursor);
-        let should_yield = cursor.hop_count.is_multiple_of(MAX_STEP_HOP_COUNT.into());
-        cursor.hop_count += 1;
-        if cursor.hop_count.is_power_of_two() {
-            cursor.checkpoint = next;
-        }
-        if !should_yield {
-            return self.route_message(message);
-        }
-        let sender = message.sender;
-        self.append_to_backlog(message);
-        self.forwarding.backlogs.get_mut(&sender).expect("message is queued").rotate_right(1);
-    }
-
-    fn append_to_backlog(&mut self, message: Box<Message>) {
         let promise = self.names.allocate_promise(self.shard);
         let (target, row) = (message.target, Promise { reference_count: 1, ..Promise::default() });
         self.store.insert(PromiseKey(promise), row);
@@ -112,6 +80,7 @@ impl Kernel {
         self.retain_identity(&target);
         self.settle_promise(promise, Ok(Value::from_slot(target)));
         self.adjust_promise(promise, -1);
+        None
     }
 
     /// Holds `message` until its target, `promise`, is settled.
@@ -140,7 +109,7 @@ impl Kernel {
         }
     }
 
-    fn append_message(&mut self, promise: PromiseId, mut message: Box<Message>) {
+    fn append_message(&mut self, promise: PromiseId, message: Box<Message>) {
         let end = self.store.get_promise(promise).messages.end + 1;
         if end > MAX_UNINDEXED_MESSAGE_COUNT {
             let key = PipelinedSendersKey(promise);
@@ -152,9 +121,6 @@ impl Kernel {
         let index = push_index(&mut self.get_promise_mut(promise).messages);
         self.add_charge(get_message_charge(&message));
         self.check_message_credit(Sink::Promise(promise), &message);
-        if let Some(cursor) = message.chain_cursor.take() {
-            self.store.insert(ChainCursorKey(promise, index), *cursor);
-        }
         self.store.insert(PipelinedKey(promise, index), message);
     }
 
@@ -200,10 +166,10 @@ impl Kernel {
             }
         }
         let message = self.pop_queued_message(promise);
-        self.run_in_cascade(promise, |kernel| match message.target == Identity::Promise(promise) {
-            true => kernel.forward_message(promise, message),
-            false => kernel.route_message(message),
-        });
+        match message.target == Identity::Promise(promise) {
+            true => self.forward_message(promise, message),
+            false => self.route_message(message),
+        }
     }
 
     fn pop_queued_message(&mut self, promise: PromiseId) -> Box<Message> {
@@ -213,10 +179,7 @@ impl Kernel {
             self.store.delete(PipelinedSendersKey(promise));
         }
         let message = self.store.remove(PipelinedKey(promise, index));
-        let mut message = message.expect("message queue is dense");
-        if message.forward_count >= MAX_STEP_HOP_COUNT {
-            message.chain_cursor = self.store.remove(ChainCursorKey(promise, index)).map(Box::new);
-        }
+        let message = message.expect("message queue is dense");
         self.remove_charge(get_message_charge(&message));
         self.store.count_copy(message.arguments.estimate_size());
         let (sender, Forwarding { backlogs, message_ends, target_counts }) =

@@ -34,6 +34,9 @@ use crate::{
     },
 };
 
+/// Ends the forwarding of a message around promises that are fulfilled with each other.
+pub const MAX_FORWARD_COUNT: u8 = 64;
+
 impl Kernel {
     /// Creates the record of `promise` with one count, which the caller owns.
     pub(crate) fn create_promise(
@@ -250,7 +253,7 @@ impl Kernel {
 
     fn forward_message(&mut self, promise: PromiseId, mut message: Box<Message>) {
         let target = match &self.store.get_promise(promise).outcome {
-            Some(Ok(value)) => find_forwarding_target(value, &message),
+            Some(Ok(value)) => find_forwarding_target(value, message.forward_count),
             _ => {
                 let cause = self.copy_outcome(promise).expect_err("promise is rejected");
                 Err(wrap_rejection("the target promise was rejected", cause))
@@ -263,7 +266,8 @@ impl Kernel {
                 self.retain_identity(&target);
                 self.adjust_promise(promise, -1);
                 message.target = target;
-                self.continue_forwarding(message);
+                message.forward_count += 1;
+                self.route_message(message);
             }
             Err(rejection) => self.return_to_sender(message, rejection),
         }
@@ -272,13 +276,12 @@ impl Kernel {
 
 fn find_forwarding_target(
     value: &Value<Identity>,
-    message: &Message,
+    forward_count: u8,
 ) -> Result<Identity, Rejection<Identity>> {
-    let checkpoint = message.chain_cursor.as_ref().map(|cursor| cursor.checkpoint);
     match value.as_slot() {
-        Some(&Identity::Promise(next)) if checkpoint == Some(next) => {
-            Err(create_failure("the chain of target promises is cyclic"))
-        }
+        Some(Identity::Promise(_)) if forward_count >= MAX_FORWARD_COUNT => Err(create_failure(
+            &format!("the chain of target promises exceeds max_length={MAX_FORWARD_COUNT}"),
+        )),
         Some(
             target @ (Identity::Object(_)
             | Identity::Promise(_)

@@ -317,15 +317,6 @@ impl Kernel {
         true
     }
 
-    /// The groups that `action` adds join the cascade of the queued `promise`, unless the running one is older.
-    pub(super) fn run_in_cascade(&mut self, promise: PromiseId, action: impl FnOnce(&mut Self)) {
-        let (origin, previous) =
-            (self.settlements.groups[&promise][0].origin, self.settlements.running_origin);
-        self.settlements.running_origin = Some(origin.min(previous.unwrap_or(origin)));
-        action(self);
-        self.settlements.running_origin = previous;
-    }
-
     fn prefetch_subscribers(&mut self, settlement: &mut Settlement) {
         let promise = settlement.promise;
         let Promise { subscribers, messages, .. } = self.store.get_promise(promise);

@@ -274,8 +274,9 @@ impl Kernel {
     }
 
     fn restart_idle_timeout(&mut self, session: HolderId) {
+        let now_us = self.get_service_time_us();
         let activity = self.sessions.get_activity(session);
-        (activity.last_request_time, activity.unexamined_results) = (self.now.monotonic, None);
+        (activity.last_request_us, activity.unexamined_results) = (now_us, None);
     }
 
     pub(crate) fn check_idle_session(&mut self, session: HolderId) {
@@ -294,12 +295,12 @@ impl Kernel {
         }
     }
 
-    /// The time since the session's last request to this leader, or since the leader took over.
+    /// The service time since the session's last request to this leader, or since the leader took over.
     pub(super) fn get_idle_time(&self, session: HolderId) -> Duration {
-        let request_time =
-            self.sessions.activities.get(&session).map(|activity| activity.last_request_time);
-        let start_time = request_time.unwrap_or_default().max(self.clock.get_takeover_time());
-        self.now.monotonic.duration_since(start_time)
+        let request_us =
+            self.sessions.activities.get(&session).map(|activity| activity.last_request_us);
+        let start_us = request_us.unwrap_or_default().max(self.clock.get_takeover_us());
+        Duration::from_micros(self.get_service_time_us().saturating_sub(start_us))
     }
 
     pub(super) fn get_idle_timeout(&mut self, session: HolderId) -> Duration {

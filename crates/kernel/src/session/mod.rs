@@ -22,7 +22,7 @@ use results::PendingReply;
 use rustc_hash::FxHashMap;
 use vatwork_abi::{LocalName, NameKind};
 use vatwork_types::{
-    MonotonicTime, SessionId, ShardId,
+    SessionId, ShardId,
     hashing::SeededHashMap,
     inspect::Query,
     request::{Principal, ReplyAddress, RequestError, Response, ShardRequest},
@@ -55,7 +55,8 @@ pub struct Sessions {
 /// A new leader restarts every idle timeout, so that keeping a session alive costs no write.
 #[derive(Default)]
 struct SessionActivity {
-    last_request_time: MonotonicTime,
+    /// In service time.
+    last_request_us: u64,
     pending_replies: SeededHashMap<CommandId, PendingReply>,
     writers: fencing::Writers,
     /// The keyed results that the idle check in progress has yet to examine.

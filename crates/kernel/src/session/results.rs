@@ -241,7 +241,7 @@ impl Kernel {
         let (state, unstored_response) = self.translate_outcome(session, &id, subscription);
         self.adjust_promise(promise, -1);
         if let Some(pending) = self.take_pending_reply(session, &id) {
-            self.sessions.get_activity(session).last_request_time = self.now.monotonic;
+            self.sessions.get_activity(session).last_request_us = self.get_service_time_us();
             if let Some((_, index)) =
                 pending.acceptance.filter(|(number, _)| *number == self.batch_number)
             {

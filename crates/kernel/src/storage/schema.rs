@@ -166,8 +166,6 @@ define_tables! {
     14 Lazy subscribers: SubscriberKey(promise: PromiseId, index: u64) => Subscriber;
     /// Messages sent to a promise from this shard.
     15 Lazy pipelined_messages: PipelinedKey(promise: PromiseId, index: u64) => Box<Message>;
-    /// For those of `pipelined_messages` that have followed a long chain of promises.
-    110 Lazy chain_cursors: ChainCursorKey(promise: PromiseId, index: u64) => crate::identity::ChainCursor;
     /// One past the index of each sender's last message to a promise. Absent for a short queue.
     100 Lazy pipelined_senders: PipelinedSendersKey(promise: PromiseId) => SenderEnds;
     /// The unconfirmed promises, and the confirmed ones whose subscribers have yet to learn that.

@@ -28,26 +28,48 @@ pub struct ServiceClock {
     takeover_time: MonotonicTime,
     /// The service time at `takeover_time`.
     initial_us: u64,
+    /// The service time at the start of the leadership.
+    takeover_us: u64,
     stored_us: u64,
     /// `None` before the first tick, because without ticks a gap can be idle time.
-    last_reading: Option<MonotonicTime>,
+    detector: Option<StallDetector>,
+}
+
+struct StallDetector {
+    last_reading: MonotonicTime,
+    read_cpu_time: fn() -> Duration,
+    /// The last tick or stall, and the thread's CPU time then.
+    cpu_sample: (MonotonicTime, Duration),
 }
 
 impl ServiceClock {
     pub fn new(stored_us: u64, takeover_time: MonotonicTime) -> Self {
-        Self { takeover_time, initial_us: stored_us, stored_us, last_reading: None }
+        let (initial_us, takeover_us) = (stored_us, stored_us);
+        Self { takeover_time, initial_us, takeover_us, stored_us, detector: None }
     }
 
-    pub fn enable_stall_detection(&mut self, now: MonotonicTime) {
-        self.last_reading.get_or_insert(now);
+    /// Call [`Self::record_reading`] with `now` first.
+    pub fn record_tick(&mut self, now: MonotonicTime, read_cpu_time: fn() -> Duration) {
+        let last_reading = self.detector.as_ref().map_or(now, |detector| detector.last_reading);
+        let cpu_sample = (last_reading, read_cpu_time());
+        self.detector = Some(StallDetector { last_reading, read_cpu_time, cpu_sample });
     }
 
-    /// After a stall, the service time continues from the previous reading.
+    /// Of a gap above [`MAX_READING_GAP`], only the CPU time that the thread used is service time.
     pub fn record_reading(&mut self, now: MonotonicTime) {
-        let Some(previous) = self.last_reading.filter(|time| *time < now) else { return };
-        self.last_reading = Some(now);
-        if now.duration_since(previous) > MAX_READING_GAP {
-            (self.initial_us, self.takeover_time) = (self.to_service_time_us(previous), now);
+        let detector = self.detector.as_mut().filter(|detector| detector.last_reading < now);
+        let Some(StallDetector { last_reading, read_cpu_time, cpu_sample }) = detector else {
+            return;
+        };
+        let previous = std::mem::replace(last_reading, now);
+        let gap = now.duration_since(previous);
+        if gap > MAX_READING_GAP {
+            let cpu_time = read_cpu_time();
+            let (sample_time, sampled_cpu_time) = std::mem::replace(cpu_sample, (now, cpu_time));
+            let max_previous_cpu_time = sampled_cpu_time + previous.duration_since(sample_time);
+            let busy_time = cpu_time.saturating_sub(max_previous_cpu_time).min(gap);
+            self.initial_us = self.to_service_time_us(previous + busy_time);
+            self.takeover_time = now;
         }
     }
 
@@ -55,8 +77,8 @@ impl ServiceClock {
         self.initial_us + time.0.saturating_sub(self.takeover_time.0)
     }
 
-    pub fn get_takeover_time(&self) -> MonotonicTime {
-        self.takeover_time
+    pub fn get_takeover_us(&self) -> u64 {
+        self.takeover_us
     }
 
     /// When the service time reaches `time_us` under this leader.

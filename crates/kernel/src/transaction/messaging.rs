@@ -15,7 +15,7 @@ use crate::{
     delivery::dead_letters::truncate_text,
     identity::{Identity, Message, Resolver, ResolverRole},
     names::DURABLE,
-    promises::watchers::Trigger,
+    promises::{MAX_FORWARD_COUNT, watchers::Trigger},
     storage::{
         rows::HeldResolver,
         schema::{PromiseKey, WatcherKey},
@@ -62,13 +62,13 @@ impl Scope<'_> {
         }
         for effect in &changes.effects {
             let Effect::Send(message) = effect else { continue };
-            let Identity::Promise(promise) = message.target else { continue };
-            let is_unresolved =
-                match self.store.get(PromiseKey(promise)).and_then(|row| row.outcome.as_ref()) {
-                    Some(Ok(value)) => matches!(value.as_slot(), Some(Identity::Promise(_))),
-                    outcome => outcome.is_none(),
-                };
-            if is_unresolved {
+            let mut target = message.target.as_promise();
+            for _ in 0..=MAX_FORWARD_COUNT {
+                let row = target.and_then(|promise| self.store.get(PromiseKey(promise)));
+                let Some(outcome) = row.and_then(|row| row.outcome.as_ref()) else { break };
+                target = outcome.as_ref().ok().and_then(|value| value.as_slot()?.as_promise());
+            }
+            if target.is_some() {
                 return Err(format!(
                     "cannot exit in the delivery that sends method={:?} to an unresolved promise",
                     message.method
