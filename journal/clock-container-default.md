@@ -7,9 +7,7 @@ It was accepted before e3df40ac.
 
 **Cause.** Each field's default runs the whole `Default`, so all are marked as [trapping](trapping-defaults.md), and a change from a constant to that mark counts as a change.
 
-**Fix.** The engine runs such a function at [sampled times](uncompared-defaults.md). A field that has one value at all of them, while another field varies,
-counts as that constant.
+**Fix.** The engine runs such a function at [sampled times](uncompared-defaults.md). A field whose samples equal its old value is unknown, which
+`--allow-removed-methods` confirms. Counting it as unchanged was [unsound](default-changes-between-samples.md).
 
 **Test.** The reproduction `state/clock_container_default_refused`.
-
-**Cost.** The check misses a `Default` that also makes such a field differ only between two sampled times.

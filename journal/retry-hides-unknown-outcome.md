@@ -9,7 +9,7 @@
 
 **Fix.** The kernel adds the previous attempt's `Upgraded` as a cause. It reads that from the retry's context, so modules of earlier SDKs get it too.
 The reason `Failed` is passed on unchanged: an idempotent method's error answers for every attempt, and programs rely on it being definite.
-That includes the kernel's own refusals with that reason, which it cannot tell from a method's text error.
+At first that wrongly included [the kernel's own refusals](retry-hides-outcome-behind-pipeline.md) with that reason.
 
 **Test.** The reproduction `known/retry_hides_unknown_outcome`, also with `--trap`.
 

@@ -14,8 +14,8 @@ collection, for a module of the 0.2 SDK, and for two functions that both read th
 - The comparison has the third result `Unknown`. A record that lacks such a field needs `migrate`. No migration reaches a call that is already sent, so for a
   parameter or an awaited value `--allow-removed-methods` confirms that the default is unchanged, as it does for [hidden types](hidden-types.md).
 
-Treating every default that reads the time as unknown would have required that flag for each upgrade of a module with a timestamp parameter. Samples cannot prove
-two functions equal, so a function that returns one value for two samples, as one with a threshold does, is unknown.
+Counting equal samples as an unchanged default was [unsound](default-changes-between-samples.md), and requiring `migrate`
+[blocked the fix of a suspended component](suspended-default-blocks-upgrade.md).
 
 **Tests.** `crates/testkit/tests/state/scenarios/defaults.rs`, `undeclared_default_function_needs_a_migration_or_a_confirmation`, and the reproductions
 `state/changed_generic_default` and `state/unchecked_defaults`.

@@ -1,9 +1,13 @@
 """An upgrade that adds a field to a `#[serde(default)]` struct must be accepted, also if its default is the time.
 
-In the control that default is a constant.
+In the control that default is a constant. `--unconfirmed` omits `--allow-removed-methods`.
 """
 
+import sys
+
 from harness import IS_CONTROL, Cluster, build_module, run_reproduction
+
+FLAGS = [] if "--unconfirmed" in sys.argv else ["--allow-removed-methods"]
 
 
 def find_violations():
@@ -11,8 +15,8 @@ def find_violations():
     v2 = build_module("clock_container_default_refused.rs", "v2,control" if IS_CONTROL else "v2")
     with Cluster() as cluster:
         cluster.deploy("desk", v1)
-        is_accepted = cluster.try_upgrade("desk", v2, "--allow-removed-methods")
-    return [] if is_accepted else ["the upgrade is refused even with --allow-removed-methods"]
+        is_accepted = cluster.try_upgrade("desk", v2, *FLAGS)
+    return [] if is_accepted else [f"the upgrade is refused with flags={FLAGS}"]
 
 
 run_reproduction(find_violations)

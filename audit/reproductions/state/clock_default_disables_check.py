@@ -12,10 +12,10 @@ def find_violations():
     with Cluster() as cluster:
         cluster.deploy("ledger", v1)
         cluster.call("ledger", "open_account")
-        assert cluster.try_upgrade("ledger", v2)
+        assert cluster.try_upgrade("ledger", v2, "--allow-removed-methods")
         expected = cluster.call("ledger", "get_account")
-        cluster.try_upgrade("ledger", v3)
-        cluster.try_upgrade("ledger", v4)
+        cluster.try_upgrade("ledger", v3, "--allow-removed-methods")
+        cluster.try_upgrade("ledger", v4, "--allow-removed-methods")
         account = cluster.call("ledger", "get_account")
     return [] if account == expected else [f"account={account}, expected={expected}"]
 

@@ -17,7 +17,7 @@ def find_violations():
         try:
             cluster.call("bank", "swap_accounts")
         except CommandError as error:
-            if "of a later version" not in str(error):
+            if IS_CONTROL or "of a later version" not in str(error):
                 raise
         assert cluster.try_upgrade("bank", v2)
         holds = dict(cluster.call("bank", "list_holds"))

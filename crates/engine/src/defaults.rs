@@ -36,16 +36,6 @@ struct Evaluation {
     bodies: Vec<Vec<u8>>,
 }
 
-impl Evaluation {
-    fn count_distinct_bodies(&self) -> usize {
-        BTreeSet::from_iter(&self.bodies).len()
-    }
-
-    fn differs_in_each_environment(&self) -> bool {
-        self.count_distinct_bodies() == SAMPLED_ENVIRONMENTS.len()
-    }
-}
-
 #[derive(Default)]
 pub(crate) struct DefaultCollector {
     evaluations: BTreeMap<FieldId, Evaluation>,
@@ -67,10 +57,6 @@ impl DefaultCollector {
     }
 
     pub fn declare_values(self, layouts: &mut Layouts) {
-        let varying_containers: BTreeSet<_> = (self.evaluations.iter())
-            .filter(|(_, default)| default.is_of_container && default.differs_in_each_environment())
-            .map(|((container, _), _)| *container)
-            .collect();
         let mut evaluations = Vec::from_iter(self.evaluations);
         evaluations.retain(|((container, field_index), _)| {
             matches!(layouts.types.get(container.0 as usize),
@@ -79,17 +65,6 @@ impl DefaultCollector {
         evaluations.sort_by_key(|(_, evaluation)| evaluation.bodies.first().map(Vec::len));
         let mut declared_bytes = 0;
         for ((container, field_index), mut evaluation) in evaluations {
-            // Equal samples may hide a threshold between them, unless the function read the
-            // environment for another field.
-            let is_read_for_sibling = evaluation.is_of_container
-                && varying_containers.contains(&container)
-                && evaluation.count_distinct_bodies() == 1;
-            if evaluation.reads_environment
-                && !evaluation.differs_in_each_environment()
-                && !is_read_for_sibling
-            {
-                evaluation.bodies.clear();
-            }
             for body in &mut evaluation.bodies {
                 declared_bytes += body.len();
                 if declared_bytes > MAX_DECLARED_BYTES {

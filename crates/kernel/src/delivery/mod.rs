@@ -2,6 +2,7 @@
 
 pub mod dead_letters;
 pub mod executions;
+pub mod failure_texts;
 mod inbox;
 pub mod proof_order;
 pub mod routing;

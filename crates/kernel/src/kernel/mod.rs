@@ -92,6 +92,8 @@ pub struct Kernel {
     /// The dead letters that a replacement stored without a kernel. The next epoch counts them.
     pub(crate) replacement_letter_count: u64,
     pub(crate) activity: ActivityMeter,
+    /// The components whose last migration under their running module failed since this kernel started.
+    pub(crate) failed_migrations: rustc_hash::FxHashSet<HolderId>,
     /// A component that was just upgraded, and when its pause began. The next clock reading ends it.
     pub(crate) unmeasured_pause: Option<(HolderId, MonotonicTime)>,
 
@@ -176,6 +178,7 @@ impl Kernel {
             statistics: ShardStatistics::default(),
             replacement_letter_count: 0,
             activity: ActivityMeter::new(now.monotonic),
+            failed_migrations: Default::default(),
             unmeasured_pause: None,
             batch_number: 1,
             outputs: Vec::new(),

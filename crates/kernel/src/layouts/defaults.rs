@@ -49,9 +49,9 @@ pub fn compare_defaults(
     let declarations =
         [find_declaration(old, old_field, budget)?, find_declaration(new, new_field, budget)?];
     let (old_hex, new_hex) = match declarations {
-        [Some(old), Some(new)] if old.is_empty() != new.is_empty() => {
-            return Ok(DefaultChange::Changed);
-        }
+        // The new function may be the fix of one that panics.
+        [Some(""), Some(new)] if !new.is_empty() => return Ok(DefaultChange::Unknown),
+        [Some(old), Some("")] if !old.is_empty() => return Ok(DefaultChange::Changed),
         [Some(old), Some(new)] if !old.is_empty() => (old, new),
         _ if old_field.default != new_field.default => return Ok(DefaultChange::Changed),
         _ => {
@@ -64,7 +64,9 @@ pub fn compare_defaults(
         }
     };
     budget.add_steps(old_hex.len() / COMPARED_BYTES_PER_STEP)?;
-    let mut change = DefaultChange::Unchanged;
+    // Samples can prove that two functions differ, but not that they are equal.
+    let is_sampled = old_hex.contains(' ') || new_hex.contains(' ');
+    let mut change = if is_sampled { DefaultChange::Unknown } else { DefaultChange::Unchanged };
     if old_hex == new_hex {
         return Ok(change);
     }
@@ -91,10 +93,15 @@ pub fn compare_defaults(
         };
         // The old module omits some fields if they are empty.
         let old_values = ValueInterpreter::new(old.get_layouts());
-        fill_absent_fields((old, &old_values), Node::new(old_field.value), &mut old_value, budget)?;
+        let is_complete = fill_absent_fields(
+            (old, &old_values),
+            Node::new(old_field.value),
+            &mut old_value,
+            budget,
+        )?;
         let (values, node) = (ValueInterpreter::new(new.get_layouts()), Node::new(new_field.value));
         // The old module reads no added field, but one may be the replacement of a removed field.
-        if !has_unknown_fields(&values, node, &old_value) {
+        if is_complete && !has_unknown_fields(&values, node, &old_value) {
             values.remove_added_fields(node, &old_value, &mut new_value);
         }
         if values.encode_canonically(node, &old_value)
@@ -123,16 +130,17 @@ fn has_unknown_fields<'a>(values: &ValueInterpreter<'a>, node: Node<'a>, item: &
             .any(|part| has_unknown_fields(values, part.node, part.position.select_part(item)))
 }
 
-/// Adds the defaults that `module` declares for the absent fields of `item`, at every depth.
+/// Adds the defaults that `module` declares for the absent fields of `item`, at every depth. Returns
+/// whether no field remains absent.
 fn fill_absent_fields<'a>(
     (module, values): (&ModuleDescription, &ValueInterpreter<'a>),
     node: Node<'a>,
     item: &mut Item,
     budget: &Budget,
-) -> Result<(), TooComplex> {
-    let node = values.resolve_node(node);
+) -> Result<bool, TooComplex> {
+    let (node, mut is_complete) = (values.resolve_node(node), true);
     for part in values.list_parts(node, item) {
-        fill_absent_fields(
+        is_complete &= fill_absent_fields(
             (module, values),
             part.node,
             part.position.select_part_mut(item),
@@ -141,15 +149,17 @@ fn fill_absent_fields<'a>(
     }
     for field in values.list_absent_fields(node, item) {
         budget.add_text(&field.name)?;
-        if let Item::Map(entries) = item
-            && let Some(hex) = find_declaration(module, field, budget)?
+        let Item::Map(entries) = item else { break };
+        if let Some(hex) = find_declaration(module, field, budget)?
             && let Some([body]) = decode_bodies(hex, budget)?.as_deref()
             && let Some(value) = decode_body(body)
         {
             entries.push((Item::Text(field.name.clone()), value));
+        } else {
+            is_complete = false;
         }
     }
-    Ok(())
+    Ok(is_complete)
 }
 
 fn find_declaration<'a>(

@@ -117,11 +117,8 @@ pub fn list_hidden_type_problems(
 
 fn list_awaited_value_breaks(owner: &SchemaOwner, check: &RecordCheck) -> Result<Vec<String>> {
     let differences = compare_records(owner, check.running, check.new, check.budget)?;
-    let breaks = differences.iter().flatten().filter(|difference| {
-        let path = &difference.path;
-        difference.effect.is_breaking()
-            && (path.starts_with("outcomes") || path.contains("[value]"))
-    });
+    let breaks =
+        differences.iter().flatten().filter(|difference| difference.breaks_awaited_value());
     Ok(breaks.map(describe_record_difference).collect())
 }
 

@@ -16,6 +16,7 @@ use super::{
     defaults::{DefaultChange, compare_defaults},
     description::{ModuleDescription, ReaderKind},
     members::MemberIndex,
+    records::RecordCheck,
 };
 
 type Result<T = ()> = std::result::Result<T, TooComplex>;
@@ -45,8 +46,9 @@ impl Discards {
 struct ReaderComparison<'a> {
     /// The writer, the running module and the new module. Every array of three has this order.
     modules: [&'a ModuleDescription; 3],
-    /// Whether the requester has confirmed the unknown defaults of awaited values.
+    /// Whether the requester has confirmed the unknown defaults that no migration can replace.
     are_defaults_confirmed: bool,
+    can_migrate: bool,
     budget: &'a Budget,
     pending: Vec<([TypeIndex; 3], Discards, String)>,
     visited: FxHashSet<([TypeIndex; 3], Discards)>,
@@ -57,10 +59,11 @@ struct ReaderComparison<'a> {
 /// those that `running` reads. It omits what comparing `writer` with `new` refuses.
 pub fn list_changed_readings(
     owner: &SchemaOwner,
-    modules @ [writer, running, new]: [&ModuleDescription; 3],
-    are_defaults_confirmed: bool,
-    budget: &Budget,
+    writer: &ModuleDescription,
+    check: &RecordCheck,
 ) -> Result<Vec<String>> {
+    let RecordCheck { running, new, can_migrate, budget, .. } = *check;
+    let (modules, are_defaults_confirmed) = ([writer, running, new], check.allows_broken_callers);
     // An inferred layout shows no aliases, so it does not tell what its module reads.
     let is_comparable = writer.hash != running.hash && running.has_declared_layouts();
     let Some(schema) = writer.find_schema(owner).filter(|_| is_comparable) else {
@@ -84,8 +87,15 @@ pub fn list_changed_readings(
         pending.push(([written, running, new], awaited, "outcomes".into()));
     }
     let (visited, causes) = Default::default();
-    let mut comparison =
-        ReaderComparison { modules, are_defaults_confirmed, budget, pending, visited, causes };
+    let mut comparison = ReaderComparison {
+        modules,
+        are_defaults_confirmed,
+        can_migrate,
+        budget,
+        pending,
+        visited,
+        causes,
+    };
     while let Some((types, discards, path)) = comparison.pending.pop() {
         comparison.visit_types(types, discards, &path)?;
     }
@@ -249,7 +259,7 @@ impl<'a> ReaderComparison<'a> {
             let hint =
                 match compare_defaults((running, field), (new_module, &new[index]), self.budget)? {
                     DefaultChange::Unchanged => continue,
-                    _ if !discards.is_awaited => MIGRATE_HINT,
+                    _ if !discards.is_awaited && self.can_migrate => MIGRATE_HINT,
                     DefaultChange::Changed => "keep the default",
                     DefaultChange::Unknown if self.are_defaults_confirmed => continue,
                     DefaultChange::Unknown => UNKNOWN_DEFAULT_HINT,

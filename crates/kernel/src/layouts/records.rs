@@ -194,6 +194,7 @@ pub fn create_first_stamps(
         counts: &counts,
         get_sample: &|| &sample,
         allows_broken_callers: false,
+        can_migrate: true,
         budget,
     };
     check.check_live_records().map(|(layouts, ..)| layouts.stamps)
@@ -212,6 +213,8 @@ pub struct RecordCheck<'a> {
     /// The first call reads the store.
     pub get_sample: &'a dyn Fn() -> &'a RecordSample,
     pub allows_broken_callers: bool,
+    /// False if the component is suspended, or a migration has failed under `running`.
+    pub can_migrate: bool,
     pub budget: &'a Budget,
 }
 
@@ -343,6 +346,7 @@ impl RecordCheck<'_> {
             let is_used = |member, used: &Option<BTreeSet<_>>| {
                 used.as_ref().is_none_or(|used| used.contains(&member))
             };
+            let inherited = self.list_inherited_differences(owner, writer, &differences)?;
             for difference in &differences {
                 let cause = describe_record_difference(difference);
                 match difference.effect {
@@ -357,6 +361,7 @@ impl RecordCheck<'_> {
                             verdict.warnings.push(self.describe_kept_field(owner, difference));
                         }
                     }
+                    _ if difference.breaks_awaited_value() && inherited.contains(difference) => {}
                     Effect::Breaks(_) | Effect::ReinterpretsMessages => causes.push(cause),
                     Effect::BreaksCallers if !self.allows_broken_callers => {
                         causes.push(cause + " (--allow-removed-methods permits this)");
@@ -378,13 +383,7 @@ impl RecordCheck<'_> {
                 updated.modules.extend(difference.entry_schema.as_ref().map(|_| self.new.hash));
             }
             causes.extend(find_hidden_promise_change(owner, writer, self.new, self.budget)?);
-            let modules = [writer, self.running, self.new];
-            causes.extend(list_changed_readings(
-                owner,
-                modules,
-                self.allows_broken_callers,
-                self.budget,
-            )?);
+            causes.extend(list_changed_readings(owner, writer, self)?);
             causes.extend(self.find_replaced_field(owner, writer, &differences)?);
             causes.extend(self.find_ambiguous_encoding(owner, writer, &differences)?);
             let is_superseded = self.is_equivalent(owner, writer, &differences)
@@ -406,6 +405,29 @@ impl RecordCheck<'_> {
         updated.modules.sort_unstable();
         updated.modules.dedup();
         Ok(updated)
+    }
+
+    /// The differences between `writer` and the running module, if the upgrade changes no type of `owner`.
+    /// Release 0.2 accepted changes of awaited values that are refused now, which must not block every upgrade.
+    fn list_inherited_differences(
+        &self,
+        owner: &SchemaOwner,
+        writer: &ModuleDescription,
+        differences: &[Difference],
+    ) -> Result<Vec<Difference>> {
+        let Self { running, new, budget, .. } = *self;
+        let is_applicable = differences.iter().any(Difference::breaks_awaited_value)
+            && running.has_declared_layouts()
+            && new.has_declared_layouts()
+            && compare_records(owner, running, new, budget)?.is_some_and(|changes| {
+                changes.iter().all(|change| change.effect == Effect::UnknownDefault)
+            });
+        if !is_applicable {
+            return Ok(Vec::new());
+        }
+        let inherited = compare_records(owner, writer, running, budget)?.unwrap_or_default();
+        budget.add_steps(inherited.len() * differences.len())?;
+        Ok(inherited)
     }
 
     fn has_live_entries(&self, name: &str) -> bool {

@@ -12,7 +12,7 @@ use vatwork_abi::{Rejection, Value};
 use crate::{
     Kernel,
     channels::AcknowledgementStatus,
-    delivery::routing::create_failure,
+    delivery::{failure_texts, routing::create_failure},
     identity::{HolderId, Identity, PromiseId, Resolver, Sender},
     lifecycle::sweeper::WHOLE_HOLDER,
     promises::propagation::UNKNOWN_DECIDER,
@@ -42,6 +42,7 @@ impl Kernel {
         self.prune_modules(component);
         self.remove_restore_hook(component);
         self.activity.remove_component(component);
+        self.failed_migrations.remove(&component);
         self.mark_trapped_watcher(component);
         self.sweep_holder(component);
     }
@@ -115,7 +116,7 @@ impl Kernel {
         }
         match self.store.get_component(sender.holder).status {
             Status::Terminated { has_proof: true, .. } => {
-                Err(create_failure("the sender terminated before the target promise was resolved"))
+                Err(create_failure(failure_texts::TERMINATED_SENDER))
             }
             Status::Terminated { has_proof: false, .. } => {
                 let key = SweepKey(sender.holder, SweepPhase::FinalMessages, WHOLE_HOLDER);

@@ -33,7 +33,7 @@ use crate::{
     names::{MAX_INCARNATION, get_root_name},
     storage::{
         Store, encode,
-        rows::{LiveCounts, Referent, SchemaIndex},
+        rows::{LiveCounts, Referent, SchemaIndex, Status},
         schema::{EntryKey, HistoryKey, LayoutsKey, ManifestKey, StampsKey},
     },
     transaction::{Version, check_limit},
@@ -215,6 +215,8 @@ impl Kernel {
         let root_kind = SchemaOwner::Kind(modules[&running].manifest.root_kind.clone());
         let root_kind = schemas.iter().position(|owner| *owner == root_kind);
         let root_kind = SchemaIndex(root_kind.expect("the root kind has a schema"));
+        let can_migrate = matches!(self.store.get_component(component).status, Status::Running)
+            && !self.failed_migrations.contains(&component);
         let sample = LazyCell::new(|| read_record_sample(&mut self.store, component, root_kind));
         let check = RecordCheck {
             running: &modules[&running],
@@ -225,6 +227,7 @@ impl Kernel {
             counts: &counts,
             get_sample: &|| &sample,
             allows_broken_callers: options.allow_removed_methods,
+            can_migrate,
             budget,
         };
         let (mut verdict, RecordLayouts { stamps, extended }) = check_upgrade(&check)?;

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Kernel,
     channels::frame::Item,
-    delivery::routing::create_failure,
+    delivery::{failure_texts, routing::create_failure},
     identity::{Identity, Message, PromiseId, Resolver},
     storage::{rows::Garbage, schema::PromiseKey},
 };
@@ -122,7 +122,7 @@ impl Kernel {
         self.store.add_cost(EDGE_COST_NS);
         match self.find_wait_state(promise)? {
             Some(state) if state.probe.origin == probe.origin => {
-                let text = "promises wait for each other in a cycle";
+                let text = failure_texts::WAIT_CYCLE;
                 self.settle_promise(promise, Err(create_failure(text)));
             }
             Some(state) => {

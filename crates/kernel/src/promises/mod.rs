@@ -21,7 +21,10 @@ use vatwork_types::{ComponentId, ShardId};
 use crate::{
     Kernel,
     channels::frame::Item,
-    delivery::routing::{create_failure, wrap_rejection},
+    delivery::{
+        failure_texts,
+        routing::{create_failure, wrap_rejection},
+    },
     identity::{
         HolderId, Identity, Message, PromiseId, Resolver, ResolverRole, RetryChain,
         iter_outcome_slots,
@@ -256,7 +259,7 @@ impl Kernel {
             Some(Ok(value)) => find_forwarding_target(value, message.forward_count),
             _ => {
                 let cause = self.copy_outcome(promise).expect_err("promise is rejected");
-                Err(wrap_rejection("the target promise was rejected", cause))
+                Err(wrap_rejection(failure_texts::REJECTED_TARGET, cause))
             }
         };
         match target
@@ -280,7 +283,7 @@ fn find_forwarding_target(
 ) -> Result<Identity, Rejection<Identity>> {
     match value.as_slot() {
         Some(Identity::Promise(_)) if forward_count >= MAX_FORWARD_COUNT => Err(create_failure(
-            &format!("the chain of target promises exceeds max_length={MAX_FORWARD_COUNT}"),
+            &format!("{}={MAX_FORWARD_COUNT}", failure_texts::LONG_TARGET_CHAIN),
         )),
         Some(
             target @ (Identity::Object(_)
@@ -288,7 +291,7 @@ fn find_forwarding_target(
             | Identity::Admin(_)
             | Identity::Spawner),
         ) => Ok(*target),
-        _ => Err(create_failure("the target promise resolved to a value that is not an object")),
+        _ => Err(create_failure(failure_texts::NON_OBJECT_TARGET)),
     }
 }
 

@@ -13,6 +13,7 @@ use vatwork_abi::{
 use super::settlements::find_upgraded_component;
 use crate::{
     Kernel,
+    delivery::failure_texts,
     identity::{HolderId, Identity, PromiseId, Resolver, ResolverRole, iter_outcome_slots},
     storage::{
         rows::Referent,
@@ -38,6 +39,10 @@ struct AttemptContext {
 struct HandledUpgrade {
     component: Slot,
     incarnation: Incarnation,
+}
+
+fn is_method_error(reason: &Reason<Identity>) -> bool {
+    matches!(reason, Reason::Failed { error } if !failure_texts::is_kernel_error(error))
 }
 
 impl Kernel {
@@ -115,7 +120,7 @@ impl Kernel {
         let mut outcome = self.copy_outcome(result);
         // An idempotent method's error answers for every attempt, and the kernel's reason only for the last.
         if let Err(rejection) = &mut outcome
-            && !matches!(rejection.reason, Reason::Failed { .. })
+            && !rejection.iter_reasons().all(is_method_error)
             && !rejection.is_outcome_unknown()
         {
             rejection.causes.extend(self.find_previous_interruption(component, name));

@@ -64,6 +64,11 @@ pub struct Difference {
 }
 
 impl Difference {
+    pub fn breaks_awaited_value(&self) -> bool {
+        self.effect.is_breaking()
+            && (self.path.starts_with("outcomes") || self.path.contains("[value]"))
+    }
+
     /// `whole` names the compared type, and `member` is what its parts are called.
     pub fn describe(&self, whole: &str, member: &str) -> String {
         match self.path.as_str() {

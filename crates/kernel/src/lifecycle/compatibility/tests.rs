@@ -86,6 +86,7 @@ impl Component {
             counts: &self.counts,
             get_sample: &|| &self.sample,
             allows_broken_callers: self.allows_broken_callers,
+            can_migrate: true,
             budget: &Budget::default(),
         })
         .unwrap();

@@ -42,8 +42,8 @@ fn default_that_holds_an_empty_collection_is_compared() {
 }
 
 #[test]
-fn default_that_reads_the_time_is_compared() {
-    assert_change_needs_migration("u64", "get_unix_time_us() + VALUE", true);
+fn default_that_reads_the_time_is_unknown() {
+    assert_change_needs_migration("u64", "get_unix_time_us() + VALUE", false);
 }
 
 #[test]

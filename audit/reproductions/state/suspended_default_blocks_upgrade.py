@@ -1,0 +1,44 @@
+"""A component of the 0.2 SDK that a trap suspended must accept a fix that changes no type or default.
+
+An idle record lacks a field with a default function. Requiring `vatwork migrate` is correct only if that works.
+The control migrates before the trap.
+"""
+
+import os
+import time
+
+import harness
+from harness import BINARY, IS_CONTROL, Cluster, CommandError, build_module, run_reproduction
+
+SOURCE = "suspended_default_blocks_upgrade.rs"
+
+
+def find_violations():
+    harness.BINARY = os.environ["VATWORK_0_2_BINARY"]
+    v1, v2, v3 = (build_module(SOURCE, version) for version in ("v1", "v2", "v3"))
+    harness.BINARY = BINARY
+    with Cluster(1) as cluster:
+        cluster.deploy("ledger", v1)
+        cluster.call("ledger", "open_account", id=1)
+        assert cluster.try_upgrade("ledger", v2)
+        cluster.call("ledger", "open_account", id=2)
+        if IS_CONTROL:
+            cluster.run("migrate", "ledger")
+        cluster.run("call", "ledger", "settle_accounts", "--one-way")
+        deadline = time.monotonic() + 30
+        while "suspended" not in cluster.run("list"):
+            assert time.monotonic() < deadline
+            time.sleep(0.1)
+        if not cluster.try_upgrade("ledger", v3):
+            try:
+                print(cluster.run("migrate", "ledger", "--timeout", "15"))
+            except CommandError as error:
+                print(f"migrate failed: {error}")
+            if not cluster.try_upgrade("ledger", v3, "--allow-removed-methods"):
+                is_rolled_back = cluster.try_upgrade("ledger", v1, "--allow-removed-methods")
+                return [f"the fix is refused before and after `migrate`; {is_rolled_back=}"]
+        assert cluster.call("ledger", "count_settlements") == 1
+    return []
+
+
+run_reproduction(find_violations)
