@@ -8,7 +8,7 @@ use crate::fixture::Fixture;
 
 fn kill_each_node_during_upgrades(mut fixture: Fixture, upgrade_count: u32) {
     for node in fixture.cluster.get_node_ids() {
-        fixture.wait_until_leading(node);
+        fixture.restart_until_leading(node);
         fixture.upgrade_during(upgrade_count, |fixture| {
             // Varies the step of the upgrade at which the node is killed.
             thread::sleep(Duration::from_millis(7) * node.0);

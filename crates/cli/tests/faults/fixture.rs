@@ -145,15 +145,17 @@ impl Fixture {
     }
 
     /// Once `node` leads a recorder's shard, the final check reads that node's copy of the state.
+    pub fn wait_until_leading(&self, node: NodeId) {
+        self.wait_until("the node leads a kernel shard", || self.is_leading(node));
+    }
+
+    /// Like [`Self::wait_until_leading`], for a test that is about to kill the process anyway.
     ///
     /// A process that the machine's other load has starved is by design given no leadership for
     /// 90 s after each episode, so `node` is restarted if a leader reports that.
-    pub fn wait_until_leading(&self, node: NodeId) {
+    pub fn restart_until_leading(&self, node: NodeId) {
         self.wait_until("the node leads a kernel shard", || {
-            let is_leading = self
-                .summarize_shards()
-                .iter()
-                .any(|shard| shard.shard != ShardId::CONTROL && shard.leader == Some(node));
+            let is_leading = self.is_leading(node);
             if !is_leading && self.is_failback_postponed(node) {
                 println!("restarting starved node={node}");
                 self.cluster.restart_node(node).unwrap();
@@ -163,8 +165,14 @@ impl Fixture {
         });
     }
 
+    fn is_leading(&self, node: NodeId) -> bool {
+        self.summarize_shards()
+            .iter()
+            .any(|shard| shard.shard != ShardId::CONTROL && shard.leader == Some(node))
+    }
+
     /// Whether a leader has logged that the current process of `node` is starved.
-    pub fn is_failback_postponed(&self, node: NodeId) -> bool {
+    fn is_failback_postponed(&self, node: NodeId) -> bool {
         let Some(NodeStatus { boot_id, .. }) = self.fetch_status(node) else { return false };
         let message =
             format!("postponing failback to a starved node node={node} boot_id={boot_id} ");
