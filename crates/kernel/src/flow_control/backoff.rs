@@ -7,12 +7,11 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use rustc_hash::FxHashMap;
-use vatwork_abi::LocalName;
 use vatwork_types::{ComponentId, MonotonicTime};
 
 use crate::{
     Kernel,
-    flow_control::pruning::Pruner,
+    flow_control::{delayed_results::DelayedResults, pruning::Pruner},
     identity::{HolderId, Message, PromiseId, RetryChain},
     transaction::Transaction,
 };
@@ -39,8 +38,7 @@ pub struct Backoff {
     /// When the summed delays of each caller and callee end.
     ends: FxHashMap<(HolderId, Option<ComponentId>), MonotonicTime>,
     pruner: Pruner,
-    /// The component, the row and the watcher of each element of the table `delayed_results`.
-    pub delayed_results: BTreeSet<(HolderId, bool, LocalName)>,
+    pub delayed_results: DelayedResults,
 }
 
 impl Backoff {

@@ -10,6 +10,7 @@
 
 pub mod admission;
 pub mod backoff;
+pub mod delayed_results;
 pub mod downstream;
 pub mod flow_loads;
 pub mod ingress;

@@ -2,11 +2,12 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use vatwork_abi::{LocalName, NameKind, Reason, Record, Rejection};
+use vatwork_abi::{LocalName, Reason, Record, Rejection};
 use vatwork_types::{ComponentId, TraceId};
 
 use crate::{
     Kernel,
+    flow_control::delayed_results::OutcomeClass,
     identity::{HolderId, Identity, PromiseId, RetryChain, iter_outcome_slots},
     storage::{
         rows::{Alarm, Event, Lane, Promise, SchemaIndex, Subscriber, Subscription, Watcher},
@@ -141,7 +142,7 @@ impl Kernel {
         match chain.and_then(|(retry, promise)| self.reserve_backoff(component, promise, retry)) {
             Some(delay) => {
                 if summary.has_result || summary.has_failure {
-                    self.backoff.delayed_results.insert((component, summary.has_result, name));
+                    self.index_delayed_result(component, name, summary.has_result);
                     self.store.insert(DelayedResultKey(component, name), summary.has_result);
                 }
                 self.delay_notification(component, name, delay);
@@ -156,33 +157,43 @@ impl Kernel {
     pub(crate) fn load_delayed_results(&mut self) {
         for key @ DelayedResultKey(component, name) in self.store.load_table() {
             let has_result = *self.store.get(key).expect("row was just loaded");
-            self.backoff.delayed_results.insert((component, has_result, name));
+            self.index_delayed_result(component, name, has_result);
         }
     }
 
+    fn index_delayed_result(&mut self, component: HolderId, name: LocalName, has_result: bool) {
+        let classes = if has_result {
+            vec![OutcomeClass::Result]
+        } else {
+            let watcher = self.store.get(WatcherKey(component, name));
+            let subscriptions = watcher.expect("delayed watcher has a row").subscriptions.clone();
+            Vec::from_iter(subscriptions.iter().map(|subscription| OutcomeClass::Error {
+                callee: self.store.get_promise(subscription.promise).callee,
+            }))
+        };
+        self.backoff.delayed_results.insert_watcher(component, name, classes);
+    }
+
     fn remove_delayed_result(&mut self, component: HolderId, name: LocalName) {
-        if let Some(has_result) = self.store.remove(DelayedResultKey(component, name)) {
-            self.backoff.delayed_results.remove(&(component, has_result, name));
+        if self.store.remove(DelayedResultKey(component, name)).is_some() {
+            self.backoff.delayed_results.remove_watcher(component, name);
         }
     }
 
     /// Ends the back-off of the component's watchers that `successor` has to follow.
     pub(crate) fn release_delayed_results(&mut self, component: HolderId, successor: Successor) {
-        let first_name = LocalName { kind: NameKind::Object, epoch: 0, counter: 0 };
-        let first = (component, successor == Successor::Timer, first_name);
-        let keys = self.backoff.delayed_results.range(first..);
-        let keys = Vec::from_iter(keys.copied().take_while(|key| key.0 == component));
         let is_multiplying = self.backoff.is_multiplying(component, self.now.monotonic);
-        let mut watchers = Vec::new();
-        for (_, has_result, name) in keys {
-            let subscriptions = self.get_watcher_mut(component, name).subscriptions.clone();
-            if let Successor::Proof { proofs, is_admin_request } = successor
-                && (is_admin_request || is_multiplying)
-                && !has_result
-                && !self.has_callee(&subscriptions, proofs)
-            {
-                continue;
+        let delayed_results = &self.backoff.delayed_results;
+        let names = match successor {
+            Successor::Timer => delayed_results.list_by_callees(component, &[]),
+            Successor::Proof { proofs, is_admin_request } if is_admin_request || is_multiplying => {
+                delayed_results.list_by_callees(component, proofs)
             }
+            Successor::Proof { .. } => delayed_results.list_watchers(component),
+        };
+        let mut watchers = Vec::new();
+        for name in names {
+            let subscriptions = self.get_watcher_mut(component, name).subscriptions.clone();
             let time_us = self.get_watcher_mut(component, name).alarm_time_us;
             self.cancel_timer(component, (time_us.expect("delayed watcher has a timer"), name));
             self.remove_delayed_result(component, name);
@@ -191,14 +202,6 @@ impl Kernel {
         // One with a proof may have to follow the others.
         watchers.sort_unstable();
         watchers.into_iter().for_each(|(_, name)| self.handle_watcher_alarm(component, name));
-    }
-
-    /// Whether one of `subscriptions` is for the result of a call to one of `callees`.
-    fn has_callee(&mut self, subscriptions: &[Subscription], callees: &[ComponentId]) -> bool {
-        subscriptions.iter().any(|subscription| {
-            let callee = self.store.get_promise(subscription.promise).callee;
-            callee.is_some_and(|callee| callees.contains(&callee))
-        })
     }
 
     fn delay_notification(&mut self, component: HolderId, name: LocalName, delay: Duration) {
