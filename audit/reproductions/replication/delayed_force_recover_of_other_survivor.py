@@ -106,6 +106,10 @@ async def run_scenario() -> str:
         if "--either-history" in sys.argv:
             if not await wait_until(lambda: is_serving(SECOND_SURVIVOR), 40):
                 raise PromiseViolation("neither survivor serves the counter")
+            nodes = (FIRST_SURVIVOR, SECOND_SURVIVOR)
+            responses = [await call_counter(node, "increment", amount=1) for node in nodes]
+            if responses != [(200, {"result": total}) for total in (11, 12)]:
+                raise PromiseViolation(f"the survivors do not serve one history: {responses=}")
             return "one survivor serves the counter"
         force_count = cluster.get_log_path(FIRST_SURVIVOR).read_text().count("forcing this replica")
         responses = [await call_counter(node, "get") for node in (FIRST_SURVIVOR, SECOND_SURVIVOR)]
