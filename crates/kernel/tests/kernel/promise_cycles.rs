@@ -54,6 +54,26 @@ fn run_linker(guest: &mut Guest, event: Event) -> GuestResult {
             guest.run_syscall(create_link(link, record.value.slots[0], promise))?;
             Value::null()
         }
+        "count_call" => {
+            let index = from_value::<Option<u32>>(&record.value).unwrap_or(0);
+            guest.write_root(Some(index + 1))?;
+            to_value(index)
+        }
+        "send_calls" => {
+            let Slot(promise) = from_value(&arguments);
+            let results = [promise; 4].map(|target| {
+                let (method, arguments) = ("count_call".into(), Value::null());
+                guest
+                    .obtain_name(Syscall::Send {
+                        target,
+                        method,
+                        arguments,
+                        reply: ReplyMode::Promise,
+                    })
+                    .map(Slot)
+            });
+            to_value(results.into_iter().collect::<GuestResult<Vec<_>>>()?)
+        }
         "fulfill" => {
             let (resolver, resolution) = (record.value.slots[0], Resolution::Fulfill(arguments));
             guest.run_syscall(Syscall::Resolve { resolver, resolution })?;
@@ -75,7 +95,11 @@ fn run_linker(guest: &mut Guest, event: Event) -> GuestResult {
 /// Returns the root of one component in each of `shards`.
 fn start_linkers(shards: &[u32]) -> (Client, Vec<Slot>) {
     let mut client = Client::new(3);
-    let manifest = create_manifest(&["create", "link", "fulfill", "create_ring"], &[], 1);
+    let manifest = create_manifest(
+        &["create", "link", "fulfill", "create_ring", "count_call", "send_calls"],
+        &[],
+        1,
+    );
     let module = client.engine.register_module(manifest, run_linker);
     let mut spawn_linker =
         |shard: &u32| from_value::<Spawned>(&client.try_spawn(*shard, module, ()).unwrap()).root;
@@ -99,8 +123,12 @@ fn wait_for_outcome(client: &mut Client, Slot(promise): Slot) -> Outcome {
 }
 
 fn is_cycle_rejection(outcome: Outcome) -> bool {
+    has_error_text(outcome, "in a cycle")
+}
+
+fn has_error_text(outcome: Outcome, text: &str) -> bool {
     matches!(outcome.unwrap_err().reason,
-        Reason::Failed { error } if from_value::<String>(&error).contains("in a cycle"))
+        Reason::Failed { error } if from_value::<String>(&error).contains(text))
 }
 
 fn assert_no_promise_remains(mut client: Client) {
@@ -277,4 +305,36 @@ fn cycle_is_freed_although_its_search_was_sent_to_a_lost_shard() {
     client.run_for(Duration::from_secs(1));
     crate::lost_shards::replace_shard(&mut client);
     assert_no_promise_remains(client);
+}
+
+/// Each promise is fulfilled with the next, and the last with an object or with the promise at `cycle_start`.
+#[test]
+fn calls_follow_a_chain_in_order_and_fail_only_in_a_cycle() {
+    const LENGTH: usize = 50;
+    for shards in [&[1][..], &[2], &[1, 2, 3]] {
+        for cycle_start in [None, Some(0), Some(LENGTH - 40), Some(LENGTH - 1)] {
+            let (mut client, roots) = start_linkers(shards);
+            let nodes = create_nodes(&mut client, &roots, LENGTH);
+            let mut value = cycle_start.map_or(roots[0], |index| nodes[index].promise);
+            for node in nodes.iter().rev() {
+                client.call_method::<()>(node.decider, "fulfill", value);
+                value = node.promise;
+            }
+            let results: Vec<Slot> = client.call_method(roots[0], "send_calls", value);
+            client.restart_leader(shards[0]);
+            let outcomes = results.into_iter().map(|result| wait_for_outcome(&mut client, result));
+            let outcomes = Vec::from_iter(outcomes);
+            if cycle_start.is_some() {
+                assert!(
+                    outcomes
+                        .into_iter()
+                        .all(|outcome| has_error_text(outcome, "exceeds max_length"))
+                );
+            } else {
+                let indexes = outcomes.into_iter().map(|outcome| from_value(&outcome.unwrap()));
+                assert_eq!(Vec::<u32>::from_iter(indexes), [0, 1, 2, 3]);
+            }
+            assert_no_promise_remains(client);
+        }
+    }
 }
