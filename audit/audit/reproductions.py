@@ -15,7 +15,7 @@ from pathlib import Path
 
 SCRIPT_DIRECTORY = Path(__file__).parent.parent / "reproductions"
 SCRIPT_TIMEOUT_S = 420
-CORES_PER_SCRIPT = 2
+CORES_PER_SCRIPT = 3
 
 
 @dataclass(frozen=True)
