@@ -6,4 +6,4 @@
 - **Fix:** Each group retains at most half of the free space beyond half the reserve. That limit falls as the disk fills, so it holds for any number of groups.
 - **Tests:** `replication/retained_log_fills_disk`.
 - **Cost:** On a nearly full disk a lagging follower needs a snapshot sooner, and under heavy writes more than one.
-- **Still open:** With the fix, the leader ran out of space in one of three full runs of the reproductions, the only one with 16 scripts at once instead of 10. The cause is not traced. The test is an expected failure again, and usually passes.
+- **Still open:** With the fix, the leader ran out of space in one of three full runs of the reproductions, the only one with 16 scripts at once instead of 10. It also failed when run alone on an idle machine, so load may hide the bug. The cause is not traced, and the test is an expected failure again.
