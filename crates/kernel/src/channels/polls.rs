@@ -144,12 +144,15 @@ impl Kernel {
         self.scheduler.cancel_timer(POLL_TASK);
         self.finish_poll_round(now_us);
         self.resume_polled_components();
+        let first_time_us = self.get_first_unpolled_time_us();
         let polls = &mut self.channels.polls;
+        // After a failover, a stored time can be ahead of the service time. An earlier poll would not cover it.
+        let start_time_us = first_time_us.map(|time_us| time_us.max(polls.next_start_us));
         if polls.current.is_none() {
             if polls.unresponsive_end_us <= now_us {
                 polls.unresponsive_peers.clear();
             }
-            if !polls.waiting_components.is_empty() && polls.next_start_us <= now_us {
+            if start_time_us.is_some_and(|time_us| time_us <= now_us) {
                 self.begin_poll(now_us);
                 return TaskState::Ready;
             }
@@ -158,11 +161,10 @@ impl Kernel {
             self.send_poll_queries(now_us);
         }
         let polls = &self.channels.polls;
-        let first_time_us = self.get_first_unpolled_time_us();
         let expiry_time_us = polls.current.as_ref().map(|poll| poll.expiry_time_us);
         let has_queries = polls.current.is_some() || !polls.unresponsive_peers.is_empty();
         let wake_times_us = [
-            expiry_time_us.or(first_time_us.map(|_| polls.next_start_us)),
+            expiry_time_us.or(start_time_us),
             first_time_us.map(|time_us| time_us + POLL_TIMEOUT_US),
             has_queries.then_some(polls.resend_time_us),
         ];

@@ -372,6 +372,24 @@ fn unreachable_shard_and_short_leaderships_do_not_starve_a_timer() {
 }
 
 #[test]
+fn new_leader_does_not_repeat_a_poll_for_a_termination_ahead_of_its_service_time() {
+    for idle_ms in (0..100).step_by(20) {
+        let mut scenario = Scenario::new();
+        let decider = scenario.spawn_peer(2);
+        let promise = scenario.call_with_retry(scenario.escrow.root, decider.root);
+        scenario.watch_result_and_proof(promise, decider);
+        scenario.client.run_for(Duration::from_millis(idle_ms));
+        scenario.resolve_and_terminate(decider);
+        scenario.client.restart_leader(2);
+        let previous_count = scenario.client.traffic.frame_count;
+        scenario.client.run_for(Duration::from_millis(200));
+        let frame_count = scenario.client.traffic.frame_count - previous_count;
+        assert!(frame_count < 30, "frame_count={frame_count} idle_ms={idle_ms}");
+        assert_eq!(scenario.read_labels(), [RESULT, PROOF]);
+    }
+}
+
+#[test]
 fn timer_does_not_wait_for_the_flow_queue_of_an_unreachable_shard() {
     let mut scenario = send_burst_before_deadline(12_000);
     scenario.client.run_for(2 * ROUND_TIME);
