@@ -28,8 +28,8 @@ impl Host {
 
     pub(super) fn dispatch_request(&mut self, now: Now, request: Request) {
         let reply_to = request.reply_to;
-        if let Err(error) = self.admit_request(now, &request) {
-            return self.send_response(now, reply_to, Response::Refused(error));
+        if !self.admit_request(now, &request) {
+            return;
         }
         let map = self.map_cache.get_map();
         let unknown_shard = [
@@ -87,20 +87,25 @@ impl Host {
         self.send_response(now, request.reply_to, Response::Refused(describe_lost_cut(shard)));
     }
 
-    /// Both the accepting node and the leader check this: either map may be the newer, and requests
-    /// can reach a leader through many nodes.
-    fn admit_request(&mut self, now: Now, request: &Request) -> Result<(), RequestError> {
-        self.check_permission(request)?;
-        self.request_rates.admit_request(now.monotonic, self.map_cache.get_map(), request)
+    /// Returns whether `request` may proceed. Both the accepting node and the leader check this: either
+    /// map may be the newer, and requests can reach a leader through many nodes.
+    fn admit_request(&mut self, now: Now, request: &Request) -> bool {
+        let (map, origin) = (self.map_cache.get_map(), request.reply_to.node);
+        // A peer with an older map may relay a removed node's request. A refusal would deny the effect of
+        // its earlier attempts, so it gets no response: that node stops, and its clients resend elsewhere.
+        if origin != self.config.node && map.removed_nodes.contains(&origin) {
+            return false;
+        }
+        let result = self
+            .check_permission(request)
+            .and_then(|()| self.request_rates.admit_request(now.monotonic, map, request));
+        result
+            .map_err(|error| self.send_response(now, request.reply_to, Response::Refused(error)))
+            .is_ok()
     }
 
     fn check_permission(&self, request: &Request) -> Result<(), RequestError> {
-        let (token, node) = (request.principal.token, request.reply_to.node);
-        // A peer with an older map may have relayed the request.
-        if node != self.config.node && self.map_cache.get_map().removed_nodes.contains(&node) {
-            let message = format!("node={node} has been removed");
-            return Err(RequestError::PermissionDenied { message });
-        }
+        let token = request.principal.token;
         if self.map_cache.get_map().revoked_tokens.contains(&token)
             && request.reply_to.connection_id != HOST_CONNECTION_ID
         {
@@ -170,8 +175,8 @@ impl Host {
             } else if let Some((_, is_latest)) = self.response_relays.get_mut(&from) {
                 *is_latest = false;
             }
-            if let Err(error) = self.admit_request(now, request) {
-                return self.send_response(now, request.reply_to, Response::Refused(error));
+            if !self.admit_request(now, request) {
+                return;
             }
         }
         // An acknowledgement expects no reply, so it would not reveal that `next_hop` is down.

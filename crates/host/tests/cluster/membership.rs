@@ -6,7 +6,7 @@ use vatwork_sim::cluster::{Cluster, OPERATOR};
 use vatwork_types::{
     NodeId, ShardId,
     control::{ControlRequest, ControlResponse},
-    request::{ReplyAddress, Request, RequestBody, RequestError},
+    request::{ReplyAddress, Request, RequestBody, RequestError, Response},
 };
 
 use crate::{
@@ -125,6 +125,32 @@ fn removed_node_gets_no_map_and_no_service_whatever_its_disk_and_after_restarts(
         assert!(cluster.get_host(node).is_handed_over());
         cluster.client.cancel_request(request_id);
         cluster.kill_node(node);
+    }
+}
+
+#[test]
+fn requests_that_a_peer_relays_for_a_removed_node_are_not_refused() {
+    let (mut cluster, node) = (start_cluster(4), NodeId(4));
+    cluster.execute_control(node, ControlRequest::SetDraining { node, is_draining: true }).unwrap();
+    cluster.wait_until(|cluster| cluster.get_map().iter_node_shards(node).count() == 0);
+    cluster.wait_until_healthy();
+    let leader = cluster.get_leader(ShardId::CONTROL).unwrap();
+    let links = [(node, leader), (leader, node)];
+    cluster.network.blocked_links.extend(links);
+    let request = ControlRequest::SetReplicaCount { replica_count: 3 };
+    cluster.execute_control(node, request.clone()).unwrap();
+
+    let removal = RequestBody::Control(ControlRequest::RemoveNode { node });
+    let removal_id = cluster.submit_request(leader, OPERATOR, removal);
+    for _ in 0..200 {
+        cluster.submit_request(node, OPERATOR, RequestBody::Control(request.clone()));
+        cluster.run_for(Duration::from_micros(100));
+    }
+    cluster.wait_for_response(removal_id);
+    assert!(cluster.get_map().removed_nodes.contains(&node));
+    cluster.run_for(Duration::from_secs(1));
+    for (response, _) in cluster.client.take_responses().into_values() {
+        assert!(!matches!(response, Response::Refused(_)), "response={response:?}");
     }
 }
 
