@@ -14,3 +14,6 @@
 
 **Why that stays.** A client may close any number of sessions within one retention, and its storage is bounded. So the shard must refuse new sessions, which was this bug, or delete keys.
 Deleting them only at the limit would make the refusal depend on the load, without removing it. The closed ID admits nothing, so no call runs twice, and the refusal says that the outcome is unknown.
+
+A second model checked that argument, and agrees. Charging ended sessions only in bytes would remove the limit of 65,536. But release 0.2 let a program free its quota with `DELETE`, and
+one that closes sessions with 5 MB of keyed results a second would fill the smallest default quota within the default retention.

@@ -8,3 +8,4 @@
 - **Tests:** `delayed_open_does_not_continue_a_session_that_an_operator_has_closed` and `replication/delayed_open_continues_closed_session`, which assumes that the copy arrives within 0.7 s and so runs only when selected.
 - **Cost:** One row for each session, in a new table of format version 3.
 - **What remains:** An open without a process ID, as over HTTP, equals a new one, so it continues the session. If the close has freed the session, a copy creates an empty one, which expires.
+  `connectors/delayed_http_open_continues_session` shows it with a paused node, and is expected to fail. A process ID that the node chooses would not help, because the caller's repeat gets another.

@@ -1,21 +1,24 @@
 # Committed outcomes were dropped far above a client's quota
 
-**Found by** a model acting as tester. The manual admitted it. **Partly fixed.**
+**Found by** a model acting as tester. The manual admitted it. **Fixed, except on full disks.**
 
 **Symptom.** With `client_quota_mib=4`, 83 of 100 committed calls with results of 500 KB got `ResolverDropped`.
 
-**Cause.** Above twice the quota the kernel stores that rejection in place of the outcome, and it also sent it to the waiting caller.
+**Cause.** Above twice the quota the kernel stored that rejection in place of the outcome, and it also sent it to the waiting caller. A call is admitted for 256 bytes and can return a megabyte.
 
-**Fix.** A waiting request gets the real outcome, which takes no storage unless it has references. A repeat still got the rejection, which means "unknown".
+**Fix.** The quota refuses new commands, before they have an effect. The outcome of a saved call is stored while a majority of the disks have available space.
+A first fix had only sent the real outcome to a waiting request, which still applies when it cannot be stored.
 
 **Failed attempt.** In `0a6ac1d6` each pending keyed call reserved 1 MiB, and one that found twice the quota stored or reserved was refused as overload. Every keyed outcome was then stored,
 but clients could [deadlock](reservation-deadlock.md), so it was undone.
 
-**What remains.** A repeat, a fetch, and an outcome that has references still get the rejection. A client avoids this by discarding the results that it has read, which it cannot do for keys.
-A call is admitted for 256 bytes and can return a megabyte. Storing every outcome would let one token fill the disks. Reserving for numbered calls too would limit a client to 32,768
-pending ones at the smallest default quota, and a waiting numbered call delays the later ones, among them the call that would settle the others. Holding back a client's deliveries does not bound the results of
-calls that were already delivered. These three were reasoned about, not built.
+**Rejected, not built.** Refusing a queued call would break the promise that a saved message is delivered. Holding it back until keys expire would stop it for a day, and would not bound the results
+of calls that were already delivered, or that run in another shard.
 
-**Tests.** `known/quota_drops_outcomes` passes. `known/quota_drops_keyed_outcomes` and `known/quota_drops_fetched_outcomes` are expected to fail.
+**What remains.** Once the disks are down to their reserve, an outcome beyond twice the quota is still replaced. Storing it would fill the disks of all replicas at once, and stop every shard on them.
 
-**Cost.** None.
+**Tests.** `known/quota_drops_outcomes`, `known/quota_drops_keyed_outcomes`, `known/quota_drops_fetched_outcomes` and the kernel's `outcomes_of_saved_calls_are_stored_far_past_the_quota` pass.
+`expected_failure_of_outcomes_far_past_the_quota_on_full_disks` shows the rest. The old bound of three quotas is now tested on full disks only.
+
+**Cost.** `client_quota_mib` no longer bounds outcomes. Each 256 bytes of it admit one pending call, up to about 400,000, so a client whose calls have large results can use all of the available space.
+Components then stop growing until it discards results, its keys expire, or an operator runs `session close --discard-keys`.

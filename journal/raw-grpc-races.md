@@ -13,4 +13,8 @@ Refusing such opens would stop the clients of release 0.1, which must work with 
 clients resend after a timeout, so a paused node can hold any number of a dead process's resends. A permanent one would stop a correct client that repeated its open
 on a second node and then returned to the first. The shard receives the same requests in both cases, so any fix needs an identifier from the client, which is the process ID.
 
+A second model checked that argument. It holds for the shard, and for a predecessor that is still alive: two processes without IDs can send exactly what one process sends on two connections.
+It misses one option for a dead predecessor. After each such open and each failover, every node could close the older connections that submit to the session, since only a live client completes a new TLS handshake.
+That was not built. It needs a new exchange between shards and nodes, interrupts the other sessions of those connections, and still does not fence a predecessor that was only paused.
+
 **Tests.** `delayed_release_does_not_remove_a_newer_import` and `known/release_removes_new_import` pass. `known/unfenced_predecessor` is expected to fail.

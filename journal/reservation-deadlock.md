@@ -10,4 +10,4 @@
 
 **Test.** `connectors/reservations_block_settling_call`, also with `--http`.
 
-**Cost.** [Keyed outcomes above twice the quota](outcomes-above-the-quota.md) are reported as unknown again.
+**Cost.** [Keyed outcomes above twice the quota](outcomes-above-the-quota.md) were reported as unknown again, until a later fix.

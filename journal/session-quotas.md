@@ -22,7 +22,7 @@ send a session's requests in order through a shrinking window, so the discards w
 together discards none of them in time.
 
 A watch that settles above a quota fails, and can be repeated. A call has had its effect, so its outcome is stored up to twice the client's quota, and
-is then replaced by a rejection that means "unknown". Keeping a reference to the promise in place of a copy was only reasoned about: it helps only where outcomes are shared.
+was then replaced by a rejection that means "unknown". That now happens [only on full disks](outcomes-above-the-quota.md). Keeping a reference to the promise in place of a copy was only reasoned about: it helps only where outcomes are shared.
 
 At first the session's quota counted everything that the session stored. Review found that 12 keyed calls/s, kept for a day, then made every
 watch of more than 256 bytes fail. It now counts only what results store beyond their flat charge.

@@ -3,7 +3,8 @@
 The repeat is sent immediately after the first response, to a node that is cut off for `FAULT_DURATION_S`. The session
 stays in use through the leader. `--pause` uses SIGSTOP instead of a partition. With `--late` the repeat is sent 1 s
 before the key expires, and the fault lasts 1.5 s. With `--original` the fault delays the first request, and the repeat
-goes to the leader. The control has a retention that outlasts the fault.
+goes to the leader. With `--proxy` no node has a fault, and the repeat is held on its way, as by a proxy. The control has
+a retention that outlasts the fault.
 """
 
 import asyncio
@@ -25,8 +26,10 @@ async def scenario():
         session = await cluster.open_http_session(idle_timeout_s=60 if IS_CONTROL else RETENTION_S)
         root = f"{session}/references/{await cluster.import_root(session, 'ledger')}"
 
-        def send_payment(node: int):
-            return cluster.send_request(f"{root}/call/record", {"tag": "payment"}, key="invoice-17", node=node)
+        async def send_payment(node: int):
+            if node == gateway and "--proxy" in sys.argv:
+                await asyncio.sleep(FAULT_DURATION_S)
+            return await cluster.send_request(f"{root}/call/record", {"tag": "payment"}, key="invoice-17", node=node)
 
         async def keep_session_alive(duration_s: float) -> None:
             end_s = time.monotonic() + duration_s
@@ -42,7 +45,7 @@ async def scenario():
         await keep_session_alive(REPEAT_DELAY_S)
         if "--pause" in sys.argv:
             cluster.pause_node(gateway)
-        else:
+        elif "--proxy" not in sys.argv:
             cluster.block_directions([pair for pair in itertools.permutations(cluster.nodes, 2) if gateway in pair])
         await asyncio.sleep(0.1)
         delayed_request = asyncio.create_task(send_payment(gateway))

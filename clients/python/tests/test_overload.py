@@ -33,6 +33,13 @@ def test_refusals_cut_the_limit_once_and_only_for_their_target_and_method():
     assert acquire_all_permits(windows, 0, 2)
 
 
+def test_delay_in_the_targets_queue_cuts_the_limit_in_proportion():
+    window = Windows(ClientBudget(), sheds_load=True).get_window(0, 1, "add")
+    permits = [window.issue_permit(0, 0) for _ in range(1000)]
+    permits[-1].report_overload(0, errors.Overload("target_queue"), 0, 9 * MAX_QUEUE_DELAY_S)
+    assert window.get_limit(0) == pytest.approx(100)
+
+
 @pytest.mark.parametrize(("offered_count", "stall_ms"), [(30, range(0)), (7, range(1000, 2500))])
 def test_queue_in_the_client_is_kept_short_and_a_stall_refuses_nothing(offered_count, stall_ms):
     """A link sends 10 messages in 10 ms, except in `stall_ms`."""

@@ -22,6 +22,7 @@ use crate::{
     isolation::Isolation,
     limits::MemoryBudgets,
     outbox::Outbox,
+    stalls::StallDetector,
 };
 
 /// No method but [`Gateway::serve`] waits or needs a runtime.
@@ -36,6 +37,7 @@ pub(crate) struct GatewayState {
     pub isolation: watch::Sender<Isolation>,
     /// Brings the next check of `isolation` forward.
     pub token_refusals: Notify,
+    pub stalls: StallDetector,
 }
 
 #[derive(Default)]
@@ -54,9 +56,17 @@ impl Gateway {
         // A response addressed to this node's previous process must match no connection.
         let tables =
             Tables { last_connection_id: rand::random_range(0..1 << 62), ..Tables::default() };
-        let (budgets, isolation, token_refusals) = Default::default();
+        let (budgets, isolation, token_refusals, stalls) = Default::default();
         let tables = Mutex::new(tables);
-        Self(Arc::new(GatewayState { node, backend, budgets, tables, isolation, token_refusals }))
+        Self(Arc::new(GatewayState {
+            node,
+            backend,
+            budgets,
+            tables,
+            isolation,
+            token_refusals,
+            stalls,
+        }))
     }
 
     /// Queues each response on its connection, if that is still open.

@@ -20,6 +20,7 @@ mod listener;
 mod local_client;
 mod outbox;
 mod server;
+mod stalls;
 
 pub use authentication::Inspector;
 pub use backend::{Backend, IngressPermit, RequestBatch};

@@ -89,7 +89,8 @@ impl Gateway {
                 self.0.budgets.responses.evict_expired_leases(TRANSFER_TIMEOUT);
             }
         };
-        match futures::future::join3(accept_task, expiry_task, self.watch_isolation()).await {}
+        let (isolation_task, tick_task) = (self.watch_isolation(), self.0.stalls.run_ticks());
+        match futures::future::join4(accept_task, expiry_task, isolation_task, tick_task).await {}
     }
 }
 

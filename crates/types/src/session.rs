@@ -79,6 +79,22 @@ pub struct RequestOptions {
     /// A `Fetch` discards the result instead, and returns `Done`. A resend would run again, so the
     /// command must be a watch or a monitor. Only the gateway sets this.
     pub cancels_watch: bool,
+    /// How long before its `key_deadline` was issued the request may have been made, in microseconds.
+    /// It is also refused if its key may have expired in that time. Only the gateway sets this.
+    pub request_age_us: u64,
+    pub target_overload: TargetOverload,
+}
+
+/// What a session that sheds load does with a numbered message whose target is overloaded.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TargetOverload {
+    /// `LoadShed`, which consumes its sequence number, so later messages can run without it.
+    #[default]
+    Shed,
+    /// `Overloaded`, so that the client reduces its rate and resends it.
+    Report,
+    /// It joins the target's queue, as in a session that sheds no load.
+    Admit,
 }
 
 /// How often to renew a session and its `key_deadline`. An expired key cannot be reused until then.

@@ -18,7 +18,7 @@ from enum import Enum, auto
 from vatwork import errors
 from vatwork._window import Permit
 from vatwork.v1.gateway_pb2 import Refusal, Request, Response, ServerFrame
-from vatwork.v1.session_pb2 import AllocatedId, SessionRequest
+from vatwork.v1.session_pb2 import TARGET_OVERLOAD_ADMIT, AllocatedId, SessionRequest
 
 # For a session's requests in flight. A lane can take only as much as remains free.
 MAX_IN_FLIGHT_COUNT = 512
@@ -36,7 +36,7 @@ class SpecialLane(Enum):
     SESSION = auto()
     """Follows every earlier command, and precedes every later one."""
     AFTER_ACKS = auto()
-    """Sent only after every earlier submission is acknowledged."""
+    """Sent only after every earlier submission but the imports is acknowledged."""
     UNORDERED = auto()
     FETCHES = auto()
     IMPORTS = auto()
@@ -161,7 +161,8 @@ class RequestQueue:
         if head.lane is SpecialLane.AFTER_ACKS:
             return not any(
                 other.has_earlier_unsent(head) or other.has_earlier_attempt(head)
-                for other in self.lanes.values()
+                for key, other in self.lanes.items()
+                if key is not SpecialLane.IMPORTS
             )
         keys = self.lanes if head.lane is SpecialLane.SESSION else (SpecialLane.SESSION,)
         for key in keys:
@@ -243,6 +244,9 @@ class Dispatcher:
 
     def _start_attempt(self, queue: RequestQueue, lane: Lane, now: float) -> Request:
         submission = lane.unsent.popleft()
+        # One report of an overload cuts the window. Further refusals could starve the call.
+        if submission.attempt_count and submission.request.session.target_overload:
+            submission.request.session.target_overload = TARGET_OVERLOAD_ADMIT
         submission.attempt_count += 1
         submission.request.request_id = request_id = next(self._request_ids)
         self._queues_by_request_id[request_id] = (queue, submission)
@@ -285,7 +289,12 @@ class Dispatcher:
         permit = submission.permit
         if permit and lane and refusal_kind in OVERLOAD_REFUSAL_KINDS:
             overload = convert_overload(response.refused)
-            permit.report_overload(now, overload, len(lane.unacknowledged))
+            # The shard will admit the resend, so only the window limits the target's queue.
+            is_admitted = submission.request.session.target_overload and (
+                overload.cause == "target_queue"
+            )
+            excess_delay_s = response.refused.overloaded_retry_after_ms / 1000 if is_admitted else 0
+            permit.report_overload(now, overload, len(lane.unacknowledged), excess_delay_s)
         if refusal_kind in RESEND_REFUSAL_KINDS and not submission.can_be_withdrawn():
             delay_s = response.refused.overloaded_retry_after_ms / 1000 or RESET_DELAY_S
             # An accepted command is fetched again at the queue's `fetch_time`.

@@ -29,11 +29,11 @@ class Reference:
 
     def call(self, method: str, /, **arguments: object) -> Any:
         """Calls `method` exactly once, and returns its result or raises its rejection."""
-        return self.start_call(method, **arguments).wait_for_result()
+        return self.session._submit_message(self, method, arguments).wait_for_result()
 
     def start_call(self, method: str, /, **arguments: object) -> Pending:
         """Submits a call without waiting. Calls to one component are delivered in this order."""
-        return self.session._submit_message(self, method, arguments)
+        return self.session._submit_message(self, method, arguments, is_pipelined=True)
 
     def call_with_key(self, idempotency_key: str, method: str, /, **arguments: object) -> Any:
         """Like `call`, but returns the stored outcome if the session has used the key before."""

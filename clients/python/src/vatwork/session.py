@@ -21,7 +21,14 @@ from vatwork.errors import (
 from vatwork.pending import Pending, Steps
 from vatwork.reference import Reference
 from vatwork.v1.gateway_pb2 import Request, SessionOpened
-from vatwork.v1.session_pb2 import AllocatedId, DiscardResults, Release, SessionRequest, Submit
+from vatwork.v1.session_pb2 import (
+    TARGET_OVERLOAD_REPORT,
+    AllocatedId,
+    DiscardResults,
+    Release,
+    SessionRequest,
+    Submit,
+)
 from vatwork.v1.value_pb2 import Empty, LocalName
 
 KEEP_ALIVES_PER_IDLE_TIMEOUT = 5
@@ -178,6 +185,7 @@ class Session:
         arguments: Mapping[str, object],
         *,
         is_one_way: bool = False,
+        is_pipelined: bool = False,
         idempotency_key: str | None = None,
     ) -> Pending:
         self._driver.check_process()
@@ -190,6 +198,9 @@ class Session:
         command = request.session.submit
         invocation = command.send if is_one_way else command.call
         request.session.needs_receipt = is_one_way
+        if is_pipelined:
+            # The application makes its next call before it could see a refusal of this one.
+            request.session.target_overload = TARGET_OVERLOAD_REPORT
         invocation.target.CopyFrom(target._to_name(self))
         invocation.method = method
         body_bytes = _codec.encode_value(self, arguments, invocation.arguments)

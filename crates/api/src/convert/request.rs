@@ -4,7 +4,7 @@ use vatwork_types::{
     ProcessId, SessionId, ShardId,
     control::ControlRequest,
     request::{RequestBody, ShardRequest},
-    session::RequestOptions,
+    session::{RequestOptions, TargetOverload},
 };
 
 use super::{
@@ -96,6 +96,12 @@ fn encode_session_request(
         predecessor: options.predecessor,
         key_deadline: options.key_deadline,
         keeps_shared_names: options.keeps_shared_names,
+        target_overload: match options.target_overload {
+            TargetOverload::Shed => proto::TargetOverload::Unspecified,
+            TargetOverload::Report => proto::TargetOverload::Report,
+            TargetOverload::Admit => proto::TargetOverload::Admit,
+        }
+        .into(),
     })
 }
 

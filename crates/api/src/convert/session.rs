@@ -3,7 +3,7 @@
 use vatwork_abi::{LocalName, Value};
 use vatwork_types::{
     ProcessId, TraceId,
-    session::{Capability, Command, CommandId, RequestOptions, SessionOperation},
+    session::{Capability, Command, CommandId, RequestOptions, SessionOperation, TargetOverload},
 };
 
 use super::{
@@ -51,6 +51,11 @@ impl TryFrom<proto::SessionRequest> for ClientRequest {
     type Error = MalformedMessage;
 
     fn try_from(request: proto::SessionRequest) -> Result<Self> {
+        let target_overload = match request.target_overload() {
+            proto::TargetOverload::Unspecified => TargetOverload::Shed,
+            proto::TargetOverload::Report => TargetOverload::Report,
+            proto::TargetOverload::Admit => TargetOverload::Admit,
+        };
         let session = require_field(request.session, "SessionRequest.session")?.into();
         let operation = match require_field(request.operation, "SessionRequest.operation")? {
             Operation::ImportName(name) => return Ok(Self::ImportName { session, name }),
@@ -86,6 +91,8 @@ impl TryFrom<proto::SessionRequest> for ClientRequest {
             is_target_cached: false,
             reads_ended_keys: false,
             cancels_watch: false,
+            request_age_us: 0,
+            target_overload,
             predecessor: request.predecessor,
             key_deadline: request.key_deadline,
             keeps_shared_names: request.keeps_shared_names,

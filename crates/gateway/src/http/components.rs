@@ -12,7 +12,6 @@ use vatwork_types::{
 };
 
 use super::{
-    key_deadlines::backdate_deadline,
     message::{ApiResult, Head, JsonText, build_invocation},
     submitted_command::SubmittedCommand,
     targets::{KEY_RETENTION, Target, import_keyed_root},
@@ -41,7 +40,7 @@ pub(super) async fn invoke_method<const IS_ONE_WAY: bool>(
         is_one_way: IS_ONE_WAY,
         key: context.idempotency_key.clone(),
         size,
-        start_time: Instant::now(),
+        arrival_time: context.arrival_time,
     };
     // The component whose ended session may have saved the command, and the error that says so.
     let mut unknown_outcome = None;
@@ -88,7 +87,7 @@ struct Invocation<'a> {
     key: Option<String>,
     /// In bytes.
     size: u32,
-    start_time: Instant,
+    arrival_time: Instant,
 }
 
 impl Invocation<'_> {
@@ -122,12 +121,11 @@ impl Invocation<'_> {
         let permit =
             target.unsaved_bytes.clone().try_acquire_many_owned(self.size).or(Err(TARGET_FULL))?;
         let command = build_invocation(self.is_one_way, root.get_name(), method, arguments);
-        let key_deadline =
-            backdate_deadline(root.get_session().get_key_deadline(), self.start_time);
         let options = RequestOptions {
             is_sequential: true,
             is_target_cached,
-            key_deadline,
+            key_deadline: root.get_session().get_key_deadline(),
+            request_age_us: self.arrival_time.elapsed().as_micros() as u64,
             ..RequestOptions::default()
         };
         let pending =
@@ -141,7 +139,7 @@ impl Invocation<'_> {
         match error {
             Error::Refused(RequestError::NotFound { .. }) => true,
             Error::Refused(RequestError::UnknownSession { .. }) => {
-                self.key.is_some() && self.start_time.elapsed() < KEY_RETENTION / 2
+                self.key.is_some() && self.arrival_time.elapsed() < KEY_RETENTION / 2
             }
             _ => false,
         }

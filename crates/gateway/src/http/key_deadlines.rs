@@ -14,15 +14,6 @@ use vatwork_types::{
 
 const MAX_SESSION_COUNT: usize = 4096;
 
-/// Makes `key_deadline` no later than one that was issued at `start_time`, when its request arrived.
-/// The key may have expired while the node waited for the deadline.
-pub(super) fn backdate_deadline(key_deadline: u64, start_time: Instant) -> u64 {
-    match key_deadline {
-        0 => 0,
-        _ => key_deadline.saturating_sub(start_time.elapsed().as_micros() as u64).max(1),
-    }
-}
-
 /// Each session's newest `key_deadline`, and when to replace it.
 #[derive(Default)]
 pub(crate) struct KeyDeadlines(Mutex<HashMap<SessionId, (u64, Instant)>>);

@@ -10,6 +10,7 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use serde::{Serialize, de::DeserializeOwned};
+use tokio::time::Instant;
 use vatwork_abi::{
     LocalName, Outcome, Reason, Value,
     codec::{NoArguments, decode_arguments},
@@ -33,6 +34,8 @@ pub(super) struct Context {
     pub gateway: Gateway,
     pub caller: Arc<Caller>,
     pub idempotency_key: Option<String>,
+    /// Precedes any pause of this process during which the request may have arrived.
+    pub arrival_time: Instant,
 }
 
 impl Context {
@@ -50,7 +53,9 @@ impl<P: DeserializeOwned + Send> FromRequestParts<Gateway> for Head<P> {
         check_head(parts)?;
         let caller = parts.extensions.remove().expect("the server authenticates every request");
         let idempotency_key = parts.headers.get(IDEMPOTENCY_KEY).map(parse_key).transpose()?;
-        Ok(Self(Context { gateway: gateway.clone(), caller, idempotency_key }, parameters))
+        let arrival_time = gateway.0.stalls.estimate_arrival_time(Instant::now());
+        let context = Context { gateway: gateway.clone(), caller, idempotency_key, arrival_time };
+        Ok(Self(context, parameters))
     }
 }
 

@@ -5,10 +5,7 @@ use std::time::Duration;
 use axum::{Json, response::IntoResponse};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
-use tokio::{
-    sync::oneshot,
-    time::{Instant, sleep},
-};
+use tokio::{sync::oneshot, time::sleep};
 use vatwork_abi::Value;
 use vatwork_api::ClientRequest;
 use vatwork_client::{Client, Error, FIRST_KERNEL_SHARD, generate_single_use_key, generate_trace};
@@ -19,7 +16,6 @@ use vatwork_types::{
 };
 
 use super::{
-    key_deadlines::backdate_deadline,
     message::{ApiResult, Context, Head, JsonText, build_invocation, parse_name, render_outcome},
     predecessors::find_session_shard,
 };
@@ -124,7 +120,8 @@ pub(super) async fn release_reference(
 }
 
 async fn submit_command(mut context: Context, session: SessionId, command: Command) -> ApiResult {
-    let (start_time, reads_ended_keys) = (Instant::now(), context.idempotency_key.is_some());
+    let (arrival_time, reads_ended_keys) =
+        (context.arrival_time, context.idempotency_key.is_some());
     let is_cancellable = context.idempotency_key.is_none()
         && matches!(command, Command::Watch { .. } | Command::Monitor { .. });
     let id = CommandId::Key(context.idempotency_key.take().unwrap_or_else(generate_single_use_key));
@@ -136,13 +133,14 @@ async fn submit_command(mut context: Context, session: SessionId, command: Comma
         Err(Error::Refused(RequestError::UnknownSession { .. })) if reads_ended_keys => 0,
         // The idle timeout may have been raised after the shard forgot the key's expiry. A deadline
         // in the past still gets a stored result.
-        Ok(_) if reads_ended_keys && start_time.elapsed() >= MIN_EXPIRY_RETENTION => 1,
-        Ok(deadline) if reads_ended_keys => backdate_deadline(deadline, start_time),
+        Ok(_) if reads_ended_keys && arrival_time.elapsed() >= MIN_EXPIRY_RETENTION => 1,
         result => result?,
     };
     let options = RequestOptions {
         is_sequential: true,
         key_deadline,
+        // Nobody can have used a single-use key before.
+        request_age_us: u64::from(reads_ended_keys) * arrival_time.elapsed().as_micros() as u64,
         reads_ended_keys,
         ..RequestOptions::default()
     };

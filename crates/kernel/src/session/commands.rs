@@ -13,7 +13,7 @@ use vatwork_types::{
     TraceId,
     overload::{Cause, Overload},
     request::{Principal, ReplyAddress, RequestError},
-    session::{Command, CommandId, RequestOptions},
+    session::{Command, CommandId, RequestOptions, TargetOverload},
 };
 
 use self::fingerprint::is_same_command;
@@ -113,7 +113,7 @@ impl Kernel {
             return self.repeat_result(reply_to, session, id);
         }
         if let CommandId::Key(key) = &id
-            && self.may_have_expired(session, key, options.key_deadline)
+            && self.may_have_expired(session, key, options)
         {
             return Err(RequestError::NoStoredResult);
         }
@@ -125,7 +125,8 @@ impl Kernel {
                 .unwrap_or_else(|message| Action::Refuse(CommandState::Invalid(message))),
         };
         let action = self.apply_quotas(session, &id, action)?;
-        let action = self.apply_admission(context, session, &id, action)?;
+        let action =
+            self.apply_admission(context, session, &id, options.target_overload, action)?;
         if let CommandId::Sequence(sequence) = id {
             self.consume_sequence(session, sequence);
             self.sessions.get_activity(session).writers.record_admission(reply_to);
@@ -245,6 +246,7 @@ impl Kernel {
         RequestContext { principal, ingress_delay, .. }: RequestContext,
         session: HolderId,
         id: &CommandId,
+        target_overload: TargetOverload,
         action: Action,
     ) -> Result<Action, RequestError> {
         let &Session { result_count, sheds_load, .. } = self.get_session(session);
@@ -253,15 +255,22 @@ impl Kernel {
             return Err(STORAGE_REFUSAL);
         }
         let verdict = match action.get_message() {
-            Some(message) => self.decide_admission(message, ingress_delay, sheds_load),
+            Some(message) => {
+                let limits_delay = sheds_load && target_overload != TargetOverload::Admit;
+                self.decide_admission(message, ingress_delay, limits_delay)
+            }
             None if matches!(action, Action::Watch(_)) && self.is_disk_exhausted() => {
                 Verdict::Refuse(Refusal::from_cause(Cause::DiskSpace))
             }
             None => Verdict::Admit,
         };
+        // Only that queue is sure to drain, and a resent message delays the later ones to its target.
+        let is_resent = |refusal: Refusal| {
+            target_overload != TargetOverload::Shed && refusal.overload.cause == Cause::TargetQueue
+        };
         match verdict {
             Verdict::Admit => Ok(action),
-            Verdict::Refuse(refusal) if is_numbered && sheds_load => {
+            Verdict::Refuse(refusal) if is_numbered && sheds_load && !is_resent(refusal) => {
                 self.statistics.count_refusal(refusal.overload.cause);
                 Ok(Action::Refuse(CommandState::Overloaded(refusal.get_overload_for(principal))))
             }

@@ -4,7 +4,9 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use vatwork_types::session::{CommandId, MIN_EXPIRY_RETENTION, SINGLE_USE_KEY_PREFIX};
+use vatwork_types::session::{
+    CommandId, MIN_EXPIRY_RETENTION, RequestOptions, SINGLE_USE_KEY_PREFIX,
+};
 
 use crate::{
     Kernel,
@@ -74,15 +76,23 @@ impl Kernel {
         }
     }
 
-    /// Whether `key`, which has no result, may have had one since `key_deadline` was issued.
+    /// Whether `key`, which has no result, may have had one since its request was made.
     pub(super) fn may_have_expired(
         &mut self,
         session: HolderId,
         key: &str,
-        key_deadline: u64,
+        RequestOptions { key_deadline, request_age_us, .. }: RequestOptions,
     ) -> bool {
-        if key_deadline <= self.get_service_time_us() {
+        let now_us = self.get_service_time_us();
+        if key_deadline <= now_us {
             return key_deadline != 0;
+        }
+        // An outage adds to `request_age_us` but not to the service time, so the age alone refuses
+        // only a request that is older than the remembered expiries.
+        let key_deadline = key_deadline.saturating_sub(request_age_us);
+        let margin = MIN_EXPIRY_RETENTION.saturating_sub(self.get_idle_timeout(session));
+        if key_deadline.saturating_add(margin.as_micros() as u64) <= now_us {
+            return true;
         }
         let expiry = self.store.get(ExpiredKey(session, key.to_owned()));
         let time_us = expiry.map(|expiry| expiry.time_us);

@@ -20,7 +20,8 @@ use crate::{
 /// The charge for a session's own rows, apart from the three copies of its key.
 const SESSION_BYTES: u64 = 1024;
 const ACCOUNT_STEP_BYTES: u64 = 16 << 10;
-/// The multiple of a client's quota up to which the outcomes of its pending calls are stored.
+/// The multiple of a client's quota up to which the outcomes of its pending calls are stored even in
+/// the reserve of the disks.
 const OUTCOME_LIMIT_FACTOR: u64 = 2;
 /// The same for the refusals of its numbered commands.
 const REFUSAL_LIMIT_FACTOR: u64 = 3;
@@ -102,7 +103,7 @@ impl Kernel {
     }
 
     /// Whether a pending command can store an outcome of `outcome_bytes`. A watch can be repeated
-    /// later, but a call has had its effect, so its outcome is kept for longer.
+    /// later, but a call has had its effect, so no quota drops an outcome that the disks can hold.
     pub(super) fn check_outcome_quota(
         &mut self,
         session: HolderId,
@@ -114,6 +115,7 @@ impl Kernel {
         }
         let usage = self.update_account(session);
         match self.is_call(subscription) {
+            true if self.get_majority_disk_quota() > 0 => Ok(()),
             true if usage.client_total / OUTCOME_LIMIT_FACTOR <= self.get_client_quota() => Ok(()),
             _ => self.check_client_quota(usage.client_total).and(self.check_session_quota(session)),
         }

@@ -265,7 +265,7 @@ impl Kernel {
     }
 
     /// Copies a settled promise's outcome into the session. A watch above a quota is invalid. A call
-    /// far above one stores an unknown outcome, and also returns the real one for waiting requests.
+    /// that the disks cannot hold stores an unknown outcome, and returns the real one for waiting requests.
     fn translate_outcome(
         &mut self,
         session: HolderId,

@@ -294,6 +294,37 @@ fn expired_key_runs_again_only_with_a_deadline_from_after_its_expiry() {
 }
 
 #[test]
+fn age_of_a_request_refuses_only_a_key_that_may_have_expired_since() {
+    let mut client = Client::new(1);
+    let (_, component) = spawn_component(&mut client, 1);
+    let mut process = Process::open(&mut client, 1, create_principal(2, "a"), "key", 0);
+    let call = create_call(process.import_root(&mut client, component), "add", 1);
+    let renew_deadline = |client: &mut Client, process: &mut Process, duration_s: u64| {
+        for _ in 0..duration_s / 5 {
+            client.run_for(Duration::from_secs(5));
+            let response = process.run_operation(client, SessionOperation::KeepAlive);
+            let Response::SessionOpened { key_deadline, .. } = response else {
+                panic!("response={response:?}");
+            };
+            process.options.key_deadline = key_deadline;
+        }
+    };
+    let repeat_call = |client: &mut Client, mut process: Process, key, age_s: u64| {
+        process.options.request_age_us = age_s * 1_000_000;
+        process.run_command(client, Some(key), call.clone())
+    };
+    let refusal = Response::Refused(RequestError::NoStoredResult);
+    assert_eq!(repeat_call(&mut client, process, "invoice", 0), create_total(1));
+    renew_deadline(&mut client, &mut process, 40);
+    assert_eq!(repeat_call(&mut client, process, "invoice", 35), refusal);
+    assert_eq!(repeat_call(&mut client, process, "new", 35), create_total(2));
+    assert_eq!(repeat_call(&mut client, process, "invoice", 25), create_total(3));
+
+    renew_deadline(&mut client, &mut process, 3700);
+    assert_eq!(repeat_call(&mut client, process, "invoice", 3700), refusal);
+}
+
+#[test]
 fn expiry_is_remembered_for_a_later_raise_of_the_retention_until_the_session_closes() {
     let mut client = Client::new(1);
     let ((_, component), principal) = (spawn_component(&mut client, 1), create_principal(2, "a"));

@@ -80,36 +80,76 @@ fn small_results_do_not_make_a_watch_fail() {
 }
 
 #[test]
-fn pending_watches_and_calls_cannot_settle_far_past_the_quotas() {
+fn pending_watches_cannot_settle_far_past_the_quotas() {
     let config = KernelConfig { client_quota_bytes: QUOTA_BYTES, ..Default::default() };
-    for is_call in [false, true] {
-        let mut client = Client::with_config(1, config.clone());
-        let (service, component) = spawn_component(&mut client, 1);
-        let mut process = Process::open(&mut client, 1, create_principal(2, "a"), "key", 1);
-        let root = process.import_root(&mut client, component);
-        client.call_method::<()>(service.admin, SUSPEND, ());
-        let promise = start_large_promise(&mut client, &mut process, root);
-        let (command, count) = match is_call {
-            true => (create_large_call(root, false), 30),
-            false => (Command::Watch { promise }, 1000),
-        };
-        let request_ids = Vec::from_iter(
-            (0..count).map(|_| process.send_command(&mut client, None, command.clone())),
-        );
-        client.run_for(Duration::from_secs(1));
-        client.call_method::<()>(service.admin, RESUME, ());
+    let mut client = Client::with_config(1, config);
+    let (service, component) = spawn_component(&mut client, 1);
+    let mut process = Process::open(&mut client, 1, create_principal(2, "a"), "key", 1);
+    let root = process.import_root(&mut client, component);
+    client.call_method::<()>(service.admin, SUSPEND, ());
+    let watch = Command::Watch { promise: start_large_promise(&mut client, &mut process, root) };
+    let request_ids =
+        Vec::from_iter((0..1000).map(|_| process.send_command(&mut client, None, watch.clone())));
+    client.run_for(Duration::from_secs(1));
+    client.call_method::<()>(service.admin, RESUME, ());
 
-        assert!(is_fulfilled(&client.wait_for_response(request_ids[0])));
-        match client.wait_for_response(request_ids[count - 1]) {
-            Response::Settled(Err(rejection)) if is_call => {
-                assert_eq!(rejection.reason, Reason::ResolverDropped)
-            }
-            response => assert_invalid(response, "client_quota_bytes=1048576"),
-        }
-        assert!(sum_bytes(&mut client) < 3 * QUOTA_BYTES);
-        client.run_until_idle();
-        client.audit_state();
-    }
+    assert!(is_fulfilled(&client.wait_for_response(request_ids[0])));
+    assert_invalid(client.wait_for_response(request_ids[999]), "client_quota_bytes=1048576");
+    assert!(sum_bytes(&mut client) < 3 * QUOTA_BYTES);
+    client.run_until_idle();
+    client.audit_state();
+}
+
+/// Saves 30 keyed calls whose results have references and need over 5 quotas. They then commit in
+/// another shard while the session's has `space`. Returns what a fetch of each gets from a new leader.
+fn settle_large_calls(space: DiskSpace) -> (Client, Vec<Response>) {
+    let config = KernelConfig { client_quota_bytes: QUOTA_BYTES, ..Default::default() };
+    let mut client = Client::with_config(2, config);
+    let (service, component) = spawn_component(&mut client, 2);
+    let mut process = Process::open(&mut client, 1, create_principal(2, "a"), "key", 1);
+    let call = create_large_call(process.import_root(&mut client, component), false);
+    client.call_method::<()>(service.admin, SUSPEND, ());
+    let keys = Vec::from_iter((0..30).map(|index| format!("invoice-{index}")));
+    keys.iter().for_each(|key| _ = process.send_command(&mut client, Some(key), call.clone()));
+    client.run_for(Duration::from_secs(1));
+    client.get_shard(1).kernel.set_disk_spaces(vec![space]);
+    client.call_method::<()>(service.admin, RESUME, ());
+    client.run_for(Duration::from_secs(1));
+    client.restart_leader(1);
+    let fetch_result =
+        |key| process.run_operation(&mut client, SessionOperation::Fetch(CommandId::Key(key)));
+    let responses = keys.into_iter().map(fetch_result).collect();
+    assert_invalid(process.run_command(&mut client, Some("new"), call), "client_quota_bytes");
+    client.run_until_idle();
+    client.audit_state();
+    (client, responses)
+}
+
+fn create_full_disk() -> DiskSpace {
+    DiskSpace::new(3 << 28, 1 << 40)
+}
+
+#[test]
+fn outcomes_of_saved_calls_are_stored_far_past_the_quota() {
+    let (mut client, responses) = settle_large_calls(DiskSpace::default());
+    assert!(responses.iter().all(is_fulfilled), "an outcome was dropped");
+    assert!(sum_bytes(&mut client) > 5 * QUOTA_BYTES);
+}
+
+#[test]
+fn pending_calls_cannot_settle_far_past_the_quota_in_the_reserve_of_the_disks() {
+    let (mut client, responses) = settle_large_calls(create_full_disk());
+    assert!(is_fulfilled(&responses[0]));
+    let Response::Settled(Err(rejection)) = &responses[29] else { panic!("it was stored") };
+    assert_eq!(rejection.reason, Reason::ResolverDropped);
+    assert!(sum_bytes(&mut client) < 3 * QUOTA_BYTES);
+}
+
+#[test]
+#[should_panic(expected = "an outcome was dropped")]
+fn expected_failure_of_outcomes_far_past_the_quota_on_full_disks() {
+    let (_, responses) = settle_large_calls(create_full_disk());
+    assert!(responses.iter().all(is_fulfilled), "an outcome was dropped");
 }
 
 #[test]
