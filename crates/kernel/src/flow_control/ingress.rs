@@ -12,6 +12,7 @@ use rustc_hash::FxHashMap;
 use vatwork_types::{
     ComponentId, MonotonicTime, SessionId, TokenId,
     request::{Principal, ReplyAddress, ShardRequest},
+    session::SessionOperation,
 };
 
 use crate::{
@@ -59,6 +60,17 @@ impl WaitingRequest {
         }
     }
 
+    fn get_operation(&self) -> Option<&SessionOperation> {
+        match &self.request {
+            ShardRequest::Session { operation, .. } => Some(operation),
+            _ => None,
+        }
+    }
+
+    fn is_fetch(&self) -> bool {
+        matches!(self.get_operation(), Some(SessionOperation::Fetch(_)))
+    }
+
     fn get_lane_key(&self) -> LaneKey {
         (self.route.owner, self.get_source(), self.route.target)
     }
@@ -72,11 +84,13 @@ impl WaitingRequest {
 struct RequestQueue {
     requests: VecDeque<Box<WaitingRequest>>,
     byte_count: u64,
+    fetch_count: usize,
 }
 
 impl RequestQueue {
     fn push_request(&mut self, request: Box<WaitingRequest>) {
         self.byte_count += request.estimate_size();
+        self.fetch_count += usize::from(request.is_fetch());
         self.requests.push_back(request);
     }
 
@@ -86,6 +100,7 @@ impl RequestQueue {
     ) -> Option<Box<WaitingRequest>> {
         let request = self.requests.pop_front_if(|request| accepts(request))?;
         self.byte_count -= request.estimate_size();
+        self.fetch_count -= usize::from(request.is_fetch());
         Some(request)
     }
 }
@@ -174,8 +189,14 @@ impl Ingress {
         3 * self.byte_count
     }
 
-    pub fn push_request(&mut self, request: Box<WaitingRequest>) {
+    pub fn push_request(&mut self, mut request: Box<WaitingRequest>) {
         self.byte_count += request.estimate_size();
+        // A discard must not remove the result of a held fetch. It shares its lane with the others.
+        if matches!(request.get_operation(), Some(SessionOperation::DiscardResults(_)))
+            && self.gates.get(&request.get_source()).is_some_and(|gate| gate.held.fetch_count > 0)
+        {
+            request.route.order = Order::Session;
+        }
         let order = request.route.order;
         if order != Order::Unordered {
             let Gate { held, passed_count, is_exclusive } =

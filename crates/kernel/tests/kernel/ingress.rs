@@ -69,6 +69,21 @@ fn discard_overtakes_only_commands_that_it_cannot_affect() {
     }
 }
 
+/// The fetch waits because its command is queued. That command then runs before the discard arrives.
+#[test]
+fn discard_does_not_overtake_a_queued_fetch() {
+    let mut client = Client::new(1);
+    let counter = client.spawn_service(1).root;
+    let sequence = client.next_sequence + 1000;
+    let calls = submit_additions(&mut client, counter, 4000);
+    let fetch = client.send_operation(SessionOperation::Fetch(CommandId::Sequence(sequence)));
+    let expected = client.wait_for_response(calls[1000]);
+    assert_eq!(client.find_final_response(fetch), None);
+    let range = sequence..sequence + 1;
+    assert_eq!(client.run_operation(SessionOperation::DiscardResults(vec![range])), Response::Done);
+    assert_eq!(client.wait_for_response(fetch), expected);
+}
+
 #[test]
 fn refusals_do_not_displace_the_cheap_calls_of_a_client_that_never_backs_off() {
     let mut client = Client::new(1);
