@@ -18,7 +18,7 @@ SHARD_COUNT, TRADE_COUNT, ROUND_COUNT = 4, 8, 12
 def reproduce():
     module, cluster, violations = build_module("trader"), Cluster(shard_count=SHARD_COUNT), []
     seed = next((int(flag[7:]) for flag in sys.argv if flag.startswith("--seed=")), 1)
-    call = cluster.call_method
+    call, fault_generator = cluster.call_method, random.Random(f"faults {seed}")
 
     def prepare_trade(number):
         generator = random.Random(seed * 10_000 + number)
@@ -43,20 +43,20 @@ def reproduce():
         for name in names:
             if generator.random() < 0.2:
                 cluster.query_json("upgrade", name, module)
-        return contract, escrow, item_count, direct_count, steps
+        return contract, escrow, item_count, direct_count, steps, generator.random() * 0.5
 
     def finish_trade(trade):
-        contract, escrow, _, direct_count, _ = trade
-        time.sleep(random.random() * 0.5)
+        contract, escrow, _, direct_count, _, delay_s = trade
+        time.sleep(delay_s)
         arguments = {"escrow": refer_to(escrow), "direct_count": direct_count, "exits": True}
         return cluster.run_command("call", contract, "finish_trade", json.dumps(arguments))
 
     def inject_fault(is_pause):
-        time.sleep(0.1 + random.random() * 0.5)
-        nodes = random.sample(cluster.nodes, random.choice([1, 1, 3]))
+        time.sleep(0.1 + fault_generator.random() * 0.5)
+        nodes = fault_generator.sample(cluster.nodes, fault_generator.choice([1, 1, 3]))
         for node in nodes:
             (cluster.pause_node if is_pause else cluster.stop_node)(node)
-        time.sleep(random.uniform(0.5, 4) if is_pause else 0)
+        time.sleep(fault_generator.uniform(0.5, 4) if is_pause else 0)
         for node in nodes:
             (cluster.resume_node if is_pause else cluster.start_node)(node)
 
@@ -69,7 +69,7 @@ def reproduce():
             if fault:
                 fault.result()
             assert cluster.wait_until_healthy(60)
-            for _, escrow, item_count, direct_count, steps in trades:
+            for _, escrow, item_count, direct_count, steps, _ in trades:
                 wait_until(lambda: len(call(escrow, "get_events")) >= 3, 20)
                 events, received_count = call(escrow, "get_events"), call(escrow, "get_received_count")
                 if sorted(events[:2]) + events[2:] != ["payment", "result", "proof"] or (

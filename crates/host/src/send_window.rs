@@ -159,3 +159,22 @@ fn compute_outbound_delay(round_trip_time: Duration, inbound_transit_us: u32) ->
     // Without this bias, the offset between nodes that started together would be where it wraps.
     Duration::from_micros(delay_us.wrapping_add(1 << 31).into())
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn queue_on_the_return_path_does_not_shrink_the_limit() {
+        let (mut window, mut now) = (SendWindow::default(), MonotonicTime::default());
+        for sequence in 1..=20 {
+            let transit_us = if sequence <= 3 { 0 } else { 50_000 };
+            let limit_bytes = window.limit_bytes;
+            window.record_packet(now, sequence, limit_bytes);
+            now = now + Duration::from_micros((1000 + transit_us).into());
+            window.handle_acknowledgement(now, sequence, transit_us);
+            assert!(window.limit_bytes >= limit_bytes, "the limit fell at sequence={sequence}");
+        }
+        assert_eq!(window.limit_bytes, MAX_LIMIT_BYTES);
+    }
+}

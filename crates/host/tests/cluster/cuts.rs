@@ -99,6 +99,27 @@ fn resumed_cut_outlasts_the_leadership_and_the_replica_but_not_the_process() {
     assert!(matches!(response, Response::Refused(RequestError::NotFound { .. })), "{response:?}");
 }
 
+#[test]
+fn read_that_was_forwarded_to_a_holder_is_answered_after_its_crash() {
+    let mut cluster = start_cluster(4);
+    let steps = [CutStep::Prepare, CutStep::Capture, CutStep::Resume];
+    assert_eq!(steps.map(|step| run_cut_step(&mut cluster, CutId(1), step))[2], RESUMED);
+    // A change of leader would make the client resend too, so the holder must not lead.
+    let drain = ControlRequest::SetDraining { node: NodeId(1), is_draining: true };
+    cluster.execute_control(NodeId(2), drain).unwrap();
+    cluster.wait_until(|cluster| cluster.get_statuses()[&NodeId(1)].replicas.is_empty());
+    cluster.run_for(Duration::from_secs(5));
+
+    cluster.processes.get_mut(&NodeId(1)).unwrap().is_paused = true;
+    let read = BackupRequest::ResumedCut(NodeId(1), CutId(1), CutStep::Read { chunk_index: 0 });
+    let request_id =
+        cluster.submit_request(NodeId(2), OPERATOR, RequestBody::Backup(ShardId(1), read));
+    cluster.run_for(Duration::from_millis(5));
+    cluster.crash_node(NodeId(1));
+    let (response, _) = cluster.wait_for_response(request_id);
+    assert!(matches!(response, Response::Refused(RequestError::NotFound { .. })), "{response:?}");
+}
+
 /// Returns what the gateway passes on for a request that `grant` covers.
 pub fn create_token(cluster: &mut Cluster, grant: Grant) -> Principal {
     let (token, record) =

@@ -1,7 +1,7 @@
 //! Log truncation and snapshot transfer.
 
 use vatwork_replication::WaitReason;
-use vatwork_types::ShardId;
+use vatwork_types::{DiskSpace, ShardId};
 
 use crate::harness::*;
 
@@ -30,6 +30,26 @@ fn log_is_truncated_to_its_limit() {
     cluster.wait_until_converged();
     for node in create_node_set(1..=3) {
         assert!(cluster.get_status(node).log_bytes <= create_small_config().max_log_bytes);
+    }
+}
+
+#[test]
+fn log_is_retained_for_a_stopped_follower_only_while_the_disk_has_space() {
+    for (free_bytes, expects_retention) in [(1 << 30, true), (0, false)] {
+        let mut config = create_small_config();
+        config.max_retained_bytes = 1 << 20;
+        let mut cluster = Cluster::new(1, 3, config);
+        cluster.add_group(SHARD, create_node_set(1..=3));
+        cluster.start_all_nodes();
+        cluster.wait_until_converged();
+        let leader = cluster.get_status(NODE_1).leader.unwrap();
+        cluster.get_replicator(leader).set_disk_space(DiskSpace::new(free_bytes, 1 << 30));
+        cluster.crash_node(if leader == NODE_3 { NODE_2 } else { NODE_3 });
+        cluster.commit_writes(1000);
+        cluster.run_for_ms(5000);
+        let log_bytes = cluster.get_status(leader).log_bytes;
+        let is_retained = log_bytes > create_small_config().max_log_bytes;
+        assert_eq!(is_retained, expects_retention, "log_bytes={log_bytes}");
     }
 }
 
