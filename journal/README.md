@@ -53,3 +53,4 @@ Each entry says who found one bug, how it showed, its cause, its fix and its tes
 | Node | [large commit failovers](large-commit-failovers.md), [stalled disk](stalled-disk.md), [blocked log output](blocked-log-output.md), [log lock at restart](log-lock-at-restart.md), [sigterm in repair](sigterm-in-repair.md), [erased log tail](erased-log-tail.md), [stale synced position](stale-synced-position.md), [unused send window](slow-link-test-and-module-size.md), [retained log fills disk](retained-log-fills-disk.md) |
 | Access control and monitoring | [revocation and partitions](revocation-and-partitions.md), [revoked token label](revoked-token-label.md), [authority expiry](authority-expiry.md), [silent alerts](silent-alerts.md), [dashboard search after outage](dashboard-search-after-outage.md), [token of delayed request](token-of-delayed-request.md), [own token revocation](own-token-revocation.md), [false own revocation](false-own-revocation.md), [delayed refused revocation](delayed-refused-revocation.md), [json status omits expiry](json-status-omits-expiry.md), [lost revocation](lost-revocation.md) |
 | Manual and tests | [contradictions in the manual](contradictions-in-the-manual.md), [ignored SIGINT in reproductions](reproductions-ignored-sigint.md), [loosened tests](loosened-tests.md), [failing simulator seeds](failing-simulator-seeds.md), [repeated polls](new-leader-repeats-polls.md), [refusal through a removed node](removed-node-refuses-saved-call.md) |
+| Manual and tests | [contradictions in the manual](contradictions-in-the-manual.md), [ignored SIGINT in reproductions](reproductions-ignored-sigint.md), [loosened tests](loosened-tests.md), [review of changed tests](changed-tests-review.md), [discard overtakes fetch](discard-overtakes-fetch.md), [trace hash collision](trace-hash-collision.md), [terminated tree records](terminated-tree-records.md), [failing simulator seeds](failing-simulator-seeds.md) |

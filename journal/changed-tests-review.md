@@ -4,7 +4,7 @@
 
 | Change | Verdict | Now |
 |---|---|---|
-| `connectors/random_client_history` accepts `no_stored_result` after 0.65 s instead of 1.3 s | Too loose. The node's wait for a deadline does count twice, but only with a key, and only if the deadline was not cached. The formula applied both reductions, and timed an operation instead of an attempt. | 0.85 s with a key and 1.3 s without, from the start of the attempt, or once the key may have expired |
+| `connectors/random_client_history` accepts `no_stored_result` after 0.65 s instead of 1.3 s | Too loose. The node's wait for a deadline did count twice, but only with a key, and only if the deadline was not cached, which gives 0.85 s. It also timed an operation instead of an attempt. | 1.3 s again, since that wait [no longer refuses a new key](outage-refuses-keyed-call.md): from the start of the attempt, or once the key may have expired |
 | `known/random_promise_chains` pauses nodes in 4 of 12 rounds | Accepted. It keeps eight rounds of `SIGKILL` and every assertion, and adds the recount's exit code. | Its faults and delays come from `--seed` too |
 | `replication/retained_log_fills_disk` became `fail` | Right, because the failure was real and the script is unchanged. But it was the only test of the limit on the retained log, which could then have been removed unnoticed. | `log_is_retained_for_a_stopped_follower_only_while_the_disk_has_space` must pass, and fails without the limit |
 

@@ -20,7 +20,9 @@ handover, hid that. A stricter one found one such election in five of five runs.
 ineligible during a long step.
 
 **Tests.** The unit test in `crates/host/src/worker/backlog.rs`, and the reproduction `replication/large_commit_deposes_leaders`, which is
-expected to fail for what remains, with and without `--single-thread`.
+expected to fail for what remains, with and without `--single-thread`. Without it the trigger is a race: one delivery showed it in one of three runs on a
+loaded machine. Five deliveries in each run did no better, so the script is unchanged.
+`expected_failure_of_handover_beside_a_node_in_a_long_step` shows the choice of the busy node deterministically.
 
 **Cost.** Only on nodes with one or two cores. Earlier measurements of this setting found [4 to 15% more CPU time](node-threads.md) for each message,
 and [15% less peak throughput](fan-in.md) at a saturated hub.

@@ -27,10 +27,7 @@ SEED, DURATION_S = NUMBERS + [1, 40][len(NUMBERS) :]
 HAS_EDGE_CASES = not IS_CONTROL
 SHORT_TIMEOUT_S = 2
 # A key deadline is early by up to a tenth of the retention plus 0.1 s, and is cached for a fifth of the retention.
-MIN_DEADLINE_S = 0.9 * SHORT_TIMEOUT_S - 0.1
-MIN_REFUSAL_DELAY_S = MIN_DEADLINE_S - SHORT_TIMEOUT_S / 5
-# For a key, the node subtracts its wait for an uncached deadline, so that delay counts twice.
-MIN_KEYED_REFUSAL_DELAY_S = min(MIN_REFUSAL_DELAY_S, MIN_DEADLINE_S / 2)
+MIN_REFUSAL_DELAY_S = 0.7 * SHORT_TIMEOUT_S - 0.1
 NAMES = ["ledger-1", "ledger-2"]
 METHODS = ["record"] * 6 + ["record_and_fail", "record_and_trap", "record_and_defer", "record_and_defer_durably"]
 PYTHON_KINDS = {"FailedError": "failed", "TrappedError": "trapped", "OverloadedError": "overloaded"}
@@ -144,7 +141,7 @@ class Workload:
             if is_short and time.monotonic() > min_expiry_s:
                 min_expiry_s = time.monotonic() + SHORT_TIMEOUT_S
                 operation.late_attempt_count += 1
-            min_refusal_s = time.monotonic() + (MIN_KEYED_REFUSAL_DELAY_S if key else MIN_REFUSAL_DELAY_S)
+            min_refusal_s = time.monotonic() + MIN_REFUSAL_DELAY_S
             response = await self.cluster.send_request(path, arguments, key=key, node=node, timeout_s=timeout_s)
             outcome = convert_response(*response)
             is_delayed = time.monotonic() > min(min_refusal_s, operation.start_s + SHORT_TIMEOUT_S)

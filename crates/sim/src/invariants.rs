@@ -7,25 +7,11 @@ use vatwork_kernel::{AuditReport, audit_shards};
 use vatwork_storage::{MemoryState, StateStore};
 use vatwork_types::{ShardId, state::StateReader};
 
-use crate::{cluster::Cluster, program::Marker};
+use crate::{cluster::Cluster, model::TreeCounts, program::Marker};
 
 /// The tables whose rows are permanent: exit records, and what describes a shard or a channel.
-const PERMANENT_TABLES: [&str; 14] = [
-    "header",
-    "manifests",
-    "layouts",
-    "components",
-    "usage",
-    "history",
-    "logs",
-    "channels",
-    "epoch_fences",
-    "compared_peers",
-    "restore",
-    "tree_members",
-    "tree_usage",
-    "terminated_trees",
-];
+const PERMANENT_TABLES: [&str; 8] =
+    ["header", "manifests", "components", "usage", "history", "logs", "channels", "restore"];
 
 fn list_kernel_shards(cluster: &Cluster) -> Vec<ShardId> {
     cluster.commit_log.lock().iter_shards().filter(|shard| *shard != ShardId::CONTROL).collect()
@@ -62,11 +48,30 @@ pub fn list_stored_messages(cluster: &Cluster) -> FxHashSet<u32> {
     ids
 }
 
-/// Describes rows that should be freed, once every component and session has ended.
-pub fn find_leak(cluster: &Cluster) -> Option<String> {
+/// Describes rows that should be freed, once every component and session has ended. Without
+/// `trees`, the number of exit records stands for each of its counts.
+pub fn find_leak(cluster: &Cluster, trees: Option<TreeCounts>) -> Option<String> {
     let AuditReport { table_row_counts: mut row_counts, cycles, .. } =
         audit_reference_counts(cluster);
-    row_counts.retain(|table, _| !PERMANENT_TABLES.contains(table));
+    let shard_count = list_kernel_shards(cluster).len() as u64;
+    let manifest_count = row_counts.get("manifests").copied().unwrap_or(0);
+    let count = row_counts.get("components").copied().unwrap_or(0);
+    let trees = trees.unwrap_or(TreeCounts {
+        child_count: count,
+        parent_count: count,
+        terminated_count: count,
+    });
+    row_counts.retain(|&table, row_count| match table {
+        "layouts" => *row_count > manifest_count,
+        "epoch_fences" => *row_count > shard_count * shard_count,
+        "compared_peers" => *row_count > shard_count,
+        // The ancestry in an exit record, and its charge to each ancestor.
+        "tree_members" => *row_count > trees.child_count,
+        "tree_usage" => *row_count > shard_count * trees.parent_count,
+        // An open bug: see `journal/terminated-tree-records.md`.
+        "terminated_trees" => *row_count > shard_count * trees.terminated_count,
+        _ => !PERMANENT_TABLES.contains(&table),
+    });
     (!row_counts.is_empty()).then(|| format!("leaked row_counts={row_counts:?} cycles={cycles:?}"))
 }
 

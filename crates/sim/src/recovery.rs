@@ -57,7 +57,7 @@ impl Simulation {
         true
     }
 
-    pub fn tear_down(&mut self) {
+    pub fn tear_down(&mut self, has_data_loss: bool) {
         for component in self.workload.model.components.values_mut() {
             component.is_termination_requested = true;
         }
@@ -76,7 +76,9 @@ impl Simulation {
         model.coverage.add_count("leak check includes promises", 1);
         let cycle_count = model.has_outcome_cycle().into();
         model.coverage.add_count("leak check includes a cycle of outcomes", cycle_count);
-        self.wait_while(|simulation| find_leak(&simulation.workload.cluster));
+        // The model stops at a data loss.
+        let trees = (!has_data_loss).then(|| model.count_trees());
+        self.wait_while(|simulation| find_leak(&simulation.workload.cluster, trees));
     }
 
     /// Waits while `find_wait_reason` describes something that has yet to happen.

@@ -166,7 +166,7 @@ impl Simulation {
             return false;
         }
         if scenario.has_teardown || scenario.has_data_loss {
-            self.tear_down();
+            self.tear_down(scenario.has_data_loss);
         }
         self.wait_for_equal_replicas();
         true

@@ -76,6 +76,15 @@ impl Session {
         module: ModuleHash,
         shard: ShardId,
     ) -> Outcome {
+        self.spawn_with_placement(cluster, module, Placement::Shard(shard.0))
+    }
+
+    pub fn spawn_with_placement(
+        &mut self,
+        cluster: &mut Cluster,
+        module: ModuleHash,
+        placement: Placement,
+    ) -> Outcome {
         let request_id =
             self.submit_operation(cluster, SessionOperation::Import(Capability::Spawner));
         let (Response::Imported(spawner), _) = cluster.wait_for_response(request_id) else {
@@ -85,7 +94,7 @@ impl Session {
             module,
             arguments: encode_value(&BTreeMap::<String, u64>::new()).unwrap(),
             labels: BTreeMap::new(),
-            placement: Placement::Shard(shard.0),
+            placement,
             key: None,
         };
         let request_id =

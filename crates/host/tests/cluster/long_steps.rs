@@ -26,6 +26,7 @@ use crate::{client::Counter, setup::start_cluster};
 const LEADER: NodeId = NodeId(2);
 const SHARD: ShardId = ShardId(2);
 const FAILOVER_LIMIT: Duration = Duration::from_millis(1000);
+const COMMIT_LIMIT: Duration = Duration::from_secs(180);
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
 const TURN_DURATION: Duration = Duration::from_micros(100);
 
@@ -86,8 +87,8 @@ impl Execution for Observed<Box<dyn Execution>> {
 }
 
 /// Sends one call, which another shard saves. Each leader that runs it is frozen for `step_duration`:
-/// the whole node if `worker_count` is 1, and otherwise its worker threads.
-fn run_long_delivery(node_count: u32, worker_count: usize, step_duration: Duration) {
+/// the whole node if `worker_count` is 1, and otherwise its worker threads. Returns the call's latency.
+fn run_long_delivery(node_count: u32, worker_count: usize, step_duration: Duration) -> Duration {
     let steps = Rc::<RefCell<LongSteps>>::default();
     let (shared_steps, mut node_ids) = (steps.clone(), (1..).map(NodeId));
     let mut cluster = Cluster::new(ClusterConfig {
@@ -136,18 +137,31 @@ fn run_long_delivery(node_count: u32, worker_count: usize, step_duration: Durati
     assert!(attempt_count > 1, "the first leader was not deposed");
     steps.borrow_mut().is_enabled = false;
     counter.verify_increments(&mut cluster);
+    elapsed
+}
+
+fn assert_commit_in_time(node_count: u32, worker_count: usize, step_duration: Duration) {
+    let latency = run_long_delivery(node_count, worker_count, step_duration);
+    assert!(latency < COMMIT_LIMIT, "latency={latency:?} with step_duration={step_duration:?}");
 }
 
 #[test]
 fn a_delivery_that_freezes_every_leader_commits() {
-    for (node_count, step_seconds) in [(3, 1), (3, 3), (3, 10), (3, 20), (5, 3), (5, 10)] {
-        run_long_delivery(node_count, 1, Duration::from_secs(step_seconds));
+    for (node_count, step_seconds) in [(3, 1), (3, 3), (3, 10), (5, 3), (5, 10)] {
+        assert_commit_in_time(node_count, 1, Duration::from_secs(step_seconds));
     }
+    run_long_delivery(3, 1, Duration::from_secs(20));
+}
+
+#[test]
+#[should_panic(expected = "with step_duration=20s")]
+fn expected_failure_of_20_second_step_within_180_seconds() {
+    assert_commit_in_time(3, 1, Duration::from_secs(20));
 }
 
 #[test]
 fn a_delivery_that_blocks_the_worker_thread_of_every_leader_commits() {
-    run_long_delivery(3, 2, Duration::from_secs(6));
+    assert_commit_in_time(3, 2, Duration::from_secs(6));
 }
 
 fn pause_leader_repeatedly(cluster: &mut Cluster, pause_count: u32) {

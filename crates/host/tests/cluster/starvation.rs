@@ -52,6 +52,33 @@ fn a_starved_leader_hands_over_to_a_healthy_follower_and_leads_again_once_it_rec
     cluster.wait_until(|cluster| cluster.get_leader(SHARD) == Some(LEADER));
 }
 
+/// Starves the leader of an idle shard, and checks that it hands the shard to a node that can serve.
+fn check_handover_beside_long_step(busy_node: NodeId, idle_node: NodeId) {
+    let mut cluster = start_configured_cluster(3, |config| config.worker_count = 2);
+    let mut counter = Counter::deploy(&mut cluster, LEADER, ShardId(1), ShardId(1));
+    cluster.run_for(Duration::from_secs(1));
+    cluster.processes.get_mut(&busy_node).unwrap().are_workers_blocked = true;
+    cluster.run_for(Duration::from_millis(600));
+    (0..3).for_each(|_| starve_nodes(&mut cluster, &mut counter, &[LEADER]));
+    let leader = cluster.get_leader(SHARD);
+    cluster.processes.get_mut(&busy_node).unwrap().are_workers_blocked = false;
+    cluster.run_for(Duration::from_secs(2));
+    let (final_leader, change_count) = (cluster.get_leader(SHARD), count_leader_changes(&cluster));
+    assert!(
+        (leader, final_leader, change_count) == (Some(idle_node), Some(idle_node), 1),
+        "with busy_node={busy_node}: leader={leader:?} final_leader={final_leader:?} \
+         change_count={change_count}"
+    );
+}
+
+#[test]
+#[should_panic(expected = "with busy_node=3")]
+fn expected_failure_of_handover_beside_a_node_in_a_long_step() {
+    // The control: the leader tries node 3 first.
+    check_handover_beside_long_step(NodeId(1), NodeId(3));
+    check_handover_beside_long_step(NodeId(3), NodeId(1));
+}
+
 #[test]
 fn a_starved_node_does_not_lead_for_90_seconds_after_it_recovers() {
     let mut cluster = start_cluster(3);

@@ -362,6 +362,17 @@ fn termination_is_answered_only_once_every_shard_has_ended_its_members() {
 }
 
 #[test]
+#[should_panic(expected = "leaked terminated_trees=Some(3)")]
+fn expected_failure_of_terminated_tree_leaving_only_exit_records() {
+    let (mut client, growth) = start_cluster(SHARD_COUNT, u64::MAX);
+    let root = spawn_root(&mut client, Growth { height: 0, ..growth });
+    terminate_tree(&mut client, root.admin);
+    client.run_for(Duration::from_secs(60));
+    let row_count = client.audit_state().table_row_counts.remove("terminated_trees");
+    assert!(row_count.is_none(), "leaked terminated_trees={row_count:?}");
+}
+
+#[test]
 fn termination_of_a_subtree_spares_its_ancestors_and_siblings() {
     let (mut client, growth) = start_cluster(SHARD_COUNT, u64::MAX);
     let root = spawn_root(&mut client, Growth { height: 4, ..growth });

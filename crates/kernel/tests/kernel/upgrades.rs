@@ -157,11 +157,16 @@ fn module_of_a_dry_run_is_kept_for_the_next_one_and_then_deleted() {
 
 #[test]
 fn old_version_serves_until_the_new_module_is_ready_and_a_slow_start_is_measured() {
+    check_slow_start(10, 3);
+    check_slow_start(29, 9);
+}
+
+fn check_slow_start(yield_count: u32, expected_round_count: u32) {
     let mut client = Client::new(1);
     let component = client.spawn_service(1);
-    let module = client.engine.register_module(create_service_manifest(1), |guest, event| {
+    let module = client.engine.register_module(create_service_manifest(1), move |guest, event| {
         if let Event::Start { .. } = event {
-            (0..29).try_for_each(|_| guest.yield_thread())?;
+            (0..yield_count).try_for_each(|_| guest.yield_thread())?;
         }
         Ok(Completion::Return(to_value(99)))
     });
@@ -171,7 +176,7 @@ fn old_version_serves_until_the_new_module_is_ready_and_a_slow_start_is_measured
     assert_eq!(client.call_method::<u64>(component.root, "add", 1), 99);
     let pause =
         Duration::from_micros(client.inspect_owner(component.root).history[1].pause_us.unwrap());
-    assert_eq!(pause, 9 * ROUND_TIME);
+    assert_eq!(pause, expected_round_count * ROUND_TIME);
 
     let rollback = UpgradeArguments { module: None, ..create_upgrade(module, ()) };
     let report: UpgradeReport = client.call_method(component.admin, UPGRADE, rollback);

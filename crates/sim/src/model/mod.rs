@@ -61,6 +61,15 @@ impl Identity {
     }
 }
 
+/// Numbers of components, which bound the permanent rows of spawn trees.
+#[derive(Clone, Copy)]
+pub struct TreeCounts {
+    pub child_count: u64,
+    pub parent_count: u64,
+    /// Those whose subtrees a client may have terminated.
+    pub terminated_count: u64,
+}
+
 pub struct Component {
     pub incarnation: Incarnation,
     /// Each committed delivery writes one log record.
@@ -179,6 +188,17 @@ impl Model {
         for child in Vec::from_iter(children.map(|(actor, _)| *actor)) {
             self.coverage.add_count("descendant of a terminated tree", 1);
             self.request_tree_termination(child);
+        }
+    }
+
+    pub fn count_trees(&self) -> TreeCounts {
+        let spawners = self.components.values().map(|component| component.spawner);
+        let parents = Vec::from_iter(spawners.filter(|actor| self.components.contains_key(actor)));
+        let terminated = self.components.keys().filter(|actor| self.is_in_terminated_tree(**actor));
+        TreeCounts {
+            child_count: parents.len() as u64,
+            parent_count: FxHashSet::from_iter(parents).len() as u64,
+            terminated_count: terminated.count() as u64,
         }
     }
 

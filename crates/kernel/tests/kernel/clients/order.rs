@@ -145,6 +145,34 @@ fn resend_of_a_saved_keyed_call_gets_its_outcome_after_its_cached_target_has_ter
     assert_eq!(process.run_operation(&mut client, submission), create_total(5));
 }
 
+/// A fingerprint keeps 24 bits of the trace ID's hash, so it can take a new request for a resend.
+#[test]
+#[should_panic(expected = "a new request got response=Settled")]
+fn expected_failure_of_new_request_with_a_colliding_trace() {
+    let mut traces = std::collections::HashMap::new();
+    let (first, second) = (1..u64::MAX)
+        .find_map(|trace| {
+            let hash = xxhash_rust::xxh3::xxh3_64(&trace.to_le_bytes());
+            Some((traces.insert(hash >> 40, trace)?, trace))
+        })
+        .unwrap();
+    let mut client = Client::new(1);
+    let (service, component) = spawn_component(&mut client, 1);
+    let (mut process, root) = open_sequential_session(&mut client, 1, 2, component);
+    process.options.is_target_cached = true;
+    let [first, second] = [first, second].map(|trace| SessionOperation::Submit {
+        id: CommandId::Key("key".into()),
+        trace: TraceId(trace),
+        command: create_call(root, "add", 5),
+    });
+    assert_eq!(process.run_operation(&mut client, first), create_total(5));
+    let arguments = TerminateArguments { reason: "test".into() };
+    client.call_method::<()>(service.admin, TERMINATE, arguments);
+    let response = process.run_operation(&mut client, second);
+    let is_refused = matches!(response, Response::Refused(RequestError::NotFound { .. }));
+    assert!(is_refused, "a new request got response={response:?}");
+}
+
 #[test]
 fn send_to_a_resolved_promise_is_answered_once_its_target_has_it() {
     let mut client = Client::new(2);
