@@ -15,7 +15,7 @@ from pathlib import Path
 
 SCRIPT_DIRECTORY = Path(__file__).parent.parent / "reproductions"
 SCRIPT_TIMEOUT_S = 420
-CORES_PER_SCRIPT = 3
+CORES_PER_SCRIPT = 2
 
 
 @dataclass(frozen=True)
