@@ -7,8 +7,11 @@ still ran after `terminate --tree`.
 
 **Cause.** The [check of a redelivered spawn's parent](redelivered-spawn.md) applied only if the target was the `Spawner` itself.
 
-**Fix.** It also applies to a `spawn` message whose target is a promise.
+**Fix.** It also applies to a `spawn` message whose target is a promise that is unresolved or leads to the `Spawner`.
 
-**Test.** The reproduction `known/redelivered_spawn_escapes_tree`.
+**A wrong first fix** judged by the method's name alone. Another tester, a model, found that it refused a terminated component's letter for an application's own
+`spawn`, although the promise had resolved to an ordinary object.
 
-**Cost.** A terminated component's letter to a promise is also refused if it is for an application's own method named `spawn`.
+**Tests.** The reproductions `known/redelivered_spawn_escapes_tree` and `known/method_named_spawn_not_redelivered`.
+
+**Cost.** A letter for an application's own `spawn` is refused until its promise resolves.

@@ -96,6 +96,7 @@ impl ExecutionLimits {
 
 impl Default for ExecutionLimits {
     fn default() -> Self {
-        Self { total_fuel: 1_000_000_000, slice_fuel: 1_000_000, memory_bytes: 32 << 20 }
+        let memory_bytes = vatwork_abi::limits::MAX_MEMORY_BYTES;
+        Self { total_fuel: 1_000_000_000, slice_fuel: 1_000_000, memory_bytes }
     }
 }

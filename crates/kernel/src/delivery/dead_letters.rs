@@ -1,6 +1,8 @@
 //! One-way messages and notifications that could not be delivered. They keep their reference counts
 //! until an `Admin` redelivers or discards them.
 
+use std::collections::BTreeSet;
+
 use vatwork_abi::{
     LocalName, Reason, Value,
     codec::decode_value,
@@ -45,15 +47,22 @@ pub fn describe_reason<N>(reason: &Reason<N>) -> String {
     truncate_text(format!("{}: {detail}", reason.get_kind_name()))
 }
 
-/// A promise may resolve to the `Spawner`.
-fn may_be_spawn(message: &Message) -> bool {
-    match message.target {
-        Identity::Promise(_) => message.method == SPAWN,
-        target => target == Identity::Spawner,
-    }
-}
-
 impl Kernel {
+    /// Whether `target` is the `Spawner`, or a promise that can still lead to it.
+    fn may_be_spawner(&mut self, mut target: Identity) -> bool {
+        let mut visited_promises = BTreeSet::new();
+        while let Identity::Promise(promise) = target
+            && visited_promises.insert(promise)
+        {
+            let Some(outcome) = &self.store.get_promise(promise).outcome else { return true };
+            let Some(slot) = outcome.as_ref().ok().and_then(|value| value.as_slot()) else {
+                return false;
+            };
+            target = *slot;
+        }
+        target == Identity::Spawner
+    }
+
     pub(crate) fn record_dead_letter<N>(
         &mut self,
         component: HolderId,
@@ -108,11 +117,16 @@ impl Kernel {
         let own_id = component.to_component(self.shard);
         let (is_recipient, parent) =
             match &letter.ok_or(ServiceError::UnknownDeadLetter { sequence })?.event {
-                Event::Message(message) => (
-                    matches!(message.target, Identity::Object(object) if object.owner == own_id),
-                    (may_be_spawn(message) && !message.sender.holder.is_session)
-                        .then_some(message.sender),
-                ),
+                Event::Message(message) => {
+                    let Message { target, sender, .. } = **message;
+                    let is_spawn = message.method == SPAWN
+                        && !sender.holder.is_session
+                        && self.may_be_spawner(target);
+                    (
+                        matches!(target, Identity::Object(object) if object.owner == own_id),
+                        is_spawn.then_some(sender),
+                    )
+                }
                 _ => (true, None),
             };
         // Only the shard of `parent` knows the ancestors, and a terminated component sends nothing.

@@ -132,6 +132,10 @@ impl Kernel {
         };
         match input {
             Ok(input) => self.start_execution(module, transaction, input, lane, Purpose::Event),
+            Err(reason @ Reason::Trapped { .. }) => {
+                let trap_policy = module.get_manifest().on_trap;
+                self.finish_event(component, lane, trap_policy, Err(reason.into()));
+            }
             Err(reason) => self.reject_event(component, lane, reason.into()),
         }
     }

@@ -1,5 +1,7 @@
 //! Routes a delivery to the author's code.
 
+use std::cell::Cell;
+
 use serde::{Serialize, de::DeserializeOwned};
 use vatwork_abi::{
     Completion, Delivery, Event, LocalName, Record, Value,
@@ -43,9 +45,25 @@ impl Component {
     }
 }
 
+thread_local! {
+    static IS_DECODING_ARGUMENTS: Cell<bool> = const { Cell::new(false) };
+}
+
 pub fn decode_arguments<T: Serialize + DeserializeOwned>(arguments: &Value) -> DeliveryResult<T> {
-    codec::decode_arguments(arguments)
-        .map_err(|error| Completion::InvalidArguments { message: error.to_string() })
+    IS_DECODING_ARGUMENTS.set(true);
+    let result = codec::decode_arguments(arguments);
+    IS_DECODING_ARGUMENTS.set(false);
+    result.map_err(|error| Completion::InvalidArguments { message: error.to_string() })
+}
+
+/// Precedes each growth of memory to `memory_bytes`. Arguments that exhaust it are the caller's fault, so
+/// they must not cause a trap, which can suspend the component.
+#[cfg(target_arch = "wasm32")]
+pub(super) fn check_argument_memory(memory_bytes: usize) {
+    // The rejection can need one more page.
+    if memory_bytes >= vatwork_abi::limits::MAX_MEMORY_BYTES && IS_DECODING_ARGUMENTS.take() {
+        host::reject_arguments("the decoded arguments exceed the component's memory limit");
+    }
 }
 
 pub fn check_no_arguments(arguments: &Value) -> DeliveryResult<()> {

@@ -72,6 +72,13 @@ pub(super) fn write_output(output: &impl Serialize) {
     imports::write_output(bytes.as_ptr(), bytes.len());
 }
 
+/// Ends the delivery from any depth of the stack.
+#[cfg(target_arch = "wasm32")]
+pub(super) fn reject_arguments(message: &str) -> ! {
+    write_output(&vatwork_abi::Completion::InvalidArguments { message: message.into() });
+    imports::panic(message.as_ptr(), message.len())
+}
+
 /// Available only in `vatwork_describe_defaults`.
 #[cold]
 pub fn send_default_request<T: DeserializeOwned>(request: DefaultRequest) -> T {

@@ -1,0 +1,30 @@
+"""Invalid arguments below the size limit must be rejected with `InvalidArguments`, and must not stop the callee.
+
+The trigger is an unknown field with 600,000 elements in a tagged enum. With `--sequence` it is a mistyped element
+after 600,000 valid ones. The control has 1,000.
+"""
+
+import sys
+
+from support import IS_CONTROL, Cluster, build_module, run_reproduction
+
+
+def reproduce():
+    module, cluster = build_module("strict_escrow"), Cluster()
+    cluster.deploy_component("escrow", module)
+    token = cluster.run_command("token", "create", "client", "--root", "escrow").stdout.strip()
+    elements = [0] * (1000 if IS_CONTROL else 600_000)
+    method, arguments = "submit_order", {"order": {"type": "Buy", "quantity": 1, "extra": elements}}
+    if "--sequence" in sys.argv:
+        method, arguments = "count_amounts", {"amounts": [*elements, "text"]}
+    status, response = cluster.send_http(1, f"/v1/components/escrow/call/{method}", arguments, token=token)
+    summary = cluster.query_json("list")[0]
+    if "suspended" not in str(summary["status"]).lower():
+        assert "invalid_arguments" in str(response), f"{status=} {response=}"
+        return False, f"{status=} {response=}"
+    cluster.query_json("resume", "escrow")
+    result = cluster.run_command("call", "escrow", "count_amounts", '{"amounts": []}', "--timeout", 5)
+    return True, f"status={summary['status']}; after resume, another client gets {result.stdout or result.stderr}"
+
+
+run_reproduction(reproduce)

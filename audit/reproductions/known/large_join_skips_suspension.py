@@ -1,0 +1,27 @@
+"""With `on_trap = suspend`, a trapped handler must hold the queue, so that no later timer passes it.
+
+The trigger is a join whose outcomes exceed 32 MiB. The control's are 30 MB, which trap in the guest instead.
+"""
+
+from support import IS_CONTROL, Cluster, build_module, refer_to, run_reproduction, wait_until
+
+
+def reproduce():
+    module, cluster = build_module("skipped_events"), Cluster()
+    cluster.deploy_component("escrow", module)
+    cluster.deploy_component("peer", module)
+    count = 600 if IS_CONTROL else 700
+    cluster.call_method("escrow", "begin", peer=refer_to("peer"), count=count, byte_count=50_000, timeout_ms=5000)
+
+    def is_suspended():
+        return "suspended" in cluster.run_command("inspect", "escrow").stdout
+
+    if wait_until(is_suspended, 8):
+        return False, "the trap suspended the escrow"
+    letters = cluster.run_command("dead-letters", "escrow").stdout
+    events = cluster.call_method("escrow", "get_events")
+    assert "trapped" in letters.lower() or events == ["settled"], f"the join did not finish: {events=}"
+    return events != ["settled"], f"the escrow was not suspended: {events=}, dead letters: {letters}"
+
+
+run_reproduction(reproduce)
