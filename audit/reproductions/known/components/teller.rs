@@ -21,6 +21,21 @@ impl Teller {
         Err("declined".into())
     }
 
+    #[cfg(feature = "nested")]
+    pub fn withdraw_funds(&self) -> Reply<()> {
+        self.select_debit().tail_call()
+    }
+
+    #[cfg(feature = "nested")]
+    fn select_debit(&self) -> Call<()> {
+        if cfg!(feature = "v2") {
+            Self::get_ref().debit_card()
+        } else {
+            Self::get_ref().debit_account()
+        }
+    }
+
+    #[cfg(not(feature = "nested"))]
     pub fn withdraw_funds(&self) -> Reply<()> {
         if cfg!(feature = "v2") {
             Self::get_ref().debit_card().tail_call()
