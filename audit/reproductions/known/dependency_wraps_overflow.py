@@ -1,9 +1,10 @@
 """A module has `overflow-checks`, but its dependency has not. It must be refused, or not commit an overflow.
 
-The control builds both with the checks.
+The control builds both with the checks. With --vatwork-build, that command builds the module instead of Cargo.
 """
 
 import subprocess
+import sys
 
 from support import BINARY, IS_CONTROL, Cluster, run_reproduction
 
@@ -42,9 +43,17 @@ def reproduce():
     (project / "amounts/src").mkdir(parents=True)
     for path, source in {**SOURCES, "Cargo.toml": (project / "Cargo.toml").read_text() + MANIFEST_SUFFIX}.items():
         (project / path).write_text(source)
-    command = ["cargo", "build", "--release", "--target", "wasm32-unknown-unknown"]
-    subprocess.run([*command, "--config", "profile.release.overflow-checks=true"], cwd=project, check=True)
-    deployed = cluster.run_command("deploy", "book", project / "target/wasm32-unknown-unknown/release/book.wasm")
+    if "--vatwork-build" in sys.argv:
+        built = subprocess.run([BINARY, "build"], cwd=project, capture_output=True, text=True)
+        if built.returncode != 0:
+            assert not IS_CONTROL and "crate=amounts was built without overflow checks" in built.stderr, built
+            return False, "the build was refused"
+        module = project / "target/components/book.wasm"
+    else:
+        command = ["cargo", "build", "--release", "--target", "wasm32-unknown-unknown"]
+        subprocess.run([*command, "--config", "profile.release.overflow-checks=true"], cwd=project, check=True)
+        module = project / "target/wasm32-unknown-unknown/release/book.wasm"
+    deployed = cluster.run_command("deploy", "book", module)
     if deployed.exit_code != 0:
         assert not IS_CONTROL and "overflow" in deployed.stderr, deployed
         return False, f"the module was refused: {deployed.stderr}"

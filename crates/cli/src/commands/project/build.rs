@@ -106,21 +106,53 @@ fn find_component_directory() -> Result<PathBuf> {
     Ok(manifest_path.with_file_name("target").join("components"))
 }
 
+/// Cargo's report of one compiled crate.
+#[derive(Deserialize)]
+struct ArtifactMessage {
+    target: ArtifactTarget,
+    profile: ArtifactProfile,
+    filenames: Vec<PathBuf>,
+}
+
+#[derive(Deserialize)]
+struct ArtifactTarget {
+    name: String,
+}
+
+#[derive(Deserialize)]
+struct ArtifactProfile {
+    overflow_checks: bool,
+}
+
+impl ArtifactMessage {
+    /// A project's override for a package takes precedence over [`PROFILE_SETTINGS`].
+    fn check_overflow_setting(&self) -> Result<()> {
+        let name = self.target.name.as_str();
+        let is_linked =
+            self.filenames.iter().any(|path| path.iter().any(|part| part == WASM_TARGET));
+        ensure!(
+            !is_linked
+                || self.profile.overflow_checks
+                || matches!(name, "vatwork_abi" | "vatwork_sdk"),
+            "crate={name} was built without overflow checks, so it would commit wrapped integers: \
+             remove `overflow-checks = false` from its `[profile.release.package]` override"
+        );
+        Ok(())
+    }
+}
+
 /// Returns the path of the module in Cargo's target directory.
 fn compile_module(package: &PackageOptions) -> Result<PathBuf> {
-    #[derive(Deserialize)]
-    struct ArtifactMessage {
-        filenames: Vec<PathBuf>,
-    }
     let mut cargo = create_guest_command("cargo")?;
     cargo.args(["rustc", "--lib", "--profile=guest", "--target", WASM_TARGET]);
     cargo.args(PROFILE_SETTINGS.map(|setting| format!("--config=profile.guest.{setting}")));
     cargo.args(package.iter_cargo_flags());
     cargo.args(["--message-format=json-render-diagnostics", "--", STACK_FLAG]);
+    let mut artifacts: Vec<ArtifactMessage> =
+        run_tool(&mut cargo)?.lines().filter_map(|line| serde_json::from_str(line).ok()).collect();
+    artifacts.iter().try_for_each(ArtifactMessage::check_overflow_setting)?;
     // The package's own artifact follows those of its dependencies.
-    let artifact = (run_tool(&mut cargo)?.lines().rev())
-        .find_map(|line| serde_json::from_str::<ArtifactMessage>(line).ok());
-    let mut paths = artifact.into_iter().flat_map(|artifact| artifact.filenames);
+    let mut paths = artifacts.pop().into_iter().flat_map(|artifact| artifact.filenames);
     paths.find(|path| path.extension().is_some_and(|extension| extension == "wasm")).context(
         "the package produced no Wasm module: set crate-type = [\"cdylib\"] under [lib] in Cargo.toml",
     )
