@@ -17,7 +17,7 @@ Its figures belong to the commit that it names. [Performance](../docs/performanc
 | Storage | [kernel storage](kernel-storage.md), [RocksDB stores](rocksdb-stores.md), [segmented log](segmented-log.md), [state write buffer](state-write-buffer.md), [bounded scans](bounded-scans.md), [scrub and repair](scrub-and-repair.md) |
 | Replication | [raft without ticks](raft-without-ticks.md), [recovery rule](recovery-rule.md), [replica membership](replica-membership.md), [replica moves](replica-moves.md), [replica count](replica-count.md), [adaptive batching](adaptive-batching.md), [bounded entries](bounded-entries.md) |
 | Node and cluster | [node threads](node-threads.md), [node memory](node-memory.md), [cache budget](cache-budget.md), [allocator](allocator.md), [repeated runs](repeated-runs.md), [liveness and routing](liveness-and-routing.md), [placement and map distribution](placement-and-map-distribution.md) |
-| Faults | [failover time](failover-time.md), [starved leaders](starved-leaders.md), [starved node in fault tests](starved-node-in-fault-tests.md), [degraded machines](degraded-machines.md), [rolling restarts](rolling-restarts.md), [founding](founding.md), [lost shards](lost-shards.md), [election livelock](election-livelock.md), [stall detection](stall-detection.md) |
+| Faults | [failover time](failover-time.md), [starved leaders](starved-leaders.md), [starved node in fault tests](starved-node-in-fault-tests.md), [degraded machines](degraded-machines.md), [rolling restarts](rolling-restarts.md), [founding](founding.md), [lost shards](lost-shards.md), [election livelock](election-livelock.md), [stall detection](stall-detection.md), [unreported dead letters](unreported-dead-letters.md) |
 | Clients | [client resending](client-resending.md), [client coalescing](client-coalescing.md), [session placement](session-placement.md), [session fencing](session-fencing.md), [idempotency keys](idempotency-keys.md), [HTTP API](http-api.md), [sequential requests](sequential-requests.md), [interface costs](interface-costs.md) |
 | Operations | [backup](backup.md), [recount](recount.md), [audit log](audit-log.md), [operator tools](operator-tools.md), [dashboard](dashboard.md) |
 | Benchmark method | [load generator](load-generator.md), [settlement workload](settlement-workload.md), [history checker](history-checker.md), [roofline](roofline.md) |

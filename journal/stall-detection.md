@@ -51,7 +51,7 @@ node, since all forward to the same leader, so the manual recommends `/healthz` 
 The node keeps the names and Prometheus's own text format, in which a counter can have any name.
 
 `increase` needs two samples, so it misses what a new leader counts before its first scrape. The rules also match a series that is new, or whose epoch has changed.
-A dead letter whose leader dies before any scrape still raises no alert; that would need a stored count for each shard.
+A dead letter whose leader dies before any scrape needs [a stored count](unreported-dead-letters.md).
 
 A shard whose replicas are all down has no series. One series for each shard on each node would be 16 million at the limits. One rule remembers shards for an hour and names them, and
 another compares the number of visible shards with that in the map.

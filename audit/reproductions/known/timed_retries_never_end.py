@@ -1,4 +1,9 @@
-"""Retries of a relayed upgrade rejection must end, also if each passes through a timer. The control uses no timer."""
+"""Retries of a relayed upgrade rejection must end, also if each passes through a timer.
+
+The control uses no timer. With --call, each retry follows a successful call instead.
+"""
+
+import sys
 
 from support import IS_CONTROL, Cluster, build_module, refer_to, run_reproduction, wait_until
 
@@ -6,7 +11,7 @@ MAX_ATTEMPT_COUNT = 50
 
 
 def reproduce():
-    module, cluster = build_module("timed_retrier"), Cluster(1)
+    module, cluster = build_module("timed_retrier", "nested" if "--call" in sys.argv else ""), Cluster(1)
     for name in ("hub", "relay", "waiter"):
         cluster.deploy_component(name, module)
     cluster.call_method("relay", "subscribe_to_hub", hub=refer_to("hub"))

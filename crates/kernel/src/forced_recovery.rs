@@ -132,15 +132,16 @@ impl Kernel {
         let (nonce, stored_epoch) = (recovery.nonce, self.store.get_header().epoch as u32);
         let fence = stored_epoch.checked_add(SKIPPED_EPOCH_COUNT).expect("epochs are exhausted");
         if peers.is_empty() && recovery.conflict.is_none() {
+            let mut compared_peers = std::mem::take(&mut recovery.consistent_peers);
             let header = self.store.get_header_mut();
             header.forced_recovery_count = self.config.forced_recovery_count;
             header.epoch = recovery.known_epoch.max(fence).into();
             if header.origin == ShardOrigin::UnverifiedReplacement {
                 header.origin = ShardOrigin::Replacement;
-                self.replacement_letter_count =
-                    self.store.get_usage(HolderId::KERNEL).dead_letter_count;
+                // A replacement stores its dead letters without a kernel.
+                let letter_count = self.store.get_usage(HolderId::KERNEL).dead_letter_count;
+                self.report_dead_letters(letter_count);
             }
-            let mut compared_peers = std::mem::take(&mut recovery.consistent_peers);
             compared_peers.insert(self.shard);
             *self.store.get_slot(ComparedPeersKey(())) = Some(compared_peers);
             self.raise_fence(self.shard, fence);

@@ -133,6 +133,11 @@ pub enum ResolverRole {
     Receipt,
     /// Like `Receipt`, for a message that is not sequential.
     PlainReceipt,
+    /// These replace `Call`, `ForwardedCall` and `Explicit` in a message whose sender had made the resolver
+    /// durable. It stays so if the sender receives the message.
+    DurableCall,
+    DurableForwardedCall,
+    DurableExplicit,
 }
 
 impl Resolver {
@@ -148,8 +153,31 @@ impl Resolver {
     pub fn into_forwarded(self) -> Self {
         match self.role {
             ResolverRole::Call => Self { role: ResolverRole::ForwardedCall, ..self },
+            ResolverRole::DurableCall => Self { role: ResolverRole::DurableForwardedCall, ..self },
             _ => self,
         }
+    }
+
+    /// This resolver in a message of a component that had made it durable.
+    pub fn into_durable(self) -> Self {
+        let role = match self.role {
+            ResolverRole::Call => ResolverRole::DurableCall,
+            ResolverRole::ForwardedCall => ResolverRole::DurableForwardedCall,
+            ResolverRole::Explicit => ResolverRole::DurableExplicit,
+            role => role,
+        };
+        Self { role, ..self }
+    }
+
+    /// The inverse of [`Self::into_durable`].
+    pub fn into_transient(self) -> Self {
+        let role = match self.role {
+            ResolverRole::DurableCall => ResolverRole::Call,
+            ResolverRole::DurableForwardedCall => ResolverRole::ForwardedCall,
+            ResolverRole::DurableExplicit => ResolverRole::Explicit,
+            role => role,
+        };
+        Self { role, ..self }
     }
 }
 

@@ -65,6 +65,8 @@ pub fn find_leak(cluster: &Cluster, trees: Option<TreeCounts>) -> Option<String>
         "layouts" => *row_count > manifest_count,
         "epoch_fences" => *row_count > shard_count * shard_count,
         "compared_peers" => *row_count > shard_count,
+        // Its removal takes longer than the simulation waits.
+        "unreported_letters" => *row_count > shard_count,
         // The ancestry in an exit record, and its charge to each ancestor.
         "tree_members" => *row_count > trees.child_count,
         "tree_usage" => *row_count > shard_count * trees.parent_count,

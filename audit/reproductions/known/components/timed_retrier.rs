@@ -1,4 +1,5 @@
 //! A relay's calls follow one stored call to a hub. A waiter retries upgrade rejections from a timer.
+//! With the feature `nested`, a successful call replaces the timer.
 
 use vatwork_sdk::prelude::*;
 
@@ -36,11 +37,18 @@ impl Retrier {
         if !price.is_err_and(|rejection| rejection.is_decider_upgraded()) {
             return;
         }
-        if has_timer {
+        if has_timer && cfg!(feature = "nested") {
+            relay.get_attempt_count().watch(Self::handlers().repeat_after_call(relay));
+        } else if has_timer {
             set_timer(Duration::from_millis(50), Self::handlers().repeat_request(relay));
         } else {
             self.request_price(relay, false);
         }
+    }
+
+    #[handler]
+    fn repeat_after_call(&mut self, relay: RetrierRef, _count: Outcome<u64>) {
+        self.request_price(relay, true);
     }
 
     #[timer]

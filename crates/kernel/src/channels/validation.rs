@@ -14,7 +14,7 @@ use vatwork_types::{ComponentId, ShardId};
 use crate::{
     Kernel,
     channels::frame::Item,
-    delivery::{failure_texts, routing::create_failure},
+    delivery::routing::create_failure,
     identity::{HolderId, Identity, Message, ObjectId, PromiseId, Sender, iter_outcome_slots},
     names::{get_root_name, has_ended, is_root},
     quota::get_reported_bytes,
@@ -208,7 +208,7 @@ impl Kernel {
     /// `cause` names identities, so only an operator may see it.
     fn refuse_message(&mut self, message: Message, cause: &str) {
         for resolver in message.iter_resolvers().filter(|resolver| !resolver.promise.is_monitor) {
-            let text = format!("shard={} {}", self.shard, failure_texts::INVALID_MESSAGE);
+            let text = format!("shard={} refused an invalid message", self.shard);
             self.resolve_promise(resolver, Err(create_failure(&text)));
         }
         if message.is_one_way() {

@@ -83,7 +83,7 @@ impl Kernel {
             }
             Event::Migration(_) => unreachable!("a failed migration answers its requester"),
         };
-        self.statistics.dead_letter_count += 1;
+        self.report_dead_letters(1);
         let usage = self.store.get_usage_mut(component);
         usage.dead_letter_count += 1;
         usage.last_dead_letter_sequence += 1;

@@ -2,8 +2,9 @@
 
 pub mod dead_letters;
 pub mod executions;
-pub mod failure_texts;
 mod inbox;
+pub mod kernel_errors;
+mod letter_reports;
 pub mod proof_order;
 pub mod routing;
 

@@ -3,6 +3,7 @@
 use vatwork_abi::{Reason, Rejection, Value, codec::encode_value, truncate_causes};
 use vatwork_types::ShardId;
 
+use super::kernel_errors::mark_kernel_error;
 use crate::{
     Kernel,
     channels::frame::Item,
@@ -18,7 +19,7 @@ pub fn create_plain_value<N>(data: &(impl serde::Serialize + ?Sized)) -> Value<N
 
 /// A `Failed` rejection raised by the kernel.
 pub fn create_failure(error: &(impl serde::Serialize + ?Sized)) -> Rejection<Identity> {
-    Reason::Failed { error: create_plain_value(error) }.into()
+    Reason::Failed { error: mark_kernel_error(create_plain_value(error)) }.into()
 }
 
 /// Demotes `cause` to a cause. Excess causes can be dropped, so count the slots afterwards.

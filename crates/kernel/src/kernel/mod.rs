@@ -43,7 +43,7 @@ use crate::{
         CacheAccount, Store,
         schema::{
             ChargeKey, ComparedPeersKey, ConfirmedEpochKey, EpochFenceKey, FailedWatcherKey,
-            HeaderKey, SCHEMA_VERSION,
+            HeaderKey, SCHEMA_VERSION, TimerRetryKey,
         },
     },
     time::{alarms::Alarms, service_clock::ServiceClock},
@@ -89,8 +89,8 @@ pub struct Kernel {
     pub(crate) upgrade_markers: UpgradeMarkers,
     pub(crate) garbage: GarbageQueue,
     pub(crate) statistics: ShardStatistics,
-    /// The dead letters that a replacement stored without a kernel. The next epoch counts them.
-    pub(crate) replacement_letter_count: u64,
+    /// When the row of `unreported_letters` is removed.
+    pub(crate) letter_report_end: Option<MonotonicTime>,
     pub(crate) activity: ActivityMeter,
     /// The components whose last migration under their running module failed since this kernel started.
     pub(crate) failed_migrations: rustc_hash::FxHashSet<HolderId>,
@@ -176,7 +176,7 @@ impl Kernel {
             trees: Trees::default(),
             upgrade_markers: UpgradeMarkers::default(),
             statistics: ShardStatistics::default(),
-            replacement_letter_count: 0,
+            letter_report_end: None,
             activity: ActivityMeter::new(now.monotonic),
             failed_migrations: Default::default(),
             unmeasured_pause: None,
@@ -198,6 +198,7 @@ impl Kernel {
         self.propose_epoch();
         self.store.load_table::<ChargeKey>();
         self.store.load_table::<FailedWatcherKey>();
+        self.store.load_table::<TimerRetryKey>();
         self.load_lanes();
         self.load_channels();
         self.load_propagations();

@@ -97,6 +97,7 @@ impl LeaderStateMachine for Kernel {
         self.run_channel_tick();
         self.send_late_comparisons();
         self.run_clock_checkpoint();
+        self.expire_letter_report();
         self.free_new_garbage();
         self.scheduler.begin_slice(now.monotonic);
         let report = self.run_steps(budget);
@@ -106,8 +107,9 @@ impl LeaderStateMachine for Kernel {
 
     fn get_next_deadline(&self) -> Option<MonotonicTime> {
         let can_run = self.has_epoch() && !self.is_replication_congested();
-        let checkpoint_time = self.get_checkpoint_deadline().filter(|_| can_run);
-        self.get_work_deadline().into_iter().chain(checkpoint_time).min()
+        let commit_times = [self.get_checkpoint_deadline(), self.letter_report_end];
+        let commit_time = commit_times.into_iter().flatten().min().filter(|_| can_run);
+        self.get_work_deadline().into_iter().chain(commit_time).min()
     }
 
     fn take_batch(&mut self, now: Now) -> Option<Batch> {
@@ -144,8 +146,8 @@ impl LeaderStateMachine for Kernel {
         if self.epoch_batch_number.take_if(|number| *number <= batch_number).is_some() {
             self.names = NameAllocator::new(self.store.get_header_mut().epoch);
             self.store.delete(ConfirmedEpochKey(()));
-            let dead_letter_count = std::mem::take(&mut self.replacement_letter_count);
-            self.statistics = ShardStatistics { dead_letter_count, ..ShardStatistics::default() };
+            self.statistics = ShardStatistics::default();
+            self.resume_letter_report();
         }
         self.report_refusals(batch_number);
         self.release_stored_modules(batch_number);

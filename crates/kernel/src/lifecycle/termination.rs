@@ -12,7 +12,7 @@ use vatwork_abi::{Rejection, Value};
 use crate::{
     Kernel,
     channels::AcknowledgementStatus,
-    delivery::{failure_texts, routing::create_failure},
+    delivery::routing::create_failure,
     identity::{HolderId, Identity, PromiseId, Resolver, Sender},
     lifecycle::sweeper::WHOLE_HOLDER,
     promises::propagation::UNKNOWN_DECIDER,
@@ -116,7 +116,7 @@ impl Kernel {
         }
         match self.store.get_component(sender.holder).status {
             Status::Terminated { has_proof: true, .. } => {
-                Err(create_failure(failure_texts::TERMINATED_SENDER))
+                Err(create_failure("the sender terminated before the target promise was resolved"))
             }
             Status::Terminated { has_proof: false, .. } => {
                 let key = SweepKey(sender.holder, SweepPhase::FinalMessages, WHOLE_HOLDER);

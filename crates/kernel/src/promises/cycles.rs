@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Kernel,
     channels::frame::Item,
-    delivery::{failure_texts, routing::create_failure},
+    delivery::routing::create_failure,
     identity::{Identity, Message, PromiseId, Resolver},
     storage::{rows::Garbage, schema::PromiseKey},
 };
@@ -122,8 +122,11 @@ impl Kernel {
         self.store.add_cost(EDGE_COST_NS);
         match self.find_wait_state(promise)? {
             Some(state) if state.probe.origin == probe.origin => {
-                let text = failure_texts::WAIT_CYCLE;
-                self.settle_promise(promise, Err(create_failure(text)));
+                // A retried call ends through its attempt, which adds the earlier interruption.
+                let attempt =
+                    state.get_awaited().filter(|awaited| self.is_attempt_of(*awaited, promise));
+                let rejection = create_failure("promises wait for each other in a cycle");
+                self.settle_promise(attempt.unwrap_or(promise), Err(rejection));
             }
             Some(state) => {
                 state.probe = select_probe(state.probe, probe)?;

@@ -21,10 +21,7 @@ use vatwork_types::{ComponentId, ShardId};
 use crate::{
     Kernel,
     channels::frame::Item,
-    delivery::{
-        failure_texts,
-        routing::{create_failure, wrap_rejection},
-    },
+    delivery::routing::{create_failure, wrap_rejection},
     identity::{
         HolderId, Identity, Message, PromiseId, Resolver, ResolverRole, RetryChain,
         iter_outcome_slots,
@@ -108,7 +105,7 @@ impl Kernel {
 
     /// Uses up `resolver`. Takes over the counts of `outcome`.
     pub(crate) fn resolve_promise(&mut self, resolver: Resolver, mut outcome: Outcome<Identity>) {
-        if resolver.role == ResolverRole::ForwardedCall
+        if resolver.into_transient().role == ResolverRole::ForwardedCall
             && matches!(outcome, Err(Rejection { reason: Reason::Terminated { .. }, .. }))
         {
             let text = "a component that the result depended on terminated";
@@ -259,7 +256,7 @@ impl Kernel {
             Some(Ok(value)) => find_forwarding_target(value, message.forward_count),
             _ => {
                 let cause = self.copy_outcome(promise).expect_err("promise is rejected");
-                Err(wrap_rejection(failure_texts::REJECTED_TARGET, cause))
+                Err(wrap_rejection("the target promise was rejected", cause))
             }
         };
         match target
@@ -283,7 +280,7 @@ fn find_forwarding_target(
 ) -> Result<Identity, Rejection<Identity>> {
     match value.as_slot() {
         Some(Identity::Promise(_)) if forward_count >= MAX_FORWARD_COUNT => Err(create_failure(
-            &format!("{}={MAX_FORWARD_COUNT}", failure_texts::LONG_TARGET_CHAIN),
+            &format!("the chain of target promises exceeds max_length={MAX_FORWARD_COUNT}"),
         )),
         Some(
             target @ (Identity::Object(_)
@@ -291,7 +288,7 @@ fn find_forwarding_target(
             | Identity::Admin(_)
             | Identity::Spawner),
         ) => Ok(*target),
-        _ => Err(create_failure(failure_texts::NON_OBJECT_TARGET)),
+        _ => Err(create_failure("the target promise resolved to a value that is not an object")),
     }
 }
 

@@ -13,10 +13,10 @@ use vatwork_abi::{
 use super::settlements::find_upgraded_component;
 use crate::{
     Kernel,
-    delivery::failure_texts,
+    delivery::kernel_errors::is_kernel_error,
     identity::{HolderId, Identity, PromiseId, Resolver, ResolverRole, iter_outcome_slots},
     storage::{
-        rows::Referent,
+        rows::{Referent, Subscriber},
         schema::{EntryKey, PromiseKey, UnconfirmedAttemptKey, WatcherKey},
     },
     transaction::get_schema_name,
@@ -41,11 +41,14 @@ struct HandledUpgrade {
     incarnation: Incarnation,
 }
 
-fn is_method_error(reason: &Reason<Identity>) -> bool {
-    matches!(reason, Reason::Failed { error } if !failure_texts::is_kernel_error(error))
-}
-
 impl Kernel {
+    fn is_method_error(&mut self, reason: &Reason<Identity>) -> bool {
+        let Reason::Failed { error } = reason else { return false };
+        let mut error = error.clone();
+        self.store.inline_body(&mut error);
+        !is_kernel_error(&error)
+    }
+
     /// If the new watcher `name` belongs to a retried call, records that the author's promise waits for it.
     pub(super) fn report_attempt(&mut self, component: HolderId, name: LocalName) {
         if let Some(Attempt { result, mut resolver, .. }) = self.find_attempt(component, name) {
@@ -70,6 +73,16 @@ impl Kernel {
         name: LocalName,
     ) -> Option<PromiseId> {
         Some(self.find_attempt(component, name)?.resolver.promise)
+    }
+
+    /// Whether `result` belongs to the current attempt of the retried call whose author holds `promise`.
+    pub(super) fn is_attempt_of(&mut self, result: PromiseId, promise: PromiseId) -> bool {
+        match self.store.get(PromiseKey(result)).and_then(|row| row.first_subscriber.as_ref()) {
+            Some(&Subscriber::Watcher(component, name)) => {
+                self.find_retried_promise(component, name) == Some(promise)
+            }
+            _ => false,
+        }
     }
 
     fn find_attempt(&mut self, component: HolderId, name: LocalName) -> Option<Attempt> {
@@ -120,7 +133,7 @@ impl Kernel {
         let mut outcome = self.copy_outcome(result);
         // An idempotent method's error answers for every attempt, and the kernel's reason only for the last.
         if let Err(rejection) = &mut outcome
-            && !rejection.iter_reasons().all(is_method_error)
+            && !rejection.iter_reasons().all(|reason| self.is_method_error(reason))
             && !rejection.is_outcome_unknown()
         {
             rejection.causes.extend(self.find_previous_interruption(component, name));

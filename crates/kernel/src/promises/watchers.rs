@@ -11,7 +11,7 @@ use crate::{
     identity::{HolderId, Identity, PromiseId, RetryChain, iter_outcome_slots},
     storage::{
         rows::{Alarm, Event, Lane, Promise, SchemaIndex, Subscriber, Subscription, Watcher},
-        schema::{DelayedResultKey, FailedWatcherKey, WatcherKey},
+        schema::{DelayedResultKey, FailedWatcherKey, TimerRetryKey, WatcherKey},
     },
 };
 
@@ -105,6 +105,7 @@ impl Kernel {
     pub(crate) fn remove_watcher(&mut self, component: HolderId, name: LocalName) {
         let Some(watcher) = self.store.remove(WatcherKey(component, name)) else { return };
         self.store.remove(FailedWatcherKey(component, name));
+        self.store.remove(TimerRetryKey(component, name));
         if self.store.get_live_incarnation(component).is_some() {
             self.recount_record(
                 component,

@@ -27,7 +27,7 @@ use vatwork_types::{
 use crate::{
     Kernel, Sorter,
     audit::list_orphaned_promises,
-    delivery::{failure_texts, routing::create_failure},
+    delivery::routing::create_failure,
     identity::Identity,
     storage::{rows::ShardOrigin, schema::HeaderKey},
 };
@@ -88,9 +88,7 @@ impl Kernel {
             true => {
                 format!("component={component} was lost with the state of shard={}", self.shard)
             }
-            false => {
-                format!("component={component} {}={}", failure_texts::ABSENT_COMPONENT, self.shard)
-            }
+            false => format!("component={component} does not exist in shard={}", self.shard),
         }
     }
 

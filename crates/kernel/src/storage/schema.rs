@@ -28,7 +28,7 @@ use super::{
 };
 use crate::{
     channels::{flows::Destination, frame::Item},
-    identity::{HolderId, Identity, Message, ObjectId, PromiseId, Sender},
+    identity::{HolderId, Identity, Message, ObjectId, PromiseId, RetryChain, Sender},
     layouts::{description::ModuleLayouts, stamps::Stamps},
     promises::confirmations::Confirmation,
     references::bodies::{BodyId, StoredBody},
@@ -145,6 +145,8 @@ define_tables! {
     /// The most recent log records.
     7 Lazy logs: LogKey(component: HolderId, sequence: u64) => LogRecord;
     8 Lazy dead_letters: DeadLetterKey(component: HolderId, sequence: u64) => StoredDeadLetter;
+    /// How many dead letters no leader has reported for long enough to be scraped. Never 0.
+    171 Lazy unreported_letters: UnreportedLettersKey(unit: ()) => u64;
     /// A copy of each failed handler's context, without counts. It outlasts the handler's watcher.
     135 Lazy dead_letter_contexts: DeadLetterContextKey(component: HolderId, sequence: u64) => vatwork_abi::Value<String>;
 
@@ -181,6 +183,8 @@ define_tables! {
     16 Lazy watchers: WatcherKey(component: HolderId, name: LocalName) => Watcher;
     /// The watchers whose handler has failed, and whose notification is queued instead of being a dead letter.
     109 Resident failed_watchers: FailedWatcherKey(component: HolderId, name: LocalName) => ();
+    /// For each timer that the handler of an upgrade's rejection has set, the chain that its calls continue.
+    170 Resident timer_retries: TimerRetryKey(component: HolderId, name: LocalName) => RetryChain;
     /// The deadlines of components, in service time: timers, and the ends of back-offs.
     103 Lazy timers: TimerKey(component: HolderId, time_us: u64, name: LocalName) => Alarm;
     /// The deadlines of sessions. `is_session` is false only before format version 3.

@@ -11,11 +11,12 @@ use crate::{
     delivery::SETTLEMENT_BUDGET_NS,
     identity::{HolderId, iter_outcome_slots},
     names::is_root,
+    promises::watchers::Trigger,
     storage::{
         rows::{
             Collection, Entry, Garbage, HeldResolver, Object, RecordRole, Referent, Subscriber,
         },
-        schema::{ElementKey, EntryKey, LogKey, WatcherKey},
+        schema::{ElementKey, EntryKey, LogKey, TimerRetryKey, WatcherKey},
     },
 };
 
@@ -27,7 +28,8 @@ const MIN_UNCACHED_ROW_COUNT: u64 = 1024;
 impl Kernel {
     /// The counts of the delivered event must outlast this call.
     pub(crate) fn commit_transaction(&mut self, transaction: Transaction) {
-        let Transaction { component, trace, retry, mut changes, .. } = transaction;
+        let Transaction { component, trace, retry, has_upgrade_rejection, mut changes, .. } =
+            transaction;
         let component = HolderId::from(component);
         for (promise, callee) in &changes.promises {
             self.create_promise(*promise, component, *callee, retry);
@@ -56,6 +58,11 @@ impl Kernel {
                 self.run_settlements(settlement_limit.saturating_sub(self.store.get_cost_ns()));
             }
             has_watch |= matches!(effect, Effect::Watch { .. });
+            if has_upgrade_rejection
+                && let Effect::Watch { name, trigger: Trigger::Delay(_), .. } = effect
+            {
+                self.store.insert(TimerRetryKey(component, name), retry);
+            }
             self.apply_effect(component, trace, effect);
         }
         bodies.into_iter().for_each(|body| self.adjust_body(body, -1));

@@ -18,7 +18,7 @@ use crate::{
     storage::{
         encode, encode_into,
         rows::{Lane, Object, Referent, SchemaIndex},
-        schema::{EntryKey, WatcherKey},
+        schema::{EntryKey, TimerRetryKey, WatcherKey},
     },
 };
 
@@ -54,6 +54,7 @@ impl Scope<'_> {
         let Identity::Object(target) = target else {
             unreachable!("a sender's lane holds messages to objects");
         };
+        self.transaction.is_own_message = sender == target.owner.into();
         if self.is_abandoned(target.name) {
             let component = Identity::Component(target.owner);
             return Err(Reason::Abandoned { component, incarnation: get_lifetime(target.name) });
@@ -94,7 +95,7 @@ impl Scope<'_> {
         }
         self.transaction.trace = trace;
         self.transaction.reply = reply.map_or(Reply::NotExpected, Reply::Pending);
-        if sender == target.owner.into() {
+        if self.transaction.is_own_message {
             // A retry loop cannot escape back-off through a message to itself.
             self.transaction.retry = retry;
         }
@@ -112,12 +113,16 @@ impl Scope<'_> {
         self.transaction.trace = watcher.trace;
         if watcher.subscriptions.is_empty() {
             self.transaction.changes.ended_timers.insert(name);
+            let retry = self.store.get(TimerRetryKey(self.holder, name));
+            self.transaction.retry = retry.copied().unwrap_or_default();
         }
         let (mut outcomes, mut total_bytes) = (Vec::new(), 0);
         for subscription in watcher.subscriptions {
             let promise = self.store.get_promise(subscription.promise);
             self.transaction.retry = self.transaction.retry.max(extend_retry_chain(promise));
             let mut outcome = promise.outcome.clone().expect("watched promise is settled");
+            self.transaction.has_upgrade_rejection |=
+                matches!(outcome, Err(Rejection { reason: Reason::Upgraded { .. }, .. }));
             total_bytes += get_outcome_bytes(&outcome);
             check_limit("joined_outcome_bytes", total_bytes, max_bytes)
                 .map_err(|message| Reason::Trapped { message })?;
@@ -140,6 +145,7 @@ impl Scope<'_> {
     pub fn import_start(&mut self, arguments: Value<usize>) -> Result<Event, Trap> {
         let request = self.store.peek_message(self.holder, Lane::Admin);
         self.transaction.trace = request.trace;
+        self.transaction.is_own_message = request.sender == self.transaction.component.into();
         let slots = request.arguments.slots.clone();
         let names: Vec<_> = slots.into_iter().map(|slot| self.import_identity(slot)).collect();
         if self.transaction.version.incarnation == 1 {

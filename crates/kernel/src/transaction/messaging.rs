@@ -39,7 +39,7 @@ impl Scope<'_> {
                 let (name, resolver) = self.create_promise(ResolverRole::Call, callee);
                 (Some(resolver), SyscallResult::Name(name))
             }
-            ReplyMode::Forward { resolver } => match self.take_resolver(resolver)? {
+            ReplyMode::Forward { resolver } => match self.export_resolver(resolver)? {
                 Some(resolver) if callee == Some(sender) => (Some(resolver), SyscallResult::Done),
                 Some(resolver) => (Some(resolver.into_forwarded()), SyscallResult::Done),
                 None => (None, SyscallResult::Stale),

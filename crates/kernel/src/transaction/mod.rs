@@ -190,7 +190,11 @@ pub struct Transaction {
     trace: TraceId,
     /// Inherited by every message that this delivery sends.
     retry: RetryChain,
+    /// The delivery handles an upgrade's rejection, so its timers inherit `retry` too.
+    has_upgrade_rejection: bool,
     reply: Reply,
+    /// The delivered message is from the component itself.
+    is_own_message: bool,
     /// The first `start` has yet to write the root object.
     is_root_unwritten: bool,
     changes: Box<Changes>,
@@ -221,7 +225,9 @@ impl Transaction {
             unix_us,
             trace: TraceId::default(),
             retry: RetryChain::default(),
+            has_upgrade_rejection: false,
             reply: Reply::NotExpected,
+            is_own_message: false,
             is_root_unwritten: false,
             changes,
             reads: has_unknown_fields.then(Box::default),

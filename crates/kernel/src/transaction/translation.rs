@@ -82,7 +82,13 @@ impl Scope<'_> {
     pub(super) fn import_resolver(&mut self, resolver: Option<Resolver>) -> LocalName {
         let incarnation = self.transaction.version.incarnation;
         let name = self.names.allocate_name(self.holder, NameKind::Resolver, incarnation);
-        let value = resolver.map(|resolver| HeldResolver { resolver, is_durable: false });
+        let value = resolver.map(|sent| {
+            let resolver = sent.into_transient();
+            HeldResolver {
+                resolver,
+                is_durable: self.transaction.is_own_message && resolver != sent,
+            }
+        });
         self.transaction.changes.resolvers.insert(name, Staged { value, is_new: true });
         name
     }
@@ -151,7 +157,7 @@ impl Scope<'_> {
         arguments.try_map_slots(|name| match name.kind {
             NameKind::Resolver => {
                 self.transaction.staged_bytes += size_of::<Identity>();
-                let resolver = self.take_resolver(name)?.map(Resolver::into_forwarded);
+                let resolver = self.export_resolver(name)?.map(Resolver::into_forwarded);
                 Ok(resolver.map_or(Identity::StaleResolver, Identity::Resolver))
             }
             _ => self.export_name(name),
@@ -175,6 +181,13 @@ impl Scope<'_> {
     pub(super) fn stage_resolver(&mut self, name: LocalName, value: Option<HeldResolver>) {
         let resolvers = &mut self.transaction.changes.resolvers;
         resolvers.entry(name).or_insert(Staged { value, is_new: false }).value = value;
+    }
+
+    /// Like [`Self::take_resolver`], for a message, which records whether the resolver was durable.
+    pub(super) fn export_resolver(&mut self, name: LocalName) -> Result<Option<Resolver>, Trap> {
+        let is_durable = self.find_resolver(name)?.is_some_and(|held| held.is_durable);
+        let resolver = self.take_resolver(name)?;
+        Ok(if is_durable { resolver.map(Resolver::into_durable) } else { resolver })
     }
 
     /// Makes `name` stale. Returns `None` if it already was.

@@ -1,6 +1,6 @@
 //! Redelivery keeps the order of dead letters, and never loses one.
 
-use std::{cell::Cell, rc::Rc};
+use std::{cell::Cell, rc::Rc, time::Duration};
 
 use vatwork_abi::{codec::Slot, services::*, *};
 use vatwork_types::{inspect::*, session::Command};
@@ -58,5 +58,23 @@ fn letter_of_a_terminated_component_keeps_its_context_and_is_not_redelivered() {
     let report = client.query_owner(root, |component| Query::DeadLetter { component, sequence });
     let Report::DeadLetter(details) = report else { panic!("expected a letter, not {report:?}") };
     assert_eq!(details.arguments.body, to_value(7).body);
+    client.audit_state();
+}
+
+#[test]
+fn new_leader_counts_a_letter_until_one_leader_has_reported_it_for_two_minutes() {
+    let mut client = Client::new(1);
+    let root = spawn_failing_service(&mut client, Rc::new(Cell::new(true))).root;
+    client.call_method::<()>(root, "set_timers", [7]);
+    client.run_until(|cluster| cluster.get_statistics(1).dead_letter_count == 1);
+    client.run_until_idle();
+    for (duration_s, expected_count) in [(0, 1), (100, 1), (100, 1), (121, 0)] {
+        client.advance_time(Duration::from_secs(duration_s));
+        client.run_round();
+        client.run_until_idle();
+        client.restart_leader(1);
+        client.run_until_idle();
+        assert_eq!(client.get_statistics(1).dead_letter_count, expected_count);
+    }
     client.audit_state();
 }

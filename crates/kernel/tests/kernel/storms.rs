@@ -574,6 +574,35 @@ fn retries_of_a_relayed_upgrade_rejection_end() {
 }
 
 #[test]
+fn retries_of_a_relayed_upgrade_rejection_end_if_each_waits_for_a_timer() {
+    let mut storm = Storm::new();
+    let manifest = create_manifest(&METHODS, &HANDLERS, 1);
+    storm.module = storm.client.engine.register_module(manifest, |guest, event| {
+        match event {
+            Event::Start { .. } if guest.incarnation > 1 => {}
+            Event::Notification { context, outcomes, .. } => match &outcomes[..] {
+                [] => call_hub(guest, from_value(&context.value))?,
+                [Err(Rejection { reason: Reason::Upgraded { .. }, .. })] => {
+                    let handler = "fired".into();
+                    guest.run_syscall(Syscall::SetTimer { delay_us: 5000, handler, context })?;
+                }
+                _ => {}
+            },
+            event => return run_guest(guest, event),
+        }
+        Ok(Completion::Return(Value::null()))
+    });
+    let subscription = Subscription { hub: storm.hub.root, wait: Wait::Follow, retries: true };
+    storm.add_waiters(3, subscription, 1);
+    storm.client.run_until_idle();
+    let message_count = storm.client.get_statistics(HUB_SHARD).message_count;
+    storm.upgrade_hub();
+    storm.client.run_for(Duration::from_secs(30));
+    assert_eq!(storm.client.get_statistics(HUB_SHARD).message_count - message_count, 16);
+    assert_eq!(storm.client.audit_state().table_row_counts.get("timer_retries"), None);
+}
+
+#[test]
 fn upgrades_of_a_second_component_cause_no_backoff() {
     let mut storm = Storm::new();
     let (first_hub, second_hub) = (storm.hub, storm.spawn_component(HUB_SHARD));

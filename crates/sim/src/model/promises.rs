@@ -20,6 +20,8 @@ pub(super) struct Promise {
     pub is_forwarded: bool,
     /// The kind of the rejection that the kernel has been seen to give it.
     pub kernel_rejection: Option<&'static str>,
+    /// The last holder of its resolver, if the resolver was durable there.
+    pub durable_holder: Option<Actor>,
 }
 
 #[derive(Clone, Debug)]
@@ -64,6 +66,7 @@ impl Model {
             is_call_result,
             is_forwarded: false,
             kernel_rejection: None,
+            durable_holder: None,
         });
         self.promises.len() - 1
     }
@@ -72,12 +75,16 @@ impl Model {
     pub(super) fn set_promise_state(&mut self, promise: PromiseId, state: PromiseState) {
         let promise = &mut self.promises[promise];
         assert!(promise.kernel_rejection.is_none(), "G3: rejected {promise:?} became {state:?}");
+        if let PromiseState::Held(held) = state {
+            promise.durable_holder = held.incarnation.is_none().then_some(held.decider);
+        }
         promise.state = state;
     }
 
     pub(super) fn hold_resolver(&mut self, decider: Actor, name: LocalName, promise: PromiseId) {
         self.bind_name(decider, name, Identity::Resolver(Some(promise)));
-        let incarnation = Some(self.components[&decider].incarnation);
+        let is_transient = self.promises[promise].durable_holder != Some(decider);
+        let incarnation = is_transient.then_some(self.components[&decider].incarnation);
         self.set_promise_state(
             promise,
             PromiseState::Held(HeldResolver { decider, name, incarnation }),

@@ -99,3 +99,38 @@ fn retry_on_upgrade_calls_once_for_each_incarnation_and_survives_the_callers_upg
     assert_eq!(cluster.take_outcome(caller), Ok(encode_any(7)));
     assert_eq!(cluster.inspect(caller).tables.watcher_count, 0);
 }
+
+#[test]
+fn durable_resolver_stays_durable_only_in_a_message_to_its_own_component() {
+    let (mut cluster, [holder, other]) = create_probes();
+    for receiver in [holder, other] {
+        let actions = vec![Defer(0), MakeDurable(0), MoveResolver(0, receiver)];
+        let pending = cluster.start_call(holder.run(actions));
+        cluster.run_until_idle();
+        cluster.upgrade_to_same_module(receiver).unwrap();
+        let was_applied = cluster.run_actions(receiver, [Resolve(0, encode_any(5))]);
+        assert_eq!(was_applied, encode_any(receiver == holder));
+        assert_eq!(cluster.wait_for_outcome(pending).is_ok(), receiver == holder);
+    }
+}
+
+#[test]
+fn kernel_failure_that_a_retry_relays_is_an_unknown_outcome() {
+    let (mut cluster, [caller, target, peer]) = create_probes();
+    let promise = cluster.create_promise(peer, 0);
+    cluster.run_actions(peer, [Resolve(0, encode_any(5))]);
+    cluster.run_actions(peer, [CallPromise(0, promise, vec![])]);
+    let kernel_failure = cluster.take_outcome(peer).unwrap_err();
+    let method_error = cluster.call(peer.run(vec![Fail])).unwrap_err();
+    let admin = cluster.get_admin(peer);
+    for (rejection, is_unknown) in [(kernel_failure, true), (method_error, false)] {
+        let actions = vec![Relay(peer, vec![Raise(rejection)])];
+        cluster.call(admin.suspend()).unwrap();
+        cluster.run_actions(caller, [CallWithRetry(0, target, actions)]);
+        cluster.run_until_idle();
+        cluster.upgrade_to_same_module(target).unwrap();
+        cluster.run_until_idle();
+        cluster.call(admin.resume()).unwrap();
+        assert_eq!(cluster.take_outcome(caller).unwrap_err().is_outcome_unknown(), is_unknown);
+    }
+}
