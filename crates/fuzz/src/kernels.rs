@@ -190,7 +190,7 @@ impl Kernels {
             }
             Output::Response { response, .. } => match response {
                 Response::SessionOpened { session, .. } => self.session = Some(session),
-                Response::Imported(name) | Response::Accepted { promise: Some(name) } => {
+                Response::Imported(name) | Response::Accepted { promise: Some(name), .. } => {
                     self.names.push(name)
                 }
                 Response::Settled(Ok(value)) => {

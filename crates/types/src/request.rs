@@ -126,6 +126,8 @@ pub enum Response {
     /// batch, unless the command asked for its `promise`.
     Accepted {
         promise: Option<LocalName>,
+        /// For `RequestOptions::fingerprint`. 0 unless the command has a key.
+        fingerprint: u64,
     },
     Settled(Outcome),
     Report(Box<Report>),
@@ -172,7 +174,16 @@ pub enum RequestError {
     ShardLost { message: String },
 }
 
+/// Ends the message of [`RequestError::from_ambiguous_key`]. Programs match that error as a `Conflict`.
+const AMBIGUOUS_KEY_SUFFIX: &str = "was used for a different command, or for this one before a \
+                                    name in it was deployed again";
+
 impl RequestError {
+    /// A `Conflict` whose outcome is unknown, because the caller may be repeating the stored command.
+    pub fn from_ambiguous_key(key: &str) -> Self {
+        Self::Conflict { message: format!("idempotency key={key:?} {AMBIGUOUS_KEY_SUFFIX}") }
+    }
+
     pub const fn from_overload(cause: Cause, retry_after_ms: u32) -> Self {
         Self::Overloaded { retry_after_ms, overload: Overload::from_cause(cause) }
     }
@@ -193,11 +204,11 @@ impl RequestError {
             | Self::SessionFenced { .. }
             | Self::TokenRevoked { .. }
             | Self::ShardLost { .. } => true,
+            Self::Conflict { message } => message.ends_with(AMBIGUOUS_KEY_SUFFIX),
             Self::Overloaded { .. }
             | Self::OutOfSequence { .. }
             | Self::Invalid { .. }
             | Self::NotFound { .. }
-            | Self::Conflict { .. }
             | Self::PermissionDenied { .. }
             | Self::LoadShed { .. } => false,
         }

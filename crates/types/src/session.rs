@@ -83,6 +83,9 @@ pub struct RequestOptions {
     /// It is also refused if its key may have expired in that time. Only the gateway sets this.
     pub request_age_us: u64,
     pub target_overload: TargetOverload,
+    /// From the command's `Accepted`. A `Fetch` is refused as `NoStoredResult` if the key has expired
+    /// and now has another command's result. 0 accepts any result.
+    pub fingerprint: u64,
 }
 
 /// What a session that sheds load does with a numbered message whose target is overloaded.

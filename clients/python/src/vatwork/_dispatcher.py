@@ -308,7 +308,7 @@ class Dispatcher:
         queue.ack_timeout_s = MIN_ACK_TIMEOUT_S
         queue.restart_ack_timeout(now)
         if response_kind == "accepted":
-            submission.request = create_fetch(submission.request)
+            submission.request = create_fetch(submission.request, response.accepted.fingerprint)
             submission.lane = SpecialLane.FETCHES
             queue.accepted[request_id] = submission
             queue.fetch_time = min(queue.fetch_time, now + FETCH_INTERVAL_S)
@@ -318,7 +318,7 @@ class Dispatcher:
         publish_response(submission, response)
 
 
-def create_fetch(request: Request) -> Request:
+def create_fetch(request: Request, fingerprint: int) -> Request:
     if not request.session.HasField("submit"):
         return request
     operation = request.session
@@ -326,7 +326,10 @@ def create_fetch(request: Request) -> Request:
     process = 0 if operation.submit.id.HasField("key") else operation.process
     return Request(
         session=SessionRequest(
-            session=operation.session, process=process, fetch=operation.submit.id
+            session=operation.session,
+            process=process,
+            fetch=operation.submit.id,
+            fingerprint=fingerprint,
         )
     )
 

@@ -100,7 +100,10 @@ class NotFoundError(RefusedError):
 
 
 class ConflictError(RefusedError):
-    """The idempotency key or sequence number was used for a different command."""
+    """The idempotency key or sequence number was used for a different command.
+
+    That may be the same call, made before its target's name was deployed again.
+    """
 
 
 class PermissionDeniedError(RefusedError):

@@ -96,6 +96,7 @@ fn encode_session_request(
         predecessor: options.predecessor,
         key_deadline: options.key_deadline,
         keeps_shared_names: options.keeps_shared_names,
+        fingerprint: options.fingerprint,
         target_overload: match options.target_overload {
             TargetOverload::Shed => proto::TargetOverload::Unspecified,
             TargetOverload::Report => proto::TargetOverload::Report,

@@ -72,8 +72,8 @@ impl From<Response> for Body {
             }),
             Response::Imported(name) => Self::Imported(name.into()),
             Response::Identified(component) => Self::Identified(component.into()),
-            Response::Accepted { promise } => {
-                Self::Accepted(proto::Accepted { promise: promise.map(Into::into) })
+            Response::Accepted { promise, fingerprint } => {
+                Self::Accepted(proto::Accepted { promise: promise.map(Into::into), fingerprint })
             }
             Response::Settled(Ok(value)) => Self::Fulfilled(value.into()),
             Response::Settled(Err(rejection)) => Self::Rejected(rejection.into()),
@@ -108,9 +108,10 @@ impl TryFrom<Body> for Response {
             },
             Body::Imported(name) => Self::Imported(name.try_into()?),
             Body::Identified(component) => Self::Identified(component.into()),
-            Body::Accepted(accepted) => {
-                Self::Accepted { promise: accepted.promise.map(TryInto::try_into).transpose()? }
-            }
+            Body::Accepted(accepted) => Self::Accepted {
+                promise: accepted.promise.map(TryInto::try_into).transpose()?,
+                fingerprint: accepted.fingerprint,
+            },
             Body::Fulfilled(value) => Self::Settled(Ok(value.try_into()?)),
             Body::Rejected(rejection) => Self::Settled(Err(rejection.try_into()?)),
             Body::ReportJson(text) => Self::Report(decode_json(&text, "Response.report_json")?),
@@ -178,8 +179,13 @@ fn decode_refusal(kind: Kind, is_outcome_unknown: bool, overload: Overload) -> R
         }
         Kind::Invalid(message) => RequestError::Invalid { message },
         Kind::NotFound(message) => RequestError::NotFound { message },
-        Kind::Conflict(message) if is_outcome_unknown => RequestError::ShardLost { message },
-        Kind::Conflict(message) => RequestError::Conflict { message },
+        Kind::Conflict(message) => {
+            let conflict = RequestError::Conflict { message: message.clone() };
+            match is_outcome_unknown && !conflict.is_outcome_unknown() {
+                true => RequestError::ShardLost { message },
+                false => conflict,
+            }
+        }
         Kind::PermissionDenied(message) if is_outcome_unknown => {
             RequestError::TokenRevoked { message }
         }

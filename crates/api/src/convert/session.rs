@@ -93,6 +93,7 @@ impl TryFrom<proto::SessionRequest> for ClientRequest {
             cancels_watch: false,
             request_age_us: 0,
             target_overload,
+            fingerprint: request.fingerprint,
             predecessor: request.predecessor,
             key_deadline: request.key_deadline,
             keeps_shared_names: request.keeps_shared_names,

@@ -302,8 +302,8 @@ impl RequestQueue {
         let serial_number = attempt.get_serial_number();
         let Some(entry) = self.entries.get(&serial_number) else { return true };
         // An earlier attempt's answer is valid, but says nothing about the current route.
-        let is_current = entry.phase == Phase::InFlight
-            && AttemptId::new(serial_number, entry.send_count).0 == attempt.0;
+        let is_latest = AttemptId::new(serial_number, entry.send_count).0 == attempt.0;
+        let is_current = is_latest && entry.phase == Phase::InFlight;
         let lane = entry.lane;
         if let (Response::Refused(error), Some(permit)) = (&response, &entry.permit)
             && let Some(overload) = error.get_overload()
@@ -327,7 +327,7 @@ impl RequestQueue {
             }
             // The shard no longer directs the outcome to this request.
             Response::Refused(RequestError::Overloaded { retry_after_ms, .. })
-                if let Phase::Accepted { refetch_at } = entry.phase =>
+                if is_latest && let Phase::Accepted { refetch_at } = entry.phase =>
             {
                 self.refetch_schedule.remove(&(refetch_at, serial_number));
                 let refetch_at = refetch_at.min(now + Duration::from_millis(retry_after_ms.into()));
@@ -342,11 +342,11 @@ impl RequestQueue {
             Response::Refused(
                 RequestError::Overloaded { .. } | RequestError::OutOfSequence { .. },
             ) => {}
-            Response::Accepted { promise } => {
+            Response::Accepted { promise, fingerprint } => {
                 entry.reply.send_ack(promise);
                 if is_current {
                     let entry = self.remove_entry(now, serial_number, statistics);
-                    self.insert_accepted_entry(now, serial_number, entry);
+                    self.insert_accepted_entry(now, serial_number, entry, fingerprint);
                 }
             }
             response => {
@@ -379,12 +379,19 @@ impl RequestQueue {
     }
 
     /// A saved command is not sent again: only its outcome is fetched.
-    fn insert_accepted_entry(&mut self, now: Instant, serial_number: u64, mut entry: Box<Entry>) {
+    fn insert_accepted_entry(
+        &mut self,
+        now: Instant,
+        serial_number: u64,
+        mut entry: Box<Entry>,
+        fingerprint: u64,
+    ) {
         if let ClientRequest::Routed(RequestBody::Shard(_, request)) = &mut entry.request
-            && let ShardRequest::Session { operation, .. } = request
-            && let SessionOperation::Submit { id, .. } = operation
+            && let ShardRequest::Session { options, operation, .. } = request
+            && let SessionOperation::Submit { id, .. } | SessionOperation::Fetch(id) = operation
         {
             *operation = SessionOperation::Fetch(id.clone());
+            options.fingerprint = fingerprint;
         }
         if let Some(permit) = &mut entry.permit {
             permit.release_bytes();
@@ -556,7 +563,7 @@ mod tests {
                 queue.handle_response(
                     now,
                     attempt,
-                    Response::Accepted { promise: None },
+                    Response::Accepted { promise: None, fingerprint: 0 },
                     statistics,
                 );
             }

@@ -56,7 +56,8 @@ pub(super) async fn invoke_method<const IS_ONE_WAY: bool>(
     }
     let may_be_saved = unknown_outcome.is_some();
     let submission = async {
-        let target = Box::pin(targets.resolve_target(client, &name)).await?;
+        let target = Box::pin(targets.resolve_target(client, &name)).await;
+        let target = target.map_err(|error| invocation.convert_preparation_error(error))?;
         // The key makes a repetition safe only on the same component.
         if let Some((_, error)) =
             unknown_outcome.filter(|(component, _)| *component != target.component)
@@ -91,11 +92,25 @@ struct Invocation<'a> {
 }
 
 impl Invocation<'_> {
+    /// A shard that has lost commits refuses an open or a query as a `Conflict`. Those have no effect,
+    /// but the shard can no longer tell whether a request with this key has run.
+    fn convert_preparation_error(&self, error: Error) -> Error {
+        match error {
+            Error::Refused(RequestError::Conflict { message }) if self.key.is_some() => {
+                RequestError::ShardLost { message }.into()
+            }
+            error => error,
+        }
+    }
+
     /// A repeat of a request to a predecessor has the same bytes as a new request that reuses its
     /// key. Running it is wrong for the former, and the stored outcome is wrong for the latter.
     async fn check_key(&self, name: &str, target: &Target) -> ApiResult<()> {
         let Some(key) = &self.key else { return Ok(()) };
-        let Some(predecessor) = target.find_predecessor(self.client, key).await? else {
+        let predecessor = target.find_predecessor(self.client, key).await;
+        let Some(predecessor) =
+            predecessor.map_err(|error| self.convert_preparation_error(error))?
+        else {
             return Ok(());
         };
         let message = format!(
@@ -115,7 +130,8 @@ impl Invocation<'_> {
         arguments: Value,
     ) -> Result<SubmittedCommand, Error> {
         let root = match self.key {
-            Some(_) => target.get_keyed_root(self.client).await?,
+            Some(_) => (target.get_keyed_root(self.client).await)
+                .map_err(|error| self.convert_preparation_error(error))?,
             None => &target.root,
         };
         let permit =

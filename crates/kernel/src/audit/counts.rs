@@ -36,6 +36,7 @@ pub fn check_counts(
             Fact::QueuedForFreeing => summary.is_queued = true,
             Fact::PendingPromise => summary.is_pending = true,
             Fact::HasResolver => summary.resolver_count += multiplicity,
+            Fact::HasReceipt => summary.has_receipt = true,
         }
     });
     current.into_iter().for_each(|finished| finish_node(finished, adjacency));
@@ -47,6 +48,7 @@ struct Summary {
     stored_count: Option<u64>,
     recount: u64,
     resolver_count: u64,
+    has_receipt: bool,
     is_rooted: bool,
     is_original: bool,
     is_queued: bool,
@@ -72,7 +74,7 @@ impl Summary {
 
     fn check_resolver(&self, node: Node) -> Option<String> {
         let Node::Promise(_, promise) = node else { return None };
-        (self.is_pending && self.resolver_count != 1)
+        (self.is_pending && self.resolver_count.max(self.has_receipt.into()) != 1)
             .then(|| format!("pending {promise} has resolver_count={}", self.resolver_count))
     }
 }

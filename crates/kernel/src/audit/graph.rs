@@ -85,6 +85,8 @@ pub enum Fact<'a> {
     PendingPromise,
     /// A resolver of the promise exists, or its resolution is in transit.
     HasResolver,
+    /// A receipt is in transit. It can be early, while its message keeps the resolver.
+    HasReceipt,
 }
 
 pub struct ReferenceGraph {

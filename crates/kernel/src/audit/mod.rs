@@ -118,7 +118,9 @@ pub(crate) fn list_orphaned_promises(readers: &Readers, sorter: Box<dyn Sorter>)
     build_graph(readers, sorter, &mut Findings::new(0)).visit_facts(|node, fact, _| {
         match (node, fact) {
             (Node::Promise(_, promise), Fact::PendingPromise) => pending.extend([promise]),
-            (Node::Promise(_, promise), Fact::HasResolver) => resolvable.extend([promise]),
+            (Node::Promise(_, promise), Fact::HasResolver | Fact::HasReceipt) => {
+                resolvable.extend([promise])
+            }
             _ => {}
         }
     });

@@ -6,7 +6,7 @@ use std::{
     ops::ControlFlow,
 };
 
-use vatwork_abi::{Incarnation, LocalName, Record};
+use vatwork_abi::{Incarnation, LocalName, Record, Value};
 use vatwork_types::{ShardId, state::StateReader};
 
 use super::{
@@ -410,6 +410,11 @@ impl<'a> ShardAuditor<'a> {
             Item::Message(message) | Item::Spawn(message, _) => {
                 message.reply.into_iter().for_each(|reply| self.graph.add_resolver(reply.promise));
             }
+            Item::Settle(promise, Ok(value))
+                if promise.shard == peer && self.may_be_receipt(promise, &value) =>
+            {
+                self.graph.add_fact(Node::Promise(peer, promise), Fact::HasReceipt);
+            }
             Item::Settle(promise, _) if promise.shard == peer => self.graph.add_resolver(promise),
             Item::Rejections(page) => {
                 page.promises.into_iter().for_each(|promise| self.graph.add_resolver(promise));
@@ -417,6 +422,13 @@ impl<'a> ShardAuditor<'a> {
             Item::Decrement(identity) => self.graph.add_identity_edge(None, peer, identity),
             _ => {}
         }
+    }
+
+    /// A receipt is `null`, and fulfils a promise that a session has no name for.
+    fn may_be_receipt(&self, promise: PromiseId, value: &Value<Identity>) -> bool {
+        *value == Value::null()
+            && (self.read_row(promise.shard, PromiseKey(promise)))
+                .is_some_and(|row| row.creator.is_none())
     }
 
     fn check_usage(&mut self, UsageKey(holder): UsageKey, usage: Usage) {

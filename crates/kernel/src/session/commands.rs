@@ -13,7 +13,7 @@ use vatwork_types::{
     TraceId,
     overload::{Cause, Overload},
     request::{Principal, ReplyAddress, RequestError},
-    session::{Command, CommandId, RequestOptions, TargetOverload},
+    session::{Command, CommandId, RequestOptions, TargetOverload, is_sessionless_key},
 };
 
 use self::fingerprint::is_same_command;
@@ -109,13 +109,9 @@ impl Kernel {
             }
         }
         self.discard_earlier_refusal(session, &id, fingerprint);
+        self.check_key_expiry(session, &id, fingerprint, options)?;
         if self.is_resend(reply_to, session, &id, options.predecessor, fingerprint)? {
             return self.repeat_result(reply_to, session, id);
-        }
-        if let CommandId::Key(key) = &id
-            && self.may_have_expired(session, key, options)
-        {
-            return Err(RequestError::NoStoredResult);
         }
         let action = match is_stale {
             true => Action::Refuse(CommandState::StaleTarget),
@@ -185,16 +181,21 @@ impl Kernel {
                     .map_err(create_invalid_error)?;
             }
         }
-        match (self.store.get(ResultKey(session, id.clone())), id) {
-            (Some(result), _) if is_same_command(id, result.fingerprint, fingerprint) => Ok(true),
+        match (self.store.get(ResultKey(session, id.clone())).map(|row| row.fingerprint), id) {
+            (Some(stored), _) if is_same_command(id, stored, fingerprint) => Ok(true),
             (Some(_), CommandId::Sequence(sequence)) => {
                 self.sessions.get_activity(session).writers.record_conflict(source);
                 let message = format!("sequence={sequence} was used for a different command");
                 Err(RequestError::Conflict { message })
             }
-            (Some(_), CommandId::Key(key)) => Err(RequestError::Conflict {
-                message: format!("idempotency key={key:?} was used for a different command"),
-            }),
+            // Such a session has one target, and no references in its arguments.
+            (Some(_), CommandId::Key(key))
+                if is_sessionless_key(&self.get_session(session).key) =>
+            {
+                let message = format!("idempotency key={key:?} was used for a different command");
+                Err(RequestError::Conflict { message })
+            }
+            (Some(_), CommandId::Key(key)) => Err(RequestError::from_ambiguous_key(key)),
             (None, CommandId::Sequence(_)) => Err(RequestError::NoStoredResult),
             (None, CommandId::Key(_)) => Ok(false),
         }

@@ -4,8 +4,9 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use vatwork_types::session::{
-    CommandId, MIN_EXPIRY_RETENTION, RequestOptions, SINGLE_USE_KEY_PREFIX,
+use vatwork_types::{
+    request::RequestError,
+    session::{CommandId, MIN_EXPIRY_RETENTION, RequestOptions, SINGLE_USE_KEY_PREFIX},
 };
 
 use crate::{
@@ -76,22 +77,36 @@ impl Kernel {
         }
     }
 
-    /// Whether `key`, which has no result, may have had one since its request was made.
-    pub(super) fn may_have_expired(
+    /// Refuses a submission whose key may have had another result since its request was made. Its
+    /// command may have run then, so it must neither run now nor get a later command's answer.
+    pub(super) fn check_key_expiry(
+        &mut self,
+        session: HolderId,
+        id: &CommandId,
+        fingerprint: [u8; 8],
+        options: RequestOptions,
+    ) -> Result<(), RequestError> {
+        let (CommandId::Key(key), 1..) = (id, options.key_deadline) else { return Ok(()) };
+        let stored = self.store.get(ResultKey(session, id.clone())).map(|row| row.fingerprint);
+        let is_refused = match stored {
+            Some(stored) if stored == fingerprint => false,
+            None if options.key_deadline <= self.get_service_time_us() => true,
+            _ => self.may_have_expired(session, key, options),
+        };
+        if is_refused { Err(RequestError::NoStoredResult) } else { Ok(()) }
+    }
+
+    fn may_have_expired(
         &mut self,
         session: HolderId,
         key: &str,
         RequestOptions { key_deadline, request_age_us, .. }: RequestOptions,
     ) -> bool {
-        let now_us = self.get_service_time_us();
-        if key_deadline <= now_us {
-            return key_deadline != 0;
-        }
         // An outage adds to `request_age_us` but not to the service time, so the age alone refuses
         // only a request that is older than the remembered expiries.
         let key_deadline = key_deadline.saturating_sub(request_age_us);
         let margin = MIN_EXPIRY_RETENTION.saturating_sub(self.get_idle_timeout(session));
-        if key_deadline.saturating_add(margin.as_micros() as u64) <= now_us {
+        if key_deadline.saturating_add(margin.as_micros() as u64) <= self.get_service_time_us() {
             return true;
         }
         let expiry = self.store.get(ExpiredKey(session, key.to_owned()));

@@ -173,7 +173,7 @@ impl Kernel {
         }
         let session = match self.authorize_session(principal, id) {
             Err(RequestError::UnknownSession { .. }) if options.reads_ended_keys => {
-                return self.repeat_ended_result(context, id, operation).map(|()| None);
+                return self.repeat_ended_result(context, id, options, operation).map(|()| None);
             }
             result => result?,
         };
@@ -206,7 +206,9 @@ impl Kernel {
                 self.discard_result(session, id);
                 Ok(Some(Response::Done))
             }
-            SessionOperation::Fetch(id) => self.repeat_result(reply_to, session, id).map(|()| None),
+            SessionOperation::Fetch(id) => {
+                self.fetch_result(reply_to, session, id, options.fingerprint).map(|()| None)
+            }
             SessionOperation::DiscardResults(ranges) => {
                 self.discard_results(session, ranges).map(|()| Some(Response::Done))
             }

@@ -8,19 +8,33 @@ use vatwork_types::{ClientId, request::ReplyAddress, session::CommandId};
 const MAX_CLIENT_BYTES: usize = 64 << 20;
 /// A hash table's entry, with its share of the unused capacity.
 const ENTRY_BYTES: usize = 160;
+/// Earlier requests have a budget of their own, because each periodic fetch of a command leaves one.
+const MAX_CLIENT_ADDRESS_COUNT: usize = (16 << 20) / size_of::<ReplyAddress>();
 
 #[derive(Default)]
-pub struct ReplyBudget(FxHashMap<ClientId, Rc<Cell<usize>>>);
+pub struct ReplyBudget(FxHashMap<ClientId, Rc<Totals>>);
 
-/// Counts toward its client's total until it is dropped.
+#[derive(Default)]
+struct Totals {
+    byte_count: Cell<usize>,
+    earlier_address_count: Cell<usize>,
+}
+
+/// Counts toward its client's totals until it is dropped.
 pub struct ReplyCharge {
-    total_bytes: Rc<Cell<usize>>,
-    byte_count: usize,
+    totals: Rc<Totals>,
+    byte_count: u32,
+    earlier_address_count: u32,
 }
 
 impl ReplyBudget {
     pub fn is_exhausted(&self, client: ClientId) -> bool {
-        self.0.get(&client).is_some_and(|total_bytes| total_bytes.get() >= MAX_CLIENT_BYTES)
+        self.0.get(&client).is_some_and(|totals| totals.byte_count.get() >= MAX_CLIENT_BYTES)
+    }
+
+    pub fn can_add_address(&self, client: ClientId) -> bool {
+        (self.0.get(&client))
+            .is_none_or(|totals| totals.earlier_address_count.get() < MAX_CLIENT_ADDRESS_COUNT)
     }
 
     pub fn charge_reply(
@@ -29,22 +43,24 @@ impl ReplyBudget {
         id: &CommandId,
         earlier_address_count: usize,
     ) -> ReplyCharge {
-        let key_bytes = if let CommandId::Key(key) = id { key.len() } else { 0 };
-        let byte_count =
-            ENTRY_BYTES + key_bytes + earlier_address_count * size_of::<ReplyAddress>();
-        let total_bytes = self.0.entry(client).or_default().clone();
-        total_bytes.update(|total| total + byte_count);
-        ReplyCharge { total_bytes, byte_count }
+        let byte_count = ENTRY_BYTES + if let CommandId::Key(key) = id { key.len() } else { 0 };
+        let totals = self.0.entry(client).or_default().clone();
+        totals.byte_count.update(|total| total + byte_count);
+        totals.earlier_address_count.update(|total| total + earlier_address_count);
+        let (byte_count, earlier_address_count) = (byte_count as u32, earlier_address_count as u32);
+        ReplyCharge { totals, byte_count, earlier_address_count }
     }
 
     pub fn remove_idle_clients(&mut self) {
-        self.0.retain(|_, total_bytes| total_bytes.get() > 0);
+        self.0.retain(|_, totals| totals.byte_count.get() > 0);
     }
 }
 
 impl Drop for ReplyCharge {
     fn drop(&mut self) {
-        self.total_bytes.update(|total| total - self.byte_count);
+        let Totals { byte_count, earlier_address_count } = &*self.totals;
+        byte_count.update(|total| total - self.byte_count as usize);
+        earlier_address_count.update(|total| total - self.earlier_address_count as usize);
     }
 }
 

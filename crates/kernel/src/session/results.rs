@@ -137,6 +137,23 @@ impl Kernel {
         }
     }
 
+    /// Like [`Self::repeat_result`], unless the stored result lacks a `fingerprint` other than 0.
+    pub(super) fn fetch_result(
+        &mut self,
+        reply_to: ReplyAddress,
+        session: HolderId,
+        id: CommandId,
+        fingerprint: u64,
+    ) -> Result<(), RequestError> {
+        if fingerprint != 0
+            && let Some(result) = self.store.get(ResultKey(session, id.clone()))
+            && result.fingerprint != fingerprint.to_le_bytes()
+        {
+            return Err(RequestError::NoStoredResult);
+        }
+        self.repeat_result(reply_to, session, id)
+    }
+
     /// Like [`Self::report_result`], for a command that was admitted earlier.
     pub(super) fn repeat_result(
         &mut self,
@@ -146,6 +163,7 @@ impl Kernel {
     ) -> Result<(), RequestError> {
         self.check_copied_results()?;
         if self.is_reply_budget_exhausted(session)
+            && !self.sessions.get_activity(session).pending_replies.contains_key(&id)
             && let Some(result) = self.store.get(ResultKey(session, id.clone()))
             && matches!(result.state, CommandState::Pending(_))
         {
@@ -179,6 +197,10 @@ impl Kernel {
         let result =
             self.store.get(ResultKey(session, id.clone())).ok_or(RequestError::NoStoredResult)?;
         let promise = result.promise_name;
+        let fingerprint = match id {
+            CommandId::Key(_) => u64::from_le_bytes(result.fingerprint),
+            CommandId::Sequence(_) => 0,
+        };
         let final_response = match &result.state {
             CommandState::Pending(_) => None,
             CommandState::Done => Some(Response::Done),
@@ -197,21 +219,23 @@ impl Kernel {
         let mut evicted_address = None;
         if final_response.is_none() {
             let acceptance = promise.is_none().then_some((self.batch_number, self.outputs.len()));
-            let pending_replies = &mut self.sessions.get_activity(session).pending_replies;
-            let addresses =
-                pending_replies.get(&id).into_iter().flat_map(PendingReply::iter_addresses);
-            let mut addresses = addresses.filter(|address| *address != reply_to);
-            let earlier_addresses =
-                Vec::from_iter(addresses.by_ref().take(MAX_EARLIER_ADDRESS_COUNT));
-            evicted_address = addresses.last();
             let client = self.get_session_details(session).client;
+            let can_add_address = self.sessions.reply_budget.can_add_address(client);
+            let previous = self.sessions.get_activity(session).pending_replies.get(&id);
+            let address_count = previous.map_or(0, |pending| pending.earlier_addresses.len());
+            let max_count =
+                MAX_EARLIER_ADDRESS_COUNT.min(address_count + usize::from(can_add_address));
+            let addresses = previous.into_iter().flat_map(PendingReply::iter_addresses);
+            let mut addresses = addresses.filter(|address| *address != reply_to);
+            let earlier_addresses = Vec::from_iter(addresses.by_ref().take(max_count));
+            evicted_address = addresses.last();
             let _charge =
                 self.sessions.reply_budget.charge_reply(client, &id, earlier_addresses.len());
             let pending = PendingReply { reply_to, earlier_addresses, acceptance, _charge };
             self.sessions.get_activity(session).pending_replies.insert(id, pending);
         }
         if final_response.is_none() || promise.is_some() {
-            self.send_response(reply_to, Response::Accepted { promise });
+            self.send_response(reply_to, Response::Accepted { promise, fingerprint });
         }
         if let Some(address) = evicted_address {
             self.send_response(address, Response::Refused(WAITER_REFUSAL));

@@ -355,7 +355,10 @@ fn receipt_of_a_one_way_message_waits_for_the_shard_of_its_target() {
     };
     let request_id = client.send_request(1, OPERATOR, request);
     client.run_for(Duration::from_secs(1));
-    assert_eq!(client.responses[&request_id], [Response::Accepted { promise: None }]);
+    assert!(matches!(
+        client.responses[&request_id][..],
+        [Response::Accepted { promise: None, .. }]
+    ));
     client.broken_links.clear();
     assert_eq!(client.wait_for_response(request_id), Response::Settled(Ok(Value::null())));
     scenario.assert_timer_follows(1);

@@ -202,7 +202,8 @@ fn full_queue_of_an_unsettled_promise_fails_the_call_and_blocks_no_later_command
         names_promise: true,
     });
     client.run_until_idle();
-    let [Response::Accepted { promise: Some(promise) }] = client.responses[&request_id][..] else {
+    let [Response::Accepted { promise: Some(promise), .. }] = client.responses[&request_id][..]
+    else {
         panic!("the call was not accepted");
     };
     let call = create_call(Slot(promise), "add", 1);

@@ -448,7 +448,7 @@ fn client_token_cannot_terminate_a_tree_directly_through_a_promise_or_by_redeliv
     let request_id =
         client.submit_command(Command::Call { target, method, arguments, names_promise: true });
     client.run_until_idle();
-    let Response::Accepted { promise: Some(promise) } = client.responses[&request_id][0] else {
+    let Response::Accepted { promise: Some(promise), .. } = client.responses[&request_id][0] else {
         panic!("responses={:?} name no promise", client.responses[&request_id])
     };
 

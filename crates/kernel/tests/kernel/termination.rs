@@ -13,7 +13,7 @@ fn create_pending_promise(client: &mut Client, owner: Spawned) -> Slot {
         client.submit_command(Command::Call { target, method, arguments, names_promise: true });
     client.run_until_idle();
     match client.responses[&request_id][..] {
-        [Response::Accepted { promise: Some(promise) }] => Slot(promise),
+        [Response::Accepted { promise: Some(promise), .. }] => Slot(promise),
         ref responses => panic!("expected a promise, not {responses:?}"),
     }
 }

@@ -56,7 +56,7 @@ impl Client {
     ) {
         let Some((start_time, request)) = self.pending_requests.get(&request_id) else { return };
         match response {
-            Response::Accepted { promise } => _ = self.acceptances.insert(request_id, promise),
+            Response::Accepted { promise, .. } => _ = self.acceptances.insert(request_id, promise),
             Response::Refused(RequestError::OutOfSequence { .. }) => {}
             Response::Refused(RequestError::Overloaded { retry_after_ms, .. }) => {
                 self.overload_refusal_count += 1;

@@ -3,7 +3,7 @@
 use vatwork_types::{
     SessionId,
     request::{Principal, RequestError},
-    session::{CommandId, SessionOperation},
+    session::{CommandId, RequestOptions, SessionOperation},
 };
 
 use crate::{
@@ -22,6 +22,7 @@ impl Kernel {
         &mut self,
         RequestContext { reply_to, principal, .. }: RequestContext,
         session_id: SessionId,
+        options: RequestOptions,
         operation: SessionOperation,
     ) -> Result<(), RequestError> {
         let refusal = RequestError::UnknownSession { session: session_id };
@@ -31,9 +32,10 @@ impl Kernel {
         let session = self.find_key_holder(principal, session_id, id).ok_or(refusal)?;
         if let SessionOperation::Submit { trace, command, .. } = &operation {
             let fingerprint = self.compute_fingerprint(session, id, command, *trace);
+            self.check_key_expiry(session, id, fingerprint, options)?;
             self.is_resend(reply_to, session, id, None, fingerprint)?;
         }
-        self.repeat_result(reply_to, session, id.clone())
+        self.fetch_result(reply_to, session, id.clone(), options.fingerprint)
     }
 
     /// The session of `principal`'s client, if it has admitted a command under the key `id`.

@@ -49,7 +49,7 @@ fn objects_of_one_component_share_an_order_group_and_a_promise_has_none() {
     let call = Command::Call { target: first.root.0, method, arguments, names_promise: true };
     let request_id = client.submit_command(call);
     client.wait_for_response(request_id);
-    let Response::Accepted { promise: Some(promise) } = client.responses[&request_id][0] else {
+    let Response::Accepted { promise: Some(promise), .. } = client.responses[&request_id][0] else {
         panic!("the call has no promise");
     };
     assert_eq!(get_order_group(promise), None);

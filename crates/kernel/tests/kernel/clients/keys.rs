@@ -325,6 +325,33 @@ fn age_of_a_request_refuses_only_a_key_that_may_have_expired_since() {
 }
 
 #[test]
+fn fetch_with_a_fingerprint_gets_no_result_of_a_later_use_of_its_key() {
+    let mut client = Client::new(1);
+    let (service, component) = spawn_component(&mut client, 1);
+    let mut process = Process::open(&mut client, 1, create_principal(2, "a"), "key", 0);
+    let root = process.import_root(&mut client, component);
+    client.call_method::<()>(service.admin, SUSPEND, ());
+    let request_id =
+        process.send_command(&mut client, Some("invoice"), create_call(root, "add", 1));
+    client.run_until(|cluster| cluster.responses.contains_key(&request_id));
+    let Response::Accepted { fingerprint, .. } = client.responses[&request_id][0] else {
+        panic!("the call was not accepted");
+    };
+    client.call_method::<()>(service.admin, RESUME, ());
+    process.options.fingerprint = fingerprint;
+    let fetch = SessionOperation::Fetch(CommandId::Key("invoice".into()));
+    assert_eq!(process.run_operation(&mut client, fetch.clone()), create_total(1));
+    for _ in 0..3 {
+        client.run_for(Duration::from_secs(5));
+        process.run_operation(&mut client, SessionOperation::KeepAlive);
+    }
+    let call = create_call(root, "add", 2);
+    assert_eq!(process.run_command(&mut client, Some("invoice"), call), create_total(3));
+    let response = process.run_operation(&mut client, fetch);
+    assert_eq!(response, Response::Refused(RequestError::NoStoredResult));
+}
+
+#[test]
 fn expiry_is_remembered_for_a_later_raise_of_the_retention_until_the_session_closes() {
     let mut client = Client::new(1);
     let ((_, component), principal) = (spawn_component(&mut client, 1), create_principal(2, "a"));

@@ -182,7 +182,7 @@ fn send_to_a_resolved_promise_is_answered_once_its_target_has_it() {
     let call = Command::Call { target, method, arguments, names_promise: true };
     let request_id = process.send_command(&mut client, None, call);
     client.run_until_idle();
-    let Response::Accepted { promise: Some(promise) } = client.responses[&request_id][0] else {
+    let Response::Accepted { promise: Some(promise), .. } = client.responses[&request_id][0] else {
         panic!("the call names no promise");
     };
     for total in 1..=3 {

@@ -19,7 +19,7 @@ fn create_large_call(root: Slot, names_promise: bool) -> Command {
 fn start_large_promise(client: &mut Client, process: &mut Process, root: Slot) -> LocalName {
     let request_id = process.send_command(client, None, create_large_call(root, true));
     client.run_until(|cluster| cluster.responses.contains_key(&request_id));
-    let Response::Accepted { promise: Some(promise) } = client.responses[&request_id][0] else {
+    let Response::Accepted { promise: Some(promise), .. } = client.responses[&request_id][0] else {
         panic!("the call was not accepted");
     };
     promise
@@ -73,7 +73,7 @@ fn small_results_do_not_make_a_watch_fail() {
         Command::Call { target: root.0, method: "create".into(), arguments, names_promise: true };
     let request_id = process.send_command(&mut client, None, call);
     client.run_until(|cluster| cluster.responses.contains_key(&request_id));
-    let Response::Accepted { promise: Some(promise) } = client.responses[&request_id][0] else {
+    let Response::Accepted { promise: Some(promise), .. } = client.responses[&request_id][0] else {
         panic!("the call was not accepted");
     };
     assert!(is_fulfilled(&process.run_command(&mut client, None, Command::Watch { promise })));

@@ -28,7 +28,7 @@ fn request_root(client: &mut Client, service: Spawned) -> Slot {
         client.submit_command(Command::Call { target, method, arguments, names_promise: true });
     client.run_until(|cluster| cluster.responses.contains_key(&request_id));
     match client.responses[&request_id][0] {
-        Response::Accepted { promise: Some(promise) } => Slot(promise),
+        Response::Accepted { promise: Some(promise), .. } => Slot(promise),
         ref response => panic!("expected a promise, not {response:?}"),
     }
 }
